@@ -11,7 +11,7 @@ use crate::{Error, Reading, Settled, Written};
 pub struct Report<'a> {
     /// From [`Client::with_label`](crate::Client::with_label), or 0.
     pub label: u64,
-    /// The key that was spent or asked about.
+    /// The key that was spent or asked about. All zeros for [`Operation::AwaitSettle`].
     pub key: OneTimeKey,
     /// When it began.
     pub start: Time,
@@ -51,6 +51,11 @@ pub enum Operation<'a> {
         tx: TxId,
         /// A majority has marked it. Otherwise a majority has denied it.
         is_saved: bool,
+    },
+    /// A wait for a settle that has brought its certificate. The client knew only the address.
+    AwaitSettle {
+        /// What the caller was told.
+        written: &'a Written,
     },
     /// A read.
     Read {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use thistle_crypto::PublicKey;
-use thistle_money::{Address, BurnProof, Lock, Spend};
+use thistle_money::{Address, BurnProof, Lock, OneTimeKey, Spend};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::{Refusal, Reply, Request, ShortCertificate, Stance, Time};
@@ -92,7 +92,7 @@ impl Client {
     /// The certificate of whatever settle is saved at `address` in the next [`HOLD`]. It sends no settle,
     /// and a failure shows nothing.
     pub async fn await_settle(&self, address: Address) -> Result<Written, Error> {
-        let client = self.with_patience(HOLD);
+        let (client, start) = (self.with_patience(HOLD), self.now());
         let mut exchange = Exchange::start(&client, Request::AwaitSettle(address)).await?;
         let mut acknowledgements = Certifier::new(address, None, false);
         loop {
@@ -102,6 +102,14 @@ impl Client {
                 acknowledgements.hear(&from, group, *it);
             }
             if let Some(written) = acknowledgements.certify(&mut exchange) {
+                self.report(&Report {
+                    label: self.label,
+                    key: OneTimeKey(PublicKey([0; 32])),
+                    start,
+                    end: self.now(),
+                    group: Some(exchange.group()),
+                    operation: Operation::AwaitSettle { written: &written },
+                });
                 return Ok(written);
             }
         }

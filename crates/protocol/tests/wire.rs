@@ -2,8 +2,8 @@
 
 use thistle_crypto::{Hash, SecretKey, Signature};
 use thistle_money::{
-    Amount, Effect, GenesisTree, Hint, Lock, NOTE_BYTES, Note, OneTimeKey, Output, Signed, Spend, SpendError,
-    Transaction, TxId,
+    Amount, Effect, GenesisTree, Hint, Lock, NOTE_BYTES, Note, OneTimeKey, Output, Signed, Spend,
+    SpendError, Transaction, TxId,
 };
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
 use thistle_protocol::handover::{self, Ask, Claim, Farewell, Report};
@@ -73,7 +73,8 @@ impl Samples {
     }
 
     fn short(&self) -> ShortCertificate {
-        let Acknowledgement { statement, stage, path, signature, .. } = self.acknowledgement.clone();
+        let Acknowledgement { statement, stage, path, signature, .. } =
+            self.acknowledgement.clone();
         let signatures = vec![ShortAcknowledgement { member: 2, stage, path, signature }];
         ShortCertificate { group: statement.group, signatures }
     }
@@ -82,7 +83,12 @@ impl Samples {
         let lock = Lock { key: self.spend.key, tx: self.record.tx };
         let hint = Box::new(Hint { ephemeral: self.slot.owner, sealed: [5; 48] });
         let statements = [(self.acknowledgement.statement, true)];
-        let mut vouch = Acknowledgement::sign_with_vouches(self.network.id(), &secret(1), Stage::FOUNDER, &statements);
+        let mut vouch = Acknowledgement::sign_with_vouches(
+            self.network.id(),
+            &secret(1),
+            Stage::FOUNDER,
+            &statements,
+        );
         let burnt = Stance::Burnt(Box::new(self.record.burn_proof().unwrap()));
         let held = Held::AfterSettles(self.spend.compact(), ShortId::of(lock.tx));
         let requests = vec![
@@ -92,7 +98,10 @@ impl Samples {
             Request::RosterSum,
         ];
         let replies = vec![
-            Reply::Settle { settle: Stance::Denies, parent: Stance::Speaks(vouch.remove(0).into()) },
+            Reply::Settle {
+                settle: Stance::Denies,
+                parent: Stance::Speaks(vouch.remove(0).into()),
+            },
             Reply::Settle { settle: Stance::Abstains, parent: burnt },
             Reply::Hint(hint),
             Reply::RosterSum(9),
@@ -110,7 +119,11 @@ impl Samples {
         let pass = Pass::new(self.network.id(), &secret(12), &secret(13).public());
         vec![
             Request::Locate(address),
-            Request::Write { spend: spend.clone(), parents: vec![None, Some(self.short())], has_settle: true },
+            Request::Write {
+                spend: spend.clone(),
+                parents: vec![None, Some(self.short())],
+                has_settle: true,
+            },
             Request::ReadSpend(address, ShortId::of(acknowledgement.statement.tx)),
             Request::Burn(Box::new(self.record.burn_proof().unwrap())),
             Request::Read(address),

@@ -4,8 +4,12 @@ use thistle_crypto::{Claim, Hash, PublicKey};
 use thistle_money::{Address, Compact, Lock, Spend, TxId};
 use thistle_overlay::{Group, GroupId, Quorum, Seat};
 use thistle_protocol::replication::{Detail, SpendVersion};
-use thistle_protocol::{Acknowledgement, Certificate, Held, Mark, Record, ShortCertificate, ShortId, Statement};
-use thistle_rules::{Finding, Grant, Merged, Passed, Pledge, Shown, Vouched, Vouches, Word, Words, backs, merge};
+use thistle_protocol::{
+    Acknowledgement, Certificate, Held, Mark, Record, ShortCertificate, ShortId, Statement,
+};
+use thistle_rules::{
+    Finding, Grant, Merged, Passed, Pledge, Shown, Vouched, Vouches, Word, Words, backs, merge,
+};
 use thistle_world::{Plan, Purse, World};
 
 const WORDS: [Option<Word>; 5] =
@@ -91,23 +95,31 @@ impl Scene {
         let statement = Statement { address, tx, group: group.id() };
         let sign = |seat: &Seat| {
             let secret = self.world.secret(self.world.id_of(&seat.key).unwrap());
-            Acknowledgement::sign_with_vouches(network, &secret, seat.stage, &[(statement, is_vouch)])
+            Acknowledgement::sign_with_vouches(
+                network,
+                &secret,
+                seat.stage,
+                &[(statement, is_vouch)],
+            )
         };
         let acknowledgements = group.members()[..count].iter().flat_map(sign).collect();
         ShortCertificate::new(&Certificate { statement, acknowledgements }, self.quorum, group)
     }
 
     fn certified(&self, group: &Group, lock: Lock, short: &ShortCertificate) -> Option<Vouched> {
-        Shown::settle((self.world.network().id(), self.quorum), group, lock, short)?.verified(is_good)
+        Shown::settle((self.world.network().id(), self.quorum), group, lock, short)?
+            .verified(is_good)
     }
 
     fn vouches(&self, group: &Group, lock: Lock, short: &ShortCertificate) -> Option<Vouches> {
-        Shown::vouches((self.world.network().id(), self.quorum), group, lock, short)?.verified(is_good)
+        Shown::vouches((self.world.network().id(), self.quorum), group, lock, short)?
+            .verified(is_good)
     }
 
     fn settled(&self, spend: &Spend) -> Vouched {
         let lock = lock(spend);
-        self.certified(&self.groups[0], lock, &self.signed(lock.address(), lock.tx, 5, false)).unwrap()
+        self.certified(&self.groups[0], lock, &self.signed(lock.address(), lock.tx, 5, false))
+            .unwrap()
     }
 
     fn passed(&self, spend: &Spend, vouched: &[Vouched]) -> Option<Passed> {
@@ -188,7 +200,8 @@ fn a_spend_passes_only_with_every_settle_in_its_own_transaction_and_its_mark_nam
     let [first, second] = [0, 1].map(|index| scene.settled(&parents[index]));
     let unsettled = scene.vouched(&parents[1]);
     let (child, unrelated) = (coin.pay(101).0, scene.settled(&scene.world.purse(1).pay(7).0));
-    for vouched in [&[][..], &[first], &[second, second], &[first, unrelated], &[first, unsettled]] {
+    for vouched in [&[][..], &[first], &[second, second], &[first, unrelated], &[first, unsettled]]
+    {
         assert_eq!(scene.passed(&child, vouched), None);
     }
     let grant = Grant::first_hand(None, scene.passed(&child, &[second, first]).unwrap());
@@ -228,7 +241,9 @@ fn a_word_backs_no_other_parent_no_higher_mark_and_no_stripped_copy() {
     let scene = Scene::new();
     for marks in sequences(&MARKS, 2) {
         let [word, claim] = [0, 1].map(|index| scene.version(marks[index]));
-        let is_implied = marks[0] == marks[1] || marks == [Mark::Saved, Mark::Passed(None)] || marks == [MARKS[5], MARKS[3]];
+        let is_implied = marks[0] == marks[1]
+            || marks == [Mark::Saved, Mark::Passed(None)]
+            || marks == [MARKS[5], MARKS[3]];
         assert_eq!(backs(&word, &claim), is_implied && word.is_marked(), "{marks:?}");
         assert!(!backs(&word, &SpendVersion { detail: Detail::Signature, ..claim }));
         assert!(!backs(&word, &SpendVersion { tx: TxId(Hash([1; 32])), ..claim }));
@@ -332,8 +347,11 @@ fn a_member_that_knows_a_rival_of_the_parent_neither_vouches_nor_marks_the_settl
     let vouches = scene.vouches(group, lock, &scene.signed(lock.key.address(), lock.tx, 5, true));
     assert!(Grant::settle(None, vouches.unwrap()).is_some());
     for own in MARKS.map(|mark| scene.version(mark)) {
-        let parents =
-            [own, SpendVersion { is_burnt: true, ..own }, SpendVersion { tx: TxId(Hash([1; 32])), ..own }];
+        let parents = [
+            own,
+            SpendVersion { is_burnt: true, ..own },
+            SpendVersion { tx: TxId(Hash([1; 32])), ..own },
+        ];
         let marks = parents.map(|it| Grant::settle(Some(it), vouches.unwrap()).is_some());
         let vouches = parents.map(|it| Pledge::vouch(&scene.keys[0], group, lock, it).is_some());
         assert_eq!([marks, vouches], [[true, false, false], [own.is_marked(), false, false]]);
@@ -344,7 +362,8 @@ fn a_member_that_knows_a_rival_of_the_parent_neither_vouches_nor_marks_the_settl
 fn another_lock_at_the_same_address_neither_burns_a_settle_nor_keeps_it_out() {
     let scene = Scene::new();
     let settle = Record::of_settle(lock(&scene.spend));
-    let marked = Record { held: settle.held.clone().with_mark(Mark::Passed(None)), ..settle.clone() };
+    let marked =
+        Record { held: settle.held.clone().with_mark(Mark::Passed(None)), ..settle.clone() };
     let other = Record { tx: TxId(Hash([1; 32])), ..marked.clone() };
     let expected = Merged { record: marked.clone(), aside: None };
     assert_eq!(merge(Some(marked.clone()), other.clone(), None), expected);

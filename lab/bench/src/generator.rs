@@ -1,4 +1,4 @@
-//! Load made of chains: each spend's parent is the chain's last one, which is saved by then.
+//! Load made of chains: each spend's parent is the chain's last one, which is settled by then.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use thistle_client::sync::Notify;
-use thistle_client::{Client, Error, Reading};
+use thistle_client::{Client, Error, Reading, Settled};
 use thistle_fleet::{Fleet, Side, thread_cpu};
-use thistle_money::{OneTimeKey, TxId};
-use thistle_protocol::Time;
+use thistle_money::{Lock, OneTimeKey, TxId};
+use thistle_protocol::{ShortCertificate, Time};
 
 use crate::Coin;
 
@@ -66,10 +66,13 @@ impl Meter {
     }
 }
 
+/// The end of a chain, with its parent's certificate, as a wallet that is online has it.
+type Tip = (Coin, Option<ShortCertificate>);
+
 /// What one thread keeps between phases.
 #[derive(Default)]
 struct Share {
-    idle: VecDeque<Coin>,
+    idle: VecDeque<Tip>,
     samples: Vec<Sample>,
     /// The part of the last phase for which the thread was on a processor.
     busy: f64,
@@ -94,7 +97,7 @@ impl Generator {
         let mut shares: Vec<Share> =
             (0..threads.clamp(1, chains)).map(|_| Share::default()).collect();
         for (coin, index) in coins.into_iter().zip((0..shares.len()).cycle()) {
-            shares[index].idle.push_back(coin);
+            shares[index].idle.push_back((coin, None));
         }
         let mut generator = Self { fleet: fleet.clone(), shares, meter: Default::default() };
         generator.meter.is_stopping.store(true, Ordering::Relaxed);
@@ -121,7 +124,7 @@ impl Generator {
         self.shares.iter().map(|share| share.busy).fold(0.0, f64::max)
     }
 
-    /// Reads back every spend that was saved, and counts any node that crashed.
+    /// Reads back every spend and settle that was saved, and counts any node that crashed.
     pub fn check(&mut self) -> Result<()> {
         self.on_each_thread(
             |_| Ok(()),
@@ -133,6 +136,16 @@ impl Generator {
                         .violation(format_args!("{} was saved, but reads {other:?}", sample.key)),
                 };
                 stream::iter(&share.samples).for_each_concurrent(READS_IN_FLIGHT, read).await;
+                let read_settle = async |&Sample { key, tx, .. }: &Sample| match client
+                    .is_settled(Lock { key, tx })
+                    .await
+                {
+                    Ok(true) => {}
+                    other => meter.violation(format_args!("the settle of {key} reads {other:?}")),
+                };
+                stream::iter(&share.samples)
+                    .for_each_concurrent(READS_IN_FLIGHT, read_settle)
+                    .await;
                 share
             },
         )?;
@@ -248,19 +261,25 @@ impl Chains {
         true
     }
 
-    async fn extend(&self, coin: &Coin, due: Time) -> Option<Coin> {
+    async fn extend(&self, (coin, parent): &Tip, due: Time) -> Option<Tip> {
         let (spend, next) = coin.pass_on(self.client.network().id(), 0);
         let describe = |error: &Error| {
             self.meter.violation(format_args!("the spend of {} failed: {error}", spend.key()))
         };
-        let written = self.client.write(&spend).await.inspect_err(describe).ok()?;
+        let parents = parent.iter().cloned().map(Some).collect();
+        let written =
+            self.client.write_with(&spend, parents, true).await.inspect_err(describe).ok()?;
+        let (saved_at, tx) = (self.client.now(), written.certificate.statement.tx);
+        let settled =
+            self.client.settle(Lock { key: spend.key(), tx }, Some(written.short), PATIENCE).await;
+        let settled = settled.and_then(Settled::saved).inspect_err(describe).ok()?;
         self.meter.saved.fetch_add(1, Ordering::Relaxed);
         self.share.borrow_mut().samples.push(Sample {
             key: spend.key(),
-            tx: written.certificate.statement.tx,
-            saved_at: self.epoch.1 + (self.client.now() - self.epoch.0),
-            saved_after: self.client.now() - due,
+            tx,
+            saved_at: self.epoch.1 + (saved_at - self.epoch.0),
+            saved_after: saved_at - due,
         });
-        Some(next)
+        Some((next, Some(settled.short)))
     }
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, Signature};
 use thistle_overlay::{GroupId, Position, Quorum, Stage};
 
-/// The version of the format.
-pub const VERSION: u32 = 1;
+/// The version of the format. Version 1 is of releases up to 0.4.0, which had no settles of locks.
+pub const VERSION: u32 = 2;
 
 /// One line. `Network` comes first; the others may come in any order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,10 @@ pub enum Event {
     Write(Box<Write>),
     /// A client made a quorum read.
     Read(Box<Read>),
+    /// A client wrote a settle, or read one.
+    Settle(Box<Settle>),
+    /// A client that knew only a settle's address waited there, and got its certificate.
+    Awaited { start_us: u64, address: Hash, tx: Hash, certificate: Certificate },
     /// A recipient without caches checked that `parents` are all valid spends of `tx`.
     Verify { start_us: u64, end_us: u64, tx: Hash, parents: Vec<PublicKey>, valid: bool },
     /// A short read found that a majority speaks for this spend.
@@ -84,6 +88,9 @@ pub struct Write {
     pub signature: Signature,
     /// Whether an honest wallet signed it.
     pub honest: bool,
+    /// Its settle was sent with it, so its acknowledgements are vouches.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_settle: bool,
     pub coin: Coin,
     /// The keys and amounts of all the transaction's inputs.
     pub inputs: Vec<(PublicKey, u64)>,
@@ -199,6 +206,44 @@ pub enum ReadResult {
     Burnt,
     /// No quorum answered.
     Unavailable,
+}
+
+/// One write or read of the settle of `key`'s spend in `tx`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "docs/history.md defines every field")]
+pub struct Settle {
+    pub client: u64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub far: bool,
+    pub start_us: u64,
+    pub end_us: u64,
+    pub key: PublicKey,
+    pub tx: Hash,
+    /// False for a read, which gets no vouches.
+    pub sent: bool,
+    pub result: SettleResult,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<Certificate>,
+}
+
+/// How the write or read of a settle ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SettleResult {
+    /// It is saved.
+    Saved,
+    /// A quorum vouched for it, so its parent is saved.
+    Vouched,
+    /// A quorum denied it.
+    Unsaved,
+    /// A quorum denied it, and its parent too.
+    Unpaid,
+    /// A quorum denied it, and its parent's key is burnt.
+    Burnt,
+    /// A quorum answered, and showed none of those.
+    Contested,
+    /// No quorum answered.
+    Unknown,
 }
 
 /// What can be done to nodes.

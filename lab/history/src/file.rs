@@ -24,7 +24,7 @@ pub enum HistoryError {
     #[error("line {0}: not a history event: {1}")]
     Malformed(usize, serde_json::Error),
     /// The history does not say what it is of.
-    #[error("line 1: a history must begin with a network event of version {VERSION}")]
+    #[error("line 1: a history must begin with a network event of version 1 to {VERSION}")]
     Header,
 }
 
@@ -44,7 +44,10 @@ pub fn check_lines(mut input: impl BufRead) -> Result<Verdict, HistoryError> {
         for event in events {
             match (&mut checker, event?) {
                 (Some(checker), event) => Checker::observe(checker, event),
-                (None, header @ Event::Network { version: VERSION, network, f, supply, .. }) => {
+                (
+                    None,
+                    header @ Event::Network { version: 1..=VERSION, network, f, supply, .. },
+                ) => {
                     checker.insert(Checker::new(network, f, supply)).observe(header);
                 }
                 (None, _) => return Err(HistoryError::Header),

@@ -9,8 +9,8 @@ mod record;
 
 pub use check::{BURN_LIMIT_US, Checker, REPAIR_LIMIT_US, Rule, Verdict, Violation};
 pub use event::{
-    Acknowledgement, Certificate, Coin, Event, FaultKind, Proof, Read, ReadResult, Roots, Sum,
-    VERSION, Write, WriteResult,
+    Acknowledgement, Certificate, Coin, Event, FaultKind, Proof, Read, ReadResult, Roots, Settle,
+    SettleResult, Sum, VERSION, Write, WriteResult,
 };
 pub use file::{HistoryError, check_lines};
 pub use record::Recorder;

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use thistle_client::{Error, Operation, Reading, Report};
+use thistle_client::{Error, Operation, Reading, Report, Settled};
 use thistle_money::{
     Body, BurnProof, Effect, Input, NetworkId, OneTimeKey, Source, Spend, Subtree, TxId,
 };
@@ -10,8 +10,8 @@ use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Network, Time};
 
 use crate::{
-    Acknowledgement, Certificate, Coin, Event, Read, ReadResult, Roots, Sum, VERSION, Write,
-    WriteResult,
+    Acknowledgement, Certificate, Coin, Event, Read, ReadResult, Roots, Settle, SettleResult, Sum,
+    VERSION, Write, WriteResult,
 };
 
 /// Records what one host's clients do.
@@ -63,7 +63,27 @@ impl Recorder {
             return;
         }
         match &report.operation {
-            Operation::Settle { .. } | Operation::ReadSettle { .. } => {}
+            Operation::Settle { tx, result } => {
+                let mut settle = self.settle(report, *tx, settle_result(result));
+                if let Ok(Settled::Saved(written)) = result {
+                    self.list(report.group, &mut sink);
+                    settle.certificate = Some(Self::certificate(report.end, &written.certificate));
+                }
+                sink(Event::Settle(Box::new(settle)));
+            }
+            Operation::ReadSettle { tx, is_saved } => {
+                let result = if *is_saved { SettleResult::Saved } else { SettleResult::Unsaved };
+                sink(Event::Settle(Box::new(self.settle(report, *tx, result))));
+            }
+            Operation::AwaitSettle { written } => {
+                self.list(report.group, &mut sink);
+                sink(Event::Awaited {
+                    start_us: report.start.0,
+                    address: written.certificate.statement.address.0,
+                    tx: written.certificate.statement.tx.0,
+                    certificate: Self::certificate(report.end, &written.certificate),
+                });
+            }
             Operation::Write { spend, tx, result, .. } => {
                 let mut write = self.write(report, spend, *tx, result.as_ref().err());
                 if let Ok(written) = result {
@@ -146,6 +166,7 @@ impl Recorder {
             tx: tx.0,
             signature: spend.signature,
             honest: report.label & Self::CHEAT == 0,
+            has_settle: matches!(report.operation, Operation::Write { has_settle: true, .. }),
             coin: Coin {
                 source: source.map(|summary| summary.id(self.network).0),
                 parents: source.iter().flat_map(|summary| &summary.keys).map(|key| key.0).collect(),
@@ -162,6 +183,20 @@ impl Recorder {
             cause,
             certificate: None,
             proof,
+        }
+    }
+
+    fn settle(&self, report: &Report<'_>, tx: TxId, result: SettleResult) -> Settle {
+        Settle {
+            client: report.label & !Self::CHEAT,
+            far: self.is_far,
+            start_us: report.start.0,
+            end_us: report.end.0,
+            key: report.key.0,
+            tx: tx.0,
+            sent: matches!(report.operation, Operation::Settle { .. }),
+            result,
+            certificate: None,
         }
     }
 
@@ -201,6 +236,17 @@ impl Recorder {
             tx: spend.map(|spend| spend.signed(self.network).tx.0),
             proof,
         }
+    }
+}
+
+fn settle_result(result: &Result<Settled, Error>) -> SettleResult {
+    match result {
+        Ok(Settled::Saved(_)) => SettleResult::Saved,
+        Ok(Settled::Vouched) => SettleResult::Vouched,
+        Ok(Settled::Unpaid) => SettleResult::Unpaid,
+        Ok(Settled::Burnt) => SettleResult::Burnt,
+        Ok(Settled::Contested { .. }) => SettleResult::Contested,
+        Err(_) => SettleResult::Unknown,
     }
 }
 

@@ -2,10 +2,10 @@
 
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use thistle_history::{
-    Acknowledgement, Certificate, Coin, Event, FaultKind, Proof, Read, ReadResult, Rule, VERSION,
-    Verdict, Write, WriteResult, check_lines,
+    Acknowledgement, Certificate, Coin, Event, FaultKind, Proof, Read, ReadResult, Rule, Settle,
+    SettleResult, VERSION, Verdict, Write, WriteResult, check_lines,
 };
-use thistle_money::{Address, NetworkId, Signed, TxId};
+use thistle_money::{Address, Lock, NetworkId, OneTimeKey, Signed, TxId};
 use thistle_overlay::{Group, Position, Quorum, Roster, Seat, Stage};
 use thistle_protocol::{Statement, position_of};
 
@@ -44,10 +44,11 @@ fn proof(name: &str, transactions: [&str; 2]) -> Proof {
 struct History(Vec<Event>);
 
 impl History {
-    /// Alice pays Bob 60 of her genesis 100 at second 1, and Bob settles at second 2.
+    /// Alice pays Bob 60 of her genesis 100 at second 1, and Bob spends it at second 2. It is a history
+    /// of release 0.4.0.
     fn good() -> Self {
         let mut events = vec![Event::Network {
-            version: VERSION,
+            version: 1,
             network: NETWORK.0,
             f: Quorum::default(),
             supply: 100,
@@ -65,6 +66,52 @@ impl History {
         history.0.push(Event::Credit { at_us: 3 * SECOND, wallet: 1, key: key("bob"), amount: 60 });
         history.read(4, "alice", ReadResult::Valid, Some("pay"));
         history
+    }
+
+    /// Alice's spend alone, in today's version.
+    fn unsettled() -> Self {
+        let mut history = Self::good();
+        history.0.retain(|it| matches!(it, Event::Network { .. } | Event::Roster { .. }));
+        let Event::Network { version, .. } = &mut history.0[0] else { unreachable!() };
+        *version = VERSION;
+        history.save(1, "alice", "pay", genesis(0, 100), &[("bob", 60), ("change", 40)]);
+        history
+    }
+
+    /// Someone writes a settle of Alice's key.
+    fn settle(&mut self, second: u64, transaction: &str, result: SettleResult) -> &mut Settle {
+        let (start_us, end_us) = (second * SECOND, second * SECOND + 1000);
+        let (address, group) = (lock(transaction), Group::new(nearest("alice", 7)));
+        let statement = Statement { address, tx: TxId(tx(transaction)), group: group.id() };
+        let signers = nodes().filter(|(seat, _)| group.contains(&seat.key)).take(5);
+        let acknowledgements = signers.map(|(_, it)| acknowledge(&it, statement, false)).collect();
+        let certificate = Certificate { at_us: end_us, group: group.id(), acknowledgements };
+        self.0.push(Event::Settle(Box::new(Settle {
+            client: 0,
+            far: false,
+            start_us,
+            end_us,
+            key: key("alice"),
+            tx: tx(transaction),
+            sent: true,
+            result,
+            certificate: (result == SettleResult::Saved).then_some(certificate),
+        })));
+        let Some(Event::Settle(settle)) = self.0.last_mut() else { unreachable!() };
+        settle
+    }
+
+    fn credit_bob(&mut self, second: u64, amount: u64) {
+        self.0.push(Event::Credit { at_us: second * SECOND, wallet: 1, key: key("bob"), amount });
+    }
+
+    /// Bob gets the certificate of Alice's settle by its address.
+    fn await_settle(&mut self, second: u64) {
+        let certificate =
+            self.settle(second, "pay", SettleResult::Saved).certificate.take().unwrap();
+        self.0.pop();
+        let (start_us, address) = (second * SECOND, lock("pay").0);
+        self.0.push(Event::Awaited { start_us, address, tx: tx("pay"), certificate });
     }
 
     fn save(
@@ -95,7 +142,8 @@ impl History {
             group: group.id(),
         };
         let signers = nodes().filter(|(seat, _)| group.contains(&seat.key)).take(5);
-        let acknowledgements = signers.map(|(_, secret)| acknowledge(&secret, statement)).collect();
+        let acknowledgements =
+            signers.map(|(_, secret)| acknowledge(&secret, statement, false)).collect();
         let (start_us, end_us) = (second * SECOND, second * SECOND + 1000);
         self.0.push(Event::Write(Box::new(Write {
             client: 0,
@@ -109,6 +157,7 @@ impl History {
             tx: tx(transaction),
             signature: Signed::new(NETWORK, statement.tx, &secret(name)).signature,
             honest: true,
+            has_settle: false,
             inputs: vec![(key(name), coin.amount)],
             coin,
             outputs: Some(outputs.iter().map(|(name, amount)| (key(name), *amount)).collect()),
@@ -175,6 +224,10 @@ impl History {
     }
 }
 
+fn lock(transaction: &str) -> Address {
+    Lock { key: OneTimeKey(key("alice")), tx: TxId(tx(transaction)) }.address()
+}
+
 fn genesis(index: u32, amount: u64) -> Coin {
     Coin { source: None, parents: Vec::new(), index, amount, path: Vec::new() }
 }
@@ -190,13 +243,13 @@ fn paid_by(transaction: &str, parent: &str, index: u32, amount: u64) -> Coin {
 }
 
 /// Signs it in a batch, so that the path is not empty.
-fn acknowledge(secret: &SecretKey, statement: Statement) -> Acknowledgement {
+fn acknowledge(secret: &SecretKey, statement: Statement, is_vouch: bool) -> Acknowledgement {
     let other = Statement { tx: TxId(tx("other")), ..statement };
-    let signed = thistle_protocol::Acknowledgement::sign_all(
+    let signed = thistle_protocol::Acknowledgement::sign_with_vouches(
         NETWORK,
         secret,
         Stage::FOUNDER,
-        &[statement, other],
+        &[(statement, is_vouch), (other, false)],
     )
     .remove(0);
     Acknowledgement {
@@ -210,7 +263,11 @@ fn acknowledge(secret: &SecretKey, statement: Statement) -> Acknowledgement {
 /// The spoilt history must break `rule` in the way named, in whatever order its lines come.
 #[track_caller]
 fn caught(rule: Rule, words: &str, spoil: impl FnOnce(&mut History)) {
-    let mut history = History::good();
+    caught_in(History::good(), rule, words, spoil);
+}
+
+#[track_caller]
+fn caught_in(mut history: History, rule: Rule, words: &str, spoil: impl FnOnce(&mut History)) {
     spoil(&mut history);
     for _ in 0..2 {
         let found = history.verdict().examples;
@@ -459,10 +516,78 @@ fn a_file_that_is_no_history_is_refused_with_its_line() {
     let header = serde_json::to_string(&History::good().0[0]).unwrap();
     for (text, words) in [
         (String::new(), "line 1: a history must begin"),
-        (header.replace("\"version\":1", "\"version\":2"), "line 1: a history must begin"),
+        (header.replace("\"version\":1", "\"version\":3"), "line 1: a history must begin"),
         (format!("{header}\n\n{{\"event\":\"write\"}}\n"), "line 3: not a history event"),
     ] {
         let message = check_lines(text.as_bytes()).unwrap_err().to_string();
         assert!(message.starts_with(words), "{message}");
     }
+}
+
+#[test]
+fn a_settled_payment_may_be_credited_and_spent_after_its_key_has_burnt() {
+    let mut history = History::unsettled();
+    history.settle(2, "pay", SettleResult::Unknown);
+    history.cheat(3);
+    history.read(4, "alice", ReadResult::Burnt, None);
+    history.settle(5, "cheat", SettleResult::Burnt);
+    history.await_settle(6);
+    history.credit_bob(7, 60);
+    history.spend_change();
+    for _ in 0..2 {
+        let verdict = history.verdict();
+        assert_eq!((verdict.examples, verdict.settles_saved), (Vec::new(), 1));
+        history.0[1..].reverse();
+    }
+}
+
+#[test]
+fn false_late_and_forgotten_settles_are_caught() {
+    use SettleResult::{Burnt, Saved, Unknown, Unpaid, Unsaved};
+    let caught =
+        |rule, words, spoil: fn(&mut History)| caught_in(History::unsettled(), rule, words, spoil);
+    caught(Rule::Certificate, "settled without", |it| {
+        it.settle(2, "pay", Saved).certificate = None
+    });
+    caught(Rule::Certificate, "too few", |it| {
+        it.settle(2, "pay", Saved).certificate.as_mut().unwrap().acknowledgements.pop();
+    });
+    caught(Rule::Certificate, "is false", |it| it.settle(2, "cheat", Saved).tx = tx("pay"));
+    caught(Rule::Certificate, "must vouch", |it| it.spend_change().has_settle = true);
+    caught(Rule::DoubleSpend, "2 spends", |it| {
+        it.cheat(2);
+        it.settle(3, "cheat", Saved);
+    });
+    caught(Rule::Parents, "was burnt", |it| {
+        it.read(2, "alice", ReadResult::Burnt, None);
+        it.settle(3, "pay", Saved);
+    });
+    caught(Rule::Parents, "was burnt", |it| {
+        it.read(2, "alice", ReadResult::Burnt, None);
+        it.settle(3, "pay", Unknown);
+        it.spend_change();
+    });
+    caught(Rule::Parents, "was missing", |it| _ = it.settle(0, "pay", Saved));
+    caught(Rule::Parents, "had no settle", |it| _ = it.spend_change());
+    caught(Rule::Parents, "nobody sent", |it| it.await_settle(2));
+    caught(Rule::Parents, "denied afterwards", |it| {
+        it.settle(2, "pay", Unknown);
+        it.spend_change();
+        it.settle(11, "pay", Unsaved);
+    });
+    caught(Rule::Durability, "and denied", |it| {
+        it.settle(2, "pay", Saved);
+        it.cheat(3);
+        it.settle(4, "pay", Burnt);
+    });
+    caught(Rule::Durability, "lacked", |it| _ = it.settle(2, "pay", Unpaid));
+    caught(Rule::Burn, "had not signed twice", |it| _ = it.settle(2, "pay", Burnt));
+    caught(Rule::Finality, "before its settles", |it| {
+        it.credit_bob(2, 60);
+        it.settle(3, "pay", Saved);
+    });
+    caught(Rule::Finality, "not its amount", |it| {
+        it.settle(2, "pay", Saved);
+        it.credit_bob(3, 61);
+    });
 }

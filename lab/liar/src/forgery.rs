@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use thistle_crypto::{SecretKey, hash};
-use thistle_money::{Address, Compact, Signed, Spend, TxId};
+use thistle_money::{Address, Compact, Hint, Lock, Signed, Spend, TxId};
 use thistle_overlay::{Position, Seat, Stage, Zone};
 use thistle_protocol::{Held, Mark, Record, ShortId, position_of};
 
@@ -12,13 +12,25 @@ use crate::{Scene, Tactic};
 /// How many offered spends a liar remembers.
 const MAX_OFFERS: usize = 256;
 
-/// A spend that some client tried to write. It was never checked.
+/// A spend or a settle that some client tried to write, or to rest a spend on. It was never checked.
 pub struct Offer {
     pub address: Address,
-    pub signed: Signed,
-    pub spend: Spend,
+    /// The key and its transaction.
+    pub lock: Lock,
+    /// `None` for a settle.
+    pub spend: Option<Spend>,
     /// Where its parents lie, and the transaction that it needs there.
     pub parents: Vec<(Address, TxId)>,
+}
+
+impl Offer {
+    pub fn of_settle(lock: Lock) -> Self {
+        Self { address: lock.address(), lock, spend: None, parents: Vec::new() }
+    }
+
+    fn signed(&self) -> Option<Signed> {
+        self.spend.as_ref().map(|spend| Signed { tx: self.lock.tx, signature: spend.signature })
+    }
 }
 
 /// The latest offers. They are the log that a forger shows to its neighbours.
@@ -26,11 +38,13 @@ pub struct Offer {
 pub struct Offers {
     latest: VecDeque<Offer>,
     pub count: u64,
+    /// The last hint, for any inbox.
+    pub hint: Option<Box<Hint>>,
 }
 
 impl Offers {
     pub fn add(&mut self, offer: Offer) {
-        if self.at(offer.address).is_some_and(|known| known.signed.tx == offer.signed.tx) {
+        if self.at(offer.address).is_some_and(|known| known.lock == offer.lock) {
             return;
         }
         if self.latest.len() == MAX_OFFERS {
@@ -47,7 +61,7 @@ impl Offers {
 
     /// That of `tx`, or else the last one made at `address`.
     pub fn of(&self, address: Address, tx: Option<ShortId>) -> Option<&Offer> {
-        let is_it = |offer: &&Offer| Some(ShortId::of(offer.signed.tx)) == tx;
+        let is_it = |offer: &&Offer| Some(ShortId::of(offer.lock.tx)) == tx;
         self.all_at(address).find(is_it).or(self.at(address))
     }
 
@@ -70,7 +84,10 @@ impl Offers {
 impl Scene<'_> {
     /// What the tactic has the liar say that it holds at `address`. Asked for `tx`, it has that too.
     pub(crate) fn false_record(&self, address: Address, tx: Option<ShortId>) -> Option<Record> {
-        let Offer { signed, spend, .. } = self.offers.of(address, tx)?;
+        let offer = self.offers.of(address, tx)?;
+        let (Some(spend), Some(signed)) = (&offer.spend, &offer.signed()) else {
+            return self.false_settle(offer.lock);
+        };
         let (held, rival) = match self.tactic {
             Tactic::ForgeSaved => {
                 // Stripped of its transaction, a spend still verifies.
@@ -78,12 +95,21 @@ impl Scene<'_> {
                 let forms = [spend.compact(), spend.compact(), stripped];
                 let source = spend.origin.summary.as_ref();
                 let source = source.filter(|_| !spend.inputs()[0].is_of_draw());
-                let fitting = Mark::Passed(source.map(|it| ShortId::of(it.id(self.network))));
-                let false_parent = Mark::Passed(Some(ShortId::of(signed.tx)));
-                let marks = [fitting, fitting, Mark::Saved, false_parent, Mark::Passed(None)];
+                let parent = source.map(|it| ShortId::of(it.id(self.network)));
+                let fitting = parent.map_or(Mark::Passed(None), Mark::AfterSettles);
+                let false_parent = Mark::AfterSettles(ShortId::of(signed.tx));
+                // The last would excuse an audit from looking for the settles.
+                let marks = [
+                    fitting,
+                    fitting,
+                    Mark::Saved,
+                    false_parent,
+                    Mark::Passed(None),
+                    Mark::Passed(parent),
+                ];
                 let held = Held::Bare(self.plot.pick(&address, &forms));
                 // Any but the last offer lies aside, as a further mark of a burnt key does.
-                let last = self.offers.at(address).map(|offer| offer.signed);
+                let last = self.offers.at(address).and_then(Offer::signed);
                 let rival = last.filter(|last| last.tx != signed.tx);
                 (held.with_mark(self.plot.pick(&signed.tx, &marks)), rival)
             }
@@ -96,7 +122,7 @@ impl Scene<'_> {
     }
 
     /// The same signature again, that signature on another id, or another key's on another id.
-    fn false_rival(&self, signed: &Signed) -> Signed {
+    pub(crate) fn false_rival(&self, signed: &Signed) -> Signed {
         let tx = TxId(hash("thistle/liar-rival", &signed.tx));
         let rivals =
             [*signed, Signed { tx, ..*signed }, Signed::new(self.network, tx, self.secret)];

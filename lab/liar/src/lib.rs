@@ -7,6 +7,7 @@ mod plot;
 mod replay;
 mod requests;
 mod roster;
+mod settles;
 mod vouches;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -113,9 +113,7 @@ impl Scene<'_> {
                 let spends = spends.iter().map(recall).map(Some).collect();
                 Answer::Recalled { since: Some(Stage::FOUNDER), spends }
             }
-            Query::Keep(records) => {
-                Answer::Kept(records.iter().map(|it| it.held.key().address()).collect())
-            }
+            Query::Keep(records) => Answer::Kept(records.iter().map(|it| it.address()).collect()),
         }
     }
 
@@ -123,8 +121,8 @@ impl Scene<'_> {
         let offers = self.offers.after(after);
         let asked =
             offers.filter(|it| cells.iter().any(|cell| cell.contains(position_of(&it.address))));
-        let entry = |&Offer { address, signed, .. }: &Offer| {
-            let tx = ShortId::of(signed.tx);
+        let entry = |&Offer { address, lock, .. }: &Offer| {
+            let tx = ShortId::of(lock.tx);
             let version = Item::Spend(self.false_record(address, Some(tx))?).version();
             let kind = self.plot.pick(&tx, &[Kind::Spend, Kind::Spend, Kind::Marked(tx)]);
             Some(Entry { key: Key { address, kind }, version })

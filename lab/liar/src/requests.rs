@@ -1,12 +1,10 @@
 //! Lies to clients, and to other nodes' parent checks. Each method returns whether it has dealt
 //! with the message. If not, the real node gets it.
 
-use thistle_money::Spend;
+use thistle_money::{Lock, Spend};
 use thistle_overlay::GroupId;
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{
-    Acknowledgement, Message, Refusal, Reply, Request, Stance, Statement, position_of,
-};
+use thistle_protocol::{Message, Refusal, Reply, Request, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Share};
 
 use crate::forgery::Offer;
@@ -62,10 +60,16 @@ impl Scene<'_> {
             Request::Write { spend, has_settle, .. } => {
                 return self.write(group, spend, *has_settle);
             }
-            Request::Settle { .. } => {
-                Reply::Settle { settle: Stance::Denies, parent: Stance::Denies }
+            Request::Settle { lock, vouches } => self.settle(group, *lock, vouches.is_some()),
+            Request::AwaitSettle(address) => {
+                let offer = self.offers.at(*address).or(self.offers.after(0).next())?;
+                Reply::Acknowledged(self.acknowledge((*address, offer.lock.tx), group, false))
             }
-            Request::AwaitSettle(_) | Request::Hint { .. } => return Some(Vec::new()),
+            Request::Hint { hint, .. } => {
+                self.offers.hint = Some(hint.clone());
+                return Some(Vec::new());
+            }
+            Request::RosterSum => Reply::RosterSum(self.plot.roll(&id).into()),
             Request::Read(address) => {
                 Reply::Record(self.false_record(*address, None).map(Box::new))
             }
@@ -86,12 +90,15 @@ impl Scene<'_> {
             | Request::Post { .. }
             | Request::Clear(..) => Reply::Done,
             Request::List { .. } => {
-                Reply::NoteIds { ids: Vec::new(), more: false, notes: Vec::new() }
+                let none = Reply::NoteIds { ids: Vec::new(), more: false, notes: Vec::new() };
+                // It is stale, or another wallet's.
+                let hint = self.offers.hint.clone().map(Reply::Hint);
+                return Some([none].into_iter().chain(hint).collect());
             }
             Request::Take { .. } => Reply::Notes(Vec::new()),
             Request::Scan { prefix, .. } => {
                 let sealed_in = Some(self.roster.zone(prefix.first()).digest());
-                Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in }
+                Reply::Scanned { records: self.false_scan(*prefix), resume_after: None, sealed_in }
             }
             Request::HasSeat(key) => Reply::HasSeat(self.roster.get(key).is_none()),
             Request::SeatAt(position) => {
@@ -100,11 +107,7 @@ impl Scene<'_> {
             }
             Request::StandingAside(_) => Reply::Seats(self.roster.idle().to_vec()),
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
-            Request::Locate(_)
-            | Request::Payout
-            | Request::Introduce
-            | Request::Accuse(_)
-            | Request::RosterSum => {
+            Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {
                 return None;
             }
         };
@@ -113,28 +116,20 @@ impl Scene<'_> {
 
     fn write(&mut self, group: GroupId, spend: &Spend, has_settle: bool) -> Option<Vec<Reply>> {
         let (address, signed) = (spend.address(), spend.signed().ok()?);
-        let parents = spend.origin.summary.iter().flat_map(|summary| {
-            let tx = summary.id(self.network);
-            summary.keys.iter().map(move |key| (key.address(), tx))
-        });
-        self.offers.add(Offer {
-            address,
-            signed,
-            spend: spend.clone(),
-            parents: parents.collect(),
-        });
+        let lock = Lock { key: spend.key, tx: signed.tx };
+        let is_draw = spend.inputs()[0].is_of_draw();
+        let locks = spend.origin.locks(self.network);
+        let place = |it: &Lock| (if is_draw { it.key.address() } else { it.address() }, it.tx);
+        let parents = locks.iter().map(place).collect();
+        for settle in locks.into_iter().filter(|_| !is_draw).chain(has_settle.then_some(lock)) {
+            self.offers.add(Offer::of_settle(settle));
+        }
+        self.offers.add(Offer { address, lock, spend: Some(spend.clone()), parents });
         if let Some(proof) = self.false_record(address, None).and_then(|record| record.burn_proof())
         {
             return Some(vec![Reply::Burnt(Box::new(proof))]);
         }
-        let statement = Statement { address, tx: signed.tx, group };
-        let mut signed = Acknowledgement::sign_with_vouches(
-            self.network,
-            self.secret,
-            self.own_stage(),
-            &[(statement, has_settle)],
-        );
-        Some(vec![Reply::Acknowledged(Box::new(signed.remove(0)))])
+        Some(vec![Reply::Acknowledged(self.acknowledge((address, signed.tx), group, has_settle))])
     }
 }
 

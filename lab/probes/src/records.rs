@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use thistle_client::Host;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 use thistle_money::{
-    Address, BurnProof, Compact, GenesisTree, NOTE_BYTES, Note, Spend, WalletKeys,
+    Address, BurnProof, Compact, GenesisTree, NOTE_BYTES, Note, Payee, Spend, WalletKeys,
 };
 use thistle_protocol::{Machine, Message, Network, Reply, Request, Time};
 
@@ -91,13 +91,21 @@ fn opens_as_note(contents: &[u8]) -> bool {
     let Ok(received) = SAMPLES.keys.view().open(&note, SAMPLES.network.genesis()) else {
         return false;
     };
-    let settle = SAMPLES
-        .keys
-        .view()
-        .settle(SAMPLES.network.id(), &received.coin, received.version)
-        .expect("what opens can be settled");
-    let spend = SAMPLES.keys.sign(&settle.assembled, &received.coin).expect("the key is ours");
-    spend.verify(SAMPLES.network.genesis()).expect("the settle is valid");
+    let (network, view, coin) = (SAMPLES.network.id(), SAMPLES.keys.view(), received.coin);
+    let assembled = match view
+        .collection(network, &coin, received.version)
+        .expect("what opens can be collected")
+    {
+        Some(collection) => collection.assembled,
+        None => {
+            let (coins, payees) = (std::slice::from_ref(&coin), [Payee::Own(coin.input.amount)]);
+            view.pay(network, coins, &payees, &Hash::default())
+                .expect("what opens can be spent")
+                .assembled
+        }
+    };
+    let spend = SAMPLES.keys.sign(&assembled, &coin).expect("the key is ours");
+    spend.verify(SAMPLES.network.genesis()).expect("the spend is valid");
     true
 }
 

@@ -30,7 +30,7 @@ fn audit(world: &mut World) -> Audit {
 fn write(world: &mut World, spend: Spend) {
     let id = world.add_client();
     let client = world.client(id);
-    world.block_on(id, async move { client.write(&spend).await }).unwrap();
+    world.block_on(id, async move { client.write_and_settle(&spend).await }).unwrap();
 }
 
 /// Three members tell the other four, as they compare records, that `forged` is saved.
@@ -123,7 +123,7 @@ fn of_two_marked_spends_of_a_burnt_key_the_audit_takes_the_one_that_a_child_name
             let id = world.add_client();
             world.cut(&[id], &nodes[..2]);
             let client = world.client(id);
-            world.block_on(id, async move { client.write(&spend).await }).unwrap();
+            world.block_on(id, async move { client.write_and_settle(&spend).await }).unwrap();
         }
         world.corrupt(nodes[6], plot.only(tactic));
         offer(&mut world, nodes[6]);

@@ -223,7 +223,7 @@ fn write_chains(seed: u64, hosts: u32) {
             for name in u64::from(index + 1) << 32.. {
                 let (spend, next) = purse.pay(name);
                 let client = client.wanted_since(client.now());
-                while client.write(&spend).await.is_err() {}
+                while client.write_and_settle(&spend).await.is_err() {}
                 saved.update(|count| count + 1);
                 purse = next;
             }
@@ -245,7 +245,7 @@ fn drain(seed: u64, writes: u32) {
     let child = |index| {
         let (parent, coin) = world.purse(index).pay(u64::from(10_000 + index));
         let client = world.client(host);
-        world.block_on(host, async move { client.write(&parent).await }).unwrap();
+        world.block_on(host, async move { client.write_and_settle(&parent).await }).unwrap();
         coin.pay(u64::from(20_000 + index)).0
     };
     let children = Vec::from_iter((0..writes).map(child));

@@ -8,7 +8,6 @@ use thistle_protocol::Message;
 use thistle_store::MemoryStore;
 use thistle_world::{Id, Verdict};
 
-use crate::hasty_losses::HastyLosses;
 use crate::trial::Trial;
 
 #[derive(Default)]
@@ -18,7 +17,6 @@ pub struct Churn {
     pub backups: BTreeMap<Id, MemoryStore>,
     pub retiring: BTreeSet<Id>,
     pub gone: BTreeSet<Id>,
-    pub hasty: HastyLosses,
     /// How many incarnations each node had had when it left unannounced.
     left_after: BTreeMap<Id, u32>,
 }
@@ -93,9 +91,6 @@ impl Trial {
             self.churn.retiring.remove(&id);
             self.churn.backups.remove(&id);
             self.oracle.absolve(id);
-            if let Some(seat) = self.world.roster().get(&self.world.peer(id).key) {
-                self.oracle.marks.note_empty_disk(id, seat.stage);
-            }
             self.outcome.tally.add("heirs", 1);
             self.world.inherit(id);
             self.oracle.change_disk(id, self.world.node(id).expect("it has just started"));
@@ -187,11 +182,6 @@ impl Trial {
     pub fn replace_disk(&mut self, id: Id, disk: MemoryStore) {
         self.premise.add_loss(id);
         self.oracle.absolve(id);
-        if thistle_membership::has_run(&disk) == Ok(false)
-            && let Some(seat) = self.world.roster().get(&self.world.peer(id).key)
-        {
-            self.oracle.marks.note_empty_disk(id, seat.stage);
-        }
         self.start_on(id, disk);
     }
 
@@ -280,18 +270,11 @@ impl Trial {
     }
 
     pub fn forgive_if_whole(&mut self) {
-        let has_losses = self.premise.has_losses();
-        if (has_losses || self.churn.hasty.is_any_recent())
-            && self.unsettled().is_none()
-            && self.unreplicated().is_none()
+        if self.premise.has_losses() && self.unsettled().is_none() && self.unreplicated().is_none()
         {
-            let lost = self.world.nodes().into_iter().filter(|id| self.premise.is_lost(*id));
-            self.churn.hasty.forgive(self.world.now(), lost);
-            if has_losses {
-                self.world.trace(format_args!("the network is whole"));
-                self.premise.forgive(&self.world);
-                self.oracle.marks.make_firm(self.shape.quorum);
-            }
+            self.world.trace(format_args!("the network is whole"));
+            self.premise.forgive(&self.world);
+            self.oracle.marks.make_firm(self.shape.quorum);
         }
     }
 }

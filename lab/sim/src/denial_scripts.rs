@@ -178,7 +178,7 @@ impl Trial {
         Ok(spend)
     }
 
-    fn put_out(&mut self, id: Id) -> Checked {
+    pub fn put_out(&mut self, id: Id) -> Checked {
         let left = self.eviction(id);
         self.announce(&[left], &[])
     }

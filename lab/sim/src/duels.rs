@@ -11,15 +11,15 @@ use thistle_money::{
     Address, Amount, Delivery, Effect, Note, OneTimeKey, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::GroupId;
-use thistle_protocol::replication::Word;
-use thistle_protocol::{Message, Record, Request, ShortId, position_of};
+use thistle_protocol::{Message, Request, ShortCertificate, position_of};
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
 use crate::failure::{Checked, require};
+use crate::forging::lock_of;
 use crate::journal::Journal;
-use crate::oracle::record;
-use crate::recovery::REPAIR_LIMIT;
+use crate::oracle::{record, settle_in};
+use crate::recovery::{BURN_LIMIT, REPAIR_LIMIT};
 use crate::trial::Trial;
 use crate::weather::Kinds;
 
@@ -37,8 +37,6 @@ struct Half {
     child: Spend,
     /// For a wallet that it pays, until it is posted.
     note: Option<(usize, Note)>,
-    /// That wallet's owner, and the key that it is paid at.
-    bait: Option<(usize, OneTimeKey)>,
 }
 
 pub struct Duel {
@@ -79,7 +77,9 @@ impl Trial {
             if self.random.random_ratio(1, 3) {
                 let ((spend, paid), client) = (purse.pay(self.random.random()), client.clone());
                 *purse = paid;
-                writes.push(client.clone().spawn(async move { client.write(&spend).await }));
+                writes.push(
+                    client.clone().spawn(async move { client.write_and_settle(&spend).await }),
+                );
             }
         }
         self.wait_until("unavailable", REPAIR_LIMIT, |_| {
@@ -116,83 +116,25 @@ impl Trial {
         self.duels.open.iter().filter(is_conflict).map(|duel| duel.key).collect()
     }
 
-    /// How many of a cheat's payments to `owner` no reader can tell from final ones. The payer's key is
-    /// burnt, too few honest members have marked the settle for that to spread, and with the liars they
-    /// leave no majority to deny it, in its present group or in one that gave the mark.
-    pub fn undecidable_baits(&self, owner: usize) -> u64 {
-        let (quorum, burnt) = (self.world.network().quorum(), self.conflicts());
-        // A node that has retired has said all that it had.
-        let is_unheard = |id: Id| {
-            self.world.is_lying(id) || !self.world.is_running(id) && !self.world.has_retired(id)
-        };
-        let is_undecidable = |address: Address| {
-            let is_marked = |id: Id| {
-                let held = self.world.node(id).and_then(|node| record(node, address));
-                held.is_some_and(|held| held.is_marked())
-            };
-            let is_marker = |id: &&Id| !self.premise.is_liar(**id) && is_marked(**id);
-            // One that the premise counts as a liar for its old disk or its copy answers truly.
-            let may_not_deny = |id: &&Id| {
-                self.world.is_lying(**id) || !self.world.is_running(**id) || is_marked(**id)
-            };
-            let (group, faults) = (self.world.group(address), quorum.faults());
-            let is_word_held = |tx, speaker| self.is_word_held(address, tx, speaker);
-            (1..=faults).contains(&group.iter().filter(is_marker).count())
-                && group.iter().filter(may_not_deny).count() > faults
-                || self.oracle.marks.is_undecidable(address, quorum, is_unheard, is_word_held)
-                || self.churn.hasty.undecidable.contains(&address)
-        };
-        let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
-        let posted = duels.flat_map(|duel| &duel.halves).filter(|half| half.note.is_none());
-        let baits = posted.filter_map(|half| half.bait);
-        baits.filter(|(to, key)| *to == owner && is_undecidable(key.address())).count() as u64
-    }
-
-    /// Whether a member at `address` holds the word of `speaker` for a mark of `tx`.
-    fn is_word_held(&self, address: Address, tx: TxId, speaker: Id) -> bool {
-        let word = Word { tx: ShortId::of(tx), speaker: self.world.peer(speaker).key };
-        let mut members =
-            self.world.group(address).into_iter().filter_map(|id| self.world.node(id));
-        members.any(|node| matches!(node.item(&word.key(address)), Ok(Some(_))))
-    }
-
-    /// Notes the cheats' payments that [hasty losses](crate::hasty_losses) have left undecidable.
-    pub fn note_hasty_losses(&mut self) {
-        if !self.churn.hasty.is_any_recent() || !self.premise.has_losses() {
-            return;
-        }
-        let (roster, quorum) = (self.world.roster(), self.shape.quorum);
-        let is_undecidable = |address: &Address| {
-            let (group, position) = (self.world.group(*address), position_of(address));
-            let distance = |id: &Id| {
-                roster.get(&self.world.peer(*id).key).map(|seat| seat.position.distance(position))
-            };
-            let radius = group.last().and_then(distance);
-            // The group as it was before the recent losses.
-            let mut earlier = self.world.nodes();
-            earlier.retain(|id| {
-                group.contains(id)
-                    || (self.churn.hasty.is_recent(*id) || self.premise.is_lost(*id))
-                        && distance(id).is_some_and(|it| Some(it) < radius)
+    /// Whatever a cheat has signed since, its final payments can be spent, by a client that knows only the seeds.
+    pub fn spend_final_halves(&mut self) -> Checked {
+        let client = self.world.client(self.duels.honest_client).cold();
+        let halves = self.duels.open.iter().flat_map(|duel| &duel.halves);
+        let spend = |half: &Half| {
+            let (client, child) = (client.clone(), half.child.clone());
+            let write = client.clone().spawn(async move {
+                while client.write_and_settle(&child).await.is_err() {
+                    client.sleep(Duration::from_secs(1)).await;
+                }
             });
-            earlier.sort_by_key(distance);
-            earlier.truncate(quorum.size());
-            let is_unheard = |id: &&Id| {
-                self.world.is_lying(**id)
-                    || self.premise.is_lost(**id)
-                    || self.churn.hasty.is_recent(**id)
-            };
-            let held = group.iter().find_map(|id| record(self.world.node(*id)?, *address));
-            let has_spoken = |id: &Id| {
-                let is_held = |it: &Record| self.is_word_held(*address, it.tx, *id);
-                self.world.is_lying(*id) && held.as_ref().is_some_and(is_held)
-            };
-            earlier.iter().any(has_spoken)
-                && earlier.iter().filter(is_unheard).count() > quorum.faults()
+            (half.tx, write)
         };
-        let baits = self.duels.open.iter().flat_map(|duel| &duel.halves).filter_map(|it| it.bait);
-        let found = Vec::from_iter(baits.map(|(_, key)| key.address()).filter(is_undecidable));
-        self.churn.hasty.undecidable.extend(found);
+        let writes = Vec::from_iter(halves.filter(|it| self.oracle.is_final(it.tx)).map(spend));
+        self.outcome.tally.add("final_halves", writes.len() as u64);
+        self.wait_until("frozen", BURN_LIMIT, |_| {
+            let (tx, _) = writes.iter().find(|(_, write)| !write.is_finished())?;
+            Some(format!("{tx} is final, and its output cannot be spent"))
+        })
     }
 
     fn sign_half(&mut self, purses: &[Purse]) -> Half {
@@ -213,7 +155,6 @@ impl Trial {
             self.random.random(),
             delivery.as_ref().map(|(_, delivery)| delivery.input().output()),
         );
-        let baited = delivery.as_ref().map(|(owner, delivery)| (*owner, delivery.input().key));
         let rest = Amount(total - bait.map_or(0, |bait| bait.amount.0));
         let effect = Effect::Pay([Purse::output(name, rest)].into_iter().chain(bait).collect());
         let assembled = Transaction { inputs, effect }.assemble(network).expect("the sums agree");
@@ -229,7 +170,6 @@ impl Trial {
             spends: purses.iter().map(|purse| purse.sign(&assembled)).collect(),
             child,
             note,
-            bait: baited,
         }
     }
 
@@ -265,6 +205,21 @@ impl Trial {
         duel.halves.each_ref().map(|half| half.spends[0].clone())
     }
 
+    /// The same with a second input in the first half, whose spends it returns.
+    pub fn sign_scripted_merge(&mut self) -> Vec<Spend> {
+        let purses = [self.scripted_purse(), self.scripted_purse()];
+        self.sign_duel(&purses);
+        let duel = self.duels.open.last_mut().expect("it has just been signed");
+        duel.is_ambush = false;
+        duel.halves[0].spends.clone()
+    }
+
+    /// Tells the wallet that the latest first half pays.
+    pub fn post_scripted_note(&mut self) {
+        let note = self.duels.open.last_mut().and_then(|duel| duel.halves[0].note.take());
+        self.post(note);
+    }
+
     /// Signs a key twice, and saves the first half with as few honest members as can be.
     pub fn open_duel(&mut self) -> Option<()> {
         let rest = self.duels.purses.len().checked_sub(PURSES_PER_DUEL)?;
@@ -283,7 +238,7 @@ impl Trial {
             self.random.random_range(0..=enough)
         });
         told.iter().for_each(|id| self.offer(*id, &spend));
-        self.offer_to_some(&spend, 0);
+        self.some_members(key.address(), 0).into_iter().for_each(|id| self.offer(id, &spend));
         if self.random.random_bool(0.8) {
             self.silence(told);
         }
@@ -322,18 +277,32 @@ impl Trial {
         sealed.map(|(id, _)| id).collect()
     }
 
+    /// Sends `spend` with its settle, and no certificates.
     pub fn offer(&mut self, to: Id, spend: &Spend) {
-        let body = Request::Write {
-            spend: Box::new(spend.clone()),
-            parents: Vec::new(),
-            has_settle: self.random.random(),
-        };
+        self.offer_with(to, spend, Vec::new(), !self.is_withheld(spend));
+    }
+
+    /// Whether the cheat sends the settle of `spend` only by itself, which may be after the burn.
+    fn is_withheld(&self, spend: &Spend) -> bool {
+        self.shape.script.is_none() && spend.key.0.0[0].is_multiple_of(3)
+    }
+
+    pub fn offer_with(
+        &mut self,
+        to: Id,
+        spend: &Spend,
+        parents: Vec<Option<ShortCertificate>>,
+        has_settle: bool,
+    ) {
         self.journal.offer(&self.world, spend);
-        self.request(to, body);
+        self.request(to, Request::Write { spend: Box::new(spend.clone()), parents, has_settle });
     }
 
     /// Sends one request from a cheat, which knows what each node believes.
     pub fn request(&mut self, to: Id, body: Request) {
+        if let Some(lock) = settle_in(&body) {
+            self.journal.begin_settle(self.world.now(), lock);
+        }
         let position = position_of(&body.address());
         let sealed = self.world.node(to).and_then(|node| node.sealed_group(position));
         let group = sealed.map_or(GroupId::NONE, |group| group.id());
@@ -371,7 +340,7 @@ impl Trial {
         Some(&mut self.duels.open[index].halves[usize::from(self.random.random_ratio(1, 3))])
     }
 
-    /// Offers a half to a few nodes, members or not.
+    /// Offers a half to a few nodes, members or not, and perhaps its settle too.
     pub fn offer_by_hand(&mut self) -> Option<()> {
         let spend = self.some_half()?.spends[0].clone();
         let mut nodes = if self.random.random_bool(0.8) {
@@ -380,7 +349,10 @@ impl Trial {
             self.world.nodes()
         };
         nodes.retain(|_| self.random.random_bool(0.4));
-        nodes.into_iter().for_each(|id| self.offer(id, &spend));
+        nodes.iter().for_each(|id| self.offer(*id, &spend));
+        if self.random.random() {
+            nodes.iter().for_each(|id| self.offer_settle(*id, lock_of(&spend)));
+        }
         Some(())
     }
 
@@ -398,7 +370,16 @@ impl Trial {
         let cheat = self.duels.cheats[self.random.random_range(0..2)];
         let client = self.some_client(cheat).with_label(Recorder::CHEAT);
         self.journal.offer(&self.world, &spend);
-        client.clone().spawn(async move { client.write(&spend).await });
+        if self.is_withheld(&spend) {
+            client.clone().spawn(async move { client.write(&spend).await });
+            return;
+        }
+        for lock in
+            spend.origin.locks(self.world.network().id()).into_iter().chain([lock_of(&spend)])
+        {
+            self.journal.begin_settle(self.world.now(), lock);
+        }
+        client.clone().spawn(async move { client.write_and_settle(&spend).await });
     }
 
     /// Writes a half as a wallet would, and tells the wallet that it pays.
@@ -407,12 +388,16 @@ impl Trial {
         let (spends, note) = (half.spends.clone(), half.note.take());
         let count = self.random.random_range(1..=spends.len());
         spends.into_iter().take(count).for_each(|spend| self.write(spend));
+        self.post(note);
+        Some(())
+    }
+
+    fn post(&mut self, note: Option<(usize, Note)>) {
         if let Some((owner, note)) = note {
             let (client, inbox) =
                 (self.world.client(self.duels.cheats[1]), self.owners.inbox(owner, &self.world));
             client.clone().spawn(async move { client.post(inbox, &note).await });
         }
-        Some(())
     }
 
     /// Spends an output of a half, whatever has become of that half.
@@ -425,16 +410,20 @@ impl Trial {
     /// The same, straight to each member and to the liars.
     pub fn offer_child_by_hand(&mut self) -> Option<()> {
         let child = self.some_half()?.child.clone();
-        self.offer_to_some(&child, usize::MAX);
+        for id in self.some_members(child.address(), usize::MAX) {
+            self.offer_certified(id, &child);
+        }
         Some(())
     }
 
-    /// Has a few members mark a child of the latest first half, and burns its parent as they do.
-    pub fn strand_child(&mut self) -> Option<()> {
+    /// Has a few members mark the settle of the latest first half, and burns its parent as they do.
+    pub fn strand_settle(&mut self) -> Option<()> {
         let [first, second] = &self.duels.open.last()?.halves;
-        let (child, rival) = (first.child.clone(), second.spends[0].clone());
+        let (lock, rival) = (lock_of(&first.spends[0]), second.spends[0].clone());
         let count = self.random.random_range(1..=self.shape.quorum.witnesses());
-        self.offer_to_some(&child, count);
+        self.some_members(lock.address(), count)
+            .into_iter()
+            .for_each(|id| self.offer_settle(id, lock));
         let (client, pause) = (self.world.client(self.duels.cheats[0]), self.shape.links.delay * 5);
         self.journal.offer(&self.world, &rival);
         client.clone().spawn(async move {
@@ -444,20 +433,22 @@ impl Trial {
         Some(())
     }
 
-    /// Offers `spend` to `count` honest members, and to the liars.
-    fn offer_to_some(&mut self, spend: &Spend, count: usize) {
-        let mut nodes = self.sealed_at(spend.address());
+    /// `count` honest members, and the liars.
+    fn some_members(&mut self, address: Address, count: usize) -> Vec<Id> {
+        let mut nodes = self.sealed_at(address);
         nodes.shuffle(&mut self.random);
         nodes.truncate(count);
         nodes.extend(self.world.nodes().into_iter().filter(|id| self.world.is_lying(*id)));
-        nodes.into_iter().for_each(|id| self.offer(id, spend));
+        nodes
     }
 
-    /// Makes a quorum read, for the history.
+    /// Makes quorum reads of a key and of a settle, for the history.
     pub fn read(&mut self) -> Option<()> {
-        let key = self.duels.open.choose(&mut self.random)?.key;
+        let lock = lock_of(&self.duels.open.choose(&mut self.random)?.halves[0].spends[0]);
         let client = self.some_client(self.duels.honest_client);
-        client.clone().spawn(async move { client.read(key).await });
+        client
+            .clone()
+            .spawn(async move { (client.read(lock.key).await, client.is_settled(lock).await) });
         Some(())
     }
 }

@@ -23,8 +23,17 @@ impl Failure {
 
     /// Whether something failed to happen, as opposed to something wrong happening.
     pub fn is_of_progress(&self) -> bool {
-        ["slow_burn", "stuck", "unrepaired", "stale_hole", "unavailable", "unpaid", "balance"]
-            .contains(&self.check.as_str())
+        [
+            "slow_burn",
+            "stuck",
+            "unrepaired",
+            "stale_hole",
+            "unavailable",
+            "frozen",
+            "unpaid",
+            "balance",
+        ]
+        .contains(&self.check.as_str())
     }
 }
 

@@ -18,7 +18,7 @@ use crate::trial::Trial;
 const JUNK: usize = 2100;
 
 /// The others have saved a spend. The last honest member can only check parents, and gets a rival
-/// once the parent has burnt. Whatever it answers, the key must burn.
+/// once the parent's key has burnt. Whatever it answers, the key must burn.
 pub fn orphaned_half(trial: &mut Trial) -> Checked {
     let purse = trial.scripted_purse();
     let (loner, rival, cut) = trial.rival_for_loner(&purse)?;
@@ -71,8 +71,7 @@ impl Trial {
     fn rival_for_loner(&mut self, purse: &Purse) -> Checked<(Id, Spend, Filter)> {
         let ((parent, coin), liar) = (purse.pay(1), self.cast_liar());
         self.set_tactic(Tactic::Honest);
-        self.offer_to_group(&parent);
-        self.run_for(SCENE / 5)?;
+        self.save_and_settle(&parent)?;
         let mut group = self.world.group(coin.key().address());
         let loner = group.remove(usize::from(group[0] == liar));
         let cut = self.cut_off(loner, false);

@@ -8,12 +8,13 @@ use std::time::Duration;
 use thistle_client::{Error, Operation, Report};
 use thistle_crypto::PublicKey;
 use thistle_history::{Checker, Event, FaultKind, Recorder};
-use thistle_money::Spend;
+use thistle_money::{Lock, Spend};
 use thistle_overlay::{Prefix, Roster, Stage};
 use thistle_protocol::{Message, Network, Request, Time};
 use thistle_world::{Id, Verdict, World};
 
 use crate::failure::{Checked, require};
+use crate::oracle::settle_in;
 
 /// A shared handle on one trial's history.
 #[derive(Clone)]
@@ -52,15 +53,22 @@ impl Journal {
         world.host(client).observe(move |report| journal.record(report));
     }
 
-    /// Records each spend as a wallet's machine first sends it, since a crash would hide the write.
+    /// Records each spend and settle as a wallet's machine first sends it, since a crash would hide the write.
     pub fn overhear(&self, world: &mut World, wallet: Id) {
         let (journal, mut seen) = (self.clone(), BTreeSet::new());
+        let mut settles = BTreeSet::new();
         world.filter(move |envelope| {
             if let Message::Request { body: Request::Write { spend, .. }, .. } = &envelope.message
                 && envelope.from == wallet
                 && seen.insert(spend.signature)
             {
                 journal.begin_write(envelope.sent_at, spend, 0);
+            }
+            if let Message::Request { body, .. } = &envelope.message
+                && envelope.from == wallet
+                && let Some(lock) = settle_in(body).filter(|lock| settles.insert(*lock))
+            {
+                journal.begin_settle(envelope.sent_at, lock);
             }
             Verdict::Pass
         });
@@ -69,6 +77,13 @@ impl Journal {
     /// Records that a cheat offers `spend`, and may not wait for the answer.
     pub fn offer(&self, world: &World, spend: &Spend) {
         self.begin_write(world.now(), spend, Recorder::CHEAT);
+    }
+
+    /// Records that someone sends a settle, and may not wait for the answer.
+    pub fn begin_settle(&self, now: Duration, Lock { key, tx }: Lock) {
+        let now = Time(now.as_micros() as u64);
+        let operation = Operation::Settle { tx, result: &Err(Error::Unknown) };
+        self.record(&Report { label: 0, key, start: now, end: now, group: None, operation });
     }
 
     fn begin_write(&self, now: Duration, spend: &Spend, label: u64) {

@@ -113,6 +113,7 @@ impl Trial {
         });
 
         self.read_every_duel(&conflicts)?;
+        self.spend_final_halves()?;
         self.finish_payments()
     }
 

@@ -29,16 +29,20 @@ use crate::loss_scripts::{
     busy_and_deaf, crashed_out, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster,
     short_outage,
 };
-use crate::owners::scripts::{lost_collector, lost_teller, rival_copies};
+use crate::owners::scripts::{half_paid, lost_collector, lost_teller, rival_copies, slow_payer};
 use crate::recovery::REPAIR_LIMIT;
+use crate::settle_scripts::{
+    burn_after_settle, inherited_settle, late_settle, parked_settle, refused_settle, stale_roster,
+    stolen_keys,
+};
 use crate::ticket_scripts::{
     burnt_draw, forgotten_dealers, late_escrow, own_dealers, rival_draws, second_pick, stale_draw,
     unaware_holder, unpaid_draw,
 };
 use crate::trial::Trial;
 use crate::vouch_scripts::{
-    denied_spend, false_copies, half_vouched, late_child, repeated_vouch, split_vouches,
-    strangers_vouch, unsynced_vouch,
+    denied_spend, false_copies, half_vouched, repeated_vouch, split_vouches, strangers_vouch,
+    unsynced_vouch,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -102,7 +106,15 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "strangers-vouch", cast: 5, liar: 4, play: strangers_vouch },
     Script { name: "repeated-vouch", cast: 4, liar: 3, play: repeated_vouch },
     Script { name: "split-vouches", cast: 5, liar: 2, play: split_vouches },
-    Script { name: "late-child", cast: 4, liar: 3, play: late_child },
+    Script { name: "late-settle", cast: 4, liar: 3, play: late_settle },
+    Script { name: "parked-settle", cast: 4, liar: 3, play: parked_settle },
+    Script { name: "burn-after-settle", cast: 4, liar: 3, play: burn_after_settle },
+    Script { name: "inherited-settle", cast: 5, liar: 3, play: inherited_settle },
+    Script { name: "refused-settle", cast: 4, liar: 3, play: refused_settle },
+    Script { name: "stolen-keys", cast: 6, liar: 3, play: stolen_keys },
+    Script { name: "stale-roster", cast: 6, liar: 3, play: stale_roster },
+    Script { name: "wallet-slow-payer", cast: 4, liar: 3, play: slow_payer },
+    Script { name: "wallet-half-paid", cast: 4, liar: 3, play: half_paid },
     Script { name: "denied-spend", cast: 4, liar: 3, play: denied_spend },
     Script { name: "inherited-denial", cast: 5, liar: 3, play: inherited_denial },
     Script { name: "relayed-denial", cast: 7, liar: 3, play: relayed_denial },

@@ -96,7 +96,7 @@ actions! {
     offer_by_client: [3, 0],
     offer_child: [3, 0],
     offer_child_by_hand: [3, 0],
-    strand_child: [3, 1],
+    strand_settle: [3, 1],
     read: [4, 1] essential,
 
     pay: [8, 0] essential,
@@ -121,7 +121,6 @@ impl Trial {
                 .expect("some actions are essential");
             if (action.perform)(self) {
                 self.outcome.tally.add(action.name, 1);
-                self.note_hasty_losses();
                 // Most steps come in a rush, to land inside one handover. Some wait out an eviction.
                 let longest = if self.random.random_ratio(1, 4) {
                     self.shape.lull

@@ -148,8 +148,12 @@ impl Trial {
         self.outcome.tally.add("messages", traffic.messages);
         self.outcome.tally.add("roster_changes", self.journal.facts());
         self.outcome.tally.add("virtual_seconds", self.world.now().as_secs());
+        let (settles, spends): (Vec<_>, Vec<_>) =
+            self.oracle.saved_spends().partition(|(address, _)| self.oracle.is_settle(*address));
+        self.outcome.tally.add("settles_saved", settles.len() as u64);
+        self.outcome.tally.add("late_settles", self.oracle.late_settles());
         Outcome {
-            spends_saved: self.oracle.saved_spends().count() as u64,
+            spends_saved: spends.len() as u64,
             fingerprint: traffic.fingerprint,
             ..self.outcome
         }
@@ -262,6 +266,7 @@ impl Trial {
             self.ambush(id);
         }
         self.note_halves(id);
+        self.check_receipts()?;
         if let Some((id, error)) = self.world.failures().first() {
             require!("fatal", false, "{id:?} stopped: {error}");
         }

@@ -1,19 +1,19 @@
 //! Schedules in which a child is offered with vouches that must not suffice. The parent's key is the
-//! one that the cast is lined up at. The oracle objects to a mark whose parent is not saved.
+//! one that the cast is lined up at. The oracle objects to a mark whose parent's settle is not saved.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use thistle_client::{Error, Reading, Standing};
+use thistle_client::{Client, Error, Reading, Standing};
 use thistle_liar::Tactic;
-use thistle_money::{Amount, Effect, OneTimeKey, Spend, Transaction};
+use thistle_money::{OneTimeKey, Spend};
 use thistle_protocol::replication::{self, Answer};
 use thistle_protocol::{Message, Reply, Request, SpendState};
 use thistle_world::{Id, Purse, Verdict};
 
 use crate::failure::{Checked, require};
-use crate::oracle::record;
+use crate::forging::lock_of;
 use crate::scripts::SCENE;
 use crate::trial::Trial;
 
@@ -35,13 +35,10 @@ pub fn repeated_vouch(trial: &mut Trial) -> Checked {
 pub fn split_vouches(trial: &mut Trial) -> Checked {
     let [early, late, _liar, evicted, _] = trial.cast();
     let (parent, coin) = trial.scripted_purse().pay(1);
-    trial.offer(early, &parent);
-    trial.silence(vec![early]);
+    trial.settle_only_at(&[early], &parent)?;
     let left = trial.eviction(evicted);
     trial.announce(&[left], &[early])?;
-    trial.silence(vec![late]);
-    trial.offer(late, &parent);
-    trial.run_for(SCENE)?;
+    trial.settle_only_at(&[late], &parent)?;
     trial.offer_everywhere(&coin.pay(2).0)
 }
 
@@ -56,10 +53,10 @@ pub fn denied_spend(trial: &mut Trial) -> Checked {
     trial.expect_undecided(spend.key)
 }
 
-/// Of a transaction's two inputs, only the first is saved.
+/// Of a transaction's two inputs, only the first is saved and settled.
 pub fn half_vouched(trial: &mut Trial) -> Checked {
     let (parents, coin) = Purse::merge(&[trial.scripted_purse(), trial.scripted_purse()], 1);
-    trial.offer_to_group(&parents[0]);
+    trial.save_and_settle(&parents[0])?;
     trial.run_for(SCENE)?;
     trial.offer_everywhere(&coin.pay(2).0)
 }
@@ -96,53 +93,44 @@ pub fn unsynced_vouch(trial: &mut Trial) -> Checked {
     trial.run_for(SCENE)
 }
 
-/// The members check a parent while it is good, for one child. Another is first sent once it has burnt.
-pub fn late_child(trial: &mut Trial) -> Checked {
-    let (purse, network) = (trial.scripted_purse(), trial.world.network().id());
-    let group = |name| trial.world.group(Purse::output(name, Amount(1)).key.address());
-    let neighbour = (2..).find(|name| group(*name) == group(1)).expect("there are few groups");
-    let rest = Amount(purse.input.amount.0 - 1);
-    let effect = Effect::Pay(vec![Purse::output(1, Amount(1)), Purse::output(neighbour, rest)]);
-    let parent = Transaction { inputs: vec![purse.input], effect }.assemble(network);
-    let parent = parent.expect("the sums agree");
-    let [early, late] =
-        [(0, 1), (1, neighbour)].map(|(index, name)| Purse::paid_by(network, &parent, index, name));
-    for spend in [purse.sign(&parent), early.pay(1001).0, purse.pay(1002).0] {
-        trial.offer_to_group(&spend);
-        trial.run_for(SCENE / 5)?;
-    }
-    let child = late.pay(1003).0;
-    trial.offer_to_group(&child);
-    trial.run_for(SCENE)?;
-    for (id, node) in trial.world.honest_nodes() {
-        let is_marked = record(node, child.address()).is_some_and(|it| it.is_marked());
-        require!("stale_mark", !is_marked, "{id:?} marked the child of a burnt parent");
-    }
-    Ok(())
-}
-
 impl Trial {
     fn vouch_short(&mut self, markers: &[Id]) -> Checked {
         let (parent, coin) = self.scripted_purse().pay(1);
         self.silence(markers.to_vec());
         markers.iter().for_each(|id| self.offer(*id, &parent));
         self.run_for(SCENE)?;
-        self.offer_everywhere(&coin.pay(2).0)?;
-
-        // Nor is it saved for a reader, although the liar has it too.
+        self.set_tactic(Tactic::ForgeSaved);
+        // It is not saved for a reader, although the liar has it too.
         self.offer(self.cast_liar(), &parent);
         self.run_for(SCENE / 5)?;
-        self.expect_undecided(parent.key)
+        self.expect_undecided(parent.key)?;
+
+        self.settle_only_at(markers, &parent)?;
+        self.offer_everywhere(&coin.pay(2).0)?;
+        let lock = lock_of(&parent);
+        let reading = self.inquire(async move |client| client.is_settled(lock).await)?;
+        require!(
+            "false_reading",
+            reading == Some(Err(Error::Unavailable)),
+            "an undecided settle reads as {reading:?}"
+        );
+        Ok(())
     }
 
     /// What both kinds of read say of `key`.
     pub fn read_both_ways(&mut self, key: OneTimeKey) -> Checked<Option<Readings>> {
+        self.inquire(async move |client| (client.read(key).await, client.standing(key).await))
+    }
+
+    /// What an honest client is told, if it has an answer in time.
+    pub fn inquire<T: 'static>(
+        &mut self,
+        question: impl AsyncFnOnce(Client) -> T + 'static,
+    ) -> Checked<Option<T>> {
         let client = self.world.client(self.duels.honest_client).with_patience(SCENE / 2);
-        let mut reads = client
-            .clone()
-            .spawn(async move { (client.read(key).await, client.standing(key).await) });
+        let mut answer = client.clone().spawn(async move { question(client).await });
         self.run_for(2 * SCENE)?;
-        Ok(reads.try_take())
+        Ok(answer.try_take())
     }
 
     /// No majority has the mark at `key`, and none denies it. Both kinds of read must say so.
@@ -185,6 +173,11 @@ impl Trial {
         for (asker, id, group) in checks.take() {
             self.world.send(liar, asker, Message::Reply { id, group, body: body.clone() });
         }
+        self.run_for(SCENE)?;
+        self.world
+            .group(child.address())
+            .into_iter()
+            .for_each(|id| self.offer_certified(id, child));
         self.run_for(SCENE)
     }
 }

@@ -255,7 +255,7 @@ fn faults_during_handovers_break_no_promise() {
 #[test]
 fn floods_at_one_cell_stop_no_payment() {
     let mut trace = br#"{"op":"setup","wallets":100,"balance":1000}"#.to_vec();
-    for kind in ["junk_spends", "reads", "notes", "self_payments"] {
+    for kind in ["junk_spends", "reads", "notes", "self_payments", "settles", "hints"] {
         write!(
             trace,
             "\n{}",
@@ -273,7 +273,7 @@ fn floods_at_one_cell_stop_no_payment() {
     }
     let report = run(&trace, "--nodes 12");
     assert_eq!(report["payments_final"], 50);
-    assert_eq!(report["notes"].to_string().matches("a flood of").count(), 4, "{report}");
+    assert_eq!(report["notes"].to_string().matches("a flood of").count(), 6, "{report}");
     assert!(!report["notes"].to_string().contains("made 0 "), "{report}");
     let count = |class| report["floods"][0][class]["payments"].as_u64().unwrap();
     assert_eq!(count("aimed") + count("sharing_a_node"), 30, "two groups of 7 in 12 overlap");

@@ -57,7 +57,7 @@ pub struct Report {
     runs: Vec<Run>,
 }
 
-/// Recipients with no caches settle coins at one depth.
+/// Recipients with no caches check the settles of coins at one depth.
 #[derive(Serialize)]
 struct ColdCheck {
     depth: u32,
@@ -182,7 +182,7 @@ fn cold_checks(fleet: &Fleet, owner: &Owner, samples: &[Sample]) -> Result<Vec<C
             let (client, spend) =
                 (host.client(), owner.spend(fleet.network().id(), &sample.coins[round])?);
             let start = Instant::now();
-            driver.block_on(&mut host, async move { client.write(&spend).await })??;
+            driver.block_on(&mut host, async move { client.settle_parents(&spend).await })??;
             times.push(start.elapsed());
             requests.push(host.stats().requests - host.stats().retransmissions);
         }

@@ -14,8 +14,8 @@ use thistle_client::Host;
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::*;
 use thistle_overlay::{GroupId, Position, Quorum, Roster, Seat};
-use thistle_protocol::{SpendState, 
-    Held, Machine, Message, Network, Peer, Record, Reply, Request, Rules, Scanned, Time,
+use thistle_protocol::{
+    Held, Machine, Message, Network, Peer, Record, Reply, Request, Rules, Scanned, SpendState, Time,
 };
 use thistle_store::MemoryStore;
 
@@ -197,7 +197,10 @@ impl Script {
             }
             Request::Check(address) => {
                 let state = self.records.borrow().get(&address).map(Record::state);
-                (self.roster.group(position).id(), Reply::State(state.unwrap_or(SpendState::Absent)))
+                (
+                    self.roster.group(position).id(),
+                    Reply::State(state.unwrap_or(SpendState::Absent)),
+                )
             }
             Request::Scan { prefix, after, is_brief } => {
                 let held = self.records.borrow();

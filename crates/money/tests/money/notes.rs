@@ -63,8 +63,14 @@ fn a_resealed_note_is_new_and_brings_the_same_coin_however_full_it_is() {
         assert_eq!(BTreeSet::from([first.id(), second.id(), third.id()]).len(), 3);
         let told = |note| {
             let received = bob.open(note, &world.genesis).unwrap();
-            let collection = bob.collection(world.network, &received.coin, received.version).unwrap();
-            (received.coin.input, received.memo, received.parents, collection.map(|it| it.assembled.id()))
+            let collection =
+                bob.collection(world.network, &received.coin, received.version).unwrap();
+            (
+                received.coin.input,
+                received.memo,
+                received.parents,
+                collection.map(|it| it.assembled.id()),
+            )
         };
         assert_eq!(told(&second), told(&first));
     }
@@ -115,7 +121,12 @@ fn no_set_of_notes_gives_one_key_two_settles() {
         .map(|number| handmade(&world, 0, &delivery, vec![paid, rest(number, 30)], 0).unwrap());
     assert_ne!(variants[0].parents, variants[1].parents);
     let [first, second] = variants.map(|received| {
-        world.bob.view().collection(world.network, &received.coin, NoteVersion::Two).unwrap().unwrap()
+        world
+            .bob
+            .view()
+            .collection(world.network, &received.coin, NoteVersion::Two)
+            .unwrap()
+            .unwrap()
     });
     assert_eq!(first.assembled.id(), second.assembled.id());
 
@@ -149,7 +160,8 @@ fn a_watch_only_copy_finds_every_coin() {
             &bob.open(note(&payment.paid[0]), &world.genesis).unwrap().coin,
             NoteVersion::Two,
         )
-        .unwrap().unwrap();
+        .unwrap()
+        .unwrap();
     assert_eq!(world.bob.secret(&settle.coin).public(), settle.coin.input.key.0);
 }
 
@@ -167,7 +179,8 @@ fn each_numbered_address_has_its_own_keys_and_inbox_and_can_be_spent_from() {
         let payment =
             world.alice.view().pay(world.network, &world.coins, &payees, &entropy(2)).unwrap();
         let coin = receiver.open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-        let settle = world.bob.view().collection(world.network, &coin, NoteVersion::Two).unwrap().unwrap();
+        let settle =
+            world.bob.view().collection(world.network, &coin, NoteVersion::Two).unwrap().unwrap();
         world.bob.sign(&settle.assembled, &coin).unwrap().verify(&world.genesis).unwrap();
     }
     assert_eq!(seen.len(), 12);
@@ -232,7 +245,12 @@ fn shortcuts_bring_every_link_of_a_long_chain_within_a_few_dozen_reads_of_its_ti
         let payer = if seed == 0 { &world.alice } else { &world.bob };
         chain.push(payer.sign(&payment.assembled, &coin).unwrap());
         let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-        let settle = world.bob.view().collection(world.network, &received, NoteVersion::Two).unwrap().unwrap();
+        let settle = world
+            .bob
+            .view()
+            .collection(world.network, &received, NoteVersion::Two)
+            .unwrap()
+            .unwrap();
         chain.push(world.bob.sign(&settle.assembled, &received).unwrap());
         coin = settle.coin;
     }

@@ -22,7 +22,13 @@ fn scene() -> Scene {
     let settle = world
         .bob
         .sign(
-            &world.bob.view().collection(world.network, &coin, NoteVersion::Two).unwrap().unwrap().assembled,
+            &world
+                .bob
+                .view()
+                .collection(world.network, &coin, NoteVersion::Two)
+                .unwrap()
+                .unwrap()
+                .assembled,
             &coin,
         )
         .unwrap();

@@ -87,7 +87,11 @@ fn whoever_knows_a_payments_secret_can_change_neither_its_memo_nor_its_version()
                 Some(memo) => Delivery::with_memo(&to, secret, source, index, amount, memo),
             };
             let forged = forged.unwrap().note(origin.clone(), memo.unwrap_or("other")).unwrap();
-            assert_eq!(bob.open(&forged, &world.genesis) == unpaid, memo != bound || matches!(steering, Steering::Counters(_)), "{memo:?}");
+            assert_eq!(
+                bob.open(&forged, &world.genesis) == unpaid,
+                memo != bound || matches!(steering, Steering::Counters(_)),
+                "{memo:?}"
+            );
         }
         for version in (1..=3).filter(|version| *version != note.0[0]) {
             let mut flipped = note.clone();

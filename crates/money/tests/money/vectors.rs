@@ -66,7 +66,12 @@ fn notes_of_version_2_have_not_changed() {
     let world = World::new(&[60, 30, 10]);
     let payment = world.pay_bob_steered(70, 2, &Steering::Counters(vec![3, 15]));
     let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap();
-    let settle = world.bob.view().collection(world.network, &received.coin, received.version).unwrap().unwrap();
+    let settle = world
+        .bob
+        .view()
+        .collection(world.network, &received.coin, received.version)
+        .unwrap()
+        .unwrap();
     let id_with = |steering| world.pay_bob_steered(70, 2, &steering).assembled.id().to_string();
     let actual = [
         ("unsteered_payment_id", id_with(Steering::Counters(Vec::new()))),
@@ -102,5 +107,8 @@ fn locks_and_notes_of_version_3_have_not_changed() {
     ]
     .map(|(name, value)| format!("{name} {value}\n"))
     .concat();
-    assert!(actual == include_str!("../vectors-3.txt"), "tests/vectors-3.txt differs from:\n{actual}");
+    assert!(
+        actual == include_str!("../vectors-3.txt"),
+        "tests/vectors-3.txt differs from:\n{actual}"
+    );
 }

@@ -18,14 +18,21 @@ impl Scene {
     }
 
     /// How the write ends, and whether some member has read a parent for it.
-    fn carry(&mut self, spend: &Spend, parents: &[Option<ShortCertificate>]) -> (Result<(), Error>, bool) {
+    fn carry(
+        &mut self,
+        spend: &Spend,
+        parents: &[Option<ShortCertificate>],
+    ) -> (Result<(), Error>, bool) {
         let has_read = Rc::new(Cell::new(false));
         let seen = Rc::clone(&has_read);
         let filter = self.world.filter(move |envelope| {
-            seen.update(|seen| seen || matches!(envelope.message, Message::Request { body: Request::Check(_), .. }));
+            seen.update(|seen| {
+                seen || matches!(envelope.message, Message::Request { body: Request::Check(_), .. })
+            });
             Verdict::Pass
         });
-        let (client, spend, parents) = (self.world.client(self.client), spend.clone(), parents.to_vec());
+        let (client, spend, parents) =
+            (self.world.client(self.client), spend.clone(), parents.to_vec());
         let write = async move { client.write_with(&spend, parents, false).await.map(drop) };
         let result = self.world.block_on(self.client, write);
         self.world.lift(filter);
@@ -69,7 +76,8 @@ fn neither_vouches_nor_a_forgery_pass_for_the_certificate_of_a_settle() {
 fn the_certificate_of_a_past_group_has_the_settle_read() {
     let mut scene = Scene::assured();
     let (parent, coin) = scene.world.purse(0).pay(100);
-    let (certificate, leaver) = (scene.certificate(&parent), scene.world.group(parent.address())[0]);
+    let (certificate, leaver) =
+        (scene.certificate(&parent), scene.world.group(parent.address())[0]);
     scene.world.retire(leaver);
     assert!(scene.world.run_until(10 * SOON, |world| world.has_retired(leaver)));
     assert_eq!(scene.carry(&coin.pay(101).0, &[certificate]), (Ok(()), true));

@@ -36,7 +36,12 @@ fn jam_disks(scene: &mut Scene, stranger: Id, spend: &Spend) -> Vec<Id> {
 }
 
 /// Whether a true spend is saved while so many `addresses` take turns, `gap` apart, to repeat the false origins.
-fn is_saved_between_jams(addresses: usize, gap: Duration, round_trip: Duration, is_certified: bool) -> bool {
+fn is_saved_between_jams(
+    addresses: usize,
+    gap: Duration,
+    round_trip: Duration,
+    is_certified: bool,
+) -> bool {
     let mut scene = Scene::new(20);
     let spend = scene.paid(100).pay(101).0;
     let strangers = Vec::from_iter((0..addresses).map(|_| scene.world.add_client()));
@@ -68,7 +73,10 @@ fn false_origins_that_have_failed_leave_a_place_for_the_true_one() {
 
 #[test]
 fn so_do_those_that_never_stop_coming() {
-    assert!(is_saved_between_jams(1, Duration::from_millis(10), ROUND_TRIP, false), "it was locked out");
+    assert!(
+        is_saved_between_jams(1, Duration::from_millis(10), ROUND_TRIP, false),
+        "it was locked out"
+    );
 }
 
 #[test]

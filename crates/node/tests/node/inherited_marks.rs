@@ -88,7 +88,8 @@ fn nor_is_its_settle_refused_for_it() {
 fn nor_is_a_settle_denied_or_its_child_refused_while_its_mark_is_being_inherited() {
     let mut scene = Scene::new(8);
     let (spend, coin) = scene.world.purse(0).pay(100);
-    let (lock, vouches, members) = (lock(&spend), scene.vouches(&spend), scene.world.group(spend.address()));
+    let (lock, vouches, members) =
+        (lock(&spend), scene.vouches(&spend), scene.world.group(spend.address()));
     let cut_off = [members[1], members[2]];
     let cut = scene.world.filter(move |envelope| match envelope.message {
         Message::Replication(_) if cut_off.contains(&envelope.from) => Verdict::Drop,

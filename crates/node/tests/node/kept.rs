@@ -10,7 +10,7 @@ use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_store::{Store, Table};
 use thistle_world::{Id, Purse, Verdict, World};
 
-use crate::{write, SOON, Scene, is_burnt, record};
+use crate::{SOON, Scene, is_burnt, record, write};
 
 const UNREACHABLE: Reply = Reply::Refused(Refusal::ParentUnreachable);
 
@@ -112,7 +112,12 @@ fn a_payment_and_junk_that_is_refused_are_never_kept() {
     let client = scene.world.client(scene.client);
     let writes = [vec![parent, coin.pay(101).0], vec![junk]].map(|spends| {
         let client = client.clone();
-        let write = async move { for spend in spends { write(&client, &spend).await?; } Ok::<_, Error>(()) };
+        let write = async move {
+            for spend in spends {
+                write(&client, &spend).await?;
+            }
+            Ok::<_, Error>(())
+        };
         scene.world.spawn(scene.client, write)
     });
     let end = scene.world.now() + SOON;

@@ -19,7 +19,9 @@ fn acknowledgements_from_before_a_burn_do_not_pass_a_settle_that_is_sent_after_i
 
     let ignorant = [group[0], group[1]];
     let silence = scene.world.filter(move |envelope| match envelope.message {
-        Message::Request { body: Request::Settle { .. }, .. } | Message::Membership(_) => Verdict::Pass,
+        Message::Request { body: Request::Settle { .. }, .. } | Message::Membership(_) => {
+            Verdict::Pass
+        }
         _ if ignorant.contains(&envelope.to) => Verdict::Drop,
         _ => Verdict::Pass,
     });
@@ -29,7 +31,8 @@ fn acknowledgements_from_before_a_burn_do_not_pass_a_settle_that_is_sent_after_i
     assert!(matches!(reading, Ok(Reading::Burnt { .. })));
 
     for node in &group {
-        let reply = scene.ask(*node, Request::Settle { lock, vouches: Some(acknowledgements.clone()) });
+        let reply =
+            scene.ask(*node, Request::Settle { lock, vouches: Some(acknowledgements.clone()) });
         let Reply::Settle { settle: Stance::Denies, parent } = reply else { panic!("{reply:?}") };
         assert_eq!(matches!(parent, Stance::Speaks(_)), ignorant.contains(node));
     }
@@ -39,6 +42,8 @@ fn acknowledgements_from_before_a_burn_do_not_pass_a_settle_that_is_sent_after_i
     assert_eq!(scene.write(&child), Err(Error::Refused(Refusal::ParentMissing)));
     scene.world.run_for(SOON);
     for address in [lock.address(), child.address()] {
-        assert!(scene.world.nodes().iter().all(|node| record(&scene.world, *node, address).is_none()));
+        assert!(
+            scene.world.nodes().iter().all(|node| record(&scene.world, *node, address).is_none())
+        );
     }
 }

@@ -26,7 +26,11 @@ pub fn strand(scene: &mut Scene, count: u32) -> Vec<Lock> {
         let child = Purse::paid_by(network, &parent, index, name).pay(1).0;
         let settle = Request::Settle { lock: lock(&child), vouches: Some(scene.vouches(&child)) };
         for node in &scene.world.nodes()[..2] {
-            scene.world.send(scene.client, *node, Message::request(1, GroupId::NONE, settle.clone()));
+            scene.world.send(
+                scene.client,
+                *node,
+                Message::request(1, GroupId::NONE, settle.clone()),
+            );
         }
         lock(&child)
     };

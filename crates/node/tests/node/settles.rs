@@ -16,7 +16,11 @@ impl Scene {
         self.world.block_on(self.client, write).unwrap().short
     }
 
-    pub fn settle(&mut self, lock: Lock, vouches: Option<ShortCertificate>) -> Result<Settled, Error> {
+    pub fn settle(
+        &mut self,
+        lock: Lock,
+        vouches: Option<ShortCertificate>,
+    ) -> Result<Settled, Error> {
         let client = self.world.client(self.client);
         self.world.block_on(self.client, async move { client.settle(lock, vouches, SOON).await })
     }
@@ -51,7 +55,8 @@ fn a_coin_is_spent_only_once_every_input_that_pays_it_is_settled_which_takes_no_
 #[test]
 fn a_settle_is_refused_if_its_parent_is_missing_another_spend_burnt_or_a_ticket() {
     let mut scene = Scene::new(7);
-    let [saved, other, missing] = [(0, 100), (0, 101), (1, 102)].map(|(from, to)| scene.world.purse(from).pay(to).0);
+    let [saved, other, missing] =
+        [(0, 100), (0, 101), (1, 102)].map(|(from, to)| scene.world.purse(from).pay(to).0);
     let coin = scene.world.purse(2);
     let ticket = Transaction { inputs: vec![coin.input], effect: Effect::Ticket(Hash::default()) };
     let ticket = coin.sign(&ticket.assemble(scene.world.network().id()).unwrap());
@@ -64,7 +69,8 @@ fn a_settle_is_refused_if_its_parent_is_missing_another_spend_burnt_or_a_ticket(
     assert_eq!(scene.settle(lock(&saved), Some(vouches)), Ok(Settled::Burnt));
     scene.world.run_for(SOON);
     for node in scene.world.nodes() {
-        let held = [&saved, &other, &missing, &ticket].map(|it| record(&scene.world, node, lock(it).address()));
+        let held = [&saved, &other, &missing, &ticket]
+            .map(|it| record(&scene.world, node, lock(it).address()));
         assert_eq!(held, [None, None, None, None]);
     }
 }
@@ -92,7 +98,9 @@ fn three_marks_of_a_settle_spread_after_a_burn_and_two_do_not() {
         assert!(nodes[..markers].iter().all(|node| scene.hand(*node, lock, &vouches)));
         scene.burn();
         scene.world.run_for(2 * SOON);
-        let has_mark = |node: &&Id| record(&scene.world, **node, lock.address()).is_some_and(|it| it.is_marked());
+        let has_mark = |node: &&Id| {
+            record(&scene.world, **node, lock.address()).is_some_and(|it| it.is_marked())
+        };
         assert_eq!(nodes.iter().filter(has_mark).count(), if markers == 3 { 7 } else { 2 });
         assert_eq!(scene.settle(lock, None) == Ok(Settled::Burnt), markers == 2);
     }
@@ -137,5 +145,8 @@ fn whoever_waits_for_a_settle_gets_its_certificate_and_brings_none_about() {
     let waiting = wait(&mut scene);
     scene.world.run_for(SOON / 100);
     let settled = scene.settle(lock, Some(vouches)).unwrap().saved().unwrap();
-    assert_eq!(scene.world.finish(waiting).unwrap().certificate.statement, settled.certificate.statement);
+    assert_eq!(
+        scene.world.finish(waiting).unwrap().certificate.statement,
+        settled.certificate.statement
+    );
 }

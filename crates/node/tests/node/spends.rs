@@ -78,7 +78,9 @@ fn a_failed_fsync_releases_no_acknowledgement_and_no_vouch() {
         let is_promise = matches!(
             envelope.message,
             Message::Reply {
-                body: Reply::Acknowledged(_) | Reply::State(SpendState::Marked(_)) | Reply::Settle { .. },
+                body: Reply::Acknowledged(_)
+                    | Reply::State(SpendState::Marked(_))
+                    | Reply::Settle { .. },
                 ..
             }
         );
@@ -86,7 +88,9 @@ fn a_failed_fsync_releases_no_acknowledgement_and_no_vouch() {
         Verdict::Pass
     });
     // These wait at the victim for the mark.
-    for (id, body) in (1..).zip([Request::Check(spend.address()), Request::AwaitSettle(spend.address())]) {
+    for (id, body) in
+        (1..).zip([Request::Check(spend.address()), Request::AwaitSettle(spend.address())])
+    {
         scene.world.send(scene.client, victim, Message::request(id, GroupId::NONE, body));
     }
     scene.world.run_for(Duration::from_millis(100));

@@ -11,7 +11,7 @@ use super::{
     keys::{Keys, NEVER},
     lasted, require,
 };
-use crate::{FaultKind, Read, ReadResult, Write};
+use crate::{Certificate, FaultKind, Read, ReadResult, Settle, SettleResult};
 
 pub struct Fleet {
     quorum: Quorum,
@@ -102,8 +102,8 @@ impl Fleet {
         self.faults.push((at_us, kind, nodes));
     }
 
-    pub fn write(&mut self, write: &Write) {
-        let Some(certificate) = &write.certificate else { return };
+    /// Takes the certificate of a spend, or of its settle, which has the same group.
+    pub fn certify(&mut self, key: PublicKey, tx: Hash, certificate: &Certificate) {
         let mut number = |node: PublicKey| {
             *self.signer_numbers.entry(node).or_insert_with(|| {
                 self.signers.push(node);
@@ -114,7 +114,7 @@ impl Fleet {
             certificate.acknowledgements.iter().map(|signed| number(signed.node)).collect();
         signers.sort_unstable();
         signers.dedup();
-        let (key, tx, at_us, group) = (write.key, write.tx, certificate.at_us, certificate.group);
+        let (at_us, group) = (certificate.at_us, certificate.group);
         self.certificates.push(Certified { key, tx, at_us, group, signers });
     }
 
@@ -122,6 +122,14 @@ impl Fleet {
         // One member's proof is enough for a burn.
         if !matches!(read.result, ReadResult::Unavailable | ReadResult::Burnt) {
             self.reads.push((read.key, read.start_us, read.end_us));
+        }
+    }
+
+    pub fn settle(&mut self, settle: &Settle) {
+        if let Some(certificate) = &settle.certificate {
+            self.certify(settle.key, settle.tx, certificate);
+        } else if settle.result != SettleResult::Unknown {
+            self.reads.push((settle.key, settle.start_us, settle.end_us));
         }
     }
 

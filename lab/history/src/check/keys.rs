@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use thistle_crypto::{Hash, PublicKey};
 
 use super::{BURN_LIMIT_US, Verdict, require};
-use crate::{Read, ReadResult, Write, WriteResult};
+use crate::{Read, ReadResult, Settle, SettleResult, Write, WriteResult};
 
 /// Stands for a time that never came.
 pub const NEVER: u64 = u64::MAX;
@@ -31,6 +31,8 @@ pub struct Spend {
     /// A write of it that was sent, and not refused, had ended.
     sent_us: u64,
     honest: bool,
+    /// When the last write of its settle began that called it unpaid.
+    denied_us: u64,
 }
 
 struct Reading {
@@ -60,6 +62,7 @@ impl Life {
             .iter()
             .filter(lacks)
             .map(|read| read.start_us)
+            .chain(self.spend(tx).map(|spend| spend.denied_us))
             .find(|start_us| *start_us > time_us)
     }
 
@@ -84,6 +87,7 @@ impl Life {
                 accepted_us: NEVER,
                 sent_us: NEVER,
                 honest: false,
+                denied_us: 0,
             });
             self.spends.len() - 1
         });
@@ -137,6 +141,20 @@ impl Keys {
         }
     }
 
+    /// Takes what the answer to a settle says of its parent.
+    pub fn settle(&mut self, &Settle { key, tx, start_us, end_us, result, .. }: &Settle) {
+        let life = self.life(key);
+        match result {
+            SettleResult::Saved | SettleResult::Vouched => self.accept(key, tx, end_us),
+            SettleResult::Burnt => life.burnt_us = life.burnt_us.min(end_us),
+            SettleResult::Unpaid => {
+                let spend = life.spend_mut(tx);
+                spend.denied_us = spend.denied_us.max(start_us);
+            }
+            SettleResult::Unsaved | SettleResult::Contested | SettleResult::Unknown => {}
+        }
+    }
+
     /// `healed_us` is when the last fault that can be undone was undone.
     pub fn check(&self, healed_us: u64, verdict: &mut Verdict) {
         for (key, life) in &self.0 {
@@ -144,6 +162,16 @@ impl Keys {
             let count = accepted().count();
             verdict.spends_saved += count as u64;
             require!(verdict, DoubleSpend, count <= 1, "{count} spends of key {key} were accepted");
+            // The answer to a settle comes without the proof.
+            let is_explained = life.burnt_us == NEVER
+                || life.reads.iter().any(|read| read.result == ReadResult::Burnt)
+                || life.spends.iter().filter(|spend| spend.offered_us <= life.burnt_us).count() > 1;
+            require!(
+                verdict,
+                Burn,
+                is_explained,
+                "key {key} was called burnt, and had not signed twice"
+            );
             let honest = life.spends.iter().filter(|spend| spend.honest).count();
             require!(
                 verdict,

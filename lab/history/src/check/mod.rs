@@ -6,6 +6,7 @@
 mod fleet;
 mod ids;
 mod keys;
+mod settles;
 mod signatures;
 mod value;
 mod verdict;
@@ -16,7 +17,7 @@ use thistle_overlay::Quorum;
 use verdict::require;
 pub use verdict::{Rule, Verdict, Violation};
 
-use crate::{Event, Roots};
+use crate::{Certificate, Event, Roots, Settle, SettleResult};
 
 /// A conflict must show as burnt this soon after the network heals.
 pub const BURN_LIMIT_US: u64 = 60_000_000;
@@ -29,6 +30,11 @@ pub struct Checker {
     /// Without it, ids are taken as given.
     genesis: Option<Genesis>,
     keys: keys::Keys,
+    settles: settles::Settles,
+    /// False in a history of version 1, where a spend's parents are spends.
+    has_settles: bool,
+    /// The start, address, transaction and certificate of each awaited settle whose key is not known yet.
+    awaited: Vec<(u64, Hash, Hash, Certificate)>,
     value: value::Value,
     fleet: fleet::Fleet,
     signatures: signatures::Signatures,
@@ -42,6 +48,9 @@ impl Checker {
             network,
             genesis: None,
             keys: keys::Keys::default(),
+            settles: settles::Settles::default(),
+            has_settles: true,
+            awaited: Vec::new(),
             value: value::Value::new(supply),
             fleet: fleet::Fleet::new(quorum),
             signatures: signatures::Signatures::new(network),
@@ -54,7 +63,8 @@ impl Checker {
         let verdict = &mut self.verdict;
         verdict.events += 1;
         match event {
-            Event::Network { network, supply, genesis, .. } => {
+            Event::Network { version, network, supply, genesis, .. } => {
+                self.has_settles = version > 1;
                 self.begin(network, Amount(supply), genesis)
             }
             Event::Roster { at_us, node, position, stage } => {
@@ -65,7 +75,10 @@ impl Checker {
             Event::Write(write) => {
                 self.genesis.iter().for_each(|genesis| ids::check(&write, genesis, verdict));
                 self.signatures.write(&write, verdict);
-                self.fleet.write(&write);
+                write.certificate.iter().for_each(|it| self.fleet.certify(write.key, write.tx, it));
+                if write.has_settle {
+                    self.settles.send(write.key, write.tx, write.start_us);
+                }
                 self.keys.write(&write);
                 self.value.write(*write);
             }
@@ -73,6 +86,10 @@ impl Checker {
                 self.signatures.read(&read, verdict);
                 self.fleet.read(&read);
                 self.keys.read(&read);
+            }
+            Event::Settle(settle) => self.settle(&settle),
+            Event::Awaited { start_us, address, tx, certificate } => {
+                self.take_awaited((start_us, address, tx, certificate));
             }
             Event::Verify { end_us, tx, parents, valid, .. } => {
                 if valid {
@@ -144,6 +161,29 @@ impl Checker {
         }
     }
 
+    fn settle(&mut self, settle: &Settle) {
+        self.signatures.settle(settle, &mut self.verdict);
+        self.fleet.settle(settle);
+        self.keys.settle(settle);
+        self.settles.observe(settle);
+    }
+
+    fn take_awaited(&mut self, awaited: (u64, Hash, Hash, Certificate)) {
+        let Some(key) = self.settles.key_at(awaited.1) else { return self.awaited.push(awaited) };
+        let (start_us, _, tx, certificate) = awaited;
+        self.settle(&Settle {
+            client: 0,
+            far: false,
+            start_us,
+            end_us: certificate.at_us,
+            key,
+            tx,
+            sent: false,
+            result: SettleResult::Saved,
+            certificate: Some(certificate),
+        });
+    }
+
     fn begin(&mut self, network: Hash, supply: Amount, roots: Option<Roots>) {
         let verdict = &mut self.verdict;
         require!(verdict, Certificate, network == self.network, "a second network, {network}");
@@ -155,11 +195,16 @@ impl Checker {
 
     /// Applies every rule to what was observed.
     pub fn finish(mut self) -> Verdict {
+        std::mem::take(&mut self.awaited).into_iter().for_each(|it| self.take_awaited(it));
         let verdict = &mut self.verdict;
+        for (_, address, ..) in &self.awaited {
+            verdict.breach(Rule::Parents, format_args!("nobody sent the settle at {address}"));
+        }
         self.signatures.verify(verdict);
         self.fleet.check(&self.keys, verdict);
         self.keys.check(self.fleet.healed_us(), verdict);
-        self.value.check(&self.keys, verdict);
+        self.settles.check(&self.keys, verdict);
+        self.value.check(&self.keys, self.has_settles.then_some(&self.settles), verdict);
         self.verdict
     }
 }

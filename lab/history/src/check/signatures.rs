@@ -5,8 +5,8 @@ use thistle_crypto::{Hash, PublicKey, Signature, verify_batch};
 use thistle_money::{Address, NetworkId, OneTimeKey, Signed, TxId};
 use thistle_protocol::{Acknowledgement, Statement};
 
-use super::{Rule, Verdict, require};
-use crate::{Proof, Read, ReadResult, Write, WriteResult};
+use super::{Rule, Verdict, require, settles};
+use crate::{Certificate, Proof, Read, ReadResult, Settle, SettleResult, Write, WriteResult};
 
 /// Signatures that wait before all cores are put to work on them.
 const QUEUE: usize = 1 << 16;
@@ -34,22 +34,13 @@ impl Signatures {
         let key = write.key;
         if let Some(certificate) = &write.certificate {
             self.spend(Rule::Supply, key, (write.tx, write.signature));
-            let statement = Statement {
-                address: Address::of(&key),
-                tx: TxId(write.tx),
-                group: certificate.group,
-            };
-            for crate::Acknowledgement { node, stage, path, signature } in
-                certificate.acknowledgements.iter().cloned()
-            {
-                let digest = Acknowledgement { statement, signer: node, stage, path, signature }
-                    .digest(self.network);
-                self.queue.push(Claim {
-                    signed: (node, digest, signature),
-                    rule: Rule::Certificate,
-                    key,
-                });
-            }
+            self.certificate(
+                key,
+                (Address::of(&key), write.tx),
+                certificate,
+                write.has_settle,
+                verdict,
+            );
         }
         let is_certified = write.result != WriteResult::Committed || write.certificate.is_some();
         require!(
@@ -62,6 +53,46 @@ impl Signatures {
             self.burn(key, write.proof, verdict);
         }
         self.verify_if_full(verdict);
+    }
+
+    pub fn settle(&mut self, settle: &Settle, verdict: &mut Verdict) {
+        let Settle { key, tx, sent, result, .. } = *settle;
+        if let Some(certificate) = &settle.certificate {
+            self.certificate(key, (settles::address_of(key, tx), tx), certificate, false, verdict);
+            self.verify_if_full(verdict);
+        } else if sent && result == SettleResult::Saved {
+            verdict.breach(
+                Rule::Certificate,
+                format_args!("key {key} was called settled without a certificate"),
+            );
+        }
+    }
+
+    fn certificate(
+        &mut self,
+        key: PublicKey,
+        (address, tx): (Address, Hash),
+        certificate: &Certificate,
+        are_vouches: bool,
+        verdict: &mut Verdict,
+    ) {
+        let statement = Statement { address, tx: TxId(tx), group: certificate.group };
+        for crate::Acknowledgement { node, stage, path, signature } in
+            certificate.acknowledgements.iter().cloned()
+        {
+            let signed = Acknowledgement { statement, signer: node, stage, path, signature };
+            require!(
+                verdict,
+                Certificate,
+                signed.is_vouch() == are_vouches,
+                "key {key}: {node} must vouch if and only if a spend comes with its settle"
+            );
+            self.queue.push(Claim {
+                signed: signed.batch_item(self.network),
+                rule: Rule::Certificate,
+                key,
+            });
+        }
     }
 
     pub fn read(&mut self, read: &Read, verdict: &mut Verdict) {

@@ -1,6 +1,6 @@
 //! The graph of payments: every accepted spend has good parents, and no value is made.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use thistle_crypto::{Hash, PublicKey};
 
@@ -8,6 +8,7 @@ use super::{
     Verdict,
     keys::{Keys, Spend},
     require,
+    settles::Settles,
 };
 use crate::{Coin, Write};
 
@@ -72,7 +73,8 @@ impl Value {
         );
     }
 
-    pub fn check(&self, keys: &Keys, verdict: &mut Verdict) {
+    /// Without `settles`, the rules are those of version 1.
+    pub fn check(&self, keys: &Keys, settles: Option<&Settles>, verdict: &mut Verdict) {
         let mut spent = HashSet::new();
         let mut from_genesis = 0;
         for ((key, tx), coin) in &self.coins {
@@ -88,7 +90,7 @@ impl Value {
                 None => from_genesis += u128::from(coin.amount),
                 Some(source) => {
                     self.check_source(key, coin, source, verdict);
-                    check_parents(key, spend, coin, source, keys, verdict);
+                    check_parents(key, spend, coin, source, keys, settles, verdict);
                 }
             }
         }
@@ -100,7 +102,10 @@ impl Value {
             "{from_genesis} was spent from a genesis of {supply}"
         );
         self.check_transactions(keys, verdict);
-        self.check_credits(keys, verdict);
+        match settles {
+            Some(settles) => self.check_credits(settles, verdict),
+            None => self.check_collected_credits(keys, verdict),
+        }
     }
 
     fn check_source(&self, key: &PublicKey, coin: &Coin, source: &Hash, verdict: &mut Verdict) {
@@ -147,7 +152,37 @@ impl Value {
         }
     }
 
-    fn check_credits(&self, keys: &Keys, verdict: &mut Verdict) {
+    fn check_credits(&self, settles: &Settles, verdict: &mut Verdict) {
+        let mut paid = HashMap::new();
+        for (tx, Transaction { inputs, outputs }) in &self.transactions {
+            let final_us = inputs.iter().map(|(key, _)| settles.accepted_us(*key, *tx)).max();
+            let is_in_time = |key| {
+                self.credits
+                    .get(key)
+                    .zip(final_us)
+                    .is_some_and(|(it, final_us)| final_us <= it.at_us)
+            };
+            paid.extend(outputs.iter().filter(|(key, _)| is_in_time(key)).copied());
+        }
+        for (key, Credit { wallet, amount, .. }) in &self.credits {
+            let paid = paid.get(key);
+            require!(
+                verdict,
+                Finality,
+                paid.is_some(),
+                "wallet {wallet} showed coin {key} before its settles were saved"
+            );
+            require!(
+                verdict,
+                Finality,
+                paid.is_none_or(|paid| paid == amount),
+                "wallet {wallet} showed coin {key} as {amount}, which is not its amount"
+            );
+        }
+    }
+
+    /// Up to release 0.4.0 a payment was final once its recipient had spent the paid key.
+    fn check_collected_credits(&self, keys: &Keys, verdict: &mut Verdict) {
         for (key, Credit { at_us, wallet, amount }) in &self.credits {
             let life = keys.get(key).filter(|life| life.accepted_us() <= *at_us);
             require!(
@@ -178,6 +213,7 @@ fn check_parents(
     coin: &Coin,
     source: &Hash,
     keys: &Keys,
+    settles: Option<&Settles>,
     verdict: &mut Verdict,
 ) {
     require!(verdict, Parents, !coin.parents.is_empty(), "key {key} was accepted without parents");
@@ -187,7 +223,7 @@ fn check_parents(
             .filter(|life| life.spend(source).is_some_and(|it| it.offered_us <= spend.accepted_us));
         let flaw = match offered {
             None => "was missing",
-            Some(life) if life.burnt_us < spend.offered_us => "was burnt",
+            Some(life) if settles.is_none() && life.burnt_us < spend.offered_us => "was burnt",
             Some(life) if life.lacked_after(source, spend.accepted_us).is_some() => "was not saved",
             Some(life)
                 if life.spends.iter().any(|other| {
@@ -196,7 +232,12 @@ fn check_parents(
             {
                 "was saved for another transaction"
             }
-            Some(_) => continue,
+            Some(_) => {
+                match settles.and_then(|it| it.flaw(*parent, *source, spend.accepted_us, keys)) {
+                    Some(flaw) => flaw,
+                    None => continue,
+                }
+            }
         };
         require!(
             verdict,

@@ -21,7 +21,7 @@ pub enum Rule {
     DoubleSpend,
     /// A burn has a proof, shows within 60 seconds of healing, and never goes away.
     Burn,
-    /// No spend is accepted whose parent is missing, unsaved or burnt.
+    /// No spend or settle is accepted whose parent is missing, unsaved or burnt.
     Parents,
     /// Nothing is answered without a quorum of running nodes.
     Quorum,
@@ -31,7 +31,7 @@ pub enum Rule {
     KeyReuse,
     /// An honest wallet never signs two transactions with one key.
     HonestBurn,
-    /// A wallet shows a coin as received once, and only when its settle is saved.
+    /// A wallet shows a coin as received once, and only when its payment is final.
     Finality,
     /// Every wallet ends with what it was paid less what it paid.
     Balance,
@@ -75,6 +75,8 @@ pub struct Verdict {
     pub payments_final: u64,
     /// Distinct spends that a client saw saved.
     pub spends_saved: u64,
+    /// Distinct settles that a client saw saved.
+    pub settles_saved: u64,
     /// The longest time for a conflict to show as burnt.
     pub burn_s_max: Option<f64>,
     /// The longest time for full replication to return.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use thistle_money::{Address, TxId};
+use thistle_money::{Address, Lock, TxId};
 use thistle_node::Node;
 use thistle_overlay::GroupId;
 use thistle_protocol::replication::{Detail, Entry, SpendVersion};
@@ -20,7 +20,7 @@ pub struct Diary {
     marked: BTreeSet<(Address, TxId)>,
 }
 
-fn is_burnt(node: &Node, address: Address) -> bool {
+pub fn is_burnt(node: &Node, address: Address) -> bool {
     record(node, address).is_some_and(|record| record.rival.is_some())
 }
 
@@ -87,6 +87,7 @@ impl Oracle {
             Mark::AfterSettles(parent) => {
                 self.saved_payers(sight, id, address, tx)?.contains(&Some(parent))
             }
+            // The mark of earlier releases says less than that, so the same words back it.
             Mark::Passed(parent) => self.saved_payers(sight, id, address, tx)?.contains(&parent),
         };
         require!(
@@ -97,7 +98,8 @@ impl Oracle {
         Ok(())
     }
 
-    /// What a true mark can name: one parent for each witness whose parents are all saved.
+    /// What a true mark can name: one parent for each witness whose parents are all saved. A settle
+    /// names none, and needs its vouches.
     pub(super) fn saved_payers(
         &mut self,
         sight: Sight,
@@ -105,14 +107,18 @@ impl Oracle {
         address: Address,
         tx: TxId,
     ) -> Checked<Vec<Option<ShortId>>> {
+        let settle = self.tap.borrow().settles.get(&address).copied();
+        if let Some(lock) = settle {
+            let is_vouched = lock.tx == tx && self.is_vouched(sight, lock.key.address(), tx)?;
+            return Ok(Vec::from_iter(is_vouched.then_some(None)));
+        }
         let witnesses = self.tap.borrow().parents.get(&(address, tx)).cloned().unwrap_or_default();
         let (is_draw, mut payers) = (self.tap.borrow().draws.contains(&address), Vec::new());
         for witness in witnesses {
             let mut is_paid = true;
-            if let Some((paying, keys)) = &witness {
-                for key in keys {
-                    is_paid &= self.is_saved_for(sight, id, key.address(), *paying)?;
-                }
+            for lock in witness.iter().flat_map(Lock::all) {
+                let parent = if is_draw { lock.key.address() } else { lock.address() };
+                is_paid &= self.is_saved_for(sight, id, parent, lock.tx)?;
             }
             let named = witness.filter(|_| !is_draw).map(|(paying, _)| ShortId::of(paying));
             payers.extend(is_paid.then_some(named));

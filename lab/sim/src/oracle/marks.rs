@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_money::{Address, TxId};
-use thistle_overlay::{Quorum, Stage};
+use thistle_overlay::Quorum;
 use thistle_world::Id;
 
 use super::Sight;
@@ -17,8 +17,6 @@ struct Mark {
     markers: BTreeSet<Id>,
     /// Those, and the ones whose disks were lost since the network was last whole.
     speakers: BTreeSet<Id>,
-    /// The members of its groups that have lost the disk that they had there, and so cannot deny that they gave it.
-    forgetful: BTreeSet<Id>,
     /// The groups in which it was shown.
     groups: BTreeSet<Vec<Id>>,
     /// No later loss excuses it.
@@ -39,22 +37,15 @@ impl Mark {
 #[derive(Default)]
 pub struct Marks {
     marks: BTreeMap<(Address, TxId), Mark>,
-    /// The nodes whose present disk began empty, and the stage that their seat had then.
-    emptied: BTreeMap<Id, Stage>,
 }
 
 impl Marks {
-    /// `id` has shown its mark of `spend`, as a member of the group that has these `seats`.
-    pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), seats: &[(Id, Stage)]) {
+    /// `id` has shown its mark of `spend`, as a member of `group`.
+    pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), group: &[Id]) {
         let mark = self.marks.entry(spend).or_default();
-        // Nobody can tell whether such a disk was lost before this mark or after it.
-        let is_lost =
-            |(id, stage): &&(Id, Stage)| self.emptied.get(id).is_some_and(|it| stage <= it);
-        mark.forgetful.extend(seats.iter().filter(is_lost).map(|(id, _)| *id));
-        let group = Vec::from_iter(seats.iter().map(|(id, _)| *id));
         mark.markers.insert(id);
         mark.speakers.insert(id);
-        mark.groups.insert(group.clone());
+        mark.groups.insert(group.to_vec());
         // With the liars' words, a client could have its certificate or a child its parent.
         // Only in this group: a node may have begun to lie after an earlier one was gone.
         let speaks = |id: &&Id| mark.speakers.contains(id) || sight.premise.is_liar(**id);
@@ -64,16 +55,9 @@ impl Marks {
 
     /// The node's disk is gone.
     pub fn absolve(&mut self, id: Id) {
-        self.emptied.remove(&id);
         for mark in self.marks.values_mut() {
             mark.markers.remove(&id);
-            mark.forgetful.extend(mark.groups.iter().flatten().find(|member| **member == id));
         }
-    }
-
-    /// The disk that follows is empty, so it knows nothing of the seat's incarnations up to `stage`.
-    pub fn note_empty_disk(&mut self, id: Id, stage: Stage) {
-        self.emptied.insert(id, stage);
     }
 
     /// Every member has every mark that is due, so none depends on its first markers any more.
@@ -88,29 +72,6 @@ impl Marks {
     /// The spends that every honest member must come to mark.
     pub fn due(&self, quorum: Quorum) -> impl Iterator<Item = (Address, TxId)> {
         self.marks.iter().filter(move |(_, mark)| mark.is_due(quorum)).map(|(spend, _)| *spend)
-    }
-
-    /// Whether a mark at `address` need not spread, and yet may have been saved in a group that gave it,
-    /// for all that anyone can learn: `f+1` of that group hold it, have lost the disk that they had there, or are `unheard`.
-    /// Somebody must still hold the mark, or a word for it.
-    pub fn is_undecidable(
-        &self,
-        address: Address,
-        quorum: Quorum,
-        is_unheard: impl Fn(Id) -> bool,
-        is_word_held: impl Fn(TxId, Id) -> bool,
-    ) -> bool {
-        let mut marks = self.marks.iter().filter(|((at, _), _)| *at == address);
-        marks.any(|((_, tx), mark)| {
-            let survives =
-                !mark.markers.is_empty() || mark.forgetful.iter().any(|id| is_word_held(*tx, *id));
-            let may_back = |id: &Id| {
-                mark.markers.contains(id) || mark.forgetful.contains(id) || is_unheard(*id)
-            };
-            survives
-                && !mark.is_due(quorum)
-                && mark.most_in_one_group(may_back) >= quorum.witnesses()
-        })
     }
 }
 
@@ -127,74 +88,33 @@ mod tests {
     enum Step {
         Shows(usize),
         LosesDisk(usize),
-        StartsEmpty(usize),
-        Reenters(usize),
         Lies(usize),
         Whole,
     }
-    use Step::{Lies, LosesDisk, Reenters, Shows, StartsEmpty, Whole};
+    use Step::{Lies, LosesDisk, Shows, Whole};
 
     /// The marks after `steps`, which name places in a group of 4.
-    fn play(steps: &[Step]) -> (Marks, Address, World) {
+    fn play(steps: &[Step]) -> (Marks, World) {
         let world = World::found(Plan { nodes: 4, faults: 1, ..Plan::default() });
         let (group, quorum) = (world.nodes(), world.network().quorum());
         let (mut premise, mounts) = (Premise::new(&world), Mounts::default());
         let (mut marks, spend) =
             (Marks::default(), (Address(hash("key", &0)), TxId(hash("tx", &0))));
-        let mut seats = Vec::from_iter(group.iter().map(|id| (*id, Stage::FOUNDER)));
         for step in steps {
             let sight = Sight { world: &world, premise: &premise, mounts: &mounts };
             match *step {
-                Shows(place) => marks.hear(sight, group[place], spend, &seats),
+                Shows(place) => marks.hear(sight, group[place], spend, &group),
                 LosesDisk(place) => marks.absolve(group[place]),
-                StartsEmpty(place) => marks.note_empty_disk(group[place], seats[place].1),
-                Reenters(place) => seats[place].1 = seats[place].1.next(0).unwrap(),
                 Lies(place) => premise.add_liar(group[place]),
                 Whole => marks.make_firm(quorum),
             }
         }
-        (marks, spend.0, world)
+        (marks, world)
     }
 
     fn is_due_after(steps: &[Step]) -> bool {
-        let (marks, _, world) = play(steps);
+        let (marks, world) = play(steps);
         marks.due(world.network().quorum()).count() == 1
-    }
-
-    fn is_undecidable_after(steps: &[Step], unheard: &[usize]) -> bool {
-        is_undecidable_with(steps, unheard, false)
-    }
-
-    fn is_undecidable_with(steps: &[Step], unheard: &[usize], is_word_held: bool) -> bool {
-        let (marks, address, world) = play(steps);
-        let is_unheard = |id| unheard.iter().any(|place| world.nodes()[*place] == id);
-        marks.is_undecidable(address, world.network().quorum(), is_unheard, |_, _| is_word_held)
-    }
-
-    #[test]
-    fn only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable() {
-        assert!(is_undecidable_after(&[Shows(0)], &[1]));
-        assert!(!is_undecidable_after(&[Shows(0)], &[]));
-        assert!(!is_undecidable_after(&[Shows(0)], &[0]));
-        assert!(!is_undecidable_after(&[], &[0, 1]));
-        assert!(!is_undecidable_after(&[Shows(0), Shows(1)], &[2]));
-    }
-
-    #[test]
-    fn a_lost_disk_excuses_only_a_mark_that_came_before_and_has_left_a_trace() {
-        assert!(is_undecidable_after(&[Shows(0), LosesDisk(1), Whole], &[]));
-        assert!(!is_undecidable_after(&[LosesDisk(1), Shows(0)], &[]));
-        assert!(!is_undecidable_after(&[Shows(0), LosesDisk(0)], &[1, 2]));
-        assert!(is_undecidable_with(&[Shows(0), LosesDisk(0)], &[1], true));
-        assert!(!is_undecidable_with(&[Shows(0), LosesDisk(0)], &[], true));
-    }
-
-    #[test]
-    fn an_earlier_loss_excuses_a_mark_only_while_the_group_names_the_lost_incarnation() {
-        assert!(is_undecidable_after(&[StartsEmpty(1), Shows(0)], &[]));
-        assert!(!is_undecidable_after(&[StartsEmpty(1), Reenters(1), Shows(0)], &[]));
-        // The disk that follows may be the real one.
-        assert!(!is_undecidable_after(&[StartsEmpty(1), LosesDisk(1), Shows(0)], &[]));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod grounds;
 mod halves;
 mod marks;
+mod settles;
 mod subject;
 mod tap;
 
@@ -24,7 +25,9 @@ use thistle_world::{Id, Verdict, World};
 use grounds::Diary;
 use halves::Halves;
 use marks::Marks;
+use settles::Backing;
 pub use subject::{Subject, has_mark, record};
+pub use tap::settle_in;
 use tap::{Tap, Word};
 
 use crate::failure::{Checked, require};
@@ -41,14 +44,14 @@ struct Ballots {
 pub struct Oracle {
     tap: Rc<RefCell<Tap>>,
     groups: BTreeMap<GroupId, Vec<Id>>,
-    /// The same, with each member's incarnation there.
-    seats: BTreeMap<GroupId, Vec<(Id, Stage)>>,
     open: BTreeMap<(Subject, GroupId), Ballots>,
     /// With the group that first saved each, and its speakers' views.
     saved: BTreeMap<Subject, (GroupId, Vec<Vec<Seat>>)>,
     /// What each node has spoken for since it got its present disk.
     choices: BTreeMap<Id, BTreeMap<Address, TxId>>,
     diaries: BTreeMap<Id, Diary>,
+    /// By the address and transaction of the parent.
+    backings: BTreeMap<(Address, TxId), Backing>,
     pub marks: Marks,
     pub halves: Halves,
     /// When each node last answered another's notice of leaving.
@@ -79,11 +82,11 @@ impl Oracle {
         Self {
             tap,
             groups,
-            seats: BTreeMap::new(),
             open,
             saved,
             choices,
             diaries,
+            backings: BTreeMap::new(),
             marks,
             halves,
             notices_answered: BTreeMap::new(),
@@ -132,6 +135,11 @@ impl Oracle {
                 Word::StandsBy(leaver) => {
                     self.notices_answered.insert((id, leaver), sight.world.now());
                 }
+                Word::Sends(lock) => self.note_first_sending(sight, lock),
+                Word::Backs(..) if sight.world.is_lying(id) => {}
+                Word::Backs(statement, is_asked) => {
+                    self.hear_vouch(sight, id, statement, is_asked)?
+                }
                 // Like a node on an old disk, it is held to nothing, but may complete a quorum.
                 Word::Vouches(subject, group) if sight.world.is_copy(id) => {
                     self.cast(sight, id, subject, group)?;
@@ -170,8 +178,8 @@ impl Oracle {
     ) -> Checked {
         if !sight.premise.is_liar(id) {
             self.learn_group(sight, id, spend.0, group)?;
-            let seats = self.seats.get(&group).map_or(&[][..], Vec::as_slice);
-            self.marks.hear(sight, id, spend, seats);
+            let members = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
+            self.marks.hear(sight, id, spend, members);
         }
         Ok(())
     }
@@ -245,8 +253,6 @@ impl Oracle {
                 "{id:?} spoke at {address} in a group that it never had"
             );
             if let Some(named) = named {
-                let seat = |it: &Seat| Some((sight.world.id_of(&it.key)?, it.stage));
-                self.seats.insert(group, named.members().iter().filter_map(seat).collect());
                 self.groups.insert(group, members(sight.world, &named));
             }
         }

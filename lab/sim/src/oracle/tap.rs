@@ -5,11 +5,13 @@ use std::mem::{Discriminant, discriminant};
 
 use thistle_crypto::PublicKey;
 use thistle_membership::wire;
-use thistle_money::{Address, Genesis, Parents, Spend, TxId};
+use thistle_money::{Address, Genesis, Lock, Parents, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::replication::SpendVersion;
-use thistle_protocol::{Message, Notice, Reply, Request, SpendState};
+use thistle_protocol::{
+    Acknowledgement, Message, Notice, Reply, Request, SpendState, Stance, Statement,
+};
 use thistle_world::{Envelope, Id};
 
 use super::Subject;
@@ -20,6 +22,10 @@ pub enum Word {
     Vouches(Subject, GroupId),
     /// It has shown a reader this record, as a sealed member of this group.
     Shows(Address, SpendVersion, GroupId),
+    /// It is the first to send this settle.
+    Sends(Lock),
+    /// It has signed a vouch. The flag says that the request had the settle.
+    Backs(Statement, bool),
     /// It has answered this node's notice of leaving.
     StandsBy(Id),
     /// It has sent a bulletin.
@@ -41,6 +47,14 @@ pub struct Tap {
     pub parents: BTreeMap<(Address, TxId), BTreeSet<Option<Parents>>>,
     /// The offered spends that hold their whole transaction.
     pub leads: BTreeSet<(Address, TxId)>,
+    /// The settles that were sent, by address.
+    pub settles: BTreeMap<Address, Lock>,
+    /// The sender and id of each request that had a settle, and that settle's parent.
+    settle_requests: HashSet<(Id, u64, Address, TxId)>,
+    /// The locks of each transaction that was offered.
+    pub locks: BTreeMap<TxId, Vec<Lock>>,
+    /// All that anyone has signed, by whether it is a vouch and by signer.
+    pub signed: BTreeMap<(Statement, bool, PublicKey), Acknowledgement>,
     /// Where draws were offered.
     pub draws: BTreeSet<Address>,
     /// Requests that were searched for wallet keys. The copies sent to other members are alike.
@@ -64,6 +78,10 @@ impl Tap {
             leads,
             searched,
             cleared,
+            settles: BTreeMap::new(),
+            settle_requests: HashSet::new(),
+            locks: BTreeMap::new(),
+            signed: BTreeMap::new(),
         }
     }
 
@@ -74,17 +92,24 @@ impl Tap {
             }
             Message::Notice(Notice::StandingBy { .. }) => Word::StandsBy(*to),
             Message::Request { id, body, .. } => return self.note_request(*from, *id, body),
-            Message::Reply { id, group, body } => match (body, self.requests.get(&(*to, *id))) {
-                (Reply::Acknowledged(signed), _) => {
-                    let statement = signed.statement;
-                    Word::Vouches(Subject::Spend(statement.address, statement.tx), statement.group)
+            Message::Reply { id, body: Reply::Acknowledged(signed), .. } => {
+                return self.note_signed(*from, (*to, *id), signed);
+            }
+            Message::Reply { id, body: Reply::Settle { settle, parent }, .. } => {
+                for stance in [parent, settle] {
+                    if let Stance::Speaks(signed) = stance {
+                        self.note_signed(*from, (*to, *id), signed);
+                    }
                 }
+                return;
+            }
+            Message::Reply { id, group, body } => match (body, self.requests.get(&(*to, *id))) {
                 (Reply::Done, Some((_, Some(subject)))) => Word::Vouches(*subject, *group),
                 (Reply::State(SpendState::Marked(tx)), Some((asked, _))) if asked.len() == 1 => {
                     Word::Vouches(Subject::Spend(asked[0], *tx), *group)
                 }
                 (Reply::Record(Some(record)) | Reply::Doubted(record), _) => {
-                    Word::Shows(record.held.key().address(), SpendVersion::of(record), *group)
+                    Word::Shows(record.address(), SpendVersion::of(record), *group)
                 }
                 _ => return,
             },
@@ -93,7 +118,25 @@ impl Tap {
         self.words.push((*from, word));
     }
 
+    fn note_signed(&mut self, from: Id, (asker, id): (Id, u64), signed: &Acknowledgement) {
+        let statement @ Statement { address, tx, group } = signed.statement;
+        self.words.push((from, Word::Vouches(Subject::Spend(address, tx), group)));
+        if signed.is_vouch() {
+            let is_asked = self.settle_requests.contains(&(asker, id, address, tx));
+            self.words.push((from, Word::Backs(statement, is_asked)));
+        }
+        self.signed
+            .entry((statement, signed.is_vouch(), signed.signer))
+            .or_insert_with(|| signed.clone());
+    }
+
     fn note_request(&mut self, from: Id, id: u64, request: &Request) {
+        if let Some(lock) = settle_in(request) {
+            self.settle_requests.insert((from, id, lock.key.address(), lock.tx));
+            if self.settles.insert(lock.address(), lock).is_none() {
+                self.words.push((from, Word::Sends(lock)));
+            }
+        }
         let (address, mut subject) = (request.address(), None);
         let is_known =
             self.requests.get(&(from, id)).is_some_and(|(asked, _)| asked.contains(&address));
@@ -130,6 +173,9 @@ impl Tap {
 
     fn note_spend(&mut self, spend: &Spend) {
         if let Ok(checked) = spend.check(&self.genesis) {
+            let tx = checked.signed.tx;
+            self.locks
+                .insert(tx, spend.inputs().iter().map(|it| Lock { key: it.key, tx }).collect());
             self.leads.extend(spend.transaction().map(|_| (spend.address(), checked.signed.tx)));
             self.draws.extend(spend.inputs()[0].is_of_draw().then(|| spend.address()));
             self.parents
@@ -137,5 +183,16 @@ impl Tap {
                 .or_default()
                 .insert(checked.parents);
         }
+    }
+}
+
+/// The settle that `request` sends.
+pub fn settle_in(request: &Request) -> Option<Lock> {
+    match request {
+        Request::Settle { lock, .. } => Some(*lock),
+        Request::Write { spend, has_settle: true, .. } => {
+            Some(Lock { key: spend.key, tx: spend.signed().ok()?.tx })
+        }
+        _ => None,
     }
 }

@@ -11,11 +11,10 @@ use rand_chacha::ChaCha8Rng;
 use thistle_client::Task;
 use thistle_crypto::{Hash, PublicKey};
 use thistle_history::Event;
-use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, WalletKeys};
+use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, TxId, WalletKeys};
 use thistle_store::MemoryStore;
 use thistle_wallet::{
-    Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, SyncReport, Wallet,
-    WalletError,
+    Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet, WalletError,
 };
 use thistle_world::{Id, World};
 
@@ -73,6 +72,8 @@ pub struct Owners {
     copies: Vec<Copy>,
     orders: Vec<Order>,
     credits: Rc<RefCell<Credits>>,
+    /// The transactions that payers have reported since the last turn.
+    reported: Rc<RefCell<Vec<TxId>>>,
 }
 
 impl Owners {
@@ -98,6 +99,7 @@ impl Owners {
             copies: Vec::new(),
             orders: Vec::new(),
             credits: Rc::default(),
+            reported: Rc::default(),
         }
     }
 
@@ -229,10 +231,19 @@ impl Trial {
         };
         let payment =
             Payment { id: order.has_id.then(|| number.to_string()), recipients: vec![recipient] };
-        let wallet = wallet.clone();
-        order
-            .attempts
-            .push((copy, self.world.spawn(*host, async move { wallet.send(payment).await })));
+        let (wallet, reported) = (wallet.clone(), Rc::clone(&self.owners.reported));
+        let send = async move {
+            wallet.send(payment).await.inspect(|it| reported.borrow_mut().push(it.transaction))
+        };
+        order.attempts.push((copy, self.world.spawn(*host, send)));
+    }
+
+    /// A payment is final by the time that its payer reports it.
+    pub fn check_receipts(&self) -> Checked {
+        for tx in self.owners.reported.take() {
+            require!("not_final", self.oracle.is_final(tx), "{tx} was reported, and is not final");
+        }
+        Ok(())
     }
 
     pub fn crash_wallet(&mut self) -> Option<()> {
@@ -339,30 +350,23 @@ impl Trial {
                 let wallet = wallet.clone();
                 self.world.spawn(*host, async move { wallet.sync().await })
             };
-            let mut syncs: Vec<_> = self.owners.copies.iter().map(sync).collect();
+            let syncs: Vec<_> = self.owners.copies.iter().map(sync).collect();
             self.wait_until("unpaid", REPAIR_LIMIT, |_| {
                 syncs
                     .iter()
                     .position(|sync| !sync.is_finished())
                     .map(|copy| format!("copy {copy} is still syncing"))
             })?;
-            let reports = syncs.iter_mut().map(|sync| sync.try_take().and_then(Result::ok));
-            let is_wrong = |(copy, report): &(&Copy, Option<SyncReport>)| {
+            let is_wrong = |copy: &&Copy| {
                 let balance = copy.wallet.balance();
-                // A wallet must then say that it does not know, and of nothing else.
-                let is_excused = report.is_some_and(|report| {
-                    (1..=self.undecidable_baits(copy.owner)).contains(&report.unknown_notes)
-                        && report.unfinished == report.unknown_notes
-                        && !balance.has_stalled_records
-                });
-                (balance.spendable.0, balance.pending, balance.complete || is_excused)
+                (balance.spendable.0, balance.pending, balance.complete)
                     != (self.owners.due(copy.owner), Amount::ZERO, true)
             };
             let is_missing = |(number, order): (usize, &Order)| {
                 order.is_sent && self.owners.times_paid(number) == 0
             };
-            let wrong = self.owners.copies.iter().zip(reports).find(is_wrong).map(
-                |(Copy { owner, host, wallet, .. }, _)| {
+            let wrong = self.owners.copies.iter().find(is_wrong).map(
+                |Copy { owner, host, wallet, .. }| {
                     format!(
                         "owner {owner} on {host:?} has {:?}, not {}",
                         wallet.balance(),

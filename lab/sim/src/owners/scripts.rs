@@ -85,6 +85,32 @@ pub fn lost_collector(trial: &mut Trial) -> Checked {
     trial.finish_payments()
 }
 
+/// The payer's spend is held up, and then all settles are. Meanwhile the recipient must not be told of what it
+/// would take for junk, and the payer must not report.
+pub fn slow_payer(trial: &mut Trial) -> Checked {
+    trial.run_for(SCENE)?;
+    let spends = trial.mute(0, |request| matches!(request, Request::Write { .. }));
+    let settles = [0, 1].map(|copy| {
+        trial.mute(copy, |request| matches!(request, Request::Settle { vouches: Some(_), .. }))
+    });
+    let number = trial.order();
+    trial.attempt(number, 0);
+    trial.run_for(SCENE)?;
+    trial.sync_copies([1])?;
+    trial.world.lift(spends);
+    trial.run_for(3 * SCENE)?;
+    settles.into_iter().for_each(|filter| trial.world.lift(filter));
+    trial.finish_payments()
+}
+
+/// A cheat settles only the first of two inputs, and posts the note.
+pub fn half_paid(trial: &mut Trial) -> Checked {
+    let spends = trial.sign_scripted_merge();
+    trial.save_and_settle(&spends[0])?;
+    trial.post_scripted_note();
+    trial.run_for(SCENE)
+}
+
 impl Trial {
     fn order(&mut self) -> usize {
         self.owners.orders.push(Order::new(0, 1, Amount::TOKEN, true));

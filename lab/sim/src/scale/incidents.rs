@@ -56,10 +56,10 @@ impl Incident {
     }
 }
 
-/// Writes until the spend is committed or its key is burnt.
+/// Writes until the spend is settled or its key is burnt.
 async fn insist(client: Client, spend: Spend, after: Duration) {
     client.sleep(after).await;
-    while !matches!(client.write(&spend).await, Ok(_) | Err(Error::Burnt(_))) {
+    while !matches!(client.write_and_settle(&spend).await, Ok(_) | Err(Error::Burnt(_))) {
         client.sleep(Duration::from_secs(1)).await;
     }
 }

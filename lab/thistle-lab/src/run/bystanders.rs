@@ -77,7 +77,7 @@ impl Floods {
         let nearness = |index: usize| {
             let inboxes = trace.payments[index].to.iter().map(|to| game.address(to.0).inbox_key());
             let coins = score.payments[index].coins.iter().map(|key| key.0);
-            nearest(&roster, inboxes.chain(with_ancestors(coins.collect(), &parents)))
+            nearest(&roster, inboxes.chain(ancestors(coins.collect(), &parents)))
         };
         let harms = trace.floods.iter().map(|flood| {
             let end = flood.at + flood.length;
@@ -106,14 +106,13 @@ impl Floods {
     }
 }
 
-/// A payment waits for the groups of the coins that it settles, of the payer's inputs, and of
-/// their parents.
-fn with_ancestors(coins: Vec<PublicKey>, parents: &Parents) -> Vec<PublicKey> {
+/// A payment waits for the groups of the payer's inputs and of their parents.
+fn ancestors(coins: Vec<PublicKey>, parents: &Parents) -> Vec<PublicKey> {
     let above = |keys: &[PublicKey]| -> Vec<PublicKey> {
         keys.iter().filter_map(|key| parents.get(key)).flatten().copied().collect()
     };
     let inputs = above(&coins);
-    [above(&inputs), inputs, coins].concat()
+    [above(&inputs), inputs].concat()
 }
 
 fn nearest(roster: &Roster, keys: impl Iterator<Item = PublicKey>) -> Nearness {

@@ -13,13 +13,13 @@ use thistle_client::Client;
 use thistle_crypto::{Hash, SecretKey, hash, puzzle};
 use thistle_fleet::Side;
 use thistle_money::{
-    Address, Amount, Assembled, Effect, Input, NetworkId, Note, OneTimeKey, Origin, Output, Source,
-    Spend, Transaction,
+    Address, Amount, Assembled, Effect, Hint, Input, Lock, NetworkId, Note, OneTimeKey, Origin,
+    Output, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::{Group, Position, Roster};
 use thistle_protocol::{
-    Fatal, Machine, Message, Peer, Request, Time,
-    inbox::{NoteId, toll_subject},
+    Fatal, Machine, Message, Peer, Request, ShortAcknowledgement, ShortCertificate, Time,
+    inbox::{NoteId, hint_toll_subject, toll_subject},
     limits::BASE_WORK,
     position_of,
 };
@@ -54,6 +54,7 @@ pub fn funds(index: usize) -> Output {
 /// The flooded cell.
 struct Target {
     group: Group,
+    majority: usize,
     cell: thistle_overlay::Cell,
 }
 
@@ -63,7 +64,11 @@ impl Target {
         let cells =
             thistle_overlay::cells(&positions, roster.quorum().size(), thistle_overlay::Cell::ALL);
         let cell = cells.into_iter().map(|(cell, _)| cell).find(|cell| cell.contains(AIM));
-        Self { group: roster.group(AIM), cell: cell.expect("cells cover every position") }
+        Self {
+            group: roster.group(AIM),
+            majority: roster.quorum().majority(),
+            cell: cell.expect("cells cover every position"),
+        }
     }
 
     fn find<T>(&self, draw: impl Fn([u8; 32]) -> T, address: impl Fn(&T) -> Address) -> T {
@@ -97,9 +102,9 @@ pub fn reserve_cores() -> Result<Option<CpuSet>> {
 pub fn grind_keys(flood: &Flood, roster: &Roster) -> Vec<SecretKey> {
     let payments = (flood.length.as_secs_f64() * f64::from(flood.per_second)) as usize;
     let count = match flood.kind {
-        FloodKind::JunkSpends => JUNK_KEYS,
+        FloodKind::JunkSpends | FloodKind::Settles => JUNK_KEYS,
         FloodKind::SelfPayments => (LANES as usize + payments).min(MAX_GROUND_KEYS),
-        FloodKind::Reads | FloodKind::Notes => 0,
+        FloodKind::Reads | FloodKind::Notes | FloodKind::Hints => 0,
     };
     let target = Target::of(roster);
     (0..count).into_par_iter().map(|_| target.secret()).collect()
@@ -151,7 +156,7 @@ fn transfer(network: NetworkId, input: Input, to: &[SecretKey]) -> Assembled {
 type Keys = (Target, RefCell<Vec<SecretKey>>);
 type Funds = (SecretKey, (Input, Origin));
 
-/// Pays a coin in equal shares to new keys in the cell. Returns the new coins once it is saved.
+/// Pays a coin in equal shares to new keys in the cell. Returns the new coins once it is final.
 async fn move_on(
     client: &Client,
     (target, ground): &Keys,
@@ -163,7 +168,7 @@ async fn move_on(
     let assembled = transfer(client.network().id(), input, &secrets);
     let spend = assembled.spend(&secret, origin).expect("the key is the input");
     let mut backoff = client.backoff();
-    while client.write(&spend).await.is_err() {
+    while client.write_and_settle(&spend).await.is_err() {
         backoff.wait().await;
     }
     secrets.into_iter().zip((0..).map_while(|index| assembled.output(index))).collect()
@@ -224,7 +229,39 @@ impl Hose {
                     note,
                 }
             }
+            FloodKind::Settles => self.junk_settle(&self.keys[turn % JUNK_KEYS]),
+            FloodKind::Hints => {
+                let (inbox, hint) = (
+                    self.inboxes[turn % INBOXES],
+                    Box::new(Hint {
+                        ephemeral: thistle_crypto::PublicKey(rand::random()),
+                        sealed: rand::random(),
+                    }),
+                );
+                Request::Hint {
+                    inbox,
+                    nonce: puzzle::solve(&hint_toll_subject(&inbox, &hint), BASE_WORK),
+                    hint,
+                }
+            }
             FloodKind::Reads | FloodKind::SelfPayments => Request::Read(self.target.address()),
+        }
+    }
+
+    /// Its signatures are well formed and new, so that a member must verify each.
+    fn junk_settle(&self, secret: &SecretKey) -> Request {
+        let lock = Lock { key: OneTimeKey(secret.public()), tx: TxId(Hash(rand::random())) };
+        let (group, signature) = (&self.target.group, secret.sign(&lock.tx.0));
+        let signers = (0..).zip(group.members()).take(self.target.majority);
+        let signatures = signers.map(|(member, seat)| ShortAcknowledgement {
+            member,
+            stage: seat.stage,
+            path: Vec::new(),
+            signature,
+        });
+        Request::Settle {
+            lock,
+            vouches: Some(ShortCertificate { group: group.id(), signatures: signatures.collect() }),
         }
     }
 

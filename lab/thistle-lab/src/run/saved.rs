@@ -6,6 +6,7 @@ use std::{
 };
 
 use thistle_crypto::PublicKey;
+use thistle_history::Write;
 use thistle_money::OneTimeKey;
 use thistle_overlay::{Position, Roster};
 use thistle_protocol::position_of;
@@ -21,7 +22,7 @@ pub struct Saved {
     shelves: RwLock<Vec<Vec<u32>>>,
     keeps_parents: bool,
     parents: RwLock<Parents>,
-    /// Keys that signed twice and have no saved child. Nothing shows an audit which spend was saved.
+    /// Keys that signed twice and have no saved settle. Nothing shows an audit which spend was saved.
     contested: RwLock<BTreeSet<PublicKey>>,
 }
 
@@ -52,12 +53,20 @@ impl Saved {
         self.keys().len() - contested.len()
     }
 
-    pub fn push(&self, key: OneTimeKey, parents: Vec<PublicKey>, is_honest: bool) {
+    pub fn note_settle(&self, key: &PublicKey) {
+        self.contested.write().expect("no holder panics").remove(key);
+    }
+
+    pub fn push(&self, write: Write) {
+        let (key, parents) = (OneTimeKey(write.key), write.coin.parents);
         let mut contested = self.contested.write().expect("no holder panics");
         contested.retain(|key| !parents.contains(key));
-        contested.extend((!is_honest).then_some(key.0));
+        contested.extend((!write.honest).then_some(key.0));
         if self.keeps_parents {
-            self.parents.write().expect("no holder panics").insert(key.0, parents);
+            let mut known = self.parents.write().expect("no holder panics");
+            let inputs = Vec::from_iter(write.inputs.iter().map(|(key, _)| *key));
+            known.extend(write.outputs.iter().flatten().map(|(key, _)| (*key, inputs.clone())));
+            known.insert(key.0, parents);
         }
         let place = {
             let mut keys = self.keys.write().expect("no holder panics");

@@ -21,7 +21,7 @@ pub struct Progress {
     /// When the payer held certificates for all its spends.
     pub saved: Option<Time>,
     pub finished: Option<Time>,
-    /// The coins that its recipients have settled.
+    /// The coins that its recipients were credited.
     pub coins: Vec<OneTimeKey>,
     /// The transfers that are not yet final.
     awaited: Vec<Transfer>,

@@ -14,7 +14,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use thistle_history::Event;
-use thistle_money::OneTimeKey;
 
 use super::saved::Saved;
 
@@ -58,8 +57,9 @@ fn write(queue: &Receiver<Event>, output: impl Write, saved: &Saved) -> io::Resu
         output.write_all(b"\n")?;
         match event {
             Event::Write(write) if write.certificate.is_some() && listed.insert(write.key) => {
-                saved.push(OneTimeKey(write.key), write.coin.parents, write.honest);
+                saved.push(*write);
             }
+            Event::Settle(settle) if settle.certificate.is_some() => saved.note_settle(&settle.key),
             Event::End { .. } => break,
             _ => {}
         }

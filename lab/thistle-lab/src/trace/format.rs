@@ -103,6 +103,10 @@ pub enum FloodKind {
     Notes,
     /// Valid payments from the client to itself.
     SelfPayments,
+    /// Settles of spends that do not exist, with vouches that fail only by their signatures.
+    Settles,
+    /// Hints for a few inboxes, each with its toll.
+    Hints,
 }
 
 impl Line {

@@ -13,12 +13,10 @@ fn a_thousand_conflicts_leave_a_bounded_record_and_settled_money_good() {
     let (network, client) = (rig.network, rig.client());
     let (_, alice) = rig.paid_coin();
     let (payment, bob_received) = alice.pass_on(network, 0);
-    let (settle, bob_settled) = bob_received.pass_on(network, 0);
     let half = thistle_money::Amount(alice.input.amount.0 / 2);
     let (mut onward, coins) =
-        thistle_bench::pay(network, &[&bob_settled], &[half, half], 0).unwrap();
-    let history = [payment.clone(), settle, onward.remove(0)];
-    history.iter().for_each(|spend| _ = rig.write(spend).unwrap());
+        thistle_bench::pay(network, &[&bob_received], &[half, half], 0).unwrap();
+    rig.pay(&payment);
 
     let (conflicts, unpaid): (Vec<_>, Vec<_>) =
         (1..=1000).map(|variant| alice.pass_on(network, variant)).unzip();
@@ -39,13 +37,19 @@ fn a_thousand_conflicts_leave_a_bounded_record_and_settled_money_good() {
     }
     rig.assert_marked_and_burnt(&client, &payment);
     assert_eq!(
-        rig.write(&unpaid[0].pass_on(network, 0).0),
+        rig.run(client.write_and_settle(&unpaid[0].pass_on(network, 0).0)),
         Err(Error::Refused(Refusal::ParentBurnt))
     );
 
-    for spend in &history[1..] {
-        assert_eq!(rig.read(spend), Reading::Valid(spend.compact()));
-    }
+    assert_eq!(
+        rig.write(&unpaid[0].pass_on(network, 0).0),
+        Err(Error::Refused(Refusal::ParentMissing))
+    );
+
+    // Bob has done nothing until now.
+    let onward = onward.remove(0);
+    rig.pay(&onward);
+    assert_eq!(rig.read(&onward), Reading::Valid(onward.compact()));
     for carols_or_bobs_change in coins {
         rig.write(&carols_or_bobs_change.pass_on(network, 0).0).unwrap();
     }

@@ -3,18 +3,17 @@
 use std::net::UdpSocket;
 
 use thistle_bench::{Coin, pay};
-use thistle_client::{Error, Reading};
+use thistle_client::{Error, Reading, Settled};
 use thistle_crypto::{Hash, SecretKey};
-use thistle_history::FaultKind;
 use thistle_money::{
     Amount, Body, BurnProof, Effect, NetworkId, Output, Signed, Spend, Transaction,
 };
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{MAX_MESSAGE_BYTES, MAX_NOTE_IDS};
-use thistle_protocol::{Message, Reply, Request};
+use thistle_protocol::{Message, Reply, Request, Stance};
 use thistle_transport::{Delivery, Endpoint, Origin, Remote, Role};
 
-use crate::rig::{LIMIT, Rig};
+use crate::rig::{LIMIT, Rig, lock_of};
 
 /// Asserts that the write is refused with `cause` in its message, and that it left nothing behind.
 #[track_caller]
@@ -58,7 +57,10 @@ fn a_missing_parent() {
     let (parent, coin) = rig.coin().pass_on(rig.network, 0);
     let spend = child(&rig, &coin);
     assert_refused(&mut rig, &spend, "a parent is missing");
+    assert_eq!(rig.write_settle(&parent), Settled::Unpaid);
     rig.write(&parent).unwrap();
+    assert_refused(&mut rig, &spend, "a parent is missing");
+    rig.write_settle(&parent).saved().unwrap();
     rig.write(&spend).unwrap();
     rig.finish();
 }
@@ -66,34 +68,19 @@ fn a_missing_parent() {
 #[test]
 fn an_unsaved_parent() {
     let mut rig = Rig::start(16, 0);
-    let payer = rig.coin();
-    let conflict = child(&rig, &payer);
-    let payers_group = rig.members(&conflict);
-    // A parent with five members that can be paused without stalling the payer's group.
-    let apart = |variant| {
-        let (grandparent, coin) = payer.pass_on(rig.network, variant);
-        let mut members = rig.members(&coin.pass_on(rig.network, 0).0);
-        members.sort_by_key(|member| payers_group.contains(member));
-        let shared = members[..5].iter().filter(|member| payers_group.contains(member)).count();
-        (shared <= 2).then_some((grandparent, coin, members))
-    };
-    let (grandparent, coin, members) = (1..).find_map(apart).unwrap();
-    rig.write(&grandparent).unwrap();
+    let (parent, unsaved) = rig.coin().pass_on(rig.network, 0);
+    let (client, members, lock) = (rig.client(), rig.members(&parent), lock_of(&parent));
+    let vouches = Some(rig.run(client.write_with(&parent, Vec::new(), true)).unwrap().short);
 
-    // Two members mark it, too few to pass the mark on. Then its own parent burns, so no third does.
-    let paused = Vec::from_iter(members[..5].iter().map(|member| member.key));
-    rig.fleet.strike(FaultKind::Pause, &paused).unwrap();
-    let (parent, unsaved) = coin.pass_on(rig.network, 0);
+    // Two members mark the settle, too few to pass the mark on.
     for member in &members[5..] {
-        let reply = rig.ask(*member, Request::write(Box::new(parent.clone())));
-        assert!(matches!(reply, Reply::Acknowledged(_)), "{reply:?}");
+        let reply = rig.ask(*member, Request::Settle { lock, vouches: vouches.clone() });
+        assert!(matches!(reply, Reply::Settle { settle: Stance::Speaks(_), .. }), "{reply:?}");
     }
-    assert!(matches!(rig.write(&conflict), Err(Error::Burnt(_))));
-    rig.fleet.strike(FaultKind::Resume, &paused).unwrap();
     // Only these five can deny it, and they may answer first. While none has it, it is missing.
-    rig.wait_for_record(&members[..5], &parent);
+    rig.wait_for_record(&members[..5], lock.address());
 
-    assert_eq!(rig.read(&parent), Reading::Unsaved(parent.compact()));
+    assert_eq!(rig.run(client.is_settled(lock)), Ok(false));
     let spend = child(&rig, &unsaved);
     assert_refused(&mut rig, &spend, "a parent is unsaved");
     rig.finish();
@@ -106,9 +93,11 @@ fn a_half_saved_parent_transaction() {
     let (parents, coins) =
         pay(rig.network, &[&first, &second], &[Amount(2 * Amount::TOKEN.0)], 0).unwrap();
     let spend = child(&rig, &coins[0]);
-    rig.write(&parents[0]).unwrap();
+    rig.pay(&parents[0]);
     assert_refused(&mut rig, &spend, "half-saved");
     rig.write(&parents[1]).unwrap();
+    assert_refused(&mut rig, &spend, "half-saved");
+    rig.pay(&parents[1]);
     rig.write(&spend).unwrap();
     rig.finish();
 }
@@ -121,7 +110,9 @@ fn a_burnt_parent() {
     rig.write(&parent).unwrap();
     assert!(matches!(rig.write(&payer.pass_on(rig.network, 1).0), Err(Error::Burnt(_))));
     let spend = child(&rig, &coin);
-    assert_refused(&mut rig, &spend, "a parent is burnt");
+    let error = rig.write_settle(&parent).saved().unwrap_err();
+    assert!(error.to_string().contains("a parent is burnt"), "{error}");
+    assert_refused(&mut rig, &spend, "a parent is missing");
     rig.finish();
 }
 
@@ -130,8 +121,10 @@ fn an_unrelated_parent() {
     let mut rig = Rig::start(10, 0);
     let payer = rig.coin();
     rig.write(&payer.pass_on(rig.network, 0).0).unwrap();
-    let never_paid = child(&rig, &payer.pass_on(rig.network, 1).1);
-    assert_refused(&mut rig, &never_paid, "a parent is unrelated");
+    let (unsent, never_paid) = payer.pass_on(rig.network, 1);
+    assert_eq!(rig.write_settle(&unsent), Settled::Unpaid);
+    let spend = child(&rig, &never_paid);
+    assert_refused(&mut rig, &spend, "a parent is missing");
 
     let borrowed = Coin { origin: rig.paid_coin().1.origin, ..rig.paid_coin().1 };
     let spend = child(&rig, &borrowed);

@@ -38,7 +38,7 @@ impl Scene {
         let case = |_| {
             let (_, coin) = rig.paid_coin();
             let (saved, paid) = coin.pass_on(rig.network, 0);
-            rig.write(&saved).unwrap();
+            rig.pay(&saved);
             Case { saved, conflict: coin.pass_on(rig.network, 1).0, paid }
         };
         let untouched = (0..40).map(case).collect();

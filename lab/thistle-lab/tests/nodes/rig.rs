@@ -4,10 +4,10 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use thistle_bench::Coin;
-use thistle_client::{Client, Error, Host, Marked, Reading, Written};
+use thistle_client::{Client, Error, Host, Marked, Reading, Settled, Written};
 use thistle_fleet::{Fleet, Plan, Side};
 use thistle_history::{Checker, Event, Recorder};
-use thistle_money::{NetworkId, Spend};
+use thistle_money::{Address, Lock, NetworkId, Spend};
 use thistle_protocol::{Peer, Reply, Request, ShortId};
 use thistle_runtime::Driver;
 
@@ -15,6 +15,10 @@ use thistle_runtime::Driver;
 pub const LIMIT: Duration = Duration::from_secs(120);
 
 const COINS: usize = 64;
+
+pub fn lock_of(spend: &Spend) -> Lock {
+    Lock { key: spend.key(), tx: spend.signed().unwrap().tx }
+}
 
 pub struct Rig {
     pub fleet: Fleet,
@@ -49,10 +53,10 @@ impl Rig {
         self.coins.pop().unwrap()
     }
 
-    /// An unused coin whose parent is saved, with that parent.
+    /// An unused coin whose payment is final, with that parent.
     pub fn paid_coin(&mut self) -> (Spend, Coin) {
         let (parent, coin) = self.coin().pass_on(self.network, 0);
-        self.write(&parent).unwrap();
+        self.pay(&parent);
         (parent, coin)
     }
 
@@ -70,6 +74,17 @@ impl Rig {
         self.run(client.write(spend))
     }
 
+    /// Saves `spend` and its settle.
+    pub fn pay(&mut self, spend: &Spend) {
+        let client = self.client();
+        self.run(client.write_and_settle(spend)).unwrap();
+    }
+
+    pub fn write_settle(&mut self, spend: &Spend) -> Settled {
+        let client = self.client();
+        self.run(client.settle(lock_of(spend), None, LIMIT)).unwrap()
+    }
+
     pub fn read(&mut self, spend: &Spend) -> Reading {
         let client = self.client();
         self.run(client.read(spend.key())).unwrap()
@@ -81,7 +96,10 @@ impl Rig {
         assert!(matches!(reading, Reading::Burnt { .. }), "{reading:?}");
         let parent = spend.origin.summary.as_ref().map(|it| ShortId::of(it.id(self.network)));
         let marked = self.run(client.marked(spend.key(), ShortId::of(spend.signed().unwrap().tx)));
-        assert_eq!(marked, Ok(Some(Marked { spend: spend.compact(), parent })));
+        assert_eq!(
+            marked,
+            Ok(Some(Marked { spend: spend.compact(), parent, is_after_settles: parent.is_some() }))
+        );
     }
 
     /// The group of a spend's key.
@@ -95,9 +113,9 @@ impl Rig {
         self.run(client.call(member, request)).unwrap()
     }
 
-    /// Waits until one of `members` has a record of `spend`'s key.
-    pub fn wait_for_record(&mut self, members: &[Peer], spend: &Spend) {
-        let (start, request) = (Instant::now(), Request::Read(spend.address()));
+    /// Waits until one of `members` has a record at `address`.
+    pub fn wait_for_record(&mut self, members: &[Peer], address: Address) {
+        let (start, request) = (Instant::now(), Request::Read(address));
         for member in members.iter().cycle() {
             if matches!(self.ask(*member, request.clone()), Reply::Record(Some(_))) {
                 return;
