@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from history import ids, outages, quorums, spends, wallets
+from history import ids, outages, quorums, settles, spends, wallets
 from history.events import History, Wait
 from verdict import Verdict
 
@@ -18,6 +18,8 @@ RULES = [
     spends.conflicts,
     spends.burns,
     spends.parents,
+    settles.grounds,
+    settles.refusals,
     spends.supply,
     spends.one_time_keys,
     wallets.finality,
@@ -39,6 +41,7 @@ def check(history: History, trace: Iterable[str] | None = None) -> Verdict:
         "payments": len(history.payments),
         "writes": len(history.writes),
         "certificates": len(history.certified),
+        "settles": len(history.settled_us),
         "reads": len(history.reads),
         "far_operations": sum(bool(each.get("far")) for each in [*history.writes, *history.reads]),
         "burns": len(history.burns),

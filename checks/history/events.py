@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Literal, NotRequired, TypedDict
 
-from history.formats import Member, Output, Subtree
+from history.formats import Member, Output, Subtree, lock_address
 
 
 class Acknowledgement(TypedDict):
@@ -46,6 +46,7 @@ class Write(Operation):
     tx: str
     signature: str
     honest: bool
+    has_settle: NotRequired[bool | None]
     coin: Coin
     inputs: list[Output]
     sources: list[tuple[str | None, int]]
@@ -60,6 +61,20 @@ class Read(Operation):
     result: Literal["valid", "pending", "unsaved", "absent", "burnt", "unavailable"]
     tx: NotRequired[str | None]
     group: NotRequired[str | None]
+
+
+class Settle(Operation):
+    tx: str
+    sent: bool
+    result: Literal["saved", "vouched", "unsaved", "unpaid", "burnt", "contested", "unknown"]
+    certificate: NotRequired[Certificate | None]
+
+
+class Awaited(TypedDict):
+    start_us: int
+    address: str
+    tx: str
+    certificate: Certificate
 
 
 class Seat(TypedDict):
@@ -141,11 +156,12 @@ class History:
             except (ValueError, KeyError, TypeError) as error:
                 raise HistoryError(f"line {number} is not an event: {error}") from error
         headers = events.pop("network", [])
-        if [header.get("version") for header in headers] != [1]:
-            raise HistoryError("a history needs one `network` event, of version 1")
+        if [header.get("version") for header in headers] not in ([1], [2]):
+            raise HistoryError("a history needs one `network` event, of version 1 or 2")
         if not events.pop("end", []):
             raise HistoryError("there is no `end` event, so the run was cut short")
         self.network: str = headers[0]["network"]
+        self.has_settles: bool = headers[0]["version"] > 1
         self.f: int = headers[0]["f"]
         self.supply: int = headers[0]["supply"]
         self.genesis: Genesis | None = headers[0].get("genesis")
@@ -156,6 +172,8 @@ class History:
         self.seats: list[Seat] = events.pop("roster", [])
         self.writes: list[Write] = sorted(events.pop("write", []), key=lambda write: write["start_us"])
         self.reads: list[Read] = sorted(events.pop("read", []), key=lambda read: read["start_us"])
+        self.settles: list[Settle] = events.pop("settle", [])
+        awaited: list[Awaited] = events.pop("awaited", [])
         self.faults: list[Fault] = sorted(events.pop("fault", []), key=lambda fault: fault["at_us"])
         self.verifications: list[Verify] = events.pop("verify", [])
         self.short_reads: list[Saved] = events.pop("saved", [])
@@ -170,6 +188,7 @@ class History:
         if events:
             raise HistoryError(f"unknown events: {sorted(events)}")
         self._index()
+        self._index_settles(awaited)
 
     def _index(self) -> None:
         self.writes_of: defaultdict[str, list[Write]] = defaultdict(list)
@@ -177,7 +196,7 @@ class History:
         self.first_write: dict[tuple[str, str], Write] = {}
         self.outputs: dict[str, list[Output]] = {}
         self.inputs: dict[str, list[str]] = {}
-        self.certified: list[tuple[Write, Certificate]] = []
+        self.certified: list[tuple[Write | Settle, Certificate]] = []
         self.accepted_us: defaultdict[str, dict[str, int]] = defaultdict(dict)
         """For each key, when each transaction was first certified or read as saved."""
         for write in self.writes:
@@ -195,6 +214,40 @@ class History:
                 self._accept(read["key"], tx, read["end_us"])
         for saved in self.short_reads:
             self._accept(saved["key"], saved["tx"], saved["at_us"])
+
+    def _index_settles(self, awaited: list[Awaited]) -> None:
+        sendings: list[Write | Settle] = [write for write in self.writes if write.get("has_settle")]
+        sendings += [settle for settle in self.settles if settle["sent"]]
+        sendings.sort(key=lambda each: each["start_us"], reverse=True)
+        self.sent_us = {(each["key"], each["tx"]): each["start_us"] for each in sendings}
+        """When each settle was first sent."""
+        keys = {lock_address(key, tx): key for key, tx in self.sent_us}
+        self.unsent = [wait["address"] for wait in awaited if wait["address"] not in keys]
+        self.settles += [
+            Settle(
+                start_us=wait["start_us"],
+                end_us=wait["certificate"]["at_us"],
+                key=keys[wait["address"]],
+                tx=wait["tx"],
+                sent=False,
+                result="saved",
+                certificate=wait["certificate"],
+            )
+            for wait in awaited
+            if wait["address"] in keys
+        ]
+        self.settles_of: defaultdict[tuple[str, str], list[Settle]] = defaultdict(list)
+        self.settled_us: dict[tuple[str, str], int] = {}
+        for settle in sorted(self.settles, key=lambda settle: settle["end_us"]):
+            key, tx = settle["key"], settle["tx"]
+            self.settles_of[key, tx].append(settle)
+            if certificate := settle.get("certificate"):
+                self.certified.append((settle, certificate))
+            if settle["result"] in ("saved", "vouched"):
+                self._accept(key, tx, settle["end_us"])
+            if settle["result"] == "saved":
+                self.settled_us.setdefault((key, tx), settle["end_us"])
+        self.certified.sort(key=lambda pair: pair[0]["start_us"])
 
     def _accept(self, key: str, tx: str, at_us: int) -> None:
         self.accepted_us[key][tx] = min(at_us, self.accepted_us[key].get(tx, at_us))

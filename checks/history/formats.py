@@ -15,6 +15,8 @@ Member = tuple[str, int]
 """A node and its stage."""
 Input = tuple[str, str | None, int, int]
 """A key, the first input key of the transaction that paid it, an index and an amount."""
+VOUCH = b"thistle: it vouches for a settle".hex()
+"""The first sibling on the path of a vouch."""
 
 
 def tagged(tag: str, *parts: str) -> str:
@@ -33,6 +35,10 @@ def address(key: str) -> str:
     return tagged("thistle/address", key)
 
 
+def lock_address(key: str, tx: str) -> str:
+    return address(key)[:32] + tagged("thistle/lock", key, tx)[:32]
+
+
 def position(key: str) -> int:
     return int(address(key)[:16], 16)
 
@@ -45,8 +51,8 @@ def spend_digest(network: str, tx: str) -> str:
     return tagged("thistle/spend", network, tx)
 
 
-def acknowledgement_digest(network: str, key: str, tx: str, group: str, stage: int, path: list[str]) -> str:
-    root = tagged("thistle/ack-leaf", address(key), tx, group)
+def acknowledgement_digest(network: str, at: str, tx: str, group: str, stage: int, path: list[str]) -> str:
+    root = tagged("thistle/ack-leaf", at, tx, group)
     for sibling in path:
         root = tagged("thistle/ack-branch", *sorted([root, sibling]))
     return tagged("thistle/ack", network, u64(stage), root)

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from history import formats
-from history.events import Acknowledgement, History, Operation
+from history.events import Acknowledgement, Certificate, History, Operation
 from history.formats import Member
 from verdict import Violation, Violations
 
@@ -14,20 +14,34 @@ FOUNDING_STAGE = 1 << 32
 def certificates(history: History) -> Violations:
     """Saved means 2f+1 true signatures by distinct members of one group."""
     groups = dict(history.groups)
-    for write in history.writes:
-        if write["result"] == "committed" and not write.get("certificate"):
-            yield Violation("certificate", f"{write['key']} is committed without one")
-    for write, certificate in history.certified:
+
+    def judge(certificate: Certificate, address: str, tx: str, are_vouches: bool) -> Violations:
         signers = set()
         for ack in certificate["acknowledgements"]:
             digest = formats.acknowledgement_digest(
-                history.network, write["key"], write["tx"], certificate["group"], ack["stage"], ack["path"]
+                history.network, address, tx, certificate["group"], ack["stage"], ack["path"]
             )
             is_member = (ack["node"], ack["stage"]) in groups.get(certificate["group"], [])
-            if is_member and formats.is_signed(ack["node"], digest, ack["signature"]):
+            is_of_kind = (ack["path"][:1] == [formats.VOUCH]) == are_vouches
+            if is_member and is_of_kind and formats.is_signed(ack["node"], digest, ack["signature"]):
                 signers.add(ack["node"])
         if len(signers) < 2 * history.f + 1:
-            yield Violation("certificate", f"{write['key']} has {len(signers)} true acknowledgements")
+            yield Violation("certificate", f"{tx} has {len(signers)} true acknowledgements at {address}")
+
+    for write in history.writes:
+        if certificate := write.get("certificate"):
+            yield from judge(
+                certificate, formats.address(write["key"]), write["tx"], bool(write.get("has_settle"))
+            )
+        elif write["result"] == "committed":
+            yield Violation("certificate", f"{write['key']} is committed without one")
+    for settle in history.settles:
+        if certificate := settle.get("certificate"):
+            yield from judge(
+                certificate, formats.lock_address(settle["key"], settle["tx"]), settle["tx"], False
+            )
+        elif settle["sent"] and settle["result"] == "saved":
+            yield Violation("certificate", f"{settle['key']} is settled without one")
 
 
 def rosters(history: History) -> Violations:

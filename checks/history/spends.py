@@ -63,7 +63,7 @@ def burns(history: History) -> Violations:
 
 
 def parents(history: History) -> Violations:
-    """No spend is accepted while a parent is missing, unsaved or burnt."""
+    """No spend is accepted while a parent is missing, unsaved or, with no settle between them, burnt."""
     for key, tx, at_us in history.accepted():
         write = history.first_write.get((key, tx))
         if write is None or (source := write["coin"].get("source")) is None:
@@ -78,7 +78,7 @@ def parents(history: History) -> Violations:
                 yield Violation("parents", f"{key} was accepted before its parent {parent} was offered")
             elif history.accepted_us[parent].keys() - {source}:
                 yield Violation("parents", f"{key} rests on {parent}, which saved another transaction")
-            elif burnt_us is not None and burnt_us < write["start_us"]:
+            elif not history.has_settles and burnt_us is not None and burnt_us < write["start_us"]:
                 yield Violation("parents", f"{key} was first offered after {parent} read burnt")
             elif any(read["result"] != "burnt" and read.get("tx") != source for read in later):
                 yield Violation("parents", f"{key} rests on {parent}, which a later read lacks")

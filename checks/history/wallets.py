@@ -1,29 +1,44 @@
 """What people saw: credits, balances and progress."""
 
 import json
+import math
 from collections import Counter
 from collections.abc import Iterable
 
-from history.events import History
+from history.events import Credit, History
+from history.formats import Output
 from verdict import Violation, Violations
 
 REPAIR_LIMIT_US = 600_000_000
 
 
 def finality(history: History) -> Violations:
-    """A coin is credited once, at its worth, and only when its one-input settle has been accepted."""
+    """A coin is credited once, at its worth, and only when its payment is final."""
     for key, count in Counter(credit["key"] for credit in history.credits).items():
         if count > 1:
             yield Violation("finality", f"{key} was credited {count} times")
+    final_us: dict[Output, float] = {}
+    for tx, outputs in history.outputs.items():
+        at_us = max(history.settled_us.get((key, tx), math.inf) for key in history.inputs[tx])
+        for key, amount in outputs:
+            final_us[key, amount] = min(at_us, final_us.get((key, amount), math.inf))
     for credit in history.credits:
-        key = credit["key"]
-        settles = [
-            history.first_write.get((key, tx))
-            for tx, at_us in history.accepted_us[key].items()
-            if at_us <= credit["at_us"]
-        ]
-        if not any(settle and dict(settle["inputs"]) == {key: credit["amount"]} for settle in settles):
-            yield Violation("finality", f"{key} was credited {credit['amount']} without such a settle")
+        is_settled = final_us.get((credit["key"], credit["amount"]), math.inf) <= credit["at_us"]
+        if not (is_settled if history.has_settles else _is_collected(history, credit)):
+            yield Violation(
+                "finality", f"{credit['key']} was credited {credit['amount']}, which was not final"
+            )
+
+
+def _is_collected(history: History, credit: Credit) -> bool:
+    """Up to release 0.4.0 a payment was final once its recipient had spent the paid key, alone."""
+    key = credit["key"]
+    spends = [
+        history.first_write.get((key, tx))
+        for tx, at_us in history.accepted_us[key].items()
+        if at_us <= credit["at_us"]
+    ]
+    return any(spend and dict(spend["inputs"]) == {key: credit["amount"]} for spend in spends)
 
 
 def progress(history: History) -> Violations:

@@ -30,7 +30,7 @@ def nearest(key: str) -> list[str]:
 
 
 class Story:
-    """PAYER pays PAYEE, who settles. Both spends are read back."""
+    """PAYER pays PAYEE, who settles as in release 0.4.0. Both spends are read back."""
 
     def __init__(self) -> None:
         self.events: list[Event] = []
@@ -66,8 +66,12 @@ class Story:
 
     def certify(self, write: Event, nodes: list[str]) -> None:
         group = self.group(nodes)
-        digest = formats.acknowledgement_digest(NETWORK, write["key"], write["tx"], group, FOUNDING_STAGE, [])
-        acks = [{"node": n, "stage": FOUNDING_STAGE, "path": [], "signature": sign(n, digest)} for n in nodes]
+        key, tx, path = write["key"], write["tx"], [formats.VOUCH] * write.get("has_settle", False)
+        address = formats.address(key) if write["event"] == "write" else formats.lock_address(key, tx)
+        digest = formats.acknowledgement_digest(NETWORK, address, tx, group, FOUNDING_STAGE, path)
+        acks = [
+            {"node": n, "stage": FOUNDING_STAGE, "path": path, "signature": sign(n, digest)} for n in nodes
+        ]
         write["certificate"] = {"at_us": write["start_us"] + 10, "group": group, "acknowledgements": acks[:5]}
 
     def read(self, key: str, at_us: int, result: str, **fields: object) -> None:
@@ -173,6 +177,66 @@ def test_a_broken_history_is_refused_by_its_rule(rule: str, damage: Callable[[St
     story = Story()
     damage(story)
     assert rule in story.rules()
+
+
+class SettledStory(Story):
+    """The same in version 2, where PAYER settles at 130, and PAYEE is credited before it spends."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.events[0]["version"] = 2
+        self.lock = self.write_settle(self.pay, 130, "saved")
+        self.credit["at_us"] = 160
+
+    def write_settle(self, parent: Event, at_us: int, result: str) -> Event:
+        settle = self.add("settle", start_us=at_us, end_us=at_us + 10, sent=True, result=result)
+        settle |= {"key": parent["key"], "tx": parent["tx"]}
+        if result == "saved":
+            self.certify(settle, nearest(parent["key"])[:7])
+        return settle
+
+    def only_await(self) -> None:
+        self.lock |= {
+            "event": "awaited",
+            "address": formats.lock_address(self.lock.pop("key"), self.pay["tx"]),
+        }
+
+
+SETTLE_BREAKS: list[tuple[str, Callable[[SettledStory], object]]] = [
+    ("certificate", lambda s: s.lock.update(certificate=None)),
+    ("certificate", lambda s: s.lock.update(certificate=s.pay["certificate"])),
+    ("certificate", lambda s: s.pay.update(has_settle=True)),
+    ("group", lambda s: s.certify(s.lock, nearest(PAYER)[1:8])),
+    ("double_spend", lambda s: s.write_settle(s.conflict(400), 500, "saved")),
+    ("parents", lambda s: s.burn(122)),
+    ("parents", lambda s: s.events.remove(s.lock)),
+    ("parents", lambda s: s.write_settle(s.pay, 10, "saved")),
+    ("parents", lambda s: s.only_await()),
+    ("durability", lambda s: s.write_settle(s.pay, 500, "unsaved")),
+    ("durability", lambda s: s.write_settle(s.pay, 115, "unpaid")),
+    ("burn", lambda s: s.write_settle(s.settle, 500, "burnt")),
+    ("finality", lambda s: s.credit.update(at_us=135)),
+    ("finality", lambda s: s.credit.update(amount=101)),
+]
+
+
+@pytest.mark.parametrize(("rule", "damage"), SETTLE_BREAKS)
+def test_a_broken_settle_is_refused_by_its_rule(rule: str, damage: Callable[[SettledStory], object]) -> None:
+    story = SettledStory()
+    assert story.rules() == set()
+    damage(story)
+    assert rule in story.rules()
+
+
+def test_a_settle_that_came_with_its_spend_keeps_a_payment_good_after_a_burn() -> None:
+    story = SettledStory()
+    story.pay["has_settle"] = True
+    story.certify(story.pay, nearest(PAYER)[:7])
+    story.only_await()
+    story.events = [each for each in story.events if (each["event"], each.get("key")) != ("read", PAYER)]
+    story.burn(122)
+    story.burn(900)
+    assert story.rules() == set()
 
 
 def test_a_late_burn_and_an_outage_that_ended_break_nothing() -> None:

@@ -14,3 +14,5 @@ but the oracle knew it only for marks that honest nodes had shown.
 A forgiven loss counts for that only until the network is whole 2 s later. Every other check of progress stays.
 
 **Test.** With this rule and no other change, the old seed 48 passes in full. `a_forgiven_loss_excuses_nothing_once_the_network_is_whole_two_seconds_later` holds it to its time.
+
+**Since the payer settles,** an undecided payment keeps no wallet from being complete. The excuse and its test are deleted.
