@@ -38,6 +38,7 @@ Other tests now post their note after its spend, lose `Settle` where they lost `
 | `three_honest_marks_are_not_final_until_they_have_spread` | The watcher was incomplete meanwhile | It is complete, with a waiting note |
 | `one_honest_mark_and_two_liars_are_not_final` | `Burnt` | `Unavailable` beside the liars, as for three honest marks, and `Burnt` without them. It now checks that its lies were told |
 | `a_payment_whose_settle_is_stalled_may_be_final…` | A copy credited a final payment while its payer's cell was stalled | It says `has_stalled_records` until that reopens |
+| The scenes of `homes.rs` | A hole spared the inboxes | It spares the payer's key too. Coins from one transaction now share that parent, and freeze together |
 | Thousands of notes that are unpaid for good | One read for each parent, once dormant | Inherited ones are [a known issue](bugs/undecided-junk-never-sleeps.md) |
 | Requests of a `send` | 56 in 0.4.0, and 84 to 112 with the log | 94 to 122: 7 for the settle, and 3 hints |
 | Requests of a `sync` with one receipt | 99, and no page in five syncs | 99, and 120 for one of the five. An entry holds its coin's origin, so pages fill sooner |

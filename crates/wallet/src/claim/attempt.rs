@@ -38,7 +38,9 @@ fn begin<'a>(
     Ok(match keys.view.collection(keys.network, &received.coin, received.version) {
         Ok(collection) => {
             let collection = collection.filter(|_| received.parents.is_some());
-            Begun::Asking(Inquiry { wallet, claim, received, collection, may_write }.into())
+            let is_contested = wallet.read(|books| books.is_contested(claim))?;
+            let inquiry = Inquiry { wallet, claim, received, collection, may_write, is_contested };
+            Begun::Asking(inquiry.into())
         }
         Err(_) => Begun::Found(Finding::Dead),
     })

@@ -40,6 +40,8 @@ pub(super) struct Inquiry<'a> {
     /// If the key is of an earlier release's kind.
     pub collection: Option<Collection>,
     pub may_write: bool,
+    /// It has had its wait for a mark to spread.
+    pub is_contested: bool,
 }
 
 impl Inquiry<'_> {
@@ -76,7 +78,7 @@ impl Inquiry<'_> {
         let (wallet, wary_until) = (self.wallet, &self.wallet.0.claims.wary_until);
         let mut locks =
             Vec::from_iter(Lock::all(parents).filter(|it| wallet.certificate(*it).is_none()));
-        let linger = if self.claim.answers == 0 { CONTESTED_AFTER } else { SHORT_LINGER };
+        let linger = if self.is_contested { SHORT_LINGER } else { CONTESTED_AFTER };
         let mut found = Settles::Saved;
         if let Some(lock) = locks.pop_if(|_| wallet.now() < wary_until.get()) {
             found = self.settle(lock, linger).await;

@@ -14,6 +14,8 @@ use crate::log::{Arrival, Chore, Income, Record};
 
 /// The ids of parked claims whose last answer was that a stalled cell hides whether they are final.
 const HIDDEN_CLAIMS: Table = Table(63);
+/// The ids of parked claims that this store has found contested.
+const CONTESTED: Table = Table(101);
 /// Id to claim, for the notes that only a later release can read, once they are no longer parked.
 const SHELVED: Table = Table(76);
 
@@ -36,6 +38,10 @@ impl Books {
         Ok(claim.archived
             || self.totals.restoring
             || self.store.get(HEAD, FIRST_LISTING)?.is_some())
+    }
+
+    pub(super) fn is_contested(&self, claim: &Claim) -> Result<bool, StoreError> {
+        Ok(claim.answers > 0 && self.store.get(CONTESTED, &claim.id().0)?.is_some())
     }
 
     /// The time since the claim's first answer.
@@ -76,7 +82,7 @@ impl Books {
     /// Returns the claim, if it was parked.
     pub(super) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         let claim = self.parked(id)?;
-        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, SHELVED] {
+        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED, SHELVED] {
             self.store.delete(table, &id.0);
         }
         Ok(claim)
@@ -115,6 +121,9 @@ impl Books {
         } else if may_have_row && finding != Finding::Unknown {
             self.store.delete(HIDDEN_CLAIMS, &id.0);
         }
+        if matches!(finding, Finding::Contested { .. }) {
+            self.store.save(CONTESTED, &id.0, &());
+        }
         // It only paces the attempts, which a date in the future must not keep at their quickest.
         let apparent_age = Duration::from_millis(now_unix_ms.abs_diff(since));
         if next == Next::Archive {
@@ -137,8 +146,9 @@ impl Books {
         }
         // Most claims end at once. A deletion for each would pile up in the table that every look scans.
         if self.store.get(PARKED, &id.0)?.is_some() {
-            self.store.delete(PARKED, &id.0);
-            self.store.delete(PARKED_SINCE, &id.0);
+            [PARKED, PARKED_SINCE, CONTESTED]
+                .into_iter()
+                .for_each(|it| self.store.delete(it, &id.0));
         }
         Ok(None)
     }

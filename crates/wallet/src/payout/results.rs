@@ -167,7 +167,9 @@ impl<'a> Payout<'a> {
             // A proof takes several curve multiplications, and one speaks for its whole transaction.
             let is_old = match is_old.entry(sent.map(|posting| posting.output.source)) {
                 Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(new) => *new.insert(self.wallet.prove(&key)?.is_none_or(|it| it.needs_collection())),
+                Entry::Vacant(new) => {
+                    *new.insert(self.wallet.prove(&key)?.is_none_or(|it| it.needs_collection()))
+                }
             };
             keys.extend(is_old.then_some(key));
         }

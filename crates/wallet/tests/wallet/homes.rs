@@ -58,11 +58,13 @@ impl Scene {
         self.town.homes(self.first.name).into_iter().chain(self.page).collect()
     }
 
-    /// Whether the loss of that group's first three members spares the inboxes that the test uses.
-    fn spares_inboxes(&self, cell: Address) -> bool {
+    /// Whether the loss of that group's first three members spares the inboxes that the test uses, and the
+    /// parent that all its coins share.
+    fn is_spared_by(&self, cell: Address) -> bool {
         let lost = self.town.world.group(cell)[..3].to_vec();
         let is_hit = |it| lost.iter().all(|node| self.town.world.group(it).contains(node));
-        !(0..4).flat_map(|number| inboxes(&self.town, self.first.name, number)).any(is_hit)
+        let inboxes = (0..4).flat_map(|number| inboxes(&self.town, self.first.name, number));
+        !inboxes.chain([self.first.wallet.payers().unwrap()[0].address()]).any(is_hit)
     }
 }
 
@@ -126,7 +128,7 @@ fn every_copy_does_everything_whichever_cell_is_silent_and_unlisted() {
 fn and_whichever_is_stalled_for_good() {
     for which in 0..6 {
         let mut scenes = (2..).map(|name| Scene::new(1, name));
-        let mut scene = scenes.find(|it| it.spares_inboxes(it.cells()[which])).unwrap();
+        let mut scene = scenes.find(|it| it.is_spared_by(it.cells()[which])).unwrap();
         let cell = scene.cells()[which];
         scene.town.make_hole(cell);
         // A payer that has not heard of the hole may aim a coin at it.

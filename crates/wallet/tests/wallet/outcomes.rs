@@ -80,22 +80,37 @@ fn the_log_keeps_a_contested_note_until_it_is_paid() {
     }
 }
 
-#[test]
-fn two_liars_and_two_slow_members_do_not_make_a_true_note_junk_or_a_balance_short() {
-    let (mut town, shop, spend, note) = scene();
-    assert!(pay(&mut town, spend));
-    post(&mut town, &shop, vec![note]);
+/// Two members deny everything, and so many others take 8 s to answer for a settle.
+fn lie_and_lag(town: &mut Town, slow: usize) {
     let nodes = town.world.nodes();
     for liar in &nodes[..2] {
         town.world.corrupt(*liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
     }
     town.world.filter(move |it| match request(it) {
-        Some(Request::Settle { .. }) if nodes[5..].contains(&it.to) => Verdict::Delay(8 * SECOND),
+        Some(Request::Settle { .. }) if nodes[7 - slow..].contains(&it.to) => {
+            Verdict::Delay(8 * SECOND)
+        }
         _ => Verdict::Pass,
     });
-    assert!(!look(&mut town, &shop).complete);
-    town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(100));
+}
+
+#[test]
+fn two_liars_and_two_slow_members_do_not_make_a_true_note_junk_or_a_balance_short() {
+    for is_in_log in [false, true] {
+        let (mut town, shop, spend, note) = scene();
+        assert!(pay(&mut town, spend));
+        let copy = town.restore(2);
+        if is_in_log {
+            shop.wallet.import(&note).unwrap();
+            town.ask(&shop, async |it| it.archive().await).unwrap();
+        } else {
+            post(&mut town, &shop, vec![note]);
+        }
+        lie_and_lag(&mut town, 2);
+        assert!(!look(&mut town, &copy).complete);
+        town.sync(&copy);
+        assert_eq!(copy.wallet.balance(), settled(100));
+    }
 }
 
 /// The payer's view key can post a note while the payer's spend is undecided.
@@ -109,14 +124,7 @@ fn an_early_note_that_was_contested_does_not_use_up_the_wait_of_the_true_one() {
     contest.into_iter().for_each(|filter| town.world.lift(filter));
     assert!(pay(&mut town, spend));
     post(&mut town, &shop, vec![note]);
-    let nodes = town.world.nodes();
-    for liar in &nodes[..2] {
-        town.world.corrupt(*liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
-    }
-    town.world.filter(move |it| match request(it) {
-        Some(Request::Settle { .. }) if nodes[6..].contains(&it.to) => Verdict::Delay(8 * SECOND),
-        _ => Verdict::Pass,
-    });
+    lie_and_lag(&mut town, 1);
     town.sync(&shop);
     assert_eq!(shop.wallet.balance(), settled(100));
 }
