@@ -11,6 +11,7 @@ A model that had not written the payer's settle ported the wallet's tests to it.
 | Hints went only with one input, so two inputs took 5 where they had taken 4 | `a_sync_slows_no_later_command`, `a_busy_payer_with_only_small_coins_keeps_up` | A hint for each address and input, up to 64 |
 | A batch of over 64 lines to one shop got no hint | `a_busy_payer_with_one_coin…` reached its bound of 9 | Addresses are counted, and not lines |
 | A node compared rosters only at its poll, so it took no certificate for its first 3 s | The same test: 6.9, against a bound of 6 | It compares when that is due |
+| A burst used up its ready coins 4 ms apart, and then waited for change | The same test: 9.30 at first and 7.05 later, against 9 and 7 | The gap grows as coins run out: 8.01 and 5.02 |
 | Notes of a later version stayed parked for ever, and each lengthened the rest between looks | By reading | Looks skip them, and they are shelved after 30 days |
 | An old open transaction that a look had seen saved was reported with no settles | By reading | It is settled all the same |
 

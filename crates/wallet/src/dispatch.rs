@@ -21,6 +21,7 @@ use crate::{MAX_RECIPIENTS, Waiting, Wallet, WalletError};
 
 /// Payments that come closer together than this share a transaction. The first never waits.
 const TRANSACTION_GAP: Duration = Duration::from_millis(4);
+const MAX_GAP_STRETCH: u64 = 16;
 /// How far a payment that can go may be behind ones that cannot.
 const MAX_OVERTAKEN: usize = 1024;
 /// The coins that an online wallet keeps ready when nothing is in flight, and at most.
@@ -134,14 +135,22 @@ impl Wallet {
         }
     }
 
+    /// The last coins are used sparingly, since payments that find none wait for change.
+    fn transaction_gap(&self) -> Result<Duration, WalletError> {
+        let held = self.0.pool.borrow().proposals().count() as u64;
+        let left = self.read(|books| Ok(books.usable_coins()))?.saturating_sub(held);
+        let stretch = (self.transfers_in_flight() as u64).checked_div(left).unwrap_or(1);
+        Ok(TRANSACTION_GAP * stretch.clamp(1, MAX_GAP_STRETCH) as u32)
+    }
+
     fn dispatch_soon(&self) {
         let mut queue = self.0.queue.borrow_mut();
         if std::mem::replace(&mut queue.dispatch_is_due, true) {
             return;
         }
-        let since = queue.dispatched_at.map_or(TRANSACTION_GAP, |time| self.since(time));
+        let since = queue.dispatched_at.map_or(Duration::MAX, |time| self.since(time));
         self.spawn(async move |wallet| {
-            wallet.client().sleep(TRANSACTION_GAP.saturating_sub(since)).await;
+            wallet.client().sleep(wallet.transaction_gap()?.saturating_sub(since)).await;
             let mut place = None;
             if !wallet.0.queue.borrow().requests.is_empty() {
                 if wallet.0.queue.borrow().must_check_log && wallet.0.log.is_leading() {
