@@ -13,7 +13,7 @@ use thistle_crypto::PublicKey;
 use thistle_store::short::Text;
 
 use super::{Life, Stop};
-use crate::books::IdState;
+use crate::books::{Fate, IdState};
 use crate::log::Record;
 use crate::{
     MAX_ID_BYTES, Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
@@ -128,11 +128,8 @@ impl Wallet {
         }
         self.store_cancel(&id, stop)?;
         self.run(async move |wallet| {
-            let is_paid = wallet.decide_cancel(&id, Some(stop)).await?;
-            if is_paid {
-                wallet.finish_payment(&id).await?;
-                wallet.await_spends(&id).await?;
-            }
+            let is_late = wallet.decide_cancel(&id, Some(stop)).await?;
+            let is_paid = is_late && wallet.goes_through(&id).await?;
             wallet.durable().await?;
             Ok(is_paid)
         })
@@ -140,12 +137,14 @@ impl Wallet {
     }
 
     /// Waits, however long, for the spends of a payment that a cancel came too late for. Until then it has
-    /// not paid, and in a stalled cell it may never.
-    async fn await_spends(&self, id: &str) -> Result<(), WalletError> {
-        if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
-            self.await_saved(&transaction).await;
-        }
-        Ok(())
+    /// not paid, and in a stalled cell it may never. False if they are burnt.
+    pub(crate) async fn goes_through(&self, id: &str) -> Result<bool, WalletError> {
+        let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? else {
+            return Ok(true);
+        };
+        self.finish_payment(id).await?;
+        self.await_saved(&transaction).await;
+        Ok(self.read(|books| books.fate(&transaction))? != Some(Fate::Burnt))
     }
 
     /// Gives a payment that the log has under this id, from any copy, some time to end.

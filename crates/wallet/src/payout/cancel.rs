@@ -247,18 +247,18 @@ impl Wallet {
         let is_silent = !self.consult_all(&old).await?.is_empty();
         let (mut batches, has_nameless) = self.stop_unbooked(name).await?;
         batches.extend(booked.into_iter().map(|(id, _)| id));
-        let mut paid = Vec::new();
+        let mut late = Vec::new();
         for id in &batches {
             match self.read(|books| books.has_batch_paid(id))? {
-                true => paid.push(id),
+                true => late.push(self.goes_through(id)),
                 false => self.await_halted_order(id).await?,
             }
         }
-        try_join_all(paid.iter().map(|id| self.finish_payment(id))).await?;
+        let paid = try_join_all(late).await?.into_iter().filter(|is_paid| *is_paid).count();
         self.durable().await?;
         let doubts = self.read(Books::old_doubts)?;
         let may_be_old = has_nameless || doubts.lost_plans > 0 || !is_surveyed;
-        Ok(match (paid.len(), batches.len()) {
+        Ok(match (paid, batches.len()) {
             _ if is_silent || (may_be_hidden && doubts.unread > 0) => Cancelled::MayMissBatches,
             (1.., _) if has_nameless => Cancelled::MayBeOldPayout,
             (0, _) if may_be_hidden && may_be_old => Cancelled::MayBeOldPayout,

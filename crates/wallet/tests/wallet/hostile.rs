@@ -8,12 +8,14 @@ use futures_util::future::join_all;
 use thistle_client::Inbox;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend};
-use thistle_protocol::{Message, Reply};
-use thistle_wallet::{Kind, Payee, Payment, PaymentProof, Recipient};
+use thistle_protocol::{Message, Reply, Request};
+use thistle_wallet::{Cancelled, Kind, Payee, Payment, PaymentProof, Recipient, SendError};
 use thistle_world::{Filter, Id, Verdict};
 
+use crate::freshness::drop_requests;
+use crate::payouts::cancel;
 use crate::restoring::inbox;
-use crate::town::{Holder, Town, plain, request, seed, settled};
+use crate::town::{Holder, Town, named, plain, request, seed, settled};
 
 /// A saved coin that no wallet guards.
 pub struct Loose {
@@ -220,14 +222,18 @@ fn rubbish_and_empty_promises_cost_little_and_delay_nobody() {
 fn burn_a_coin(burnt: u64) -> (Town, Holder, Holder) {
     let mut town = Town::new(1, 7, &[(1, burnt), (1, 100)]);
     let (alice, shop) = (town.create(1), town.create(2));
+    burn_first_coin(&mut town, &shop);
+    (town, alice, shop)
+}
+
+fn burn_first_coin(town: &mut Town, shop: &Holder) {
     let keys = thistle_money::WalletKeys::from_seed(&seed(1).0);
     let (input, origin) = town.world.genesis().output(0).unwrap();
     let coin = keys.view().own_coin(input, origin).unwrap();
     town.cheats.borrow_mut().push(input.key);
     let loose = Loose { secret: keys.secret(&coin), coin };
-    let spends = [0, 1].map(|variant| loose.promise(&town, &shop, variant).0);
-    assert_eq!(spends.map(|spend| write(&mut town, spend)), [true, false]);
-    (town, alice, shop)
+    let spends = [0, 1].map(|variant| loose.promise(town, shop, variant).0);
+    assert_eq!(spends.map(|spend| write(town, spend)), [true, false]);
 }
 
 fn has_lost(holder: &Holder, units: u64) -> bool {
@@ -252,4 +258,19 @@ fn one_that_no_payment_has_chosen_counts_until_one_does() {
     assert!(town.send(&alice, plain(&shop, 500)).unwrap_err().is_refusal());
     assert!(has_lost(&alice, 900));
     town.drain(&alice, 60);
+}
+
+#[test]
+fn no_cancel_says_that_a_burnt_payment_has_paid() {
+    let mut town = Town::new(1, 7, &[(1, 900)]);
+    let (alice, shop) = (town.create(1), town.create(2));
+    let unwritten = drop_requests(&mut town, &alice, |it| matches!(it, Request::Write { .. }));
+    let sending = town.start(&alice, named("rent", &shop, 900));
+    town.world.run_for(Duration::from_secs(5));
+    burn_first_coin(&mut town, &shop);
+    town.world.lift(unwritten);
+    assert_eq!(town.world.finish(sending), Err(SendError::Burnt));
+    for copy in [&alice, &town.restore(1)] {
+        assert_eq!(cancel(&mut town, copy, "rent"), Cancelled::Unpaid { batches: 0 });
+    }
 }

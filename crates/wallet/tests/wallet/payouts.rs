@@ -8,6 +8,7 @@ use std::time::Duration;
 use thistle_client::Inbox;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
+use thistle_protocol::Request;
 use thistle_store::MemoryStore;
 use thistle_wallet::payout::{
     Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
@@ -17,6 +18,7 @@ use thistle_wallet::{
 };
 use thistle_world::Links;
 
+use crate::freshness::drop_requests;
 use crate::orders::{ask_and_give_up, assert_shop_has};
 use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, silence};
 
@@ -488,4 +490,22 @@ fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies
         }
     }
     assert!(rows_paid > 20 && cancels_held > 5, "{rows_paid} rows, {cancels_held} cancels");
+}
+
+#[test]
+fn a_cancel_that_is_too_late_for_a_batch_says_paid_only_once_its_spends_are_saved() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    let is_write = |request: &Request| matches!(request, Request::Write { .. });
+    let unwritten = [&first, &second].map(|copy| drop_requests(&mut town, copy, is_write));
+    assert_eq!(pay(&mut town, &first, &wages(&shop), "wages").unwrap().1, Some(Failure::Silence));
+    let cancels = [&first, &second].map(|copy| {
+        let wallet = copy.wallet.clone();
+        town.world.spawn(copy.id, async move { wallet.cancel_by_name("wages").await })
+    });
+    town.world.run_for(PATIENCE);
+    assert!(cancels.iter().all(|it| !it.is_finished()));
+    unwritten.into_iter().for_each(|filter| town.world.lift(filter));
+    for cancel in cancels {
+        assert_eq!(town.world.finish(cancel), Ok(Cancelled::PayoutPaid { paid: 1, batches: 1 }));
+    }
 }
