@@ -175,8 +175,7 @@ impl<'a> Run<'a> {
             let in_time = || args.patience.for_payment();
             let late = || anyhow!("too few nodes answered within --timeout");
             if args.waive_old_records {
-                let wallet = self.session.wallet.clone();
-                let waived = client.timeout(in_time(), wallet.waive_old_doubts());
+                let waived = client.timeout(in_time(), self.payout.waive_old_doubts());
                 self.session.block_on(waived)?.ok_or_else(late)??;
             }
             let vetted = self.session.block_on(client.timeout(in_time(), self.payout.vet()))?;

@@ -41,6 +41,7 @@ pub struct Payout<'a> {
     own_refusals: HashMap<String, Option<String>>,
     /// The ids whose old slots it has asked, each with whether they gave no answer.
     consulted: HashMap<String, bool>,
+    waives: bool,
 }
 
 /// A plan that is in the log.
@@ -105,12 +106,20 @@ impl<'a> Payout<'a> {
             waiting: ids.filter(|id| Digest::in_id(id).is_some()).collect(),
             own_refusals: HashMap::new(),
             consulted: HashMap::new(),
+            waives: false,
         })
     }
 
     /// Whether this very file, under this very id, gives a batch this id.
     pub fn brings(&self, id: &str) -> bool {
         Digest::in_id(id) == Some(self.file.digest)
+    }
+
+    /// [Waives](Wallet::waive_old_doubts) the doubts that are known now, and again those that the run finds
+    /// before it books.
+    pub async fn waive_old_doubts(&mut self) -> Result<(), WalletError> {
+        self.waives = true;
+        self.wallet.waive_old_doubts().await
     }
 
     /// Belongs before a sync, which finishes this copy's orders. It checks the file while they stand
@@ -153,6 +162,9 @@ impl<'a> Payout<'a> {
         wallet.await_import().await?;
         self.consult().await?;
         self.recall_lost_plans().await?;
+        if self.waives {
+            wallet.waive_old_doubts().await?;
+        }
         let mut taken_over = Vec::new();
         loop {
             self.consult().await?;

@@ -1,6 +1,6 @@
 //! What became of each row.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -124,7 +124,7 @@ impl<'a> Payout<'a> {
         if !past.has_doubts && is_settled && !plan.batches.iter().any(is_booked) {
             return Err(Objection::NoRowBooked(plan.payout).into());
         }
-        if !wallet.is_watch_only() && wallet.read(|books| books.placed_orders())?.is_empty() {
+        if !wallet.is_watch_only() && self.wakes_nothing_else(&plan)? {
             // Repeating an id that has paid only gets its receipt.
             self.send(plan.batches.iter().filter(|it| it.is_paid), &patience, |_| ()).await?;
         }
@@ -152,6 +152,16 @@ impl<'a> Payout<'a> {
             };
         }
         Ok(results)
+    }
+
+    /// Any request wakes all that the wallet has under way, even one that repeats a paid batch of the plan.
+    fn wakes_nothing_else(&self, plan: &Plan) -> Result<bool, WalletError> {
+        let wallet = &self.wallet;
+        let paid: HashSet<_> =
+            plan.batches.iter().filter(|it| it.is_paid).map(|it| &it.booking.id).collect();
+        let waiting = [wallet.unnamed_orders()?, wallet.orders()?].concat();
+        Ok(wallet.read(|books| books.placed_orders())?.is_empty()
+            && (wallet.is_awake() || waiting.iter().all(|it| paid.contains(&it.id))))
     }
 
     /// Notes that the user has been shown these results. Until then a takeover assumes that a paid row may

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use thistle_crypto::hash;
 use thistle_money::{Amount, Coin};
-use thistle_wallet::payout::{Digest, Leave, Objection, PayoutError, Row, Status};
+use thistle_store::{Store, StoreExt, Table};
+use thistle_wallet::payout::{Digest, Leave, Objection, Payout, PayoutError, Row, Status};
 use thistle_wallet::{Cancelled, Payment, SendError};
 
 use super::earlier::{ALL, Bytes, Earlier, Intent, bytes, granted};
@@ -158,4 +159,49 @@ fn a_waiver_is_not_taken_for_an_equal_one_that_another_copy_logged_earlier() {
     assert_eq!(pay(town, &other, &bonus, "bonus", Leave::default()), Err(Objection::LostPlans));
     waive(town, &idle);
     assert_eq!(pay(town, &idle, &bonus, "bonus", Leave::default()), Ok(vec![Status::Paid]));
+}
+
+#[test]
+fn a_runs_waiver_covers_the_lost_plan_that_its_own_sync_finds() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    alice.page(&mut town, 0, &coins.each_ref().map(|coin| granted(coin, "")), ALL);
+    alice.pay(&mut town, &batch(&alice, &coins[0], &bob));
+    let copy = town.open(ALICE, alice.store(1, 0, &[], &[]));
+    let (bonus, began) = (rows([(bob.wallet.address(), 7, "bonus".to_owned())]), heard(&copy));
+    let booked = town.ask(&copy, async move |wallet| {
+        let mut payout = Payout::new(&wallet, &bonus, Some("bonus"), Leave::default(), began)?;
+        payout.waive_old_doubts().await?;
+        payout.vet().await?;
+        wallet.sync().await?;
+        payout.book().await.map(|booked| booked.rows())
+    });
+    assert_eq!(booked, Ok(1));
+}
+
+#[test]
+fn a_look_at_a_payouts_status_finishes_no_interrupted_send() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    let (town, batch) = (&mut town, batch(&alice, &coins[1], &bob));
+    let mut page = Vec::from(coins.each_ref().map(|coin| granted(coin, "")));
+    page.extend([booked(&batch, &bob), batch.sent()]);
+    alice.pay(town, &batch);
+    alice.post(town, &batch);
+    alice.page(town, 0, &page, ALL);
+    let slip = alice.intent(&coins[..1], "slip", bob.wallet.address(), 7);
+    alice.propose(town, &slip, &[ALL; 2]);
+    let mut disk = alice.store(1, 0, &[], &[]);
+    disk.save(Table(1), &coins[0].input.key.0.0, &(1_u8, Some(&coins[0])));
+    disk.put(Table(6), &slip.payment.assembled.id().0.0, [&[0], &slip.plan[..]].concat());
+    disk.sync().unwrap();
+    let copy = town.open(ALICE, disk);
+    let (rows, began) = (wages(&bob), heard(&copy));
+    let results = town.ask(&copy, async move |wallet| {
+        let mut payout = Payout::new(&wallet, &rows, Some(NAME), Leave::default(), began)?;
+        payout.status(|| Duration::from_secs(60)).await
+    });
+    assert_eq!(results.unwrap().rows[0].status, Status::Uncollected);
+    town.world.run_for(Duration::from_secs(10));
+    assert_eq!(takings(town, &bob), ["wages"]);
+    town.sync(&copy);
+    assert_eq!(takings(town, &bob), ["slip", "wages"]);
 }
