@@ -205,7 +205,8 @@ impl<'a> Search<'a> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
         let mut listing = pin!(self.list(&none));
-        let is_far_behind = wallet.is_online() || wallet.is_restoring();
+        // The import takes a settled note for the work of an earlier release.
+        let is_far_behind = wallet.is_online() || wallet.is_restoring() || !wallet.is_imported()?;
         let patience = if is_far_behind { Duration::ZERO } else { LISTING_PATIENCE };
         let (mut listings, mut read) = match wallet.client().timeout(patience, &mut listing).await {
             Some(listings) => (listings, Ok(())),

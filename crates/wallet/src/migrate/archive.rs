@@ -4,6 +4,7 @@
 //! empty. It first raised one of two flags to the place that it went on in. So an empty place ends the
 //! archive only if no flag lies beyond it.
 
+use std::mem;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
@@ -13,6 +14,7 @@ use thistle_money::Address;
 use super::page::Item;
 use super::record::{Content, Record};
 use super::slots::{Lasting, Unknown};
+use crate::books::Books;
 use crate::{Wallet, WalletError};
 
 /// A writer passed over no more places in a row.
@@ -80,8 +82,7 @@ impl Wallet {
                     while let Some(Record::Place { content: Content::Empty, .. }) = records.last() {
                         records.pop();
                     }
-                    records.push(Record::Imported);
-                    return self.enter_old(records).await;
+                    return self.end_import(records).await;
                 }
             }
             // The last page stays, since the next one may show that it was decided.
@@ -101,6 +102,19 @@ impl Wallet {
             }
             unsent = rest;
         }
+    }
+
+    /// Enters the last places' `records`, and that there are no more.
+    async fn end_import(&self, mut records: Vec<Record>) -> Result<(), WalletError> {
+        if records.iter().any(Record::bills) {
+            self.enter_old(mem::take(&mut records)).await?;
+        }
+        if self.read(Books::has_invoices_of_0_3_0)? {
+            self.enter_old(records).await?;
+            records = self.unpaged_sales().await?;
+        }
+        records.push(Record::Imported);
+        self.enter_old(records).await
     }
 
     /// The log makes a page decided. A watch-only copy must know that it was: by the members' word, or by a

@@ -209,4 +209,6 @@ fn the_importers_records_keep_their_encodings() {
     ]);
     assert_eq!(pin(&records), "a0dc4bb644bae232");
     assert_eq!(borsh::to_vec(&Keepsake::Terms("a".into())).unwrap(), [5, 1, 0, 0, 0, b'a']);
+    let sale = Keepsake::Sale { rank: 2, posting: arrival().posting() };
+    assert_eq!(pin(&sale), pin(&(6_u8, 2_u64, arrival().posting())));
 }

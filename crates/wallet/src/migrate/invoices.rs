@@ -97,10 +97,11 @@ impl Books {
         self.store.save(LINES, &prefix_of(name), &OldLine::Terms);
     }
 
-    pub(super) fn index_kept_payment(&mut self, Posting { unix_ms, output, memo, .. }: &Posting) {
+    /// Those of one invoice count in the order of their ranks.
+    pub(super) fn index_kept_payment(&mut self, rank: u64, Posting { output, memo, .. }: &Posting) {
         if memo.starts_with(INVOICE_PREFIX) {
-            let (last, date) = (u64::MAX.to_be_bytes(), unix_ms.to_be_bytes());
-            let key = [&prefix_of(memo)[..], &last, &date, &output.key.0.0].concat();
+            let (last, rank) = (u64::MAX.to_be_bytes(), rank.to_be_bytes());
+            let key = [&prefix_of(memo)[..], &last, &rank, &output.key.0.0].concat();
             self.store.save(
                 LINES,
                 &key,

@@ -18,7 +18,7 @@ use crate::{INVOICE_PREFIX, MAX_ADDRESSES, Wallet, WalletError, log};
 /// Place to page, as earlier releases kept the register of payouts.
 const REGISTER: Table = Table(41);
 /// Facts of up to a few KiB that share an entry.
-const FACTS_PER_ENTRY: usize = 256;
+pub(super) const FACTS_PER_ENTRY: usize = 256;
 
 /// The log keeps this encoding.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -36,6 +36,11 @@ pub(crate) enum Keepsake {
     LostPlan(TxId),
     /// A hidden page has the terms of the invoice with this name.
     Terms(String),
+    /// An earlier release had credited this payment to an invoice, and no page has it.
+    Sale {
+        rank: u64,
+        posting: Posting,
+    },
 }
 
 impl Books {
@@ -147,7 +152,7 @@ impl Wallet {
             Keepsake::Received(posting) => self.write(|books| {
                 let key = posting.output.key;
                 books.log_income(&key);
-                books.index_kept_payment(&posting);
+                books.index_kept_payment(posting.unix_ms, &posting);
                 if books.is_credited(&key)? { Ok(()) } else { books.post_income(posting) }
             }),
             Keepsake::Coin(coin) => self.write(|books| books.add_coin(&coin, true).map(drop)),
@@ -157,6 +162,11 @@ impl Wallet {
             }
             Keepsake::LostPlan(transaction) => self.write(|it| it.log_lost_plan(&transaction)),
             Keepsake::Terms(name) => self.change(|books| books.index_kept_terms(&name)),
+            // The copy that ended the import first may have settled it since.
+            Keepsake::Sale { .. } if self.read(|books| Ok(books.import.logged.is_done))? => Ok(()),
+            Keepsake::Sale { rank, posting } => {
+                self.change(|books| books.index_kept_payment(rank, &posting))
+            }
         }
     }
 }

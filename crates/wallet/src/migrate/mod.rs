@@ -18,6 +18,7 @@
 //! spends       transactions whose plans are lost
 //! letters      notes that were archived in place of being posted
 //! invoices     the order in which old pages have an invoice's terms and payments
+//! sales        payments that completed an invoice before any page had them
 //! ```
 //!
 //! A watch-only copy cannot log. It takes what is certain straight into its books, and leaves alone the
@@ -36,6 +37,7 @@ mod letters;
 mod page;
 mod progress;
 mod record;
+mod sales;
 mod slots;
 mod spends;
 mod store;

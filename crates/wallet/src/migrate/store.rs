@@ -102,6 +102,9 @@ impl Books {
             read = Read::default();
         }
         self.change_import(|import| import.read = read);
+        if self.is_watch_only {
+            self.index_own_invoices()?;
+        }
         self.upgrade_claims()?;
         // Another copy may have spent any of them.
         self.all_coins()?.iter().try_for_each(|(_, key)| self.doubt(key))?;
