@@ -54,7 +54,8 @@ pub(crate) fn router(shop: Shop) -> Router {
 }
 
 async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
-    let complete = shop.has_all_payments().await? && !shop.copied.borrow().holds_back;
+    let (has_all, has_shared) = tokio::join!(shop.has_all_payments(), shop.has_shared());
+    let complete = has_all? && has_shared && !shop.copied.borrow().holds_back;
     let cursors = *shop.clerk.cursors.borrow();
     let webhook = shop
         .webhook_error

@@ -41,6 +41,8 @@ pub(crate) struct Copied {
     pub last_attachment: u64,
     /// Some payment's event waits for an old page.
     pub holds_back: bool,
+    /// The log has all that only the books had, so any copy completes their invoices as they did.
+    pub is_shared: bool,
 }
 
 enum Step {
@@ -114,7 +116,7 @@ impl<'a> Copier<'a> {
         let (wallet, run) = (self.wallet, self.client.random_bytes());
         let Bookmark { last_entry, last_attachment, .. } =
             self.ask(|books| books.bookmark()).await?.shared_with(wallet.bookmark()?);
-        let mut at = Copied { last_entry, last_attachment, holds_back: false };
+        let mut at = Copied { last_entry, last_attachment, ..Copied::default() };
         let mut first_unnamed = u64::MAX;
         let mut old_gaps = wallet.old_gaps()?;
         // Payments for invoices that another copy may have made since the last reading. No other waits for them.
@@ -160,7 +162,8 @@ impl<'a> Copier<'a> {
                     wallet.set_bookmark(bookmark);
                 }
             }
-            self.copied.send_replace(Copied { last_entry, ..at });
+            self.copied
+                .send_modify(|it| *it = Copied { last_entry, is_shared: it.is_shared, ..at });
 
             // News of an invoice's past may free events that wait, and an old page may name a payee.
             let is_mark = |it: &Attachment| it.name.starts_with(COMPLETED_PREFIX);
@@ -259,7 +262,7 @@ impl<'a> Copier<'a> {
     /// has not found, and how earlier releases completed them.
     async fn attach_invoices(&self) -> Result<()> {
         self.await_reading().await?;
-        let mut after: Option<Invoice> = None;
+        let (mut after, mut is_unlogged) = (None::<Invoice>, false);
         loop {
             let list = move |books: &mut Books| {
                 let (invoices, last) =
@@ -272,9 +275,15 @@ impl<'a> Copier<'a> {
                 let memo = memo_of(&reference);
                 // A copy that had the terms without this would complete the invoice anew.
                 completion.map(|it| self.wallet.share_completion(&memo, it)).transpose()?;
+                // An earlier run may have offered either.
+                is_unlogged |= completion.is_some() || self.wallet.attachment(&memo)?.is_none();
                 self.wallet.attach(memo, terms.to_late_value())?;
             }
             if last.is_none() {
+                if is_unlogged {
+                    self.wallet.await_archive().await?;
+                }
+                self.copied.send_modify(|it| it.is_shared = true);
                 return Ok(());
             }
             after = last;

@@ -60,6 +60,13 @@ impl Shop {
         self.has_copied(last_entry, NETWORK_PATIENCE).await
     }
 
+    /// Whether the log has all that only the books had when this run began.
+    pub async fn has_shared(&self) -> bool {
+        let mut copied = self.copied.clone();
+        let shared = copied.wait_for(|it| it.is_shared);
+        matches!(tokio::time::timeout(NETWORK_PATIENCE, shared).await, Ok(Ok(_)))
+    }
+
     /// Waits until the books have the wallet's terms as it is now, and its payments up to `last_entry`.
     pub async fn has_copied(&self, last_entry: u64, patience: Duration) -> Result<bool, Failure> {
         let last_attachment = self.wallet.ask(Wallet::attachments_made).await?;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::{Value, json};
+use thistle_store::{DiskStore, Store, StoreExt, Table};
 
 use crate::operator::http;
-use crate::support::{Folder, Process, wait_until};
+use crate::support::{Folder, Process, TOKEN, wait_until};
 use crate::upgrade::{restore, resume};
 
 pub struct Till {
@@ -89,4 +90,36 @@ fn old_books_keep_their_events_and_every_copy_completes_each_invoice_under_one_i
         let told = Till::serve(folder, name).events(7);
         assert_eq!((told.len(), meanings(&told)), (7, meanings(&events)), "{name}");
     }
+}
+
+#[test]
+fn an_upgraded_server_says_complete_only_once_the_log_has_its_old_completions() {
+    let (_, folder, _) = &resume("0.2.0");
+    let to = folder.run("wallet --dir bob address");
+    folder.run(&format!("wallet --dir launch/treasury send {} 1 --memo invoice:last", to.trim()));
+    let history = folder.json("wallet --dir launch/treasury history");
+    let sale = history.as_array().unwrap().iter().find(|it| it["memo"] == "invoice:last").unwrap();
+    let id = format!("received-{}", sale["key"].as_str().unwrap());
+    let event = json!({
+        "id": id, "amount": TOKEN, "key": sale["key"], "memo": sale["memo"], "completes_invoice": true,
+    });
+    // Books of the first format, in which thousands of open invoices come before the completed one.
+    fs::create_dir_all(folder.path("bob/shop")).unwrap();
+    let mut books = DiskStore::open(&folder.path("bob/shop/books")).unwrap();
+    for reference in (0..5000).map(|number| number.to_string()).chain(["last".to_owned()]) {
+        books.save(Table(1), reference.as_bytes(), &(TOKEN, 0_u64));
+    }
+    books.save(Table(0), b"head", &(1_u8, to.trim(), [1_u64; 3]));
+    books.save(Table(2), &1_u64.to_be_bytes(), &(1_u64, true, event.to_string()));
+    books.put(Table(3), id.as_bytes(), Vec::new());
+    books.sync().unwrap();
+    drop(books);
+
+    let till = Till::serve(folder, "bob");
+    wait_until("it is complete", || till.ask("GET /v1/status", "")["complete"] == true);
+    drop(till);
+    restore(folder, "bob", "again");
+    let events = Till::serve(folder, "again").events(2);
+    let completions = events.iter().filter(|it| it["completes_invoice"] == true);
+    assert_eq!(Vec::from_iter(completions.map(|it| it["id"].clone())), [id]);
 }
