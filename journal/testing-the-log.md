@@ -69,8 +69,31 @@ The balance asks the same of the network. **The sync does not:** it merges 1,024
 | 1 | Beside a payment that waits for a stalled cell, `sync` and `restore` only advised to sync again. | Such a payment also counts as unfinished, which was tested first. | They name it. `copies-one-home` requires that. |
 | 2 | Two copies lost 40% of their datagrams each way. A healthy third waited 11, 11, 22 and 25 s for its turn, in four runs. Beside one such copy it waited 2.8 s, and at 20% loss 2.1 s. | A copy's rank grew until it had written, so the two outranked it for ever. | A copy that has wasted its 3 terms waits anew. The longest waits are now 3.9, 5.6 and 5.9 s: 3 s for each such copy, so still over 5 s with two. |
 
+## Cancels and upgrades
+
+Another independent tester (a model) later tried cancels beside stalls, and wallets that real releases had left. It showed the first three on processes. The others were its leads.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A cell stalled during a payout. `cancel` said that its batch had paid, while the payee had nothing (3 of 3 runs). | A single payment's cancel waited for the spends, but a batch's only for 5 s. | Both use one wait. |
+| A standby started once an upgraded shop of 0.2.0 said `complete`, and completed 20 of 20 old invoices under new ids (3 of 3, with 5,000 invoices or more). | The status did not wait for the log to get what only the books had. | It does. |
+| A server of 0.3.0 completed an invoice, and stopped before it archived the payment. Rebuilt books completed it under a new id (24 of 24). | Only pages counted as an invoice's past. | The import also logs such sales, before it ends. |
+| A cancel of a burnt payment said "paid". | It took the end of the transaction for success. | It looks at how that ended. |
+| A payout with `--waive-old-records` was refused, and told to pass that option. | The waiver came before the sync that found the lost plan. | The run waives again before it books. |
+| `payout --status` finished a send that 0.2.0 had left. That was already past cancelling. | Asking for a paid batch's receipt wakes the wallet, and the guard saw only stored orders, which 0.2.0 lacks. | The guard sees all that is under way. |
+
+The third had three possible fixes:
+
+| Option | Result |
+|---|---|
+| Complete every invoice of 0.3.0 by its payment, in the log's order | Not built. Their later sales would wait for the log, and at a watch-only server for a copy with the seed. |
+| Log what the upgraded store had credited | Built. Alone it fails if the folder is lost, or if a standby is upgraded first. |
+| Log each note that is still in the inbox and already settled | Built too. That release cleared a note only after archiving it, so any copy can tell. A sync now imports before it settles. |
+
+If a sale of 0.5.0 is taken for an old one all the same, its own `received` event completes the invoice, and no shop delivers twice on that id.
+A sale is missed only if the first copy to import lacks the store, and a stalled cell also hides the note or its key.
+
 ## Left open
 
 - Beside another copy's payout of 30,000 rows to one address, killed again and again, a server's payments took up to 4.7, 8.0 and 10.2 s in three runs. It was not traced whether they waited for the turn.
 - The lab's liar processes do not play `Tactic::Replay`, so only simulated nodes have replayed old heads.
-- A cancel of a payment that waits for a stalled cell was not tried. By the code it answers `paid: true`, though the recipient may never get the money.

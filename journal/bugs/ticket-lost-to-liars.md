@@ -47,3 +47,33 @@ its position. Any rule that gives the first joiner another draw gives the second
 | The same, if those very members had read as empty before the burn | Safe, but a joiner that dies after the burn and outstays them loses its ticket, with no liar at all. |
 | A second draw key that follows from the first. Each key's draw is opened only if, once it is saved, the other key reads as absent | It seems safe, needs no new record, and would pass both tests. But while 3 or 4 holders are left, members take the old draw as a copy, and the two then block each other. Not built. |
 | The same, and members take a stale draw only once its holders have shared it anew | It may close the rest. It adds a protocol to the rule against a second pick, for joins that can no longer begin. Not built. |
+
+## Checked
+
+An independent reviewer (a model) checked the proof against the code of 0.4.0, and looked for a simpler fix.
+
+**The proof holds.** `orphans.rs` passes over a copied draw only once fewer than 3 holders are left, and `is_unfit` lets a member mark a draw that it holds if that was ever fair. Neither has changed since 0.4.0.
+`nor_by_having_it_saved_when_they_are_two_of_its_last_three_holders`, in `churn.rs`, plays the attack on today's nodes: the draw is saved, and the join does not end. It is expected to fail too.
+The proof assumes that the 4 holders who left never answer again. Any 2 of them could open the draw.
+
+**That test also widens what is left.** Liars that strike after the upgrade need no burn. So a fix that only makes the burn harmless would pass the first two tests, and save no ticket from liars that hold shares.
+
+**The flag day gives less than it seems to.** Every node restarts, so each could refuse any draw of an earlier release that is not on its disk. But that binds only the members of that day.
+A later one gets a saved draw on as little as one honest word, and cannot tell that from a liar's. The bug needs 3 members replaced, so there always are newcomers.
+
+| Attempt | Outcome |
+|---|---|
+| Refuse all old draws that are new to the member, at a seal too | Unsafe. A group can then forget a saved draw whose position the joiner knows. |
+| Void every old draw that has no admission, and give each ticket a new draw key | Unsafe. The colluding joiner of the proof has no admission either. |
+| Sign replacements in another form, which only a whole draw can burn | Members could then see that the rival is an orphan. But a record holds one spend, so a newcomer that is given both has to keep both, which changes copying. It does nothing while 3 or 4 holders are left. |
+| The second key, and a draw is an orphan as soon as it is stale | It needs no resharing. But a draw that honest members had half saved, and that 4 honest holders would open today, is then dropped, and 2 liars that claim a mark can keep it from reading as absent. |
+
+**The second key with resharing was not built.** No flaw was found in it, but it is neither small nor whole:
+
+- A ticket does not say which release bought it. So every opening, also of new joins, would have to read a second cell first, and would wait while that is stalled. That wait lies in the one window in which
+  [departures lose a ticket for good](../draw-escrow.md#what-no-design-can-save). Sparing new joins takes a third form of ticket.
+- Successors must agree on whose sub-shares they use, which is why [resharing was rejected](../draw.md#churn-voided-paid-tickets) before.
+- "A key has one saved spend" would no longer rule out a second pick by itself. A fault in its successor lets an attacker aim nodes, whereas this bug costs one price and gains the liars nothing.
+- If 0.4.0 sent both a draw and its replacement only to liars, they can still burn the first key after the upgrade. A burnt key does not show whether a draw was saved there, so the second could never be opened.
+
+So the bug stays open, with no proof that it must. It needs a join of an earlier release that died as it sent its draw, and was not resumed until 3 of its group had gone.

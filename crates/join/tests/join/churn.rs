@@ -409,6 +409,34 @@ fn nor_by_offering_it_as_a_record_to_copy() {
 }
 
 #[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
+fn nor_by_having_it_saved_when_they_are_two_of_its_last_three_holders() {
+    let mut operator = operator(4);
+    let (holders, stale) = (operator.group(), operator.stop_at(operator.draw_key(), 0));
+    operator.replace(holders[3..].to_vec(), Exit::Retire);
+    let liars = [holders[0], holders[1]];
+    operator.world.filter(move |envelope| match &envelope.message {
+        Message::Request { body: Request::Draw(request), .. }
+            if liars.contains(&envelope.to) && matches!(**request, DrawRequest::Reveal(_)) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let tx = stale.signed().unwrap().tx;
+    let record = Record { tx, held: Held::Bare(stale.compact()), rival: None };
+    let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
+    for member in operator.group().into_iter().filter(|it| *it != liars[0]) {
+        operator.world.send(liars[0], member, Message::Replication(offer.clone()));
+    }
+    operator.world.run_for(Duration::from_secs(20));
+    let (client, key) = (operator.world.client(operator.machine), stale.key);
+    let reading = operator.world.block_on(operator.machine, async move { client.read(key).await });
+    assert!(matches!(reading, Ok(Reading::Valid(_))), "a fix may well leave it unsaved");
+    operator.assert_keeps_ticket();
+}
+
+#[test]
 fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires() {
     cheat_two_holders(false);
 }
