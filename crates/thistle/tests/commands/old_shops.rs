@@ -105,7 +105,7 @@ fn an_upgraded_server_says_complete_only_once_the_log_has_its_old_completions() 
     });
     // Books of the first format, in which thousands of open invoices come before the completed one.
     fs::create_dir_all(folder.path("bob/shop")).unwrap();
-    let mut books = DiskStore::open(&folder.path("bob/shop/books")).unwrap();
+    let mut books = DiskStore::open(folder.path("bob/shop/books")).unwrap();
     for reference in (0..5000).map(|number| number.to_string()).chain(["last".to_owned()]) {
         books.save(Table(1), reference.as_bytes(), &(TOKEN, 0_u64));
     }
