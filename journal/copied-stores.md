@@ -11,7 +11,7 @@ assumes that the node sees the same disk in both runs. With restored *files* it 
 | The head's inode | ext4 deals the same numbers again after `rm -r`, and FAT, SMB and some FUSE file systems deal new ones at each mount. It is used only where there is no birth time. |
 | A record inside the store, about the head alone | `cp -a backup/. store/` writes over the head in place, and keeps its inode and birth time. |
 | A file's change time | `chown -R`, which the manual asks for, changes it. So does a container's start. |
-| Marking at `found` | Founders move the folder to `/var/lib` before its first run, and no launch would have come up. |
+| No mark at `found`, so that founders can move the folder to `/var/lib` unasked | It was built so, and [backups from before the first run lost a payment](testing-seats.md). Such a founder now says `moved`. |
 
 **What a copy does.** It may be a backup, or the only real store after a move to another disk. The node cannot tell.
 

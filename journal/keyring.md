@@ -16,7 +16,7 @@ The protocol already let an evicted key return for free on an empty disk. Only t
 | Keys derived from the wallet's seed | No backup needed, but a retired key could never be destroyed, and old keys can mislead wallets. |
 | **Files that never change, and a slot of the node key for the tenancy** | Chosen. Copies merge by `cp`, and the slot's generations decide a race. It costs one slot for each seat, and a new request, `SeatAt`: `HasSeat` asks far nodes, which forget old seats. |
 
-The tenancy holds the seat's stage when it was taken. Until the roster shows a later one, the new node has yet to start, and the seat is not idle. Without that, a script that
+The tenancy holds the seat's stage when it was taken. Until the roster shows a later one, or [the node records its start](testing-seats.md), the new node has yet to start, and the seat is not idle. Without that, a script that
 runs `join` ten times and moves each directory away before it starts any would give all ten the same seat.
 
 ## Dead, or only paused

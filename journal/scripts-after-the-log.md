@@ -49,6 +49,8 @@ Except in the rows on killed joins, a served wallet paid throughout. At the end 
 
 ## Not tried
 
+[A later test](testing-seats.md) took up some of these.
+
 - A folder that a move has left behind still counts as the original, so only stamps expose it.
 - File systems with no birth times, and a real reboot.
 - A retired seat in an old keyring, once its whole group has been replaced.

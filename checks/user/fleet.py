@@ -61,6 +61,8 @@ class Fleet:
         for number in range(size):
             self._operate("node", "found", f"--dir={_folder(number)}", f"--network={NETWORK}")
             shutil.copytree(self._path(number) / "store", self._path(number) / "first-store")
+            # As with a snapshot, only stamps must be left to expose it.
+            (self._path(number) / "first-store/origin").unlink(missing_ok=True)
         self._made = size
         self._start(range(size))
         self.settle()

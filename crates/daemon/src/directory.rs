@@ -15,6 +15,8 @@
 //! | `contacts.toml` | its last neighbours |
 //! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
 //! | `left` | the same, once it has handed over and left its seat to the keyring |
+//! | `handed-over` | the stage at which this node, or one before it on its seat, finished leaving |
+//! | `moves` | how often the store was said to be moved |
 //! | `store/` | records and the roster, which the node can get again from its neighbours |
 
 use std::fs;
@@ -23,7 +25,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_membership::{Departed, has_run};
-use thistle_overlay::{Peer, Seat};
+use thistle_overlay::{Peer, Seat, Stage};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, remove, replace};
 use thistle_program::home;
 use thistle_protocol::{Network, Rules};
@@ -39,6 +41,8 @@ const TICKET_FOLDER: &str = "ticket";
 const CONFIG_FILE: &str = "node.toml";
 const RETIRED_FILE: &str = "retired";
 const LEFT_FILE: &str = "left";
+const HANDED_OVER_FILE: &str = "handed-over";
+const MOVES_FILE: &str = "moves";
 const MARK_FILE: &str = "marked";
 const ADMISSION_FILE: &str = "admission";
 const ADMISSION_MAGIC: &[u8] = b"thistle admission 1\n";
@@ -111,16 +115,14 @@ impl NodeDirectory {
         seed: &[u8; 32],
     ) -> Result<Self, DaemonError> {
         let path = path.as_ref();
-        Self::check_vacant(path, config)?;
+        Self::prepare(path, config)?;
         let key = KeyFile::new(seed);
-        make_folder(path, Readers::Anyone)?;
-        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
         files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
         Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
     }
 
-    /// Says why no node can be made in `path`.
-    pub fn check_vacant(path: &Path, config: &Config) -> Result<(), DaemonError> {
+    /// Makes all of a node in `path` but its key, and so shows that one can be made there.
+    pub fn prepare(path: &Path, config: &Config) -> Result<(), DaemonError> {
         config.check()?;
         refuse_gone(path)?;
         if files::exists(&path.join(NODE_KEY_FILE))? {
@@ -134,13 +136,18 @@ impl NodeDirectory {
         if DiskStore::exists(&store)? {
             return Err(DaemonError::Leftover(store));
         }
-        Ok(())
+        make_folder(path, Readers::Anyone)?;
+        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
     }
 
     /// Reads the key and the settings. The node may be running.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DaemonError> {
-        let path = path.as_ref();
-        refuse_gone(path)?;
+        refuse_gone(path.as_ref())?;
+        Self::open_left(path.as_ref())
+    }
+
+    /// The same, even if the node has left.
+    pub fn open_left(path: &Path) -> Result<Self, DaemonError> {
         let key_path = path.join(NODE_KEY_FILE);
         if !files::exists(&key_path)? {
             return Err(DaemonError::NoNode(path.into()));
@@ -185,22 +192,53 @@ impl NodeDirectory {
     /// Whether the store is the one that the node last ran on.
     pub fn store_origin(&self) -> Result<Origin, DaemonError> {
         let store = self.store_path();
-        origin::of(&store).map_err(DaemonError::file(&store))
+        origin::of(&store, self.moves()?).map_err(DaemonError::file(&store))
     }
 
     /// Has the node go on from a copied store, on the word that no newer one exists. The node must
     /// be stopped.
     pub fn note_moved(&self) -> Result<(), DaemonError> {
-        if DiskStore::exists(&self.store_path())? {
-            let _lock = DiskStore::open(self.store_path())?;
-            self.mark_store()?;
+        self.take_store(|_| ())
+    }
+
+    /// The same, and the store that it was copied from counts as a copy from now on. The inner error
+    /// says why that one, which may be another user's, could not be told.
+    pub fn note_moved_for_good(&self) -> Result<std::io::Result<()>, DaemonError> {
+        self.take_store(origin::supersede)
+    }
+
+    /// The mark comes last, so that a crash leaves no two originals.
+    fn take_store<T>(&self, first: impl FnOnce(&Path) -> T) -> Result<T, DaemonError> {
+        let store = self.store_path();
+        if !DiskStore::exists(&store)? {
+            return Err(DaemonError::malformed(&store)(
+                "it holds no store; is its volume mounted?",
+            ));
         }
-        Ok(())
+        let _lock = DiskStore::open(&store)?;
+        let outcome = first(&store);
+        files::write_value(&self.path.join(MOVES_FILE), &self.moves()?.saturating_add(1))?;
+        self.mark_store()?;
+        Ok(outcome)
+    }
+
+    fn moves(&self) -> Result<u64, DaemonError> {
+        Ok(files::read_value(&self.path.join(MOVES_FILE))?.unwrap_or(0))
     }
 
     /// The store must be open.
     pub(crate) fn mark_store(&self) -> Result<(), DaemonError> {
-        Ok(origin::mark(&self.store_path()).map_err(StoreError::from)?)
+        Ok(origin::mark(&self.store_path(), self.moves()?).map_err(StoreError::from)?)
+    }
+
+    /// See [`thistle_node::Config::handed_over`].
+    pub fn handed_over(&self) -> Result<Option<Stage>, DaemonError> {
+        files::read_value(&self.path.join(HANDED_OVER_FILE))
+    }
+
+    /// Sets [`Self::handed_over`], if there is such a stage.
+    pub fn note_handed_over(&self, stage: Option<Stage>) -> Result<(), DaemonError> {
+        stage.map_or(Ok(()), |it| files::write_value(&self.path.join(HANDED_OVER_FILE), &it))
     }
 
     /// The directory of its old left facts. It lies inside the store's, so the two share one fate.
@@ -268,7 +306,8 @@ impl NodeDirectory {
     }
 
     /// The key stays, since the keyring may be out of sight, and this may be the last copy.
-    pub(crate) fn mark_left(&self) -> Result<(), DaemonError> {
+    pub(crate) fn mark_left(&self, stage: Option<Stage>) -> Result<(), DaemonError> {
+        self.note_handed_over(stage.filter(|it| it.has_left()))?;
         let key = self.secret.public().to_string();
         Ok(replace(&self.path.join(LEFT_FILE), key.as_bytes(), Readers::Anyone)?)
     }
@@ -340,6 +379,8 @@ impl NodeDirectory {
         self.bind(network)?;
         let mut store = DiskStore::open(self.store_path())?;
         thistle_node::found(&mut store, network, &self.secret, founders)?;
+        // It holds an incarnation already, so a backup of it could vote.
+        self.mark_store()?;
         self.write_network(network)
     }
 

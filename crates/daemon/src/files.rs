@@ -1,8 +1,11 @@
 //! Reading and writing a node's small files.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thistle_program::files::{Readers, replace};
@@ -31,6 +34,32 @@ pub fn read_secret<T: DeserializeOwned>(
     let text = fs::read(path).map_err(DaemonError::file(path))?;
     let value = toml::from_slice(&text).ok().filter(is_intact);
     value.ok_or("it is damaged; restore it from a backup").map_err(DaemonError::malformed(path))
+}
+
+pub fn write_value(path: &Path, value: &impl BorshSerialize) -> Result<(), DaemonError> {
+    replace(path, &borsh::to_vec(value).map_err(DaemonError::file(path))?, Readers::Anyone)?;
+    hand_back(path)
+}
+
+/// `None` if there is no such file.
+pub fn read_value<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, DaemonError> {
+    if !exists(path)? {
+        return Ok(None);
+    }
+    let value = borsh::from_slice(&fs::read(path).map_err(DaemonError::file(path))?).ok();
+    value.map(Some).ok_or("it is damaged; delete it").map_err(DaemonError::malformed(path))
+}
+
+/// Gives what root has made in another user's folder to that user, who could not use it otherwise.
+pub fn hand_back(path: &Path) -> Result<(), DaemonError> {
+    let give = || {
+        let folder = fs::metadata(path.with_file_name("."))?;
+        if folder.uid() != 0 && fs::symlink_metadata(path)?.uid() == 0 && geteuid().is_root() {
+            lchown(path, Some(folder.uid()), Some(folder.gid()))?;
+        }
+        Ok(())
+    };
+    give().map_err(DaemonError::file(path))
 }
 
 pub fn exists(path: &Path) -> Result<bool, DaemonError> {

@@ -105,7 +105,9 @@ impl Keyring {
         let path = self.file(&seat.secret().public());
         let bytes = borsh::to_vec(&(seat, seat.checksum())).map_err(DaemonError::file(&path))?;
         make_folder(&self.0, Readers::Owner)?;
-        Ok(replace(&path, &[MAGIC, &bytes].concat(), Readers::Owner)?)
+        files::hand_back(&self.0)?;
+        replace(&path, &[MAGIC, &bytes].concat(), Readers::Owner)?;
+        files::hand_back(&path)
     }
 
     /// Destroys the key of a seat that was retired.
@@ -146,7 +148,9 @@ impl Lease {
     ) -> Result<(), DaemonError> {
         let keyring = keyring.0.to_string_lossy().into();
         let lease = Self { version: Version, key: node.peer().key, keyring, tenancy };
-        files::write_toml(&node.path().join(LEASE_FILE), &lease, Readers::Anyone)
+        let path = node.path().join(LEASE_FILE);
+        files::write_toml(&path, &lease, Readers::Anyone)?;
+        files::hand_back(&path)
     }
 
     /// The lease of the node in `directory`, unless no keyring has its seat.

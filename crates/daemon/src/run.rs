@@ -152,6 +152,7 @@ fn serve<H: Hooks>(
     setup.config.membership.contacts = upkeep.contacts().to_vec();
     setup.config.membership.departed = Some(directory.departed()?);
     setup.config.machine_secret = machine_secret();
+    setup.config.handed_over = directory.handed_over()?;
     hooks.configure(&mut setup.config);
     let node = Node::open(setup, hooks.wrap_store(store)?, driver.now())?;
     if node.is_on_copy() {
@@ -210,7 +211,7 @@ fn serve<H: Hooks>(
         seeds.advance(node);
         agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
         if node.has_retired() && node.keeps_seat() {
-            directory.mark_left()?;
+            directory.mark_left(node.roster().get(&peer.key).map(|seat| seat.stage))?;
             tracing::info!("left");
             return Ok(Some(Exit::Left));
         } else if node.has_retired() {

@@ -14,10 +14,12 @@ mod paying;
 mod progress;
 mod rounds;
 mod stalls;
+mod starts;
 mod tenancy;
 pub mod vacancies;
 
 pub use error::JoinError;
 pub use journey::{Step, join, join_unmarked, redeem};
 pub use stalls::avoids_stalls;
-pub use tenancy::{Home, register, release, renounce};
+pub use starts::note_start;
+pub use tenancy::{Home, Tenant, register, release, renounce};

@@ -26,11 +26,30 @@ pub struct Home {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Tenancy {
     /// The last node has handed over and ended.
-    Vacant,
+    Vacant { handed_over: Option<Stage> },
     /// A node has the seat. Every stage of its own is later than `after`.
-    Taken { home: Home, after: Stage },
+    Taken { home: Home, after: Stage, handed_over: Option<Stage> },
     /// A node may have been told to retire. Its disk would do so whenever it ran, whoever had the seat by then.
     Retiring,
+}
+
+impl Tenancy {
+    pub fn handed_over(&self) -> Option<Stage> {
+        match self {
+            Self::Vacant { handed_over } | Self::Taken { handed_over, .. } => *handed_over,
+            Self::Retiring => None,
+        }
+    }
+}
+
+/// What the network has of the node that holds a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tenant {
+    /// The number of its tenancy, unless the record lies in a stalled cell, where no join can take
+    /// the seat either.
+    pub number: Option<u32>,
+    /// The stage at which a node on this seat last finished leaving.
+    pub handed_over: Option<Stage>,
 }
 
 /// What the slot shows.
@@ -106,36 +125,44 @@ pub(crate) async fn write(
     }
 }
 
-/// Records that the node at `home` has the seat of `secret`, whoever had it. Gives the number of its
-/// tenancy, unless the record lies in a stalled cell, where no join can take the seat either.
+/// Records that the node at `home` has the seat of `secret`, whoever had it.
 pub async fn register(
     client: &Client,
     secret: &SecretKey,
     home: &Home,
-) -> Result<Option<u32>, JoinError> {
+) -> Result<Tenant, JoinError> {
     let work = async {
         loop {
             let Register { tenancy, next } = read(client, secret).await?;
+            let handed_over = tenancy.as_ref().and_then(Tenancy::handed_over);
+            let tenant = |number| Ok(Tenant { number: Some(number), handed_over });
             let after = match tenancy {
-                Some(Tenancy::Taken { home: own, .. }) if own == *home => return Ok(next - 1),
+                Some(Tenancy::Taken { home: own, .. }) if own == *home => return tenant(next - 1),
                 Some(Tenancy::Taken { after, .. }) => after,
-                Some(Tenancy::Vacant) | None => Stage::SEATED,
+                Some(Tenancy::Vacant { .. }) | None => Stage::SEATED,
                 Some(Tenancy::Retiring) => return Err(JoinError::Retiring),
             };
-            if write(client, secret, next, &Tenancy::Taken { home: home.clone(), after }).await? {
-                return Ok(next);
+            let taken = Tenancy::Taken { home: home.clone(), after, handed_over };
+            if write(client, secret, next, &taken).await? {
+                return tenant(next);
             }
         }
     };
     match while_clear(client, || is_clear(client, secret), work).await {
-        Err(JoinError::Stalled) => Ok(None),
-        result => result.map(Some),
+        Err(JoinError::Stalled) => Ok(Tenant::default()),
+        result => result,
     }
 }
 
 /// Ends the tenancy with this `number`, whose node has left. A later one is not touched.
-pub async fn release(client: &Client, secret: &SecretKey, number: u32) -> Result<(), JoinError> {
-    let work = write(client, secret, number.saturating_add(1), &Tenancy::Vacant);
+pub async fn release(
+    client: &Client,
+    secret: &SecretKey,
+    number: u32,
+    handed_over: Option<Stage>,
+) -> Result<(), JoinError> {
+    let vacant = Tenancy::Vacant { handed_over };
+    let work = write(client, secret, number.saturating_add(1), &vacant);
     while_clear(client, || is_clear(client, secret), work).await.map(drop)
 }
 

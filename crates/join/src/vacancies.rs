@@ -11,13 +11,13 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use thistle_client::Client;
 use thistle_crypto::SecretKey;
-use thistle_overlay::{Position, Seat, Stage};
+use thistle_overlay::{Peer, Position, Seat, Stage};
 use thistle_protocol::{Reply, Request};
 
 use crate::error::unless_final;
 use crate::stalls::while_clear;
 use crate::tenancy::{self, Register, Tenancy};
-use crate::{Home, JoinError};
+use crate::{Home, JoinError, starts};
 
 /// How long a seat's node gets to answer, and its group to agree before it is asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -47,7 +47,7 @@ pub enum State {
     Running(SocketAddr),
     /// It is a member at this address, and does not answer.
     Silent(SocketAddr),
-    /// It was set up here, and has yet to be a member.
+    /// It was set up here, and has never run.
     Unstarted(Home),
     /// It was told to retire, and will if it ever runs again.
     Retiring,
@@ -63,15 +63,19 @@ pub struct Sighting {
     pub state: State,
     next_tenancy: u32,
     stage: Stage,
+    handed_over: Option<Stage>,
 }
 
 impl Owned<'_> {
     /// Looks at the seat, for a new node whose address has been tested, if there is one.
     pub async fn look(&self, client: &Client, new: Option<&Home>) -> Result<Sighting, JoinError> {
         match while_clear(client, || self.is_clear(client), self.sight(client, new)).await {
-            Err(JoinError::Stalled) => {
-                Ok(Sighting { state: State::Stalled, next_tenancy: 0, stage: Stage::ABSENT })
-            }
+            Err(JoinError::Stalled) => Ok(Sighting {
+                state: State::Stalled,
+                next_tenancy: 0,
+                stage: Stage::ABSENT,
+                handed_over: None,
+            }),
             result => result,
         }
     }
@@ -83,7 +87,11 @@ impl Owned<'_> {
         sighting: &Sighting,
         home: &Home,
     ) -> Result<bool, JoinError> {
-        let taken = Tenancy::Taken { home: home.clone(), after: sighting.stage.left() };
+        let taken = Tenancy::Taken {
+            home: home.clone(),
+            after: sighting.stage.left(),
+            handed_over: sighting.handed_over,
+        };
         let write = tenancy::write(client, &self.secret, sighting.next_tenancy, &taken);
         match while_clear(client, || self.is_clear(client), write).await {
             Err(JoinError::Stalled) => Ok(false),
@@ -98,6 +106,11 @@ impl Owned<'_> {
         matches!(tenancy, Some(Tenancy::Taken { home, .. }) if home == *new)
     }
 
+    async fn answers(&self, client: &Client, address: SocketAddr) -> bool {
+        let node = Peer { key: self.secret.public(), address };
+        client.with_patience(PATIENCE).call(node, Request::Payout).await.is_ok()
+    }
+
     fn is_clear(&self, client: &Client) -> bool {
         tenancy::is_clear(client, &self.secret)
             && !client.holes().contains(&Request::SeatAt(self.position).address())
@@ -106,7 +119,8 @@ impl Owned<'_> {
     /// The tenancy is read first. One that begins later then spoils [`Self::take`].
     async fn sight(&self, client: &Client, new: Option<&Home>) -> Result<Sighting, JoinError> {
         let Register { tenancy, next } = tenancy::read(client, &self.secret).await?;
-        let seen = |state, stage| Ok(Sighting { state, next_tenancy: next, stage });
+        let handed_over = tenancy.as_ref().and_then(Tenancy::handed_over);
+        let seen = |state, stage| Ok(Sighting { state, next_tenancy: next, stage, handed_over });
         let fact = seat_at(client, self.position).await?;
         let fact = fact.filter(|(seat, _)| seat.key == self.secret.public());
         let stage = fact.map_or(Stage::SEATED, |(seat, _)| seat.stage);
@@ -119,18 +133,26 @@ impl Owned<'_> {
             return seen(State::Here(home.directory.clone()), stage);
         }
         // No other node can be at an address that the new one has.
-        if let Some((seat, _)) =
-            fact.filter(|(it, _)| new.is_none_or(|new| new.address != it.address))
-        {
-            if client.with_patience(PATIENCE).call(seat.peer(), Request::Payout).await.is_ok() {
+        let is_other = |address| new.is_none_or(|new| new.address != address);
+        if let Some((seat, _)) = fact.filter(|(it, _)| is_other(it.address)) {
+            if self.answers(client, seat.address).await {
                 return seen(State::Running(seat.address), stage);
             } else if stage.is_live() {
                 return seen(State::Silent(seat.address), stage);
             }
         }
         match tenancy {
-            Some(Tenancy::Taken { home, after }) if stage.left() <= after && new != Some(&home) => {
-                seen(State::Unstarted(home), stage)
+            Some(Tenancy::Taken { home, after, .. })
+                if stage.left() <= after && new != Some(&home) =>
+            {
+                let start = starts::read(client, &self.secret, next - 1);
+                match client.timeout(PATIENCE, start).await.flatten() {
+                    None => seen(State::Unstarted(home), stage),
+                    Some(at) if is_other(at) && self.answers(client, at).await => {
+                        seen(State::Running(at), stage)
+                    }
+                    Some(_) => seen(State::Idle, stage),
+                }
             }
             Some(Tenancy::Retiring) => seen(State::Retiring, stage),
             _ => seen(State::Idle, stage),
@@ -159,6 +181,7 @@ async fn seat_at(client: &Client, position: Position) -> Result<Option<(Seat, bo
 /// Gives an idle seat among `seats` to the node at `home`, and returns its index.
 ///
 /// A member that has just died is not yet idle, so it waits for the eviction before it gives up.
+/// Any other seat may fall idle meanwhile, so each round looks at all of them.
 /// `report` hears each change in the state of a seat that is passed over.
 pub async fn take_any(
     client: &Client,
@@ -167,36 +190,37 @@ pub async fn take_any(
     report: impl Fn(usize, &State),
 ) -> Result<Option<usize>, JoinError> {
     let end = client.now() + EVICTION;
-    let watch = async |index: usize| {
-        let (mut reported, mut backoff) = (None, client.backoff());
-        loop {
-            let sighting = seats[index].look(client, Some(home)).await?;
-            if sighting.state == State::Idle {
-                return Ok(Some((index, sighting)));
-            } else if reported.replace(sighting.state.clone()).as_ref() != Some(&sighting.state) {
-                report(index, &sighting.state);
-            }
-            if !matches!(sighting.state, State::Silent(_)) || client.now() >= end {
-                return Ok::<_, JoinError>(None);
-            }
-            backoff.wait().await;
-        }
-    };
     // A join that was cut short may have been given one already, which nobody else could then take.
     let is_given = async |index: usize| (index, seats[index].was_given_to(client, home).await);
     let given: Vec<_> = stream::iter(0..seats.len()).map(is_given).buffered(WINDOW).collect().await;
-    for wanted in [true, false] {
-        let indices = given.iter().filter(|it| it.1 == wanted).map(|it| it.0);
-        let mut found = stream::iter(indices).map(&watch).buffer_unordered(WINDOW);
-        while let Some(idle) = found.next().await {
-            if let Some((index, sighting)) = idle?
-                && seats[index].take(client, &sighting, home).await?
-            {
-                return Ok(Some(index));
+    let look = async |index: usize| (index, seats[index].look(client, Some(home)).await);
+    let (mut reported, mut backoff) = (vec![State::Idle; seats.len()], client.backoff());
+    loop {
+        let mut may_change = false;
+        for wanted in [true, false] {
+            let indices = given.iter().filter(|it| it.1 == wanted).map(|it| it.0);
+            let mut looks = stream::iter(indices).map(&look).buffer_unordered(WINDOW);
+            while let Some((index, sighting)) = looks.next().await {
+                let sighting = sighting?;
+                match &sighting.state {
+                    State::Idle if seats[index].take(client, &sighting, home).await? => {
+                        return Ok(Some(index));
+                    }
+                    State::Idle => may_change = true,
+                    state => {
+                        may_change |= matches!(state, State::Silent(_)) && client.now() < end;
+                        if std::mem::replace(&mut reported[index], state.clone()) != *state {
+                            report(index, state);
+                        }
+                    }
+                }
             }
         }
+        if !may_change {
+            return Ok(None);
+        }
+        backoff.wait().await;
     }
-    Ok(None)
 }
 
 /// The state of each of `seats`, in order.

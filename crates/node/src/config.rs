@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use thistle_crypto::{Hash, SecretKey};
 use thistle_money::WalletAddress;
+use thistle_overlay::Stage;
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
 
-/// Pace and budgets. None of them bears on safety.
+/// Pace, budgets and what the node is told of its surroundings. No vote depends on them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
     /// Roster upkeep.
@@ -32,6 +33,9 @@ pub struct Config {
     pub unbacked_quota_bytes: u64,
     /// What all nodes on this machine know, and no others. Without it the node never stands aside.
     pub machine_secret: Option<Hash>,
+    /// The stage at which an earlier node on this seat finished leaving. While the seat is still
+    /// there, no cell needs an earlier disk.
+    pub handed_over: Option<Stage>,
 }
 
 impl Default for Config {
@@ -46,6 +50,7 @@ impl Default for Config {
             refill_bytes_per_s: 1_000_000,
             unbacked_quota_bytes: 16 << 30,
             machine_secret: None,
+            handed_over: None,
         }
     }
 }

@@ -46,6 +46,8 @@ pub(crate) struct Duties {
     /// Since when it has had a seat without being a member.
     outside_since: Option<Time>,
     steps_out_at: Option<Time>,
+    /// Since when it has stayed out for the sake of the disk before it.
+    awaiting_since: Option<Time>,
     courtesy: Courtesy,
     leavers: Leavers,
     siblings: Siblings,
@@ -329,6 +331,7 @@ impl Duties {
             (self.outside_since, self.has_announced) = (None, false);
         }
         self.steps_out_at = None;
+        let awaiting_since = self.awaiting_since.take();
         self.siblings.review(shared, is_live);
         // A jury may refuse a departure for good, so a new disk first takes its seat over or steps out.
         let is_idle_member =
@@ -353,6 +356,7 @@ impl Duties {
         } else if is_live {
             self.courtesy.cancel();
         } else if self.awaits_old_disk(shared) {
+            self.awaiting_since = awaiting_since.or(Some(shared.now));
             // The seat's other cells get a working member. Until then its groups name it as absent.
             // A fleet that was copied whole has no such cells, and would shrink to one group.
             if !shared.records.is_provisional || self.has_working_cell(shared) {
@@ -478,7 +482,8 @@ impl Duties {
         let is_needed = !stage.is_live()
             && roster.live().len() < quorum.size()
             && !shared.records.is_provisional;
-        if me.since.is_some() || stage == Stage::SEATED || is_needed {
+        let is_handed_over = shared.config.handed_over == Some(stage);
+        if me.since.is_some() || is_handed_over || stage == Stage::SEATED || is_needed {
             return false;
         }
         // A release shows that a group has worked. More disks may have gone since.
@@ -491,6 +496,12 @@ impl Duties {
         };
         !self.has_given_up_old_disk
             && (handover.is_old_disk_wanted() || self.likely.iter().any(is_shut))
+    }
+
+    /// Whether that wait has outlasted the patience after which any other joiner would come in.
+    pub fn has_awaited_long(&self, shared: &Shared) -> bool {
+        self.awaiting_since.is_some_and(|since| shared.now - since >= ANNOUNCE_PATIENCE)
+            && self.has_copied_what_it_can(shared)
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {

@@ -165,7 +165,9 @@ impl Status {
         };
         let stalled: Vec<_> = cells.iter().filter(is_stalled).collect();
         let is_short = shared.roster().live().len() < shared.network.quorum().size();
-        let awaits_old_disk = (is_short || !stalled.is_empty()) && duties.awaits_old_disk(shared);
+        // A node that is in no group sees no stall, but only that its wait does not end.
+        let awaits_old_disk = duties.awaits_old_disk(shared)
+            && (is_short || !stalled.is_empty() || duties.has_awaited_long(shared));
         // Room on its machine would not bring it back.
         let gives_way_to = if awaits_old_disk { &[] } else { duties.gives_way_to() };
         let stall =

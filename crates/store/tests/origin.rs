@@ -12,7 +12,7 @@ fn start(store: &Path) {
     // Birth times are as coarse as the kernel's tick.
     std::thread::sleep(Duration::from_millis(20));
     let _open = DiskStore::open(store).unwrap();
-    origin::mark(store).unwrap();
+    origin::mark(store, 0).unwrap();
 }
 
 fn copy(from: &Path, to: &Path) {
@@ -24,7 +24,7 @@ fn copy(from: &Path, to: &Path) {
 fn only_the_files_that_were_marked_last_are_the_original() {
     let folder = tempfile::tempdir().unwrap();
     let [first, store, backup] = ["first", "store", "backup"].map(|it| folder.path().join(it));
-    let origin = |store| origin::of(store).unwrap();
+    let origin = |store| origin::of(store, 0).unwrap();
     drop(DiskStore::open(&first).unwrap());
     assert_eq!(origin(&first), Origin::Unmarked);
     start(&first);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_client::Task;
 use thistle_join::vacancies::{Owned, State, take_any};
-use thistle_join::{Home, JoinError, register, release, renounce};
+use thistle_join::{Home, JoinError, note_start, register, release, renounce};
 use thistle_liar::Plot;
 use thistle_world::{Id, Plan, World};
 
@@ -27,7 +27,7 @@ impl Scene {
         let (node, machine) = (world.nodes()[14], world.add_client());
         let (client, secret) = (world.client(machine), world.secret(node).clone());
         let registered = async move { register(&client, &secret, &home(0)).await };
-        assert_eq!(world.block_on(machine, registered).unwrap(), Some(0));
+        assert_eq!(world.block_on(machine, registered).unwrap().number, Some(0));
         Self { world, node }
     }
 
@@ -135,7 +135,7 @@ fn a_release_frees_only_its_own_tenancy() {
     for (number, state) in [(0, State::Unstarted(home(1))), (1, State::Idle)] {
         let (machine, secret) = (scene.world.add_client(), scene.seat().secret);
         let client = scene.world.client(machine);
-        let released = async move { release(&client, &secret, number).await };
+        let released = async move { release(&client, &secret, number, None).await };
         scene.world.block_on(machine, released).unwrap();
         assert_eq!(scene.state(), state);
     }
@@ -204,4 +204,33 @@ fn of_a_retirement_and_a_join_that_race_for_a_seat_one_gets_it() {
         outcomes.push(outcome.0);
     }
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
+fn a_tenant_that_ran_and_was_never_a_member_leaves_its_seat_idle() {
+    let mut scene = Scene::new(7);
+    scene.world.crash(scene.node);
+    for number in [1, 2] {
+        assert!(scene.take(number));
+        assert_eq!(scene.state(), State::Unstarted(home(number)));
+        let (machine, secret) = (scene.world.add_client(), scene.seat().secret);
+        let (client, address) = (scene.world.client(machine), home(number).address);
+        let noted = async move { note_start(&client, &secret, number.into(), address).await };
+        scene.world.block_on(machine, noted).unwrap();
+        assert_eq!(scene.state(), State::Idle);
+    }
+}
+
+#[test]
+fn a_join_that_waits_for_one_seat_takes_another_that_falls_idle_meanwhile() {
+    let mut scene = Scene::new(8);
+    let (machine, silent) = (scene.world.add_client(), scene.seat());
+    scene.world.cut(&[machine], &[scene.node]);
+    scene.node = scene.world.nodes()[13];
+    let (client, seats) = (scene.world.client(machine), [silent, scene.seat()]);
+    let taking = async move { take_any(&client, &seats, &home(1), |_, _| {}).await };
+    let taking = scene.world.spawn(machine, taking);
+    scene.world.run_for(Duration::from_secs(10));
+    scene.world.leave(scene.node);
+    assert_eq!(scene.world.finish(taking).unwrap(), Some(1));
 }

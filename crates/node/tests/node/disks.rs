@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use thistle_money::{Address, Spend};
-use thistle_node::Phase;
+use thistle_node::{Config, Phase};
+use thistle_overlay::Stage;
 use thistle_protocol::position_of;
 use thistle_store::MemoryStore;
 use thistle_world::{Id, Plan, Purse, World};
@@ -277,4 +278,47 @@ fn an_empty_disk_that_is_told_to_retire_serves_while_the_fleet_cannot_spare_it()
     let is_whole = |world: &World| sealed_members(world, spend.address()) == 7;
     assert!(scene.world.run_until(LONG, is_whole), "the leaver fills a place and is idle");
     assert!(record(&scene.world, leaver, spend.address()).is_some_and(|it| it.is_marked()));
+}
+
+/// A founder leaves, three of its neighbours are lost for good, and an empty disk starts on its seat.
+fn heir_beside_a_stall(seed: u64, handed_over: Option<Stage>) -> (World, Id) {
+    let config = Config { handed_over, ..Config::default() };
+    let mut world = World::found(Plan { seed, nodes: 24, config, ..Plan::default() });
+    world.settle();
+    let heir = world.nodes()[23];
+    let position = world.roster().get(&world.peer(heir).key).unwrap().position;
+    world.leave(heir);
+    assert!(world.run_until(LONG, |world| world.has_retired(heir)));
+    world.settle();
+    let near = world.roster().nearest(position, 3);
+    for id in Vec::from_iter(near.iter().map(|seat| world.id_of(&seat.key).unwrap())) {
+        world.crash(id);
+    }
+    world.run_for(LONG);
+    world.wipe(heir);
+    (world, heir)
+}
+
+fn becomes_a_member(world: &mut World, id: Id) -> bool {
+    world.run_for(LONG / 3);
+    world.node(id).unwrap().status().phase == Phase::Member
+}
+
+#[test]
+fn the_heir_of_a_node_that_has_handed_over_joins_beside_a_stall() {
+    for seed in 0..3 {
+        let (mut world, heir) = heir_beside_a_stall(seed, Some(Stage::FOUNDER.left()));
+        assert!(becomes_a_member(&mut world, heir));
+    }
+}
+
+#[test]
+fn one_that_is_told_of_no_handover_or_of_another_says_why_it_waits_and_can_give_up() {
+    for (seed, told) in [(0, None), (1, None), (2, Stage::FOUNDER.next(2).map(Stage::left))] {
+        let (mut world, heir) = heir_beside_a_stall(seed, told);
+        assert!(!becomes_a_member(&mut world, heir));
+        assert!(world.node(heir).unwrap().status().awaits_old_disk);
+        world.give_up_old_disk(heir);
+        assert!(becomes_a_member(&mut world, heir));
+    }
 }

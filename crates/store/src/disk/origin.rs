@@ -3,9 +3,14 @@
 //! The file `origin` names itself and the head as the file system knows them. A copy has the same
 //! bytes in other files. Each [`mark`] makes a new file, so an earlier one that is written over it in
 //! place shows too. A snapshot of the whole file system does not.
+//!
+//! A move leaves the marked files behind. So a mark also has the count of moves, which the caller keeps
+//! outside the store, and its own path, by which a copy can [`supersede`] it.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
@@ -16,7 +21,8 @@ use super::{head, private};
 
 const NAME: &str = "origin";
 const DRAFT: &str = "origin.new";
-const MOST_BYTES: u64 = 128;
+/// Room for the longest path, and the rest.
+const MOST_BYTES: u64 = 8192;
 
 /// What a store's files show of where it comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,11 +31,38 @@ pub enum Origin {
     Unmarked,
     /// They are the files that were marked last, wherever they have been renamed to.
     Original,
-    /// They are others.
+    /// They are others, or a move has left them behind.
     Copy,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct Mark {
+    files: [Identity; 2],
+    moves: u64,
+    folder: Vec<u8>,
+}
+
+impl Mark {
+    /// `None` if it is damaged or void.
+    fn read(file: &File) -> io::Result<Option<Self>> {
+        let mut bytes = Vec::new();
+        file.take(MOST_BYTES).read_to_end(&mut bytes)?;
+        Ok(borsh::from_slice(&bytes).ok())
+    }
+
+    fn names(&self, files: &[Identity; 2]) -> bool {
+        self.files.iter().zip(files).all(|(was, is)| was.is_same_file(is))
+    }
+}
+
+fn open(store: &Path) -> io::Result<Option<File>> {
+    match File::open(store.join(NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct Identity {
     inode: u64,
     born_ns: Option<u128>,
@@ -55,26 +88,37 @@ fn identities(store: &Path, origin: &File) -> io::Result<[Identity; 2]> {
     Ok([origin.metadata()?, fs::metadata(store.join(head::NAME))?].map(|it| Identity::of(&it)))
 }
 
-/// The origin of the store in the folder `store`.
-pub fn of(store: &Path) -> io::Result<Origin> {
-    let file = match File::open(store.join(NAME)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Origin::Unmarked),
-        opened => opened?,
+/// The origin of the store in the folder `store`, whose owner has counted `moves`.
+pub fn of(store: &Path, moves: u64) -> io::Result<Origin> {
+    let Some(file) = open(store)? else {
+        return Ok(if moves == 0 { Origin::Unmarked } else { Origin::Copy });
     };
-    let mut bytes = Vec::new();
-    (&file).take(MOST_BYTES).read_to_end(&mut bytes)?;
     let present = identities(store, &file)?;
-    let is_original = borsh::from_slice::<[Identity; 2]>(&bytes)
-        .is_ok_and(|marked| marked.iter().zip(&present).all(|(was, is)| was.is_same_file(is)));
+    let is_original = Mark::read(&file)?.is_some_and(|it| it.names(&present) && it.moves >= moves);
     Ok(if is_original { Origin::Original } else { Origin::Copy })
 }
 
+/// Voids the mark that the one in `store` was copied from, if that is still where it was made.
+pub fn supersede(store: &Path) -> io::Result<()> {
+    let Some(own) = open(store)? else { return Ok(()) };
+    let Some(mark) = Mark::read(&own)? else { return Ok(()) };
+    let source = Path::new(OsStr::from_bytes(&mark.folder));
+    if source != store.canonicalize()?
+        && let Some(theirs) = open(source)?
+        && Mark::read(&theirs)?.as_ref() == Some(&mark)
+    {
+        File::options().write(true).truncate(true).open(source.join(NAME))?.sync_all()?;
+    }
+    Ok(())
+}
+
 /// Makes the store in the folder `store` the original, durably. The caller must have it open.
-pub fn mark(store: &Path) -> io::Result<()> {
+pub fn mark(store: &Path, moves: u64) -> io::Result<()> {
+    let folder = store.canonicalize()?.into_os_string().into_vec();
     let draft = store.join(DRAFT);
     let mut file = private::open_file(&draft)?;
     file.set_len(0)?;
-    file.write_all(&borsh::to_vec(&identities(store, &file)?)?)?;
+    file.write_all(&borsh::to_vec(&Mark { files: identities(store, &file)?, moves, folder })?)?;
     file.sync_all()?;
     fs::rename(draft, store.join(NAME))?;
     File::open(store)?.sync_all()

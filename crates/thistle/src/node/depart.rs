@@ -27,6 +27,13 @@ pub struct RetireArgs {
     yes: bool,
 }
 
+#[derive(clap::Args)]
+pub struct LeaveArgs {
+    /// Confirm that a keyring which cannot be read from here has the seat
+    #[arg(long)]
+    kept_elsewhere: bool,
+}
+
 /// One of the two ways to go.
 struct Way {
     ask: fn(&Path) -> Result<Status, DaemonError>,
@@ -105,31 +112,40 @@ fn forget_seat(directory: &Path) -> Result<(), DaemonError> {
     Lease::read(directory)?.map_or(Ok(()), |lease| lease.keyring().remove(&lease.key))
 }
 
-pub fn leave(directory: &Path, format: Format) -> Result<()> {
+pub fn leave(directory: &Path, args: &LeaveArgs, format: Format) -> Result<()> {
     let node = match NodeDirectory::open(directory) {
-        Err(DaemonError::Left(_)) => None,
-        node => Some(node?),
+        Err(DaemonError::Left(_)) => NodeDirectory::open_left(directory)?,
+        node => node?,
     };
-    let lease = Lease::read(directory)?.context(NOT_KEPT)?;
+    let lease = Lease::read(directory)?.filter(|it| it.key == node.peer().key).context(NOT_KEPT)?;
     let keyring = lease.keyring();
-    if let Some(node) = node {
-        // One that cannot be read belongs to another user, and one that is missing to another machine.
-        let is_lost = keyring.path().is_dir() && matches!(keyring.get(&lease.key), Ok(None));
-        ensure!(lease.key == node.peer().key && !is_lost, NOT_KEPT);
+    let doubt = match keyring.get(&lease.key) {
+        _ if args.kept_elsewhere => None,
+        Ok(Some(_)) => None,
+        Ok(None) => Some(format!("{} lacks its seat", keyring.path().display())),
+        Err(error) => Some(error.to_string()),
+    };
+    if !node.has_gone()? {
         check(&node, &control::status(node.path())?, &LEAVE)?;
-        follow(&node, &LEAVE)?;
-        ensure!(!node.has_retired()?, "the seat was retired meanwhile, and is gone for good");
-        let release = async |client| match lease.tenancy {
-            Some(number) => thistle_join::release(&client, node.secret(), number).await,
-            None => Ok(()),
-        };
-        if let Err(error) = online(&node.network()?, release) {
-            notice!(
-                "the network was not told that the seat is free ({error:#}). If the node was never \
-                 a member, take its seat with `thistle node join --seat {}`",
-                lease.key
+        if let Some(doubt) = doubt {
+            bail!(
+                "the node was not told to leave: {doubt}. First run `thistle node keep --wallet \
+                 DIR`. If another machine or user has the keyring, add --kept-elsewhere"
             );
         }
+        follow(&node, &LEAVE)?;
+        ensure!(!node.has_retired()?, "the seat was retired meanwhile, and is gone for good");
+    }
+    let handed_over = node.handed_over()?;
+    let release = async |client| match lease.tenancy {
+        Some(number) => thistle_join::release(&client, node.secret(), number, handed_over).await,
+        None => Ok(()),
+    };
+    if let Err(error) = online(&node.network()?, release) {
+        notice!("the network was not told that the seat is free ({error:#}). Run this again");
+    }
+    if let Some(doubt) = doubt {
+        bail!("the node has left, but {doubt}. Restore that keyring from a backup");
     }
     format.print(
         &json!({"left": true, "key": lease.key}),

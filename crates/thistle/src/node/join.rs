@@ -140,7 +140,8 @@ fn get_seat(
     let node = match node {
         Some(node) => node,
         None => {
-            NodeDirectory::check_vacant(directory, config)?;
+            // Before a seat is taken, which would then wait for a node that cannot be made.
+            NodeDirectory::prepare(directory, config)?;
             let idle = match &args.seat {
                 Some(key) => Some(session.block_on(take_named(&client, &keyring, &home, key))??),
                 None if args.new_seat => None,
@@ -159,9 +160,10 @@ fn get_seat(
         }
         None => buy_ticket(&mut session, &node, args)?,
     };
-    let tenancy = session.block_on(thistle_join::register(&client, node.secret(), &home))??;
+    let tenant = session.block_on(thistle_join::register(&client, node.secret(), &home))??;
     keyring.add(&seat)?;
-    Lease::write(&node, &keyring, tenancy)?;
+    Lease::write(&node, &keyring, tenant.number)?;
+    node.note_handed_over(tenant.handed_over)?;
     // The wallet may have come this far on its routes alone, and the node has none.
     let renewed = match session.block_on(client.would_do_as_seeds(&network.seeds))? {
         true => None,

@@ -53,7 +53,7 @@ enum Command {
     /// Exits with 1 if the node does not answer.
     Status,
     /// End the node once other nodes hold its records, and keep its seat for a later `join`
-    Leave,
+    Leave(depart::LeaveArgs),
     /// Put the seat of a founder, or one that an earlier release bought, into a wallet's keyring
     ///
     /// Run it again after moving a node's directory, so that `join` knows where the node is.
@@ -90,7 +90,7 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Run(args) => serve::run(&dir, &args, format),
         Command::Status => status::run(&dir, format),
         Command::Retire(args) => depart::retire(&dir, &args, format),
-        Command::Leave => depart::leave(&dir, format),
+        Command::Leave(args) => depart::leave(&dir, &args, format),
         Command::Keep(args) => seats::keep(&dir, &args, format),
         Command::Seats(args) => seats::list(&args, format),
         Command::GiveUpStore(args) => give_up::run(&dir, &args, format),

@@ -19,6 +19,8 @@ use thistle_runtime::Driver;
 
 /// How long a command other than `join` waits for the network.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How often a node that is no member yet is asked how far it has come.
+const START_POLL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +38,26 @@ pub fn online<T>(
     let client = host.client();
     let result = driver.block_on(&mut host, client.timeout(PATIENCE, work(client.clone())))?;
     Ok(result.context("the network does not answer")??)
+}
+
+/// Waits for `node` to start, and sees to it that the network knows that it has.
+pub fn report_start(node: &NodeDirectory) -> Result<()> {
+    let lease = Lease::read(node.path())?.filter(|lease| lease.key == node.peer().key);
+    let Some(number) = lease.and_then(|lease| lease.tenancy) else { return Ok(()) };
+    loop {
+        std::thread::sleep(START_POLL);
+        let address = match control::status(node.path()).map(|status| status.node) {
+            Ok(status) if status.phase == Phase::Member => return Ok(()),
+            Ok(status) if status.phase != Phase::Starting => status.whereabouts.address,
+            _ => continue,
+        };
+        let note =
+            async |client| thistle_join::note_start(&client, node.secret(), number, address).await;
+        if online(&node.network()?, note).is_ok() {
+            return Ok(());
+        }
+        std::thread::sleep(PATIENCE);
+    }
 }
 
 pub fn home_of(directory: &Path, address: SocketAddr) -> Result<Home> {
@@ -62,7 +84,7 @@ fn describe(state: &State) -> (&'static str, String) {
         }
         State::Unstarted(Home { directory, address }) => (
             "unstarted",
-            format!("belongs to a node in {directory}, at {address}, that has yet to be a member"),
+            format!("belongs to a node in {directory}, at {address}, that has never run"),
         ),
         State::Retiring => ("retiring", "belongs to a node that was told to retire".into()),
         State::Retired => ("retired", "was retired, so its key is deleted".into()),
@@ -91,8 +113,7 @@ pub fn keep(directory: &Path, args: &Args, format: Format) -> Result<()> {
     // The network hears first, or a join could take the seat of a node that is only stopped.
     let home = home_of(directory, node.peer().address)?;
     let register = async |client| thistle_join::register(&client, node.secret(), &home).await;
-    let tenancy = online(&network, register)?;
-    // Root may run this for a service's directory, and must not take the file from the wallet's user.
+    let tenancy = online(&network, register)?.number;
     if kept.is_none() {
         keyring.add(&KeptSeat::of(&node, network.id(), position, admission)?)?;
     }

@@ -31,7 +31,16 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
             }
         }
         Err(left @ DaemonError::Left(_)) => tracing::info!("{left}"),
-        node => drop(thistle_daemon::run(&node?, ())?),
+        node => {
+            let node = node?;
+            let tenant = node.clone();
+            std::thread::Builder::new().spawn(move || {
+                if let Err(error) = super::seats::report_start(&tenant) {
+                    tracing::warn!(%error, "cannot record that this seat's node has started");
+                }
+            })?;
+            thistle_daemon::run(&node, ())?;
+        }
     }
     Ok(())
 }

@@ -1,12 +1,14 @@
 //! Seats outlive their nodes, and no two nodes run on one.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::process::Command;
 use std::thread;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use thistle_daemon::NodeDirectory;
+use thistle_overlay::Stage;
 
 use crate::operator::{NETWORK, found, start, start_all};
 use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
@@ -31,7 +33,7 @@ fn tickets(folder: &Folder) -> u64 {
     folder.json(&format!("audit --network {NETWORK}"))["tickets"].as_u64().unwrap() / (100 * TOKEN)
 }
 
-fn states(folder: &Folder, wallet: &str) -> Vec<String> {
+pub fn states(folder: &Folder, wallet: &str) -> Vec<String> {
     let seats = folder.json(&format!("node seats --wallet {wallet}"));
     let state = |seat: &Value| seat["state"].as_str().unwrap().to_owned();
     seats["seats"].as_array().unwrap().iter().map(state).collect()
@@ -213,4 +215,49 @@ fn a_join_of_an_earlier_release_pays_only_when_told_and_its_seat_can_be_kept() {
     assert_eq!(heir["position"], seat["position"]);
     let _heir = start_member(&folder, "heir");
     assert_eq!(tickets(&folder), 1);
+}
+
+#[test]
+fn a_lost_keyring_and_a_join_that_fails_cost_no_seat() {
+    let folder = Folder::new();
+    found(&folder, 9);
+    let _nodes = start_all(&folder, 9);
+    let keep = |node: &str, wallet: &str| {
+        folder.json(&format!("node keep --dir {node} --wallet {wallet}"))
+    };
+    folder.create_wallet("lost", NETWORK);
+    for node in ["n7", "n8"] {
+        keep(node, "lost");
+    }
+    for lost in ["lost/seats", "lost"] {
+        fs::remove_dir_all(folder.path(lost)).unwrap();
+        folder.refuses("node leave --dir n8", "lacks its seat");
+    }
+    assert_eq!(folder.json("node status --dir n8")["phase"], "member");
+    folder.run("node leave --dir n7 --kept-elsewhere");
+    folder.refuses("node leave --dir n7", "has left, but");
+
+    let seat = keep("n8", WALLET);
+    folder.run("node leave --dir n8");
+    let heir = |name| join_line(name, WALLET);
+    std::os::unix::fs::symlink("missing/volume", folder.path("unmounted")).unwrap();
+    folder.refuses(&heir("unmounted/node"), "cannot make the folder");
+    assert_eq!(folder.json(&heir("heir"))["key"], seat["key"]);
+    let handed_over = NodeDirectory::open(folder.path("heir")).unwrap().handed_over().unwrap();
+    assert_eq!(handed_over, Some(Stage::FOUNDER.left()));
+}
+
+#[test]
+fn a_keyring_that_root_makes_belongs_to_the_wallets_user() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can give files away");
+    }
+    let (folder, user) = (Folder::new(), 12345);
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    chown(folder.path(WALLET), Some(user), Some(user)).unwrap();
+    let seat = folder.json(&format!("node keep --dir n0 --wallet {WALLET}"));
+    for name in ["seats".into(), format!("seats/{}.seat", seat["key"].as_str().unwrap())] {
+        assert_eq!(fs::metadata(folder.path(WALLET).join(name)).unwrap().uid(), user);
+    }
 }

@@ -1,11 +1,13 @@
 //! Several nodes on one machine. Loopback addresses stand for machines.
 
+use std::fs;
 use std::net::UdpSocket;
 
 use thistle_daemon::{Config, Founders, NodeDirectory, control};
 use thistle_node::Phase;
 use thistle_program::files::read_network;
 
+use crate::keyring::states;
 use crate::operator::{NETWORK, configure, http, start};
 use crate::support::{Folder, Process, TOKEN, wait_until};
 
@@ -87,4 +89,49 @@ fn a_network_on_too_few_machines_keeps_its_members_and_names_the_risk() {
     assert_eq!(status["crowded"][0]["machine"], "127.0.13.11", "{status}");
     assert!(status["advice"].to_string().contains("7 of the network's 9 members"), "{status}");
     assert!(!metrics(&nodes[8]).contains("\nthistle_cells_crowded 0\n"));
+}
+
+#[test]
+fn the_seat_of_a_node_that_only_ever_stood_aside_is_idle_once_it_has_died_or_left() {
+    let (folder, wallet) = (Folder::new(), "launch/treasury");
+    let mut nodes = launch(&folder, &[31, 31, 31, 32, 33, 34, 35, 36, 37]);
+    let is_aside = |name: &str| {
+        control::status(&folder.path(name)).is_ok_and(|it| it.node.phase == Phase::Aside)
+    };
+    let aside = || (0..3).find(|index| is_aside(&format!("n{index}")));
+    wait_until("one stands aside", || aside().is_some());
+    let third = aside().unwrap();
+    let first = folder.path(format!("n{third}"));
+    let address = NodeDirectory::open(&first).unwrap().peer().address;
+    folder.run(&format!("node keep --dir n{third} --wallet {wallet}"));
+    nodes[third].kill();
+    fs::remove_dir_all(first).unwrap();
+    let join = format!("node join --dir heir --wallet {wallet} --listen {address}");
+    for dies in [true, false] {
+        assert_eq!(folder.json(&join)["reused"], true);
+        fs::rename(folder.path("heir"), folder.path("far")).unwrap();
+        let mut heir = start(&folder, "far");
+        wait_until("it has started", || is_aside("far"));
+        // Only its own record tells such a node from one that never ran, and a pause shows that.
+        wait_until("it has said so", || {
+            heir.signal(rustix::process::Signal::STOP);
+            let seen = states(&folder, wallet);
+            heir.signal(rustix::process::Signal::CONT);
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            seen == ["idle"]
+        });
+        assert_eq!(states(&folder, wallet), ["running"]);
+        assert!(!heir.log().contains("Member"));
+        if dies {
+            heir.kill();
+        } else {
+            control::leave(&folder.path("far")).unwrap();
+            assert!(heir.end().success());
+            folder.run("node leave --dir far");
+        }
+        fs::remove_dir_all(folder.path("far")).unwrap();
+    }
+    assert_eq!(folder.json(&join)["reused"], true);
+    let heir = NodeDirectory::open(folder.path("heir")).unwrap();
+    assert!(heir.handed_over().unwrap().is_some(), "the repeated leave told nobody");
 }

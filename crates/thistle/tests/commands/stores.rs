@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use thistle_daemon::{NodeDirectory, Origin};
 
 use crate::operator::{NETWORK, found, start, start_all};
 use crate::support::{Folder, Process, TOKEN, wait_until};
@@ -168,4 +169,69 @@ fn a_retired_nodes_backup_is_told_why_it_stays_out_and_lists_no_members() {
 
     nodes.drain(1..4);
     folder.refuses("node members --dir n0", "only 4 of the 7");
+}
+
+fn origin(folder: &Folder, node: &str) -> Origin {
+    NodeDirectory::open(folder.path(node)).unwrap().store_origin().unwrap()
+}
+
+fn rename(folder: &Folder, from: &str, to: &str) {
+    fs::rename(folder.path(from), folder.path(to)).unwrap();
+}
+
+#[test]
+fn founders_that_were_copied_before_their_first_run_wait_for_their_operators_word() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let copies = Vec::from_iter((0..5).map(|index| format!("c{index}")));
+    copies.iter().for_each(|name| copy(&folder, &name.replace('c', "n"), name));
+    let start_copies = || Vec::from_iter(copies.iter().map(|name| start(&folder, name)));
+    let waiting = start_copies();
+    for name in &copies {
+        wait_until("the copy waits", || status(&folder, name)["awaits_old_disk"] == true);
+        assert_eq!(status(&folder, name)["sealed"], 0);
+    }
+    drop(waiting);
+    copies.iter().for_each(|name| drop(folder.run(&format!("node moved --yes --dir {name}"))));
+    let _nodes = start_copies();
+    copies.iter().for_each(|name| folder.wait_until_sealed(name));
+}
+
+#[test]
+fn what_a_move_leaves_behind_is_a_copy() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    // Each move is to a volume that is mounted over the store, and is then missing.
+    fs::remove_file(folder.path("n1/store/origin")).unwrap();
+    for node in ["n0", "n1"] {
+        let [store, hidden, volume] =
+            ["/store", ".hidden", ".volume"].map(|it| format!("{node}{it}"));
+        let moved = format!("node moved --yes --dir {node}");
+        rename(&folder, &store, &hidden);
+        folder.refuses(&moved, "holds no store");
+        copy(&folder, &hidden, &store);
+        folder.run(&moved);
+        rename(&folder, &store, &volume);
+        rename(&folder, &hidden, &store);
+        start(&folder, node).wait_for_line("the store is a copy");
+        rename(&folder, &store, &hidden);
+        rename(&folder, &volume, &store);
+        assert_eq!(origin(&folder, node), Origin::Original);
+    }
+    copy(&folder, "n2", "new");
+    for _ in 0..2 {
+        folder.run("node moved --yes --dir new");
+        assert_eq!(["n2", "new"].map(|it| origin(&folder, it)), [Origin::Copy, Origin::Original]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it passes for the newest")] // Known bug: directory-left-out-of-sight
+fn so_is_a_whole_directory_that_was_out_of_sight_at_the_move() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    rename(&folder, "n0", "hidden");
+    copy(&folder, "hidden", "n0");
+    folder.run("node moved --yes --dir n0");
+    assert_eq!(origin(&folder, "hidden"), Origin::Copy, "it passes for the newest");
 }
