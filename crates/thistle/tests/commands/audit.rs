@@ -48,7 +48,7 @@ fn the_audit_and_a_wallet_check_the_graph_once_and_draw_a_payment() {
 
     let key = first["coins"][0]["key"].as_str().unwrap();
     folder.run(&format!("{audit} --picture payment.svg --around {key}"));
-    assert!(folder.read("payment.svg").contains(">2 unspent<"));
+    assert!(folder.read("payment.svg").contains(">12.5 unspent<"));
 
     let unknown = "0".repeat(64);
     folder.refuses(
