@@ -7,7 +7,9 @@ use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, Note, NoteError};
 use thistle_program::output::Format;
-use thistle_wallet::{Payee, PaymentProof, PaymentUri, Recipient, SyncReport, Waiting, WalletError};
+use thistle_wallet::{
+    Payee, PaymentProof, PaymentUri, Recipient, SyncReport, Waiting, WalletError,
+};
 
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
@@ -78,9 +80,8 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     if let Some(SyncReport { received, waiting_notes, unknown_notes, stalled_notes, .. }) = report {
         text.insert_str(0, &format!("Payments received: {received}\n"));
         if *waiting_notes > 0 {
-            text += &format!(
-                "\n{waiting_notes} announced payments are not final, and may never be."
-            );
+            text +=
+                &format!("\n{waiting_notes} announced payments are not final, and may never be.");
         }
         if *stalled_notes > 0 {
             text += &format!(

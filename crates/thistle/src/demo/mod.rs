@@ -115,9 +115,8 @@ impl<'a> Demo<'a> {
         self.treasury.send(&self.alice, tokens(100), "first")?;
         self.narrator
             .say("Alice is offline, so a sealed note waits in her inbox. The payer has settled")?;
-        self.narrator.say(
-            "the payment, and nothing that it signs later can undo that: it is final.",
-        )?;
+        self.narrator
+            .say("the payment, and nothing that it signs later can undo that: it is final.")?;
         self.alice.expect(tokens(100))
     }
 

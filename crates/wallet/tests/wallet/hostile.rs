@@ -9,7 +9,9 @@ use thistle_client::Inbox;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend, Steering};
 use thistle_protocol::{Message, Reply, Request};
-use thistle_wallet::{Cancelled, Kind, Payee, Payment, PaymentProof, ProofError, Recipient, SendError};
+use thistle_wallet::{
+    Cancelled, Kind, Payee, Payment, PaymentProof, ProofError, Recipient, SendError,
+};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::freshness::drop_requests;
