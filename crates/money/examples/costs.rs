@@ -54,8 +54,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let payout = view.pay(network, &coins[..2], &vec![payee(1); 1024], &entropy)?;
     let Paid::Wallet { note, .. } = &payment.paid[0] else { return Err("no note".into()) };
     let received = view.open(note, &genesis)?;
-    let (coins, change) = ([received.coin.clone()], [Payee::Own(received.coin.input.amount)]);
-    let next = view.pay(network, &coins, &change, &Default::default())?.assembled;
+    let (paid, change) = ([received.coin.clone()], [Payee::Own(received.coin.input.amount)]);
+    let next = view.pay(network, &paid, &change, &Default::default())?.assembled;
 
     for (name, spend) in [
         ("a received coin's spend", keys.sign(&next, &received.coin)?),

@@ -49,6 +49,6 @@ fn rivals(own: Record, offered: Record) -> Merged {
     let [first_signed, second_signed] = [&first, &second].map(Record::signed);
     Merged {
         record: Record { rival: first.rival.or(second_signed), ..first },
-        aside: second.is_marked().then(|| Record { rival: first_signed, ..second }),
+        aside: second.is_marked().then_some(Record { rival: first_signed, ..second }),
     }
 }

@@ -97,7 +97,7 @@ impl Scene {
             let secret = self.world.secret(self.world.id_of(&seat.key).unwrap());
             Acknowledgement::sign_with_vouches(
                 network,
-                &secret,
+                secret,
                 seat.stage,
                 &[(statement, is_vouch)],
             )
