@@ -20,14 +20,27 @@ A write that reaches the group ends that, unless a parent is burnt. A wallet who
 Members now rule after each seal, and never again on a group that they have ruled out. `one_lone_mark_is_ruled_out_although_its_group_loses_one_member_after_another` and the mutant `late-ruling` show that.
 It costs a question to each member for every 64 such spends, at each change of view.
 
-**What is left cannot be fixed while vouches are unsigned.** If the markers and the members lost from one group are `f+1`, the survivors hold just what they would if those had saved the spend with `f` liars.
-`two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them` pins that answer, and `two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good` is expected to fail.
-[Asking former members](newcomers-abstain-for-good.md) does not help, since those who could tell are gone.
+**What is left is a limit.** A first proof held only while vouches were unsigned. A model that had not written it objected that the group need not learn the past: it could mark the spend now,
+if a marker could *prove* that the parents had passed. The proof below allows any signatures.
 
-**Checked** by a model that did not write the proof, and found too wide. It is right about the past: in the second run the markers and the lost members are the spend's `f+1` honest acknowledgers, so "not saved" is wrong.
-"Saved" is wrong if the markers are liars. But the group need not learn the past. It could mark the spend now, if an honest marker could *prove* that the parents had passed. If members kept signed vouches until
-the mark has spread, an honest survivor would bring all others to mark, and a word with no proof could be ignored. That would leave only markers that are silent or lost themselves.
+Writing a spend again decides it unless a parent is burnt. So take a spend `S` whose parent `T` lies in the same group, as a payer's settle and its spend always do. The proof assumes three things:
 
-It was not built. Every parent check would need signatures, a mark would keep 5 for each parent, and words would have to carry them through a handover. So this stays a known issue, and is no limit.
+1. Five members can save a spend while two hear nothing, since two may be down.
+2. A saved spend never reads as unsaved, and a spend whose parent was never saved never reads as saved.
+3. The key of a member that is gone may be in a liar's hands. A lost disk holds it.
 
-An independent reviewer (a model) agrees, and found no cheaper fix. Checking the parents again fails in the one case that matters, where a parent has burnt since.
+The group is `M1`, `M2`, `X`, `L1`, `L2`, `P` and `Q`. The payer gives `P` and `Q` a rival of `T`. In each run, what members send each other is delayed until `X` has been lost and evicted, and the key then burns.
+
+| Run | Liars | What happens | Wrong answer |
+|---|---|---|---|
+| A | None | `M1`, `M2`, `X`, `L1` and `L2` mark `T` and vouch. Only `M1` and `M2` get the vouches, and mark `S`. | |
+| B | `L1`, `L2` | The same, but all five get the vouches and acknowledge `S`, so it is saved. The liars then act as in A. | Unsaved |
+| C | `M1`, `M2` | `X` has the rival too, so `T` has 4 marks and is never saved. `L1` and `L2` vouch as in A. Once `X` is gone, the liars sign its vouch with its key, and act as in A. | Saved |
+
+From the eviction on, every node that is left, every newcomer and every new reader gets the same messages in all three runs. Whatever they answer in A, they answer in B and C, so in A they can answer neither.
+More rounds before `S` counts as saved change nothing, since in B the same five play them all. Keys that evolve do not help, since `X` is lost with the key of that time. With one marker and two lost members, `M2` plays as `X` does.
+
+**What the proof does not say.** It shows that some runs with no liar must stay undecided, and not that all must which do today. If markers kept their vouches, the group could accept 5 whose signers are all still members.
+That was not built: only a payer that burns its own key gets here, and it chooses who vouches. Without assumption 3, kept vouches would leave only markers that are lost or silent themselves.
+
+`two_lone_marks_beside_a_member_that_is_lost_for_good_stay_undecided` pins the limit, and `a_marker_that_is_evicted_unheard_is_no_denier` is run B.

@@ -1,4 +1,6 @@
-# A node that lags can believe in a group with too many liars (open)
+# A node that lags can believe in a group with too many liars
+
+This is fixed for a node that lags. For facts that are made at the same time it is a limit.
 
 **Found by** the simulator, as seeds 2047738 and 1026428. They were [answered by widening the premise](../exact-oracle.md#the-oracle).
 
@@ -20,8 +22,8 @@ that is drawn in were honest. There they must seal and serve, however long the n
 
 So the premise has to speak of the groups that honest nodes see, as [the manual](../../docs/membership.md#limits) does.
 
-**Checked** by a model that did not write the proof. It holds for facts that were made at about the same time, and for those only. A node that has been away for a month can be fed that month's departures alone,
-or a liar's join without an earlier liar's departure. Nothing makes that unavoidable, so this is a known issue, and no limit. These ways to close it were worked through on paper, and none was built:
+**Checked** by a model that did not write the proof. It holds for facts that were made at about the same time, and for those only. A node that had been away for a month could be fed that month's departures alone,
+or a liar's join without an earlier liar's departure. Nothing makes that unavoidable. These ways to close it lost on paper:
 
 | Idea | What stands in its way |
 |---|---|
@@ -29,8 +31,34 @@ or a liar's join without an earlier liar's departure. Nothing makes that unavoid
 | Adopt the facts that 3 members hold, all in one step | Two liars choose which facts of one honest member reach 3. |
 | Trust for a seal only the witnesses of the node's own base | A node that was long away finds none of them. It also leaves the groups that a node asks about parents. |
 | Have each signer and holder name its zone's members, and adopt a fact together with all that `f+1` of them name | It asks for inclusion, and not equality, so it cannot deadlock in that way. It is the likeliest. But it changes certificates, holders' words and bulletins, since a far zone's false group can vouch for a parent. And [a fact that few can prove](lone-roster-fact.md) would hold up every later one that names it. |
+| Seal nothing after an absence until a quorum confirms that nothing is lacking | The false group is trusted for more than seals: it proves further facts, and could be that quorum. |
+| Adopt freely under a lease that a quorum renews, and otherwise in one step | It needs a clock and steady traffic, and liars still choose among the facts of one lease. |
+| Poll a quorum before every fact | It needs no clock, but 12 messages a fact at every node, where there are 2. |
+| Sign the sum of the stages around the seat | Far nodes forget left facts, and cannot work it out. |
 
 An independent reviewer (a model) agrees. The two juries share an honest member, which could name one fact in its vote on the other. But it may have voted for the eviction first, so the group with 3 liars
-stays possible whenever the facts overlap in time. The other cases have no proof.
+stays possible whenever the facts overlap in time.
 
-**Test.** `a_node_that_learns_true_facts_in_a_false_order_saves_no_second_spend` in `crates/handover/tests/handover/excuses.rs`, marked as expected to fail.
+**Fix.** It is the first idea of that table, with its two obstacles removed. [The manual](../../docs/membership.md#the-order-of-facts) has the rules.
+
+- Each juror signs its *own* surroundings, so jurors with different views still make one certificate. That proves the fact, and is adopted at once only if all 5 are the node's own.
+- Otherwise the fact is pending. Pending facts spread like any others, so after a power cut all come to *expect* the same members, though none has them. A majority that expects them adopts them.
+
+By induction, each group that an honest node has is one that another honest node had, or one that a majority of a jury or group there came to with all that it knew. A false group thus needs such a majority to
+lack a fact. That majority could as well certify a departure itself, which is the case of the proof above.
+
+Three matching signatures would not do: a stale juror vouches on the word of others, and would name its old surroundings beside two liars.
+
+**What went wrong on the way.** Departures from a fleet of one group draw nobody in, so they were at first adopted at once. A sleeper then took three departures before the joins that had preceded them, and no certificate fitted any more.
+They now need a poll of `f+1`, and a pending certificate is tried again after each change.
+
+The nodes of a returning machine also filled its link with copying, and their polls queued behind that. In `thistle-lab outage --nodes 640 --machines 20 --absent-s 70 --after-s 30`, once each, the p99 of payments
+rose from 494 ms to 1,220. Hurrying the polls that requests wait for was a wrong guess: 1,354. Not repeating a poll that nobody has answered gave 729, and letting polls hold up a start for 0.6 s gave 453.
+
+**Cost.** 4 bytes for each signature and each fact in a bulletin. A fact that does not fit takes a round trip with one group, and with its jury if it is near. One lying juror can make its facts fit nowhere.
+A node that knows no group with 3 holders can no longer cross a gap in the chain of certificates, and needs its seeds. Traffic at full size has not been measured again.
+
+**Not covered.** A first roster is fetched in pages, each on 3 equal digests. Two lying seeds and a stale one can make some pages older than others, and a group on the border of two then mixes their ages.
+
+**Tests.** `crates/membership/src/tests/false_order.rs`, and the simulator's `chosen-facts` with the mutants `any-surroundings-fit`, `liars-confirm-members` and `few-expect-members`.
+`liars_that_meet_in_one_order_of_two_concurrent_facts_can_save_a_second_spend`, in `crates/handover/tests/handover/excuses.rs`, pins the limit.

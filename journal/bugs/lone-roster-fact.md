@@ -10,6 +10,8 @@ else, that group may have existed nowhere else, and the certificate convinces no
 **Fix, for the departure of an honest seat.** A holder that is doubted shows its certificate to the seat too. If 3 of the signers have each been its jurors, and a fourth is near, the seat asks for its next
 incarnation without leaving. That fact supersedes the lone one, and needs nobody to believe anything. A seat that is dead is evicted anyway, and one that has asked for a fact goes on asking.
 
+**Narrowed.** Since facts [wait for their surroundings](laggard-believes-in-three-liars.md), 3 signatures only make a fact pending, and it is dropped if nobody else can prove it. A lone holder now takes 5 signers of whom no 3 shared a group elsewhere.
+
 **Cost.** Four such liars can have a member take one incarnation an hour, which costs its cells a hearing.
 
 **What is left.** The seat lies, or dies while only the holder has its return. And a holder that is itself one of just 3 signers has no fourth signature.

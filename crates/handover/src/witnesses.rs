@@ -54,9 +54,9 @@ impl Witnesses {
 /// away has no list, and knows the groups before its own only from these. They lack the left facts.
 pub(crate) fn past_views(roster: &Roster, view: &View) -> Vec<Arc<View>> {
     let mut stages: BTreeMap<_, _> = view.members().iter().copied().collect();
-    let views = roster.changes_under(view.scope()).map(|before| {
+    let views = roster.steps_under(view.scope()).filter_map(|(before, began_step)| {
         stages.insert(before.position, before.stage);
-        View::new(view.scope(), stages.clone())
+        began_step.then(|| View::new(view.scope(), stages.clone()))
     });
     // With fewer members, the group reached outside this scope.
     let is_whole = |past: &View| past.live().len() >= roster.quorum().size();

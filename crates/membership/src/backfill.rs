@@ -6,7 +6,7 @@ use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
 use crate::context::Context;
-use crate::fact::Fact;
+use crate::fact::{Certificate, Fact};
 use crate::message::{Extent, Span};
 use crate::pages::{Lane, MAX_LANES, Page, Source};
 use crate::watch::GRACE_TICKS;
@@ -65,7 +65,9 @@ impl Backfill {
         let rest = lane.rest(&page);
         self.facts.extend(page.facts);
         if rest.is_none() || self.facts.len() >= BATCH_FACTS {
-            context.book.fill_in(std::mem::take(&mut self.facts), store)?;
+            for fact in context.book.fill_in(std::mem::take(&mut self.facts), store)? {
+                context.learn(fact, &Certificate::new(), false);
+            }
         }
         match rest {
             Some(rest) => self.open(context, zone, rest, Source::Listed(provider)),

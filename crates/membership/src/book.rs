@@ -282,6 +282,18 @@ impl Book {
         self.unsaved.push(fact);
     }
 
+    /// Adopts `facts` in one step: no roster between them counts as one that this node has had.
+    pub fn adopt_together(&mut self, facts: &[(Fact, Certificate)]) {
+        let (step, entry) = (self.roster.next_step(), self.chronicle.next_number());
+        // Arrivals go first, so that the neighbourhood does not widen on the way.
+        for is_live in [true, false] {
+            let part = facts.iter().filter(|(fact, _)| fact.seat.stage.is_live() == is_live);
+            part.for_each(|(fact, certificate)| self.adopt(*fact, certificate));
+        }
+        self.roster.join_steps(step);
+        self.chronicle.join_entries(entry);
+    }
+
     /// Reaches a seat at another address, without changing its fact. Returns whether that is news.
     pub fn reroute(&mut self, peer: Peer) -> bool {
         let Some(fact) = self.get(&peer.key) else { return false };

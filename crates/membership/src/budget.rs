@@ -41,6 +41,8 @@ fn cost_us(message: &Message) -> u32 {
         Message::News { certificate, .. } if !certificate.is_empty() => 300,
         Message::News { .. } | Message::Equivocation(_) | Message::Vouch { .. } => 100,
         Message::Facts(facts) | Message::Ask { facts, .. } => 20 + facts.len() as u32,
+        Message::AskMembers(questions) => 20 + 10 * questions.len() as u32,
+        Message::Members(answers) => 20 + 5 * answers.len() as u32,
         Message::Prove(facts) => 50 + 30 * facts.len().min(FEW_FACTS) as u32,
         _ => 20,
     }

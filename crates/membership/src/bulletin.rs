@@ -16,6 +16,7 @@ use crate::debt::Debt;
 use crate::fact::{Certificate, Fact};
 use crate::message::{MAX_FACTS, Message};
 use crate::spread::target;
+use crate::surroundings::Surroundings;
 
 /// Each new fact adds this much to a debt that time pays off. So four a second is still calm.
 const DEBT_PER_FACT: Duration = Duration::from_millis(250);
@@ -38,7 +39,7 @@ pub struct Bulletins {
     /// For each leaf, what this node was given to relay and when.
     untold: BTreeMap<Prefix, Vec<(Fact, Time)>>,
     /// What each relay holds and this node lacks, and when that is forgotten.
-    words: BTreeMap<PublicKey, BTreeMap<Fact, Time>>,
+    words: BTreeMap<PublicKey, BTreeMap<Fact, (Surroundings, Time)>>,
 }
 
 impl Bulletins {
@@ -81,7 +82,11 @@ impl Bulletins {
         let (now, is_burst) = (context.now, self.is_burst(context.now));
         self.untold.retain(|leaf, untold| {
             if is_burst {
-                let facts = untold.drain(..).map(|(fact, _)| fact).collect();
+                let word = |(fact, _)| match context.book.holds(&fact) {
+                    true => (fact, context.surroundings(&fact)),
+                    false => (fact, Surroundings::UNKNOWN),
+                };
+                let facts = untold.drain(..).map(word).collect();
                 let members = context.book.roster().live_under(*leaf).to_vec();
                 context.send_seats(&members, &Message::Bulletin { depth: leaf.depth(), facts });
             }
@@ -90,13 +95,19 @@ impl Bulletins {
             !untold.is_empty()
         });
         self.words.retain(|_, words| {
-            words.retain(|fact, end| now < *end && context.book.lacks(fact));
+            words.retain(|fact, (_, end)| now < *end && context.is_news(fact));
             !words.is_empty()
         });
     }
 
     /// Takes [`Message::Bulletin`].
-    pub fn receive(&mut self, context: &mut Context, from: PublicKey, depth: u8, facts: &[Fact]) {
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        from: PublicKey,
+        depth: u8,
+        facts: &[(Fact, Surroundings)],
+    ) {
         let Some(own) = context.seat().filter(|_| depth < 64) else { return };
         let leaf = Prefix::of(own.position, depth);
         let members = context.book.roster().live_under(leaf);
@@ -104,19 +115,21 @@ impl Bulletins {
         {
             return;
         }
-        for fact in facts {
+        for (fact, surroundings) in facts {
             let words = self.words.entry(from).or_default();
-            let is_news = context.book.lacks(fact) && !context.book.may_revive(fact);
+            let is_news = context.is_news(fact) && !context.book.may_revive(fact);
             if words.len() >= MAX_FACTS || !is_news {
                 continue;
             }
-            words.insert(*fact, context.now + context.tick * LASTS_TICKS);
-            let holds =
-                |seat: &Seat| self.words.get(&seat.key).is_some_and(|it| it.contains_key(fact));
+            words.insert(*fact, (*surroundings, context.now + context.tick * LASTS_TICKS));
+            let word = |seat: &Seat| Some(self.words.get(&seat.key)?.get(fact)?.0);
             let group = context.book.roster().group(target(context.network, fact, leaf));
-            let holders = group.members().iter().filter(|seat| holds(seat)).count();
+            let words = group.members().iter().filter_map(word);
+            let holders = words.clone().count();
             if holders >= context.quorum().witnesses() {
-                context.book.adopt(*fact, &Certificate::new());
+                let own = context.surroundings(fact);
+                let fits = words.filter(|it| *it == own).count() >= context.quorum().witnesses();
+                context.learn(*fact, &Certificate::new(), fits);
                 self.count(context);
             }
         }

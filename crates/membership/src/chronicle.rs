@@ -1,13 +1,15 @@
 //! The latest changes near this node, kept on disk. They give the groups that its roster has
 //! yielded, and the certificates that it owes to anyone who doubts one of its facts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::Signature;
 use thistle_overlay::{Position, Prefix, Roster, Seat};
 use thistle_store::{Store, StoreError, StoreExt};
 
-use crate::fact::{Certificate, Fact};
+use crate::fact::{Certificate, Fact, Vouch};
+use crate::surroundings::Surroundings;
 use crate::tables;
 
 /// At 3% churn an hour this is about a day of changes.
@@ -16,7 +18,7 @@ const MAX_ENTRIES: usize = 128;
 const NEIGHBOURHOOD_GROUPS: usize = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Entry {
+struct Entry<C = Certificate> {
     number: u64,
     /// The neighbourhood from this entry to the next. No change inside it is left out.
     scope: Prefix,
@@ -24,13 +26,26 @@ struct Entry {
     member_before: Option<Seat>,
     fact: Fact,
     /// Empty if the fact was adopted on its holders' word, until one of its jury shows it.
-    certificate: Certificate,
+    certificate: C,
+}
+
+/// As releases before 0.5.0 stored it.
+type FirstEntry = Entry<Vec<(Position, Signature)>>;
+
+impl From<FirstEntry> for Entry {
+    fn from(FirstEntry { number, scope, member_before, fact, certificate }: FirstEntry) -> Self {
+        let vouch = |signature| Vouch { surroundings: Surroundings::UNKNOWN, signature };
+        let certificate = certificate.into_iter().map(|(by, it)| (by, vouch(it))).collect();
+        Self { number, scope, member_before, fact, certificate }
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct Chronicle {
     /// Oldest first.
     entries: VecDeque<Entry>,
+    /// The numbers of those that were adopted in one step with the entry before them.
+    joined: BTreeSet<u64>,
     /// How many of the newest are not in the store yet.
     unsaved: usize,
 }
@@ -44,10 +59,24 @@ pub fn neighbourhood(roster: &Roster, position: Position) -> Prefix {
 
 impl Chronicle {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        let mut entries: Vec<Entry> = Vec::new();
-        tables::for_each(store, tables::CHRONICLE, |entry| entries.push(entry))?;
+        let (mut entries, mut joined) = (Vec::<Entry>::new(), BTreeSet::new());
+        tables::for_each(store, tables::FIRST_CHRONICLE, |it: FirstEntry| entries.push(it.into()))?;
+        tables::for_each(store, tables::CHRONICLE, |(entry, is_joined): (Entry, bool)| {
+            joined.extend(is_joined.then_some(entry.number));
+            entries.push(entry);
+        })?;
         entries.sort_by_key(|entry| entry.number);
-        Ok(Self { entries: entries.into(), unsaved: 0 })
+        Ok(Self { entries: entries.into(), joined, unsaved: 0 })
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.entries.back().map_or(0, |entry| entry.number + 1)
+    }
+
+    /// Makes one step of the entries from number `first` on. None of them may have been saved.
+    pub fn join_entries(&mut self, first: u64) {
+        let numbers = self.entries.iter().map(|entry| entry.number);
+        self.joined.extend(numbers.filter(|number| *number > first));
     }
 
     pub fn add(
@@ -57,9 +86,11 @@ impl Chronicle {
         fact: Fact,
         certificate: Certificate,
     ) {
-        let number = self.entries.back().map_or(0, |entry| entry.number + 1);
-        if self.entries.len() == MAX_ENTRIES {
-            self.entries.pop_front();
+        let number = self.next_number();
+        if self.entries.len() == MAX_ENTRIES
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.joined.remove(&oldest.number);
         }
         self.entries.push_back(Entry { number, scope, member_before, fact, certificate });
         self.unsaved += 1;
@@ -84,8 +115,9 @@ impl Chronicle {
     /// A new entry overwrites the one that it displaced.
     pub fn save(&mut self, store: &mut dyn Store) {
         for entry in self.entries.iter().rev().take(std::mem::take(&mut self.unsaved)) {
-            let slot = entry.number % MAX_ENTRIES as u64;
-            store.save(tables::CHRONICLE, &slot.to_be_bytes(), entry);
+            let slot = (entry.number % MAX_ENTRIES as u64).to_be_bytes();
+            store.save(tables::CHRONICLE, &slot, &(entry, self.joined.contains(&entry.number)));
+            store.delete(tables::FIRST_CHRONICLE, &slot);
         }
     }
 
@@ -107,6 +139,7 @@ impl Chronicle {
         let mut scope = self.entries.back()?.scope;
         let mut pool = roster.live_under(scope).to_vec();
         pool.sort_unstable_by_key(|seat| seat.position.distance(position));
+        let mut has_changed = false;
         for entry in self.entries.iter().rev() {
             if entry.scope.depth() > scope.depth() {
                 scope = entry.scope;
@@ -120,12 +153,14 @@ impl Chronicle {
             });
             pool.retain(|seat| seat.position != changed);
             pool.splice(index..index, entry.member_before);
+            has_changed |= index <= size;
+            if self.joined.contains(&entry.number) || !std::mem::take(&mut has_changed) {
+                continue;
+            }
             // Outside the scope there were changes that cannot be undone.
             let known = pool.iter().take(size + 1).filter(|it| scope.contains(it.position)).count();
             let is_whole = known >= size || scope == Prefix::ROOT;
-            if let Some(found) =
-                (index <= size && is_whole).then(|| visit(&pool[..known])).flatten()
-            {
+            if let Some(found) = is_whole.then(|| visit(&pool[..known])).flatten() {
                 return Some(found);
             }
         }

@@ -12,8 +12,15 @@ use thistle_overlay::{Peer, Quorum, Seat};
 use thistle_protocol::{Time, reach};
 
 use crate::book::Book;
+use crate::fact::{Certificate, Fact, Vouch};
 use crate::message::Message;
+use crate::pending::{Entry, Pending};
+use crate::surroundings::Surroundings;
+use crate::watch::GRACE_TICKS;
 use crate::{Action, Commons};
+
+/// A pending fact is dropped after this long. Comparisons find it again, if anyone has adopted it.
+const PENDING_TICKS: u32 = 2 * GRACE_TICKS;
 
 pub struct Context {
     pub network: NetworkId,
@@ -26,6 +33,7 @@ pub struct Context {
     /// The fixed seeds, the operator's contacts and the named seeds. Each list is trusted as one group.
     pub contacts: [Vec<Peer>; 3],
     pub book: Book,
+    pub pending: Pending,
     pub commons: Commons,
     pub now: Time,
     /// The time between two rounds of periodic work.
@@ -58,6 +66,50 @@ impl Context {
     /// Whether this node is not where `own` says.
     pub fn has_moved(&self, own: &Seat) -> bool {
         self.address != own.address
+    }
+
+    /// Whether `fact` is adopted, or proven and pending.
+    pub fn knows(&self, fact: &Fact) -> bool {
+        self.book.holds(fact) || self.pending.at(fact.position()) == Some(*fact)
+    }
+
+    /// Whether it knows neither `fact` nor a later one.
+    pub fn is_news(&self, fact: &Fact) -> bool {
+        self.book.lacks(fact)
+            && self.pending.at(fact.position()).is_none_or(|known| fact.supersedes(&known))
+    }
+
+    pub fn surroundings(&self, fact: &Fact) -> Surroundings {
+        Surroundings::of(self.book.roster(), fact.position())
+    }
+
+    pub fn vouch(&self, fact: &Fact) -> Vouch {
+        Vouch::new(&self.secret, self.network, fact, self.book.roster())
+    }
+
+    /// Takes a proven fact. It `fits` if those who proved it have named this node's own
+    /// [surroundings](Self::surroundings). Otherwise it is pending, unless it changes no group.
+    pub fn learn(&mut self, fact: Fact, certificate: &Certificate, fits: bool) {
+        let roster = self.book.roster();
+        let was_live = roster.resident_at(fact.position()).is_some_and(|it| it.stage.is_live());
+        if fits || was_live == fact.seat.stage.is_live() {
+            self.book.adopt(fact, certificate);
+            self.pending.follow(&self.book, fact.position());
+        } else {
+            self.put_off(fact, certificate.clone(), true);
+        }
+    }
+
+    /// Takes a departure on the word of a group that only pending facts make.
+    pub fn presume(&mut self, fact: Fact) {
+        self.put_off(fact, Certificate::new(), false);
+    }
+
+    fn put_off(&mut self, fact: Fact, certificate: Certificate, is_proven: bool) {
+        if self.is_news(&fact) {
+            let expires = self.now + self.tick * PENDING_TICKS;
+            self.pending.add(Entry { fact, certificate, is_proven, expires });
+        }
     }
 
     pub fn send(&mut self, to: Peer, message: &Message) {

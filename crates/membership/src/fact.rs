@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, Signature, hash};
+use thistle_crypto::{Hash, PublicKey, SecretKey, Signature, hash};
 use thistle_money::NetworkId;
-use thistle_overlay::{Position, Seat, Stage};
+use thistle_overlay::{Position, Roster, Seat, Stage};
+
+use crate::surroundings::Surroundings;
 
 /// The top bit of [`Fact::moves`]. No count reaches it, so a fact without it reads as it always has.
 const RETIRED: u32 = 1 << 31;
@@ -20,9 +22,43 @@ pub struct Fact {
     pub moves: u32,
 }
 
-/// Signatures on a fact's [`Fact::digest`], as a rule those of `2f+1` jurors. A signer is named by
-/// its position, which is shorter than its key.
-pub type Certificate = Vec<(Position, Signature)>;
+/// One node's signed word for a fact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vouch {
+    /// The members that the signer had around the seat.
+    pub surroundings: Surroundings,
+    /// On the fact and those.
+    pub signature: Signature,
+}
+
+/// The vouches for a fact, as a rule those of `2f+1` jurors. A signer is named by its position,
+/// which is shorter than its key.
+pub type Certificate = Vec<(Position, Vouch)>;
+
+impl Vouch {
+    /// That of a node with this `roster`.
+    pub fn new(secret: &SecretKey, network: NetworkId, fact: &Fact, roster: &Roster) -> Self {
+        let surroundings = Surroundings::of(roster, fact.position());
+        Self { surroundings, signature: secret.sign(&signed(network, fact, surroundings)) }
+    }
+
+    /// What to verify, if `signer` is said to have given it.
+    pub fn claim(
+        &self,
+        signer: PublicKey,
+        network: NetworkId,
+        fact: &Fact,
+    ) -> (PublicKey, Hash, Signature) {
+        (signer, signed(network, fact, self.surroundings), self.signature)
+    }
+}
+
+fn signed(network: NetworkId, fact: &Fact, surroundings: Surroundings) -> Hash {
+    match surroundings {
+        Surroundings::UNKNOWN => fact.digest(network),
+        _ => hash("thistle/fact-among", &(network, fact, surroundings)),
+    }
+}
 
 impl Fact {
     /// Where the seat lies.
@@ -66,7 +102,7 @@ impl Fact {
         self.moves & !RETIRED
     }
 
-    /// What a juror signs.
+    /// Names it. Before 0.5.0 this was all that a juror signed.
     pub fn digest(&self, network: NetworkId) -> Hash {
         hash("thistle/fact", &(network, self))
     }

@@ -25,6 +25,12 @@ const MIN_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_COMPARISONS: usize = 64;
 /// How long after its start a comparison's answers are taken.
 const COMPARISON_LASTS: Duration = Duration::from_secs(10);
+/// For this long after an urgent comparison, what it finds is needed at once.
+const URGENT_FOR: Duration = Duration::from_secs(1);
+
+pub fn overlap(one: Prefix, other: Prefix) -> bool {
+    one.contains(other.first()) || other.contains(one.first())
+}
 
 struct Comparison {
     peer: PublicKey,
@@ -76,6 +82,13 @@ impl Gossip {
     /// Whether `key` may send facts in bulk.
     pub fn expects_bulk(&self, now: Time, key: PublicKey) -> bool {
         self.with(now, key).any(|comparison| comparison.is_routine)
+    }
+
+    /// Whether requests have just been waiting for facts under `prefix`.
+    pub fn is_urgent(&self, now: Time, prefix: Prefix) -> bool {
+        let mut fresh =
+            self.comparisons.iter().rev().take_while(|it| now < it.started + URGENT_FOR);
+        fresh.any(|it| !it.is_routine && overlap(it.prefix, prefix))
     }
 
     /// Answers [`Message::Compare`].

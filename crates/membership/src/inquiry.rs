@@ -1,4 +1,4 @@
-//! Confirms rumours. A fact is adopted once `f+1` members of one known group say that they hold it,
+//! Confirms rumours. A fact is proven once `f+1` members of one known group say that they hold it,
 //! so its age never matters: nobody needs to know the jury that made it. If too few hold it, the
 //! informer is asked for its certificate.
 //!
@@ -49,6 +49,19 @@ impl Pace {
     }
 }
 
+#[derive(Default)]
+struct Panel {
+    members: Vec<Peer>,
+    /// Only pending facts make it a group, so its word proves nothing.
+    is_presumed: bool,
+}
+
+impl Panel {
+    fn known(members: Vec<Peer>) -> Self {
+        Self { members, is_presumed: false }
+    }
+}
+
 struct Inquiry {
     /// It comes of a routine comparison, which is repeated anyway.
     can_wait: bool,
@@ -60,9 +73,11 @@ struct Inquiry {
     id: u64,
     /// Each with the number of members of the present group that hold it.
     rumours: Vec<(Fact, usize)>,
+    /// The group that is being asked.
+    asked: Panel,
     unanswered: Vec<PublicKey>,
     /// The groups still to ask, the next one last.
-    groups: Vec<Vec<Peer>>,
+    groups: Vec<Panel>,
     deadline: Time,
 }
 
@@ -70,7 +85,7 @@ impl Inquiry {
     /// Asks the next group. Returns false if there is nobody left to ask or nothing left to learn.
     fn ask_next(&mut self, context: &mut Context, pace: &mut Pace) -> bool {
         self.unanswered.clear();
-        self.rumours.retain(|(fact, _)| context.book.lacks(fact));
+        self.rumours.retain(|(fact, _)| context.is_news(fact));
         if self.can_wait && self.id != 0 {
             let debt = DEBT_PER_FAILURE * self.rumours.len() as u32;
             pace.debt.add_up_to(context.now, debt, MAX_DEBT);
@@ -91,11 +106,12 @@ impl Inquiry {
         self.rumours.iter_mut().for_each(|(_, holders)| *holders = 0);
         self.id = context.random.random();
         self.unanswered =
-            group.iter().map(|peer| peer.key).filter(|key| *key != context.key).collect();
+            group.members.iter().map(|peer| peer.key).filter(|key| *key != context.key).collect();
         self.deadline =
             context.now + if context.now < pace.slow_until { SLOW_PATIENCE } else { PATIENCE };
         let facts = self.rumours.iter().map(|(fact, _)| *fact).collect();
-        context.send_each(group, &Message::Ask { id: self.id, facts });
+        context.send_each(group.members.clone(), &Message::Ask { id: self.id, facts });
+        self.asked = group;
         true
     }
 }
@@ -133,7 +149,7 @@ impl Inquiries {
         if caused >= limit || self.open.len() >= MAX_INQUIRIES {
             return;
         }
-        facts.retain(|fact| book.lacks(fact));
+        facts.retain(|fact| context.is_news(fact));
         if !leeway.in_bulk {
             facts.truncate(FEW_FACTS);
         }
@@ -166,6 +182,16 @@ impl Inquiries {
             let lists = context.contacts.iter().filter(|list| !list.is_empty()).cloned();
             groups.splice(1..1, lists);
         }
+        let mut groups = Vec::from_iter(groups.into_iter().map(Panel::known));
+        // Only its neighbours remember an old departure, and this node may have adopted none of them.
+        if facts.iter().all(Fact::is_departure) {
+            let is_named = |seat: &Seat| facts.iter().any(|it| it.position() == seat.position);
+            let keepers = context.pending.group(book.roster(), first.position(), is_named);
+            if keepers.members().iter().any(|seat| context.pending.at(seat.position).is_some()) {
+                let members = keepers.members().iter().map(Seat::peer).collect();
+                groups.push(Panel { members, is_presumed: true });
+            }
+        }
         groups.reverse();
 
         let rumours = facts.into_iter().map(|fact| (fact, 0)).collect();
@@ -176,6 +202,7 @@ impl Inquiries {
             prover: leeway.may_prove.then_some(from),
             id: 0,
             rumours,
+            asked: Panel::default(),
             unanswered: Vec::new(),
             groups,
             deadline: context.now,
@@ -198,8 +225,9 @@ impl Inquiries {
             prover: None,
             id: 0,
             rumours: vec![(fact, 0)],
+            asked: Panel::default(),
             unanswered: Vec::new(),
-            groups: vec![keepers.members().iter().map(Seat::peer).collect()],
+            groups: vec![Panel::known(keepers.members().iter().map(Seat::peer).collect())],
             deadline: context.now,
         };
         inquiry.ask_next(context, &mut self.pace);
@@ -222,13 +250,18 @@ impl Inquiries {
             *holders += 1;
             // The seat may have been forgotten since the question was put.
             let is_proof = is_put_to_keepers || !context.book.may_revive(fact);
-            if is_proof && *holders == needed && context.book.lacks(fact) {
-                context.book.adopt(*fact, &Certificate::new());
+            if is_proof && *holders == needed && context.is_news(fact) {
+                if inquiry.asked.is_presumed {
+                    context.presume(*fact);
+                    continue;
+                }
+                context.learn(*fact, &Certificate::new(), false);
+                context.pending.witnesses.clone_from(&inquiry.asked.members);
                 proof::seek(context, *fact);
             }
         }
         let may_succeed = |(fact, holders): &(Fact, usize)| {
-            holders + inquiry.unanswered.len() >= needed && context.book.lacks(fact)
+            holders + inquiry.unanswered.len() >= needed && context.is_news(fact)
         };
         // An inquiry that found nothing keeps its place until its deadline, to slow a liar down.
         if !inquiry.rumours.iter().any(may_succeed)

@@ -8,16 +8,18 @@ use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::{Acknowledgement, Level};
 use thistle_ticket::Admission;
 
-use crate::fact::{Certificate, Fact};
+use crate::fact::{Certificate, Fact, Vouch};
 use crate::levels::Announcement;
+use crate::polls::{Agreement, Question};
 use crate::stamps::Stamp;
+use crate::surroundings::Surroundings;
 
 /// The first byte of every message.
 const VERSION: u8 = 1;
 /// The most facts in one message: about 30 KB.
 pub const MAX_FACTS: usize = 512;
-/// Larger messages are dropped unread. A fact with an IPv6 address takes 71 bytes.
-const MAX_MESSAGE_BYTES: usize = 72 * MAX_FACTS;
+/// Larger messages are dropped unread. A fact with an IPv6 address takes 71 bytes, and its surroundings 4.
+const MAX_MESSAGE_BYTES: usize = 76 * MAX_FACTS;
 /// A comparison divides a prefix by this many bits at each step.
 pub const STEP_BITS: u8 = 4;
 
@@ -86,7 +88,7 @@ pub enum Message {
     /// A juror has just checked the evidence. It binds nobody, and soon lapses.
     Endorse(Fact),
     /// A juror's lasting word that the fact must be adopted. `again` asks for the same in return.
-    Vouch { fact: Fact, signature: Signature, again: bool },
+    Vouch { fact: Fact, vouch: Vouch, again: bool },
     /// A new fact. With `relay`, pass it on to all who share that many bits of your position.
     /// The certificate is left out when another relay should have sent it.
     News { fact: Fact, certificate: Certificate, relay: Option<u8> },
@@ -123,7 +125,7 @@ pub enum Message {
     Grouped { id: u64 },
 
     /// I hold these, and relay them for all who share `depth` bits of my position.
-    Bulletin { depth: u8, facts: Vec<Fact> },
+    Bulletin { depth: u8, facts: Vec<(Fact, Surroundings)> },
 
     /// I run, but not as the incarnation in the roster, so I vote nowhere.
     Absent,
@@ -144,6 +146,11 @@ pub enum Message {
 
     /// I have switched to this level, on the word of the group at this position.
     Switched { level: Level, position: Position },
+
+    /// Have you these members?
+    AskMembers(Vec<Question>),
+    /// An answer for each id.
+    Members(Vec<(u64, Agreement)>),
 }
 
 impl Message {

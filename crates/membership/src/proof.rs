@@ -7,16 +7,21 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::verify_batch;
-use thistle_overlay::{Peer, Quorum, Seat};
+use thistle_overlay::{Peer, Prefix, Quorum, Seat};
 
 use crate::context::Context;
-use crate::fact::{Certificate, Fact};
+use crate::fact::{Certificate, Fact, Vouch};
 use crate::gossip::FEW_FACTS;
 use crate::message::Message;
+use crate::pending::Entry;
+use crate::surroundings::Surroundings;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
-    Valid,
+    /// It `fits` if a majority of the jury had this node's own members around the seat.
+    Valid {
+        fits: bool,
+    },
     Forged,
     /// It is incomplete, from a jury that this node does not know, or too old.
     Unproven,
@@ -34,15 +39,15 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     if !has_fair_size || book.may_revive(fact) {
         return Verdict::Unproven;
     }
-    let digest = fact.digest(context.network);
-    let signature = |seat: &Seat| certificate.iter().find(|(signer, _)| *signer == seat.position);
-    let items = |signers: &[Seat]| -> Vec<_> {
-        signers.iter().filter_map(|seat| Some((seat.key, digest, signature(seat)?.1))).collect()
-    };
-    let has_signed = |seat: &Seat| signature(seat).is_some();
+    let vouch = |seat: &Seat| Some(certificate.iter().find(|it| it.0 == seat.position)?.1);
+    let claim = |seat: &Seat| Some(vouch(seat)?.claim(seat.key, context.network, fact));
+    let items = |signers: &[Seat]| Vec::from_iter(signers.iter().filter_map(claim));
+    let has_signed = |seat: &Seat| vouch(seat).is_some();
     let jury = book.deciders(fact, has_signed);
-    if jury.as_ref().is_some_and(|jury| context.commons.verify(items(jury))) {
-        return Verdict::Valid;
+    if let Some(jury) = jury.as_ref().filter(|jury| context.commons.verify(items(jury))) {
+        let own = context.surroundings(fact);
+        let fits = jury.iter().filter_map(vouch).all(|vouch| vouch.surroundings == own);
+        return Verdict::Valid { fits };
     }
     // Too few may have vouched to carry the jury, so only a node that will keep the certificate
     // may settle for witnesses.
@@ -56,9 +61,25 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     let is_genuine =
         |seat: &Seat| signers.iter().zip(&checks).any(|(it, ok)| *ok && it.key == seat.key);
     match book.witnesses(fact.position(), is_genuine) {
-        Some(_) => Verdict::Valid,
+        Some(_) => Verdict::Valid { fits: false },
         None if checks.contains(&false) => Verdict::Forged,
         None => Verdict::Unproven,
+    }
+}
+
+/// Adopts the pending facts whose certificates have come to fit, since those before them have arrived.
+pub fn adopt_fitting(context: &mut Context) {
+    let may_fit = |entry: &&Entry| {
+        let own = context.surroundings(&entry.fact);
+        let naming = entry.certificate.iter().filter(|(_, vouch)| vouch.surroundings == own);
+        naming.count() >= context.quorum().witnesses()
+    };
+    let certified = context.pending.under(Prefix::ROOT).filter(|it| !it.certificate.is_empty());
+    let found = certified.filter(may_fit).map(|it| (it.fact, it.certificate.clone()));
+    for (fact, certificate) in Vec::from_iter(found) {
+        if judge(context, &fact, &certificate) == (Verdict::Valid { fits: true }) {
+            context.learn(fact, &certificate, true);
+        }
     }
 }
 
@@ -68,16 +89,17 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
 pub fn may_have_convinced(context: &Context, fact: &Fact, certificate: &Certificate) -> bool {
     let (book, quorum) = (&context.book, context.quorum());
     if !(quorum.witnesses() + 1..=most_signatures(quorum)).contains(&certificate.len())
-        || judge(context, fact, certificate) == Verdict::Valid
+        || matches!(judge(context, fact, certificate), Verdict::Valid { .. })
     {
         return false;
     }
-    let digest = fact.digest(context.network);
     let near = certificate.iter().filter(|(signer, _)| book.is_near(*signer));
     let mut signers = BTreeSet::new();
-    for (signer, signature) in near {
+    for (signer, vouch) in near {
         let key = book.roster().at(*signer).map(|seat| seat.key);
-        signers.extend(key.filter(|key| key.verify(&digest, signature)));
+        let claim = key.map(|key| vouch.claim(key, context.network, fact));
+        let genuine = claim.filter(|(key, digest, signature)| key.verify(digest, signature));
+        signers.extend(genuine.map(|(key, ..)| key));
     }
     let jurors = signers.iter().filter(|key| book.is_juror(key, fact.position()));
     jurors.count() >= quorum.witnesses() && signers.len() > quorum.witnesses()
@@ -94,7 +116,7 @@ pub fn seek(context: &mut Context, fact: Fact) {
 /// Keeps a certificate that [`seek`] has asked for.
 pub fn file(context: &mut Context, fact: &Fact, certificate: &Certificate) {
     if context.book.chronicle().awaits_certificate(fact)
-        && judge(context, fact, certificate) == Verdict::Valid
+        && matches!(judge(context, fact, certificate), Verdict::Valid { .. })
     {
         context.book.add_certificate(fact, certificate.clone());
     }
@@ -110,12 +132,16 @@ pub fn show(context: &mut Context, to: Peer, doubted: &[Fact]) {
         context.send_seats(&jury, &Message::Petition { fact, admission: None });
     }
     let kept = context.book.chronicle().certificates().filter(|(fact, _)| doubted.contains(fact));
+    let pending = doubted.iter().filter_map(|it| Some((it, context.pending.certificate(it)?)));
+    let kept = kept.chain(pending);
     let news = |(&fact, certificate): (&Fact, &Certificate)| {
         let mut certificate = certificate.clone();
         let has_room = certificate.len() < most_signatures(context.quorum());
         let is_missing = |own: &_| has_room && certificate.iter().all(|(signer, _)| signer != own);
         if let Some(own) = own.filter(is_missing) {
-            certificate.push((own, context.secret.sign(&fact.digest(context.network))));
+            // Its own surroundings may be those of another time.
+            let signature = context.secret.sign(&fact.digest(context.network));
+            certificate.push((own, Vouch { surroundings: Surroundings::UNKNOWN, signature }));
         }
         Message::News { fact, certificate, relay: None }
     };

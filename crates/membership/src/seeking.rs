@@ -41,10 +41,8 @@ pub fn unlisted(context: &mut Context, from: Peer, prefix: Prefix, cutoff: u16, 
         context.send(from, &Message::Seek(all));
     }
     for positions in zones.into_values() {
-        let count = positions.len() + context.quorum().size();
-        let mut keepers = context.book.roster().nearest(positions[0], count);
-        keepers.retain(|seat| !is_unlisted(seat));
-        let keeper = context.any_of(&keepers).filter(|keeper| keeper.key != from.key);
+        let keepers = context.pending.group(context.book.roster(), positions[0], is_unlisted);
+        let keeper = context.any_of(keepers.members()).filter(|keeper| keeper.key != from.key);
         context.send_each(keeper, &Message::Seek(positions));
     }
 }

@@ -132,7 +132,7 @@ impl Recent {
 }
 
 impl Spread {
-    /// Takes a fact that this node has just adopted on `certificate`.
+    /// Takes a fact that this node has just learnt on `certificate`.
     pub fn certified(&mut self, context: &mut Context, fact: Fact, certificate: Certificate) {
         if self.recent.len() == MAX_RECENT {
             self.recent.pop_front();
@@ -191,9 +191,9 @@ impl Spread {
 
     /// Gives `news` back if it may be true but proves nothing yet.
     fn try_news(&mut self, context: &mut Context, news: News) -> Option<News> {
-        if context.book.lacks(&news.fact) {
+        if context.is_news(&news.fact) {
             match judge(context, &news.fact, &news.certificate) {
-                Verdict::Valid => context.book.adopt(news.fact, &news.certificate),
+                Verdict::Valid { fits } => context.learn(news.fact, &news.certificate, fits),
                 Verdict::Forged => return None,
                 Verdict::Unproven => return Some(news),
             }
@@ -215,7 +215,7 @@ impl Spread {
     /// Sends `peer` the certificates that this node still has for facts under `prefix`.
     pub fn retell(&self, context: &mut Context, peer: Peer, prefix: Prefix) {
         let is_wanted = |recent: &&Recent| {
-            prefix.contains(recent.fact.position()) && context.book.holds(&recent.fact)
+            prefix.contains(recent.fact.position()) && context.knows(&recent.fact)
         };
         let newest: Vec<_> = self.recent.iter().rev().filter(is_wanted).take(4).collect();
         for Recent { fact, certificate, .. } in newest.into_iter().rev() {

@@ -14,7 +14,9 @@ pub const VOUCHES: Table = Table(34);
 /// The neighbours' progress stamps, under the empty key.
 pub const STAMPS: Table = Table(35);
 /// The entries of the [`crate::chronicle`], in a ring.
-pub const CHRONICLE: Table = Table(36);
+pub const CHRONICLE: Table = Table(47);
+/// The places of that ring that were last written before 0.5.0.
+pub const FIRST_CHRONICLE: Table = Table(36);
 /// How many syncs of the [`crate::Departed`] this store relies on, under the empty key.
 pub const DEPARTED_SYNCS: Table = Table(37);
 /// The jurors that have yet to answer for a start of this node, under the empty key.

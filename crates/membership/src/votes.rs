@@ -10,14 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use thistle_crypto::{PublicKey, Signature, verify_batch};
+use thistle_crypto::{PublicKey, verify_batch};
 use thistle_overlay::{Position, Seat};
 use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 
 use crate::context::Context;
-use crate::fact::{Certificate, Fact};
+use crate::fact::{Certificate, Fact, Vouch};
 use crate::message::Message;
 use crate::tables;
 
@@ -29,7 +29,7 @@ const MAX_MOTIONS_PER_JUROR: usize = 128;
 const FIRST_RETRY: Duration = Duration::from_millis(400);
 
 struct Pledge {
-    signature: Signature,
+    vouch: Vouch,
     told: Vec<Seat>,
     retry: Retry,
     fresh_until: Time,
@@ -40,7 +40,7 @@ struct Motion {
     /// Each with the time at which it lapses.
     endorsements: BTreeMap<PublicKey, Time>,
     /// The transport says who sent these. Signatures are checked only for a certificate.
-    vouches: BTreeMap<PublicKey, (Signature, Time)>,
+    vouches: BTreeMap<PublicKey, (Vouch, Time)>,
     /// This node's own vouch.
     pledge: Option<Pledge>,
 }
@@ -134,11 +134,11 @@ impl Votes {
         context: &mut Context,
         juror: PublicKey,
         fact: Fact,
-        signature: Signature,
+        vouch: Vouch,
         again: bool,
     ) {
         if let Some(motion) = self.motion(context, &juror, fact) {
-            motion.vouches.insert(juror, (signature, lapse(context)));
+            motion.vouches.insert(juror, (vouch, lapse(context)));
             self.tally(context, fact);
         } else if again {
             Self::vouch_for_held(context, &juror, fact);
@@ -148,8 +148,8 @@ impl Votes {
     /// This node stopped voting when it adopted the fact, and `juror` and the rest may need its vote.
     fn vouch_for_held(context: &mut Context, juror: &PublicKey, fact: Fact) {
         if context.book.holds(&fact) && context.book.is_juror(juror, fact.position()) {
-            let signature = context.secret.sign(&fact.digest(context.network));
-            let message = Message::Vouch { fact, signature, again: false };
+            let vouch = context.vouch(&fact);
+            let message = Message::Vouch { fact, vouch, again: false };
             context.send_seats(&context.book.jury(fact.position()), &message);
         }
     }
@@ -180,36 +180,40 @@ impl Votes {
     }
 
     fn pledge(&mut self, context: &mut Context, fact: Fact) {
-        let signature = context.secret.sign(&fact.digest(context.network));
+        let vouch = context.vouch(&fact);
         let told = context.book.jury(fact.position());
-        context.send_seats(&told, &Message::Vouch { fact, signature, again: false });
+        context.send_seats(&told, &Message::Vouch { fact, vouch, again: false });
         // Repeats come often enough that the vouch never lapses at the other jurors.
         let retry = Retry::new(context.now, FIRST_RETRY.min(context.tick), context.tick * 2);
         let motion = self.motions.entry(fact).or_default();
-        motion.vouches.insert(context.key, (signature, Time(u64::MAX)));
-        motion.pledge = Some(Pledge { signature, told, retry, fresh_until: lapse(context) });
+        motion.vouches.insert(context.key, (vouch, Time(u64::MAX)));
+        motion.pledge = Some(Pledge { vouch, told, retry, fresh_until: lapse(context) });
         self.unsaved.push((fact, true));
     }
 
     fn certify(&mut self, context: &mut Context, fact: Fact) {
+        if context.pending.certificate(&fact).is_some() {
+            return;
+        }
         let Some(Motion { vouches, .. }) = self.motions.get_mut(&fact) else { return };
         while let Some(signers) =
             context.book.deciders(&fact, |seat| vouches.contains_key(&seat.key))
         {
-            let digest = fact.digest(context.network);
-            let items: Vec<_> =
-                signers.iter().map(|seat| (seat.key, digest, vouches[&seat.key].0)).collect();
+            let claim = |seat: &Seat| vouches[&seat.key].0.claim(seat.key, context.network, &fact);
+            let items: Vec<_> = signers.iter().map(claim).collect();
             let Some(forged) = verify_batch(&items).iter().position(|is_valid| !is_valid) else {
                 let signatures = signers.iter().map(|seat| (seat.position, vouches[&seat.key].0));
-                let certificate = signatures.collect();
-                context.book.adopt(fact, &certificate);
+                let certificate: Certificate = signatures.collect();
+                let own = context.surroundings(&fact);
+                let fits = certificate.iter().all(|(_, vouch)| vouch.surroundings == own);
+                context.learn(fact, &certificate, fits);
                 return self.certified.push((fact, certificate));
             };
             vouches.remove(&signers[forged].key);
         }
     }
 
-    /// The facts that this node has adopted by its own count, since the last call.
+    /// The facts that this node has proven by its own count, since the last call.
     pub fn take_certified(&mut self) -> Vec<(Fact, Certificate)> {
         std::mem::take(&mut self.certified)
     }
@@ -225,10 +229,10 @@ impl Votes {
             is_open
         });
         for (&fact, motion) in &mut self.motions {
-            let Some(Pledge { signature, told, .. }) = &mut motion.pledge else { continue };
+            let Some(Pledge { vouch, told, .. }) = &mut motion.pledge else { continue };
             let jury = context.book.jury(fact.position());
             let newcomers = jury.iter().filter(|seat| !told.contains(seat)).map(Seat::peer);
-            let message = Message::Vouch { fact, signature: *signature, again: false };
+            let message = Message::Vouch { fact, vouch: *vouch, again: false };
             context.send_each(newcomers, &message);
             *told = jury;
         }
@@ -243,7 +247,7 @@ impl Votes {
         for (&fact, motion) in &mut self.motions {
             let Some(pledge) = &mut motion.pledge else { continue };
             if pledge.retry.fires(context.now) {
-                let message = Message::Vouch { fact, signature: pledge.signature, again: true };
+                let message = Message::Vouch { fact, vouch: pledge.vouch, again: true };
                 context.send_seats(&pledge.told, &message);
                 overdue.push(fact.position());
             }

@@ -25,8 +25,10 @@ pub struct Roster {
     share: Option<Share>,
     annex: Option<Annex>,
     tallies: Tallies,
-    /// Oldest first: a seat's position, and its stage before a change.
-    changes: VecDeque<(Position, Stage)>,
+    /// Oldest first: a seat's position, its stage before a change, and the step that this was part of.
+    changes: VecDeque<(Position, Stage, u64)>,
+    /// The step of the last change that is no longer among them.
+    forgotten_step: Option<u64>,
     version: u64,
     last_changed: Position,
 }
@@ -42,6 +44,7 @@ impl Roster {
             annex: None,
             tallies: Tallies::default(),
             changes: VecDeque::new(),
+            forgotten_step: None,
             version: 0,
             last_changed: Position(0),
         }
@@ -61,7 +64,7 @@ impl Roster {
     /// The seats in memory that are not live and `may_go`, beyond `kept` of them, in order of position.
     /// Those that have lately changed are the last to be named.
     pub fn idle_beyond(&self, kept: usize, may_go: impl Fn(&Seat) -> bool) -> Vec<Seat> {
-        let recent: BTreeSet<_> = self.changes.iter().map(|(position, _)| *position).collect();
+        let recent: BTreeSet<_> = self.changes.iter().map(|(position, ..)| *position).collect();
         let mut seats: Vec<_> = self.seats.idle.iter().copied().filter(may_go).collect();
         seats.sort_by_key(|seat| recent.contains(&seat.position));
         seats.truncate(seats.len().saturating_sub(kept));
@@ -146,12 +149,26 @@ impl Roster {
         }
         seat.address = before.address;
         if self.changes.len() == REMEMBERED_CHANGES {
-            self.changes.pop_front();
+            self.forgotten_step = self.changes.pop_front().map(|(.., step)| step);
         }
-        self.changes.push_back((before.position, before.stage));
+        self.changes.push_back((before.position, before.stage, self.next_step()));
         self.tallies.change(seat.position, before.stage, seat.stage);
         self.put(seat);
         true
+    }
+
+    /// Names the next change, for [`Self::join_steps`].
+    pub fn next_step(&self) -> u64 {
+        self.version
+    }
+
+    /// Makes one step of all changes from `first` on. The groups between them are then not known ones.
+    pub fn join_steps(&mut self, first: u64) {
+        let steps = self.changes.iter_mut().rev().map(|(.., step)| step);
+        steps
+            .chain(&mut self.forgotten_step)
+            .take_while(|it| **it >= first)
+            .for_each(|it| *it = first);
     }
 
     /// Changes where a seat is reached, and returns whether that was a change.
@@ -322,8 +339,19 @@ impl Roster {
     /// The seats under `prefix` that have lately changed, the newest change first, each at the stage
     /// that it had before. They end at one that has been forgotten.
     pub fn changes_under(&self, prefix: Prefix) -> impl Iterator<Item = Seat> {
-        let near = self.changes.iter().rev().filter(move |(changed, _)| prefix.contains(*changed));
-        near.map_while(|&(changed, stage)| Some(Seat { stage, ..*self.at(changed)? }))
+        self.steps_under(prefix).map(|(before, _)| before)
+    }
+
+    /// The same, each with whether it began its step. Only then does undoing it give a roster that was in use.
+    pub fn steps_under(&self, prefix: Prefix) -> impl Iterator<Item = (Seat, bool)> {
+        let near = self.changes.iter().rev().filter(move |(changed, ..)| prefix.contains(*changed));
+        let mut near = near.peekable();
+        std::iter::from_fn(move || {
+            let &(changed, stage, step) = near.next()?;
+            let earlier = near.peek().map(|(.., step)| *step).or(self.forgotten_step);
+            Some((Seat { stage, ..*self.at(changed)? }, earlier != Some(step)))
+        })
+        .fuse()
     }
 
     /// The groups that this roster yields or lately yielded at `position`, newest first. Only
@@ -337,14 +365,15 @@ impl Roster {
             scope = scope.widened(1);
         }
         let mut groups = vec![self.group(position)];
-        let mut undone = BTreeMap::new();
-        for before in self.changes_under(scope) {
+        let (mut undone, mut has_changed) = (BTreeMap::new(), false);
+        for (before, began_step) in self.steps_under(scope) {
             undone.insert(before.position, before);
             let newest = &groups[groups.len() - 1];
             let distance = before.position.distance(position);
             let is_outside = newest.members().len() == self.quorum.size()
                 && newest.members().iter().all(|seat| seat.position.distance(position) < distance);
-            if is_outside {
+            has_changed |= !is_outside;
+            if !began_step || !std::mem::take(&mut has_changed) {
                 continue;
             }
             let group = self.group_without(&undone, position);

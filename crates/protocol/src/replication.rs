@@ -4,6 +4,8 @@
 //! range by range only the first time. Either way it sees short entries, and fetches what it lacks.
 //! One that lacks most of a cell takes it in chunks, from all of its group at once.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Address, Note, TxId};
@@ -324,6 +326,19 @@ pub struct Recollection {
     pub speakers: Vec<PublicKey>,
     /// The first groups that it has had since the question's earlier view. The asker may have missed them.
     pub groups: Vec<Vec<(Position, Stage)>>,
+    /// How far it has come towards a later ruling.
+    pub shortlist: Option<Shortlist>,
+}
+
+/// Who must yet be heard before a spend can be ruled out.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shortlist {
+    /// The digest of a view.
+    pub view: Hash,
+    /// If the spend was saved before that, then `f+1` honest markers lie in one of these.
+    pub sets: Vec<BTreeSet<(Position, Stage)>>,
+    /// Those of their members that may still hold a mark. Any other marker has left its word.
+    pub unheard: BTreeSet<(Position, Stage)>,
 }
 
 /// What a neighbour can answer.

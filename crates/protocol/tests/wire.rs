@@ -260,6 +260,11 @@ impl Samples {
             unsaved_before: Some(view),
             speakers: vec![word.speaker],
             groups: vec![vec![(Position(2), Stage::FOUNDER)]],
+            shortlist: Some(replication::Shortlist {
+                view,
+                sets: vec![[(Position(2), Stage::FOUNDER)].into()],
+                unheard: [(Position(2), Stage::FOUNDER)].into(),
+            }),
         };
         let answers = [
             Answer::Range { entries, through: None },

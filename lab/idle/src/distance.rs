@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_daemon::Founding;
-use thistle_membership::wire::{Extent, Fact, Message, Need, relays};
+use thistle_membership::wire::{Extent, Fact, Message, Need, Vouch, relays};
 use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Position, Prefix, Roster, Seat, Stage};
 use thistle_transport::{Endpoint, Remote, Role};
@@ -110,7 +110,10 @@ impl Distance {
         let mut jury = self.roster.nearest(seat.position, quorum.majority() + 1);
         jury.retain(|juror| juror.key != seat.key);
         let sign = |juror: &Seat| {
-            (juror.position, self.secret(&juror.key).sign(&fact.digest(self.network)))
+            (
+                juror.position,
+                Vouch::new(&self.secret(&juror.key), self.network, &fact, &self.roster),
+            )
         };
         let certificate = jury.iter().take(quorum.majority()).map(sign).collect();
         let is_current = |seat: &&Seat| seat.stage.is_live() || seat.stage.date() >= self.cutoff;

@@ -109,6 +109,7 @@ impl Scene<'_> {
                     unsaved_before: Some(view),
                     speakers: Vec::new(),
                     groups: Vec::new(),
+                    shortlist: None,
                 };
                 let spends = spends.iter().map(recall).map(Some).collect();
                 Answer::Recalled { since: Some(Stage::FOUNDER), spends }

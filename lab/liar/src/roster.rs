@@ -1,7 +1,7 @@
 //! Lies about who is a member.
 
 use thistle_crypto::{Hash, SecretKey};
-use thistle_membership::wire::{Fact, Message};
+use thistle_membership::wire::{Agreement, Fact, Message, Surroundings, Vouch};
 use thistle_overlay::{Position, Seat, Stage};
 use thistle_protocol::reach;
 
@@ -20,6 +20,11 @@ impl Scene<'_> {
             (Message::Recall { run }, _) => vec![Message::Recalled { run, stamp: None }],
             (Message::Ask { id, facts }, tactic) => {
                 vec![Message::Holds { id, held: vec![tactic != Tactic::Deny; facts.len()] }]
+            }
+            (Message::AskMembers(questions), tactic) => {
+                let answer =
+                    if tactic == Tactic::Deny { Agreement::Differs } else { Agreement::Has };
+                vec![Message::Members(questions.iter().map(|it| (it.id, answer)).collect())]
             }
             (Message::Fetch { id, with_facts, .. }, _) => {
                 let facts = with_facts.then(|| self.false_facts());
@@ -74,7 +79,7 @@ impl Scene<'_> {
     fn vouch(&self, fact: Fact) -> Message {
         Message::Vouch {
             fact,
-            signature: self.secret.sign(&fact.digest(self.network)),
+            vouch: Vouch::new(self.secret, self.network, &fact, self.roster),
             again: false,
         }
     }
@@ -100,12 +105,14 @@ impl Scene<'_> {
         let mut lies = vec![Message::Facts(facts.clone())];
         // Whichever leaf the listener shares with the liars, and twice, as if two had spoken.
         let depths = (0..FORGED_DEPTHS).chain(0..FORGED_DEPTHS);
-        lies.extend(depths.map(|depth| Message::Bulletin { depth, facts: facts.clone() }));
+        let word = |fact: &Fact| (*fact, Surroundings::of(self.roster, fact.position()));
+        let words = Vec::from_iter(facts.iter().map(word));
+        lies.extend(depths.map(|depth| Message::Bulletin { depth, facts: words.clone() }));
         for fact in facts {
             let sign = |key: &SecretKey| {
                 Some((
                     self.roster.get(&key.public())?.position,
-                    key.sign(&fact.digest(self.network)),
+                    Vouch::new(key, self.network, &fact, self.roster),
                 ))
             };
             let signatures: Vec<_> = self

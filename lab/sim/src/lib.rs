@@ -19,6 +19,7 @@ mod loss_scripts;
 mod machines;
 mod mounts;
 mod oracle;
+mod order_scripts;
 mod owners;
 mod premise;
 mod reach;

@@ -71,13 +71,14 @@ impl Premise {
     /// after a forged seat excuse nothing.
     pub fn observe_between(&mut self, world: &World, node: Id, roster: &Roster, count: usize) {
         let (mut members, mut found) = (members(world, roster), Vec::new());
-        for (before, undone) in roster.changes_under(Prefix::ROOT).take(count).zip(1..) {
+        for ((before, began_step), undone) in roster.steps_under(Prefix::ROOT).take(count).zip(1..)
+        {
             match world.id_of(&before.key) {
                 Some(id) if before.stage.is_live() => _ = members.insert(before.position, id),
                 Some(_) => _ = members.remove(&before.position),
                 None => found.clear(),
             }
-            if undone < count {
+            if began_step && undone < count {
                 found.extend(groups(&members, self.quorum));
             }
         }

@@ -29,6 +29,7 @@ use crate::loss_scripts::{
     busy_and_deaf, crashed_out, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster,
     short_outage,
 };
+use crate::order_scripts::chosen_facts;
 use crate::owners::scripts::{lost_collector, lost_teller, rival_copies};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
@@ -131,6 +132,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "late-escrow", cast: 4, liar: 1, play: late_escrow },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
+    Script { name: "chosen-facts", cast: 6, liar: 4, play: chosen_facts },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },
 ];
 

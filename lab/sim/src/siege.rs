@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use thistle_membership::wire::{self, Fact};
+use thistle_membership::wire::{self, Fact, Vouch};
 use thistle_overlay::{Prefix, Roster, Seat};
 use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
@@ -43,6 +43,8 @@ impl Trial {
                 }
                 Some(
                     wire::Message::Pong { .. }
+                    | wire::Message::AskMembers(_)
+                    | wire::Message::Members(_)
                     | wire::Message::Recall { .. }
                     | wire::Message::Recalled { .. },
                 ) => return Verdict::Pass,
@@ -85,31 +87,32 @@ impl Trial {
         let Some(mut roster) = self.world.node(id).map(|node| node.roster().clone()) else {
             return;
         };
-        let (network, quorum) = (self.world.network().id(), self.shape.quorum);
         for fact in facts {
-            if !is_told(&roster, fact) {
-                continue;
+            if is_told(&roster, fact) {
+                self.certify_to(id, fact, &roster);
+                roster.merge(fact.seat);
             }
-            let mut jury = roster.nearest(fact.seat.position, quorum.size() + 1);
-            jury.retain(|seat| seat.key != fact.seat.key);
-            jury.truncate(quorum.majority());
-            let juror = |seat: &Seat| self.world.id_of(&seat.key).expect("a juror is a node");
-            let sign = |seat: &Seat| {
-                (seat.position, self.world.secret(juror(seat)).sign(&fact.digest(network)))
-            };
-            let news = wire::Message::News {
-                fact: *fact,
-                certificate: jury.iter().map(sign).collect(),
-                relay: None,
-            };
-            let bearer = jury
-                .iter()
-                .map(juror)
-                .find(|juror| *juror != id)
-                .expect("a jury has several members");
-            self.world.deliver(bearer, id, Message::Membership(news.encode()));
-            roster.merge(fact.seat);
         }
+    }
+
+    /// Shows a node the certificate that a jury with `roster` would make.
+    pub fn certify_to(&mut self, id: Id, fact: &Fact, roster: &Roster) {
+        let (network, quorum) = (self.world.network().id(), self.shape.quorum);
+        let mut jury = roster.nearest(fact.seat.position, quorum.size() + 1);
+        jury.retain(|seat| seat.key != fact.seat.key);
+        jury.truncate(quorum.majority());
+        let juror = |seat: &Seat| self.world.id_of(&seat.key).expect("a juror is a node");
+        let sign = |seat: &Seat| {
+            (seat.position, Vouch::new(self.world.secret(juror(seat)), network, fact, roster))
+        };
+        let news = wire::Message::News {
+            fact: *fact,
+            certificate: jury.iter().map(sign).collect(),
+            relay: None,
+        };
+        let bearer =
+            jury.iter().map(juror).find(|juror| *juror != id).expect("a jury has several members");
+        self.world.deliver(bearer, id, Message::Membership(news.encode()));
     }
 
     /// The seats as all facts so far leave them.

@@ -9,7 +9,7 @@ use thistle_store::{Store, StoreError};
 
 use super::{Book, bucket, rely_on};
 use crate::departed::RESIDENT_SEATS;
-use crate::fact::{Certificate, Fact};
+use crate::fact::Fact;
 use crate::retention::Retention;
 use crate::{Departed, tables};
 
@@ -142,8 +142,12 @@ impl Book {
         Ok(())
     }
 
-    /// Believes `facts`, which `f+1` members of one group hold in a missing zone.
-    pub fn fill_in(&mut self, facts: Vec<Fact>, store: &mut dyn Store) -> Result<(), StoreError> {
+    /// Shelves the old ones of `facts`, which `f+1` members of one group hold in a missing zone. Returns the others.
+    pub fn fill_in(
+        &mut self,
+        facts: Vec<Fact>,
+        store: &mut dyn Store,
+    ) -> Result<Vec<Fact>, StoreError> {
         let is_new_and_old = |fact: &Fact| {
             self.departed.is_some()
                 && self.may_shelve(&fact.seat)
@@ -160,8 +164,7 @@ impl Book {
             }
             self.roster.note_shelved(old.iter().map(|fact| fact.seat));
         }
-        others.into_iter().for_each(|fact| self.adopt(fact, &Certificate::new()));
-        Ok(())
+        Ok(others)
     }
 
     /// All of `zone` has been [filled in](Self::fill_in).

@@ -6,6 +6,7 @@ use thistle_store::{Store, StoreError};
 
 use super::{CATCH_UP_AFTER, Membership};
 use crate::book::{rely_on, save_fact};
+use crate::context::Context;
 use crate::fact::Fact;
 use crate::gossip::FEW_FACTS;
 use crate::inquiry::Leeway;
@@ -15,7 +16,7 @@ use crate::pages::Page;
 use crate::retention::Retention;
 use crate::spread::News;
 use crate::watch::Watch;
-use crate::{knocks, pages, proof, references, seeking, sightings};
+use crate::{knocks, pages, polls, proof, references, seeking, sightings};
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -144,8 +145,8 @@ impl Membership {
             }
             Message::Equivocation(pair) => self.reports.file(context, *pair),
             Message::Endorse(fact) => votes.endorsed(context, from.key, fact),
-            Message::Vouch { fact, signature, again } => {
-                votes.vouched(context, from.key, fact, signature, again);
+            Message::Vouch { fact, vouch, again } => {
+                votes.vouched(context, from.key, fact, vouch, again);
             }
             Message::News { fact, certificate, relay } => {
                 self.take_news(News { from, fact, certificate, relay });
@@ -176,17 +177,12 @@ impl Membership {
             }
             Message::Found(facts) => self.inquire(from, facts, true),
             Message::Ask { id, facts } => {
-                let held = facts.iter().map(|fact| context.book.holds(fact)).collect();
+                let held = facts.iter().map(|fact| context.knows(fact)).collect();
                 context.send(from, &Message::Holds { id, held });
             }
-            Message::Holds { id, held } => {
-                let version = context.book.roster().version();
-                self.inquiries.answered(context, from.key, id, &held);
-                // Whoever missed one fact may well have missed more.
-                if context.book.roster().version() != version {
-                    self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
-                }
-            }
+            Message::Holds { id, held } => self.take_holds(from, id, &held),
+            Message::AskMembers(questions) => polls::answer(context, from, &questions),
+            Message::Members(answers) => self.polls.hear(context, from, &answers),
             Message::Prove(facts) => proof::show(context, from, &facts),
             Message::WereGrouped { id, position, keys } => {
                 if let Some(yes) = references::answer(context, id, position, &keys) {
@@ -226,10 +222,26 @@ impl Membership {
         self.ascent.echoed(&mut self.context, from.key, levels);
     }
 
+    fn take_holds(&mut self, from: Peer, id: u64, held: &[bool]) {
+        let context = &mut self.context;
+        let known = |it: &Context| (it.book.roster().version(), it.pending.len());
+        let before = known(context);
+        self.inquiries.answered(context, from.key, id, held);
+        // Whoever missed one fact may well have missed more.
+        if known(context) != before {
+            self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
+        }
+    }
+
     fn take_news(&mut self, news: News) {
         proof::file(&mut self.context, &news.fact, &news.certificate);
         self.is_unsettled |= self.life.outlive(&self.context, &news.fact, &news.certificate);
         self.spread.receive(&mut self.context, news);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn knows(&self, fact: &Fact) -> bool {
+        self.context.knows(fact)
     }
 
     pub(super) fn inquire(&mut self, from: Peer, facts: Vec<Fact>, may_prove: bool) {

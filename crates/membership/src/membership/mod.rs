@@ -34,7 +34,9 @@ use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
 use crate::message::{Extent, Need};
 use crate::patrol::Patrol;
+use crate::pending::Pending;
 use crate::petitions::{Petitions, admit};
+use crate::polls::Polls;
 use crate::provenance::founding_life;
 use crate::references::References;
 use crate::retention::Retention;
@@ -90,6 +92,7 @@ pub struct Membership {
     spread: Spread,
     gossip: Gossip,
     inquiries: Inquiries,
+    polls: Polls,
     references: References,
     watch: Watch,
     patrol: Patrol,
@@ -105,6 +108,8 @@ pub struct Membership {
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
     catch_up: Option<Time>,
     catch_ups: u32,
+    /// Until when facts that it is finding out hold up its start.
+    catches_up_until: Option<Time>,
     stagger: Stagger,
     /// Something has happened that [`Self::settle`] must look at.
     is_unsettled: bool,
@@ -154,6 +159,7 @@ impl Membership {
             run: random.random(),
             contacts: [network.seeds.clone(), config.contacts, Vec::new()].map(distinct),
             book,
+            pending: Pending::default(),
             commons: config.commons,
             now,
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),
@@ -183,6 +189,7 @@ impl Membership {
             spread: Spread::default(),
             gossip: Gossip::default(),
             inquiries: Inquiries::default(),
+            polls: Polls::default(),
             references: References::default(),
             watch: Watch::default(),
             patrol: Patrol::new(&context),
@@ -198,6 +205,7 @@ impl Membership {
             next_tick: now + context.tick.mul_f64(context.random.random()),
             catch_up: None,
             catch_ups: 0,
+            catches_up_until: Some(now + CATCH_UP_AFTER * 2),
             stagger: Stagger::default(),
             is_unsettled: true,
             saved_tickets: Vec::new(),
@@ -380,6 +388,7 @@ impl Membership {
         self.context.now = now;
         if self.bootstrap.is_none() {
             self.gossip.compare(&mut self.context, peer, prefix, Need::Mutual);
+            self.polls.hurry(now, prefix);
         }
     }
 
@@ -455,6 +464,7 @@ impl Membership {
         let deadlines = [
             Some(self.next_tick),
             self.catch_up,
+            self.catches_up_until,
             self.stagger.next_deadline(),
             self.is_unsettled.then_some(self.context.now),
             self.bootstrap.as_ref().and_then(Bootstrap::next_deadline),
@@ -468,6 +478,7 @@ impl Membership {
             self.votes.next_deadline(),
             self.spread.next_deadline(),
             self.inquiries.next_deadline(),
+            self.polls.next_deadline(&self.context),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -528,6 +539,8 @@ impl Membership {
         );
         self.lookout.trials.save(&self.context, store);
         self.keeper.save(&self.context, store);
+        self.is_unsettled |= self.catches_up_until.take_if(|end| now >= *end).is_some();
+        self.poll();
         self.settle(store);
         self.context.book.end_loans();
         self.check()
@@ -536,6 +549,7 @@ impl Membership {
     fn tick(&mut self, store: &mut dyn Store) {
         self.catch_ups = self.catch_ups.saturating_sub(1);
         self.votes.tick(self.context.now);
+        self.context.pending.expire(self.context.now);
         self.petitions.tick(&self.context);
         self.spread.bulletins.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
@@ -576,6 +590,13 @@ impl Membership {
             self.compare_with_neighbour();
         } else if self.bootstrap.is_none() {
             self.compare_with_anyone();
+        }
+    }
+
+    fn poll(&mut self) {
+        let with_contacts = self.needs_contacts();
+        for (peer, scope) in self.polls.advance(&mut self.context, &self.gossip, with_contacts) {
+            self.compare(Some(peer), scope);
         }
     }
 

@@ -85,7 +85,12 @@ impl Membership {
         } else {
             self.life.withdraw();
         }
+        // Copying fills its link, and would hold up the polls that are about to change its cells.
+        let is_catching_up = self.standing == Standing::Starting
+            && self.catches_up_until.is_some()
+            && (context.pending.len() > 0 || self.inquiries.next_deadline().is_some());
         let is_placed = self.stamper.is_confirmed()
+            && !is_catching_up
             && !self.backfill.is_awaited()
             && !self.life.is_revoked(context)
             && self.locator.may_serve();

@@ -110,7 +110,11 @@ fn nor_does_the_word_of_all_but_a_majority_of_its_own_group() {
         fleet.forge(far[0], number, &Message::Found(vec![fact]));
         let leaf = Prefix::of(fleet.seat(number).position, 2);
         for relay in fleet.numbers_of(fleet.roster().live_under(leaf)) {
-            fleet.forge(relay, number, &Message::Bulletin { depth: 2, facts: vec![fact] });
+            fleet.forge(
+                relay,
+                number,
+                &Message::Bulletin { depth: 2, facts: vec![fleet.word(fact)] },
+            );
         }
     }
     for _ in 0..40 {

@@ -29,7 +29,7 @@ fn confide(fleet: &mut Fleet, holder: usize, fact: Fact, certificate: Certificat
     fleet.forge(10, holder, &Message::News { fact, certificate, relay: None });
     fleet.run_for(millis(200));
     fleet.cut(move |from, to| from == holder || to == holder);
-    assert_eq!(fleet.stage_at(holder, 10), fact.seat.stage);
+    assert!(fleet.node(holder).knows(&fact));
 }
 
 #[test]
@@ -100,8 +100,8 @@ fn false_signatures_beside_the_true_ones_do_not_strand_their_holder() {
     let mut fleet = Fleet::found(30, 5);
     let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
     let mut signed = certificate(&fleet, &jury[..7], &fact);
-    signed[..3].iter_mut().for_each(|(_, signature)| *signature = Signature([0; 64]));
-    signed.push((Position(1), Signature([0; 64])));
+    signed[..3].iter_mut().for_each(|(_, vouch)| vouch.signature = Signature([0; 64]));
+    signed.push((Position(1), signed[0].1));
     confide(&mut fleet, jury[5], fact, signed);
     fleet.filter = None;
     fleet.run_until(seconds(120), |fleet| fleet.all_see(10, |stage| stage == fact.seat.stage));

@@ -50,7 +50,7 @@ fn bulletins_prove_a_fact_only_on_the_word_of_three_members_of_its_group() {
     let group = fleet.numbers_of(group.members());
     let mut outsiders = (0..60).filter(|number| *number != 10 && !group.contains(number));
     let victim = outsiders.next().unwrap();
-    let bulletin = Message::Bulletin { depth: 0, facts: vec![fact; 3] };
+    let bulletin = Message::Bulletin { depth: 0, facts: vec![fleet.word(fact); 3] };
     for teller in outsiders.chain([group[0], group[1], group[0]]) {
         fleet.forge(teller, victim, &bulletin);
     }

@@ -13,8 +13,9 @@ use thistle_store::{MemoryStore, Store};
 use thistle_ticket::{Admission, Draw, DrawReply, DrawRequest, Member, Opening, answer};
 
 use super::wire::{Event, Wire, address, seconds};
-use crate::fact::{Certificate, Fact};
+use crate::fact::{Certificate, Fact, Vouch};
 use crate::message::Message;
+use crate::surroundings::Surroundings;
 use crate::{Action, Config, Departed, Membership, Setup, Standing, found};
 
 const PRICE: Amount = Amount(100);
@@ -457,9 +458,24 @@ impl Fleet {
 
     /// The signatures of `signers`, whether or not they are a jury.
     pub fn certificate(&self, signers: &[Seat], fact: &Fact) -> Certificate {
-        let digest = fact.digest(self.network.id());
-        let sign = |seat: &Seat| (seat.position, secret(self.numbers[&seat.key]).sign(&digest));
-        signers.iter().map(sign).collect()
+        self.certificate_among(self.roster(), signers, fact)
+    }
+
+    /// The same, if they all had `roster`.
+    pub fn certificate_among(&self, roster: &Roster, signers: &[Seat], fact: &Fact) -> Certificate {
+        let vouch = |seat: &Seat| {
+            Vouch::new(&secret(self.numbers[&seat.key]), self.network.id(), fact, roster)
+        };
+        signers.iter().map(|seat| (seat.position, vouch(seat))).collect()
+    }
+
+    pub fn vouch(&self, signer: usize, fact: &Fact) -> Vouch {
+        Vouch::new(&secret(signer), self.network.id(), fact, self.roster())
+    }
+
+    /// What a relay that holds `fact` says in a bulletin.
+    pub fn word(&self, fact: Fact) -> (Fact, Surroundings) {
+        (fact, Surroundings::of(self.roster(), fact.position()))
     }
 
     /// The stage of `subject` in the roster of `observer`.

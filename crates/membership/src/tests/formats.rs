@@ -7,10 +7,12 @@ use thistle_store::{MemoryStore, Store, StoreError};
 
 use super::fleet::{founding, secret};
 use super::wire::address;
-use crate::fact::Fact;
+use crate::fact::{Fact, Vouch};
 use crate::life::Record;
 use crate::message::{Extent, Message, Need, Span};
+use crate::polls::{Agreement, Question};
 use crate::stamps::Stamp;
+use crate::surroundings::Surroundings;
 use crate::{found, tables};
 
 /// One message of every kind that holds only this crate's types.
@@ -18,6 +20,7 @@ pub fn samples(fact: Fact) -> Vec<Message> {
     let (position, signature) = (fact.position(), Signature([3; 64]));
     let (prefix, need) = (Prefix::of(position, 3), Need::Mutual);
     let stamp = Stamp { progress: (Stage::FOUNDER, 4), run: 5, seal: Hash([6; 32]) };
+    let vouch = Vouch { surroundings: Surroundings::UNKNOWN, signature };
     vec![
         Message::Pong { nonce: 1, levels: Default::default() },
         Message::Silent { position },
@@ -26,8 +29,8 @@ pub fn samples(fact: Fact) -> Vec<Message> {
         Message::Recalled { run: 2, stamp: Some(stamp) },
         Message::Petition { fact, admission: None },
         Message::Endorse(fact),
-        Message::Vouch { fact, signature, again: true },
-        Message::News { fact, certificate: vec![(position, signature); 5], relay: Some(2) },
+        Message::Vouch { fact, vouch, again: true },
+        Message::News { fact, certificate: vec![(position, vouch); 5], relay: Some(2) },
         Message::Compare { extent: Extent::Current, prefix, sum: 7, need },
         Message::Parts { extent: Extent::Whole, prefix, sums: Box::new([8; 16]), need },
         Message::Facts(vec![fact]),
@@ -46,11 +49,13 @@ pub fn samples(fact: Fact) -> Vec<Message> {
         Message::Prove(vec![fact]),
         Message::WereGrouped { id: 9, position, keys: vec![fact.seat.key] },
         Message::Grouped { id: 9 },
-        Message::Bulletin { depth: 2, facts: vec![fact] },
+        Message::Bulletin { depth: 2, facts: vec![(fact, vouch.surroundings)] },
         Message::Listed { prefix, cutoff: 3, facts: vec![fact] },
         Message::Seek(vec![position]),
         Message::SeekOwn,
         Message::Found(vec![fact]),
+        Message::AskMembers(vec![Question { id: 9, scope: prefix, members: 7, cutoff: 3 }]),
+        Message::Members(vec![(9, Agreement::Has)]),
     ]
 }
 
@@ -75,7 +80,7 @@ fn messages_keep_their_encoding() {
     );
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "c27f3b5baec16cc67d934b3b58eb2ca77a062664a972c2a2040acd7039ae4882"
+        "b994a6af5fde237c0076502b426dc700dff74290f305a6e9d468ca59646f565a"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));

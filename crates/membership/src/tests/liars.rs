@@ -6,16 +6,12 @@ use thistle_overlay::{Position, Prefix, Seat, Stage};
 
 use super::fleet::{Fleet, secret};
 use super::wire::{address, millis, seconds};
-use crate::fact::{Certificate, Fact};
+use crate::fact::{Certificate, Fact, Vouch};
 use crate::message::{Extent, Message, Need, Span};
 use crate::pages::page_digest;
 
 fn vouch(fleet: &Fleet, juror: usize, fact: Fact) -> Message {
-    Message::Vouch {
-        fact,
-        signature: secret(juror).sign(&fact.digest(fleet.network.id())),
-        again: true,
-    }
+    Message::Vouch { fact, vouch: fleet.vouch(juror, &fact), again: true }
 }
 
 fn certificate(fleet: &Fleet, signers: &[usize], fact: &Fact) -> Certificate {
@@ -44,7 +40,7 @@ fn two_jurors_can_plant_nothing() {
         (0..30).filter(|number| *number != 10 && !jury.contains(number)).collect();
     for fact in lies {
         let mut stolen_names = certificate(&fleet, &jury[..5], &fact);
-        stolen_names[2..].iter_mut().for_each(|(_, signature)| *signature = Signature([0; 64]));
+        stolen_names[2..].iter_mut().for_each(|(_, vouch)| vouch.signature = Signature([0; 64]));
         let certificates = [
             certificate(&fleet, &liars, &fact),
             certificate(&fleet, &[jury[0], jury[1], jury[0], jury[1], jury[0]], &fact),
@@ -132,9 +128,11 @@ fn forged_vouches_spoil_no_certificate() {
     let mut fleet = Fleet::found(30, 4);
     let liars = fleet.jury(10)[..2].to_vec();
     fleet.filter = Some(Box::new(move |from, _, message| match message {
-        Message::Vouch { fact, again, .. } if liars.contains(&from) => {
-            Some(Message::Vouch { fact, signature: Signature([1; 64]), again })
-        }
+        Message::Vouch { fact, vouch, again } if liars.contains(&from) => Some(Message::Vouch {
+            fact,
+            vouch: Vouch { signature: Signature([1; 64]), ..vouch },
+            again,
+        }),
         Message::News { .. } if liars.contains(&from) => None,
         other => Some(other),
     }));

@@ -7,6 +7,7 @@ mod bursts;
 mod catching_up;
 mod departed;
 mod eviction;
+mod false_order;
 mod fleet;
 mod formats;
 mod helpers;

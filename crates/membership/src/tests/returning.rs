@@ -156,26 +156,27 @@ fn the_evictions_of_a_node_that_once_moved_add_nothing_to_its_back_off() {
 /// One node adopts the departure of node 10, on the signatures of a group that only it has had.
 fn strand_holder() -> Fleet {
     let mut fleet = Fleet::found(30, 1);
-    let row = fleet.roster().nearest(fleet.seat(10).position, 11);
+    let row = fleet.roster().nearest(fleet.seat(10).position, 17);
     let (numbers, lone) = (fleet.numbers_of(&row), fleet.fact(10).left());
-    let (leavers, holder) = ([numbers[1], numbers[2]], numbers[10]);
-    let departures = leavers.map(|leaver| {
-        let jury: Vec<_> = fleet.jury(leaver).into_iter().map(|it| fleet.seat(it)).collect();
-        let fact = fleet.fact(leaver).left();
-        Message::News { fact, certificate: fleet.certificate(&jury, &fact), relay: None }
-    });
-    // These three are in one group only after the first has left, and before the second has.
-    let certificate = fleet.certificate(&[row[2], row[3], row[7]], &lone);
-    leavers.into_iter().for_each(|leaver| fleet.kill(leaver));
-    fleet.cut(move |from, _| from != leavers[0]);
-    for turn in 0..2 {
+    let (bearer, holder) = (numbers[1], numbers[16]);
+    // In the common order, no three of the signers are ever in one group.
+    let (signers, common, own) = (&row[7..12], [1, 7, 8, 9, 2, 3, 4], [1, 2, 3, 4, 0, 7, 8, 9]);
+    let facts = Vec::from_iter(numbers.iter().map(|number| fleet.fact(*number).left()));
+    common.into_iter().for_each(|leaver| fleet.kill(numbers[leaver]));
+    fleet.cut(move |from, _| from != bearer);
+    for turn in 0..own.len() {
         for to in fleet.running() {
-            fleet.forge(leavers[0], to, &departures[if to == holder { turn } else { 1 - turn }]);
+            let Some(&leaver) = (if to == holder { &own[..] } else { &common }).get(turn) else {
+                continue;
+            };
+            let (fact, roster) = (facts[leaver], fleet.node(to).roster());
+            let jury = roster.nearest(fact.position(), 6);
+            let signers = if fact == lone { signers } else { &jury[1..] };
+            let certificate = fleet.certificate_among(roster, signers, &fact);
+            fleet.forge(bearer, to, &Message::News { fact, certificate, relay: None });
         }
         fleet.run_for(millis(200));
     }
-    fleet.forge(leavers[0], holder, &Message::News { fact: lone, certificate, relay: None });
-    fleet.run_for(millis(200));
     assert_eq!(fleet.stage_at(holder, 10), lone.seat.stage);
     fleet.filter = None;
     fleet

@@ -17,9 +17,10 @@ use super::fleet::{Fleet, founding, secret};
 use super::wire::{millis, seconds};
 use crate::book::Book;
 use crate::context::Context;
-use crate::fact::Fact;
+use crate::fact::{Fact, Vouch};
 use crate::message::Message;
 use crate::spread::{News, Spread};
+use crate::surroundings::Surroundings;
 use crate::{Action, Config, Membership, Setup, found};
 
 const FULL_SCALE: usize = 40_000;
@@ -147,7 +148,13 @@ fn spread_once(
     fact: Fact,
     is_dead: impl Fn(&Seat) -> bool,
 ) -> (Vec<u32>, usize) {
-    let certificate = vec![(Position(0), Signature([0; 64])); 5];
+    let certificate = vec![
+        (
+            Position(0),
+            Vouch { surroundings: Surroundings::UNKNOWN, signature: Signature([0; 64]) }
+        );
+        5
+    ];
     let (mut nodes, mut trips, mut copies) = (BTreeMap::new(), BTreeMap::new(), 0);
     let jury = context.book.neighbours(fact.position());
     let mut queue: VecDeque<_> = jury.iter().map(|seat| (seat.peer(), None, 0)).collect();
@@ -186,6 +193,7 @@ fn reach_of_the_tree() {
         run: 0,
         contacts: Default::default(),
         book: Book::load(&store, network.quorum()).unwrap(),
+        pending: Default::default(),
         commons: Default::default(),
         now: Time(0),
         tick: seconds(5),

@@ -11,10 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
 use thistle_protocol::ShortId;
-use thistle_protocol::replication::{Item, Key, Kind, Word};
+use thistle_protocol::replication::{Item, Key, Kind, Shortlist, Word};
 use thistle_store::{StoreExt, decode};
 
-use super::{HEARSAY, ITEMS, PARTINGS, Records, encode, misfiled, row};
+use super::{HEARSAY, ITEMS, PARTINGS, Records, SHORTLISTS, encode, misfiled, row};
 use crate::Result;
 
 /// The most spends that wait to be asked about, in one question. A reader that is turned away comes again.
@@ -115,8 +115,22 @@ impl Records {
         if is_over {
             words.into_iter().for_each(|word| self.retire(&word.key(spend.0), &Item::Word(word)));
             self.store.delete(HEARSAY, &encode(spend));
+            self.set_shortlist(spend, None)?;
         }
         Ok(is_over)
+    }
+
+    pub fn shortlist(&self, spend: &SpendName) -> Result<Option<Shortlist>> {
+        self.store.load(SHORTLISTS, &encode(spend))
+    }
+
+    pub fn set_shortlist(&mut self, spend: &SpendName, shortlist: Option<&Shortlist>) -> Result {
+        match shortlist {
+            _ if self.shortlist(spend)?.as_ref() == shortlist => {}
+            Some(shortlist) => self.store.save(SHORTLISTS, &encode(spend), shortlist),
+            None => self.store.delete(SHORTLISTS, &encode(spend)),
+        }
+        Ok(())
     }
 
     pub fn parting<T: BorshDeserialize>(

@@ -58,6 +58,8 @@ pub(crate) const STRAYS: Table = Table(12);
 const HEARSAY: Table = Table(13);
 /// What leavers have said of their groups, by spend and leaver.
 const PARTINGS: Table = Table(15);
+/// Who must yet be heard about a spend with words.
+const SHORTLISTS: Table = Table(24);
 
 /// An address, a kind and an id.
 const INBOX_KEY_BYTES: usize = 32 + 1 + 16;

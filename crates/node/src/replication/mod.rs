@@ -23,6 +23,7 @@ mod rulings;
 mod scan;
 mod schedule;
 mod serve;
+mod shortlists;
 mod strays;
 mod sweep;
 mod window;

@@ -33,11 +33,16 @@ pub(super) fn recall(
         let is_sealing =
             roster.group(position).contains(&shared.key) && shared.sealed_group(&address).is_none();
         let answer = has_view.then(|| recall_one(shared, &past, question)).transpose()?;
-        let answer = answer.filter(|it| !is_sealing && groups + it.groups.len() <= MAX_GROUPS);
-        groups += answer.as_ref().map_or(0, |it| it.groups.len());
+        let answer = answer.filter(|it| !is_sealing && groups + size(it) <= MAX_GROUPS);
+        groups += answer.as_ref().map_or(0, size);
         answers.push(answer);
     }
     Ok((shared.handover.as_ref().and_then(|handover| handover.since()), answers))
+}
+
+/// In groups.
+fn size(answer: &Recollection) -> usize {
+    answer.groups.len() + answer.shortlist.as_ref().map_or(0, |it| it.sets.len())
 }
 
 fn recall_one(shared: &Shared, past: &Past, question: &Question) -> Result<Recollection> {
@@ -56,7 +61,8 @@ fn recall_one(shared: &Shared, past: &Past, question: &Question) -> Result<Recol
     let groups = suspects(shared, past, question, unsaved_before);
     let names = |group: &Group| group.members().iter().map(|it| (it.position, it.stage)).collect();
     let groups = groups.iter().map(names).collect();
-    Ok(Recollection { is_marked, unsaved_before, speakers, groups })
+    let shortlist = shared.records.shortlist(&spend)?;
+    Ok(Recollection { is_marked, unsaved_before, speakers, groups, shortlist })
 }
 
 /// Every group that this node has had since the view that it or the asker has come to, or none if it cannot tell.

@@ -145,17 +145,37 @@ impl Rulings {
         let asked = recent.flat_map(|round| round.inquests.iter().flatten());
         let asked = BTreeSet::from_iter(asked.map(|inquest| inquest.question.spend));
         cases.retain(|case| !asked.contains(&case.spend));
-        let is_crowded = self.rounds.len() == MAX_ROUNDS
-            && self.rounds.pop_front_if(|it| shared.now - it.asked_at >= REPEAT_GAP).is_none();
-        if cases.is_empty() || is_crowded {
+        if cases.is_empty() || !self.make_room(shared.now) {
             return Ok(());
         }
-        shared.pacer.charge(shared.now, COST * cases.len());
         let past = Past::load(shared)?;
-        let open = |case: &Case| {
-            Ok(Inquest::new(shared, *case, &past, shared.records.partings(&case.spend)?))
+        let open = |case: Case| -> Result<_> {
+            Ok(Inquest::new(shared, case, &past, shared.records.partings(&case.spend)?))
         };
-        let inquests: Vec<_> = cases.iter().map(open).collect::<Result<_>>()?;
+        // Liars can lengthen a shortlist, so a case is also taken up from its start.
+        let (mut whole, mut continued) = (Vec::new(), Vec::new());
+        for case in cases {
+            whole.push(open(case)?);
+            if let Some(list) = shared.records.shortlist(&case.spend)? {
+                continued
+                    .push(open(Case { unsaved_before: Some(list.view), ..case })?.carrying(list));
+            }
+        }
+        self.start_round(shared, whole)?;
+        if !continued.is_empty() && self.make_room(shared.now) {
+            self.start_round(shared, continued)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether another round may start.
+    fn make_room(&mut self, now: Time) -> bool {
+        self.rounds.len() < MAX_ROUNDS
+            || self.rounds.pop_front_if(|it| now - it.asked_at >= REPEAT_GAP).is_some()
+    }
+
+    fn start_round(&mut self, shared: &mut Shared, inquests: Vec<Inquest>) -> Result {
+        shared.pacer.charge(shared.now, COST * inquests.len());
         let questions = Vec::from_iter(inquests.iter().map(|inquest| inquest.question));
         let (id, (since, own)) = (shared.request_id(), recall(shared, &questions)?);
         let (inquests, asked) =
@@ -182,13 +202,10 @@ impl Rulings {
             // A late answer must not undo what was found in a later view.
             if shared.roster().view(position_of(&spend.0)).digest() != view {
                 *place = None;
-            } else if let Some(found) = inquest.finding(shared, case.unsaved_before) {
-                shared.records.save_case(Case { spend, unsaved_before: Some(found) });
-                if place.take_if(|_| found == view).is_some() {
-                    self.partings.forget(shared, &spend)?;
-                }
-            }
-            if let Some(inquest) = place.as_ref().filter(|_| case.unsaved_before != Some(view)) {
+            } else if save_progress(shared, inquest, case)? == Some(view) {
+                *place = None;
+                self.partings.forget(shared, &spend)?;
+            } else {
                 self.partings.note(shared, inquest)?;
             }
         }
@@ -196,6 +213,20 @@ impl Rulings {
         self.rounds.retain(|round| round.inquests.iter().any(Option::is_some));
         Ok(())
     }
+}
+
+/// Stores what `inquest` has found so far. Returns the view before which the spend is now ruled out.
+fn save_progress(shared: &mut Shared, inquest: &Inquest, case: Case) -> Result<Option<Hash>> {
+    let Case { spend, unsaved_before: before } = case;
+    let found = inquest.finding(shared, before).or(before);
+    let known = shared.records.shortlist(&spend)?;
+    let mut shortlist = inquest.shortlist(shared, known, found);
+    let unsaved_before = shortlist.take_if(|it| it.sets.is_empty()).map(|it| it.view).or(found);
+    if unsaved_before != before {
+        shared.records.save_case(Case { spend, unsaved_before });
+    }
+    shared.records.set_shortlist(&spend, shortlist.as_ref())?;
+    Ok(unsaved_before)
 }
 
 /// Whether this node is sealed at `address`, or has no part there. A copied store may turn out to have one.
@@ -218,7 +249,8 @@ fn is_open(shared: &Shared, &Case { spend: (address, _), unsaved_before }: &Case
 
 impl Round {
     fn ask_new_witnesses(&mut self, shared: &mut Shared) {
-        for witness in self.inquests.iter().flatten().flat_map(Inquest::witnesses) {
+        let inquests = self.inquests.iter().flatten();
+        for witness in Vec::from_iter(inquests.flat_map(|it| it.witnesses(shared.roster()))) {
             if self.asked.len() < MAX_WITNESSES
                 && self.asked.insert(witness)
                 && !shared.has_exited(&witness)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use thistle_membership::wire::{Fact, Message as Word};
+use thistle_membership::wire::{Fact, Message as Word, Vouch};
 use thistle_overlay::{Cell, cells};
 use thistle_protocol::Message;
 use thistle_world::{Plan, Purse};
@@ -32,9 +32,10 @@ fn liars_can_have_a_member_take_one_more_incarnation_but_cannot_have_it_leave() 
     let [id, liar] = [victim, liars[0]].map(|seat| world.id_of(&seat.key).unwrap());
     for _ in 0..3 {
         let fact = Fact { seat: *world.roster().get(&victim.key).unwrap(), moves: 0 }.left();
-        let digest = fact.digest(world.network().id());
+        let network = world.network().id();
         let sign = |it: &thistle_overlay::Seat| {
-            (it.position, world.secret(world.id_of(&it.key).unwrap()).sign(&digest))
+            let secret = world.secret(world.id_of(&it.key).unwrap());
+            (it.position, Vouch::new(secret, network, &fact, &roster))
         };
         let news = Word::News { fact, certificate: liars.iter().map(sign).collect(), relay: None };
         world.deliver(liar, id, Message::Membership(news.encode()));

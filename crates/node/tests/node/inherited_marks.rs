@@ -285,13 +285,41 @@ fn joins_in_an_outage(markers: usize, down: usize, count: usize) -> (Scene, Spen
 }
 
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: leavers-take-the-ruling-along
 fn and_although_the_three_had_been_displaced_before_they_retired() {
     let (mut scene, spend, members) = joins_in_an_outage(1, 2, 3);
     let leavers = &members[4..];
     assert!(scene.world.group(spend.address()).iter().all(|id| !leavers.contains(id)));
     leavers.iter().for_each(|leaver| replace(&mut scene, *leaver));
     assert_unsaved_after_restarts(&mut scene, spend, &members[1..3]);
+}
+
+/// In the end no running member but a marker has had the first group, or has heard its leavers.
+#[test]
+fn and_although_the_group_was_replaced_twice_over_meanwhile() {
+    for (markers, down) in [(1, 2), (2, 1)] {
+        let mut scene = unhurried(7);
+        let tickets = Vec::from_iter((1..=8).map(|index| {
+            let (id, purchase) = scene.world.buy_ticket(scene.client, scene.world.purse(index));
+            (id, scene.world.finish(purchase))
+        }));
+        let (mut scene, spend, mut members) = mark_alone(scene, markers);
+        let absent = members[markers..][..down].to_vec();
+        // They still answer pings, so that they stay members.
+        let unheard = absent.clone();
+        let cut = scene.world.filter(move |envelope| match envelope.message {
+            Message::Replication(_) if unheard.contains(&envelope.from) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        for (id, admission) in tickets {
+            scene.world.start_with(id, admission);
+            scene.world.run_for(3 * SOON);
+            members.push(id);
+            replace(&mut scene, members.remove(3));
+        }
+        assert_eq!(read(&mut scene, &spend), Ok(Reading::Undecided(spend.compact())));
+        scene.world.lift(cut);
+        assert_unsaved_after_restarts(&mut scene, spend, &members);
+    }
 }
 
 /// Two members sleep through the view in which the mark is given, and so name an earlier group too.
@@ -348,12 +376,12 @@ fn lone_marks_are_ruled_out_although_the_answers_of_three_leavers_are_lost_for_a
     assert_unsaved_after_restarts(&mut scene, spend, &[]);
 }
 
+/// This pins a limit: the lost member may have been the third marker, beside two liars.
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: evicted-marker-counts-as-a-denier
-fn two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good() {
+fn two_lone_marks_beside_a_member_that_is_lost_for_good_stay_undecided() {
     let (mut scene, spend, _) = lone_marks_and_an_eviction(2);
     scene.world.run_for(12 * SOON);
-    assert_all_unsaved(&mut scene, &[spend]);
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Undecided(spend.compact())));
 }
 
 /// Two lone marks, after a member has retired and its farewell has reached all or all but one.

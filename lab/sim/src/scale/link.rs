@@ -181,8 +181,8 @@ fn membership_kind(message: wire::Message) -> &'static str {
         Compare { .. } | Parts { .. } | Facts(_) | Listed { .. } | Seek(_) | SeekOwn | Found(_) => {
             "comparisons"
         }
-        Ask { .. } | Holds { .. } => "inquiries",
         Pong { .. } | Silent { .. } | Switched { .. } => "pings",
+        Ask { .. } | Holds { .. } | AskMembers(_) | Members(_) => "inquiries",
         Stamp(_) | Recall { .. } | Recalled { .. } => "stamps",
         _ => "juries",
     }
