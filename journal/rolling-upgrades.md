@@ -53,3 +53,14 @@ Once each, on a shared machine.
 Six rules were taken out, and a test failed for each: the third word, the bar on stragglers, the message to neighbours, the level of a hearing, and the waiting node's sample and silence.
 
 **Not tried:** a switch in the simulator's storms, or among more than 1,500 nodes. The lab's level changes messages and rows, and no rule about money.
+
+## A switch that few had made
+
+An independent tester (a model) cut 3 of 7 nodes off between their two counts. They alone switched, and one died. The other two were too few to be believed, and the four
+behind never found the level due, since a fleet of 7 cannot evict its silent member. All money was frozen with one node down.
+
+| Option | Verdict |
+|---|---|
+| Count a silent member as what it last said | A restart forgets that, and restarted nodes are also unsealed. |
+| Signed words, so that one node can prove the switch | Whole, but it adds signatures to frozen bytes, and a stored certificate. Not built. |
+| Take one member's word after a minute, if the node's own count has nobody behind | Chosen. A liar can then only bring on a switch for which all that answer are ready. |

@@ -34,6 +34,8 @@ struct Gateway {
     url: GatewayUrl,
     failures: u32,
     rests_until: Time,
+    /// It has failed to bring a quorum. A near one would win every race, so it waits for other dials to end.
+    is_doubted_until: Time,
 }
 
 struct Dial {
@@ -59,7 +61,8 @@ impl Dialer {
             urls.sort_by_cached_key(|url| {
                 hash("thistle/gateway-order", &(random, url.to_string()))
             });
-            let gateway = |url| Gateway { url, failures: 0, rests_until: Time(0) };
+            let gateway =
+                |url| Gateway { url, failures: 0, rests_until: Time(0), is_doubted_until: Time(0) };
             self.gateways = urls.into_iter().map(gateway).collect();
         }
     }
@@ -77,7 +80,17 @@ impl Dialer {
         let staggered = self.dials.last().map_or(Time(0), |dial| dial.began + STAGGER);
         let gateways = self.gateways.iter().enumerate();
         let free = gateways.filter(|(_, it)| self.dials.iter().all(|dial| dial.url != it.url));
-        free.map(move |(place, gateway)| (place, gateway.rests_until.max(staggered)))
+        free.map(move |(place, gateway)| {
+            let yields = if self.dials.is_empty() { Time(0) } else { gateway.is_doubted_until };
+            (place, gateway.rests_until.max(staggered).max(yields))
+        })
+    }
+
+    pub fn doubt_current(&mut self, now: Time) {
+        let current = self.current.as_ref().map(|dial| &dial.url);
+        if let Some(gateway) = self.gateways.iter_mut().find(|it| Some(&it.url) == current) {
+            gateway.is_doubted_until = now + FAILURE_MEMORY;
+        }
     }
 
     /// Goes on with the search.

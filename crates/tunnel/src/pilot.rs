@@ -177,6 +177,7 @@ impl Pilot {
         }
         (self.judged_at, self.doubts) = (Some(now), self.doubts + 1);
         self.seek_from = Some(now);
+        self.dialer.doubt_current(now);
         if !self.is_relayed {
             // No gateway helps with a stalled cell, and none need learn of this wallet then.
             self.seek_from = Some(now + PROBE_PATIENCE);

@@ -45,6 +45,8 @@ enum Way {
     Refuses,
     Hangs,
     Foreign,
+    /// It works, and takes 2 s to open.
+    Far,
 }
 
 const WORKS: Way = Way::Reaches(7);
@@ -60,6 +62,7 @@ struct Rig {
     urls: Vec<GatewayUrl>,
     lines: BTreeMap<Line, usize>,
     dials: usize,
+    opening: Vec<(Time, Line)>,
 }
 
 impl Rig {
@@ -79,11 +82,16 @@ impl Rig {
             urls: Vec::new(),
             lines: BTreeMap::new(),
             dials: 0,
+            opening: Vec::new(),
         }
     }
 
     fn step(&mut self) {
         self.now = self.now + STEP;
+        for (_, line) in self.opening.extract_if(.., |(due, _)| *due <= self.now) {
+            let network = self.host.client().network().id();
+            self.pilot.opened(self.now, line, Welcome { network, seeds: Vec::new() });
+        }
         let way = self.pilot.line().map_or(self.udp, |line| self.gateways[self.lines[&line]]);
         let mut machine = Piloted { host: &mut self.host, pilot: &mut self.pilot };
         // Only when it asks, so that a missing deadline shows.
@@ -91,7 +99,8 @@ impl Rig {
             machine.advance(self.now);
         }
         while let Some((to, message)) = machine.poll_transmit() {
-            let reaches = |way| matches!(way, Way::Reaches(count) if to.key.0[0] < count);
+            let reaches =
+                |way| way == Way::Far || matches!(way, Way::Reaches(count) if to.key.0[0] < count);
             let reply = |id, body| Message::Reply { id, group: GroupId::NONE, body };
             let answer = match message {
                 Message::Reach(reach::Message::Ask { run, address }) if reaches(self.udp) => {
@@ -120,6 +129,7 @@ impl Rig {
         self.dials += 1;
         let network = match self.gateways[place] {
             Way::Hangs => return,
+            Way::Far => return self.opening.push((self.now + Duration::from_secs(2), line)),
             Way::Refuses => return self.pilot.closed(self.now, line),
             Way::Foreign => NetworkId(Hash([0; 32])),
             _ => self.host.client().network().id(),
@@ -177,6 +187,13 @@ fn gateways_that_refuse_hang_censor_or_serve_another_network_are_passed_over() {
         Rig::new(None, &[Way::Refuses, Way::Hangs, Way::Foreign, Way::Reaches(4), WORKS], 0);
     assert!((3500..4000).contains(&rig.ask().unwrap()));
     assert_eq!((rig.dials, rig.lines.len()), (5, 1));
+}
+
+#[test]
+fn near_gateways_that_bring_no_quorum_do_not_outrun_a_far_one_for_ever() {
+    for gateways in [&[DROPS, Way::Far][..], &[DROPS, Way::Far, DROPS, DROPS]] {
+        assert!(Rig::new(None, gateways, 0).ask().unwrap() < 30_000);
+    }
 }
 
 #[test]

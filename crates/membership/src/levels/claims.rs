@@ -37,6 +37,11 @@ impl Claims {
         self.0[0].said.insert(from, said);
     }
 
+    /// Whether any member says that it has left `level` behind. It may lie.
+    pub fn is_any_above(&self, level: Level) -> bool {
+        self.0.iter().flat_map(|tick| tick.said.values()).any(|said| said.active > level)
+    }
+
     /// Pings the group at `position`.
     pub fn ask(&mut self, context: &mut Context, cause: Cause, position: Position) {
         let asked = &mut self.0[0].asked;

@@ -31,6 +31,9 @@ use crate::tables;
 /// For how long a fleet that is nearly ready waits for the rest: an hour. Those that no jury has
 /// evicted by then are in a stalled cell, or tell their jurors something else than the others.
 const PATIENCE_TICKS: u32 = 720;
+/// Nodes that have switched are lost to their groups until the rest follow, and may be too few to be believed.
+/// So the rest take one's word after a minute, which lets the hearing of an evicted straggler end first.
+const SPLIT_TICKS: u32 = 12;
 /// How many groups' worth of the nearest members count as neighbours.
 const NEAR_GROUPS: usize = 3;
 
@@ -83,6 +86,8 @@ pub struct Ascent {
     count: Option<Count>,
     /// For how many ticks the fleet had been nearly ready at the last count, and has been now.
     ripe_ticks: (u32, u32),
+    /// For how many ticks a member has said that it has switched, while nobody was behind.
+    split_ticks: u32,
     stragglers: Stragglers,
     /// See [`crate::Membership::set_sealed`].
     pub is_sealed: bool,
@@ -110,6 +115,7 @@ impl Ascent {
             poll: Poll::default(),
             count: None,
             ripe_ticks: (0, 0),
+            split_ticks: 0,
             stragglers: Stragglers::default(),
             is_sealed: true,
         })
@@ -141,7 +147,8 @@ impl Ascent {
         let Self { highest, active, ripe_ticks: (waited, _), .. } = *self;
         // A count misses those who came in while it ran, unless stragglers were kept out all that time.
         let is_over = |count: Count| waited > 0 && count.is_whole() || waited >= PATIENCE_TICKS;
-        let is_due = self.is_sealed && self.count.is_some_and(is_over);
+        let is_due =
+            self.is_sealed && self.count.is_some_and(is_over) || self.split_ticks >= SPLIT_TICKS;
         Announcement { highest, active, due: if is_due { highest } else { active } }
     }
 
@@ -204,6 +211,9 @@ impl Ascent {
 
     /// Returns the member whose eviction this node should endorse, if there is one.
     pub fn tick(&mut self, context: &mut Context) -> Option<Position> {
+        let is_split = self.claims.is_any_above(self.active)
+            && self.count.is_some_and(|count| count.is_as_whole_as_it_gets(context.quorum()));
+        self.split_ticks = if is_split { self.split_ticks.saturating_add(1) } else { 0 };
         self.claims.tick();
         self.ripe_ticks.1 = if self.is_ripe() { self.ripe_ticks.1.saturating_add(1) } else { 0 };
         if self.highest.max(self.confirmed.highest) == self.active {

@@ -3,7 +3,7 @@
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
-use thistle_overlay::Seat;
+use thistle_overlay::{Quorum, Seat};
 
 use crate::census::Census;
 use crate::context::Context;
@@ -43,6 +43,12 @@ impl Count {
     /// Whether none is behind, and at most 2% are silent.
     pub(super) fn is_whole(self) -> bool {
         self.behind == 0 && self.silent <= self.asked() / 50
+    }
+
+    /// The same, but a fleet of one group, which cannot evict the silent, may have `f` of them.
+    pub(super) fn is_as_whole_as_it_gets(self, quorum: Quorum) -> bool {
+        let is_one_group = self.asked() <= quorum.size() && self.ready >= quorum.majority();
+        self.is_whole() || is_one_group && self.behind == 0
     }
 }
 

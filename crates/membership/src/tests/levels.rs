@@ -5,13 +5,14 @@ use std::rc::Rc;
 
 use thistle_overlay::{Position, Seat, Stage};
 use thistle_protocol::{Level, Levels};
-use thistle_store::{MemoryStore, StoreError};
+use thistle_store::{MemoryStore, Store, StoreError, StoreExt};
 
 use super::fleet::Fleet;
 use super::wire::seconds;
 use crate::fact::Fact;
 use crate::levels::{Announcement, Ascent};
 use crate::message::Message;
+use crate::tables;
 
 const NEXT: Level = Level(Levels::SPOKEN.highest.0 + 1);
 const BOTH: Levels = Levels { lowest: Levels::SPOKEN.highest, highest: NEXT };
@@ -73,6 +74,27 @@ fn no_group_of_a_larger_fleet_stays_partly_switched() {
     }
     assert_eq!(fleet.switched(), 300);
     assert!(split_tenths.iter().all(|tenths| *tenths <= 5), "{split_tenths:?}");
+}
+
+#[test]
+fn the_rest_follow_two_that_have_switched_alone_although_one_is_dead_and_all_are_unsealed() {
+    for size in [7, 12] {
+        let mut fleet = Fleet::found(size, 13);
+        let group = fleet.numbers_of(fleet.roster().group(fleet.seat(0).position).members());
+        fleet.kill(group[2]);
+        for number in (0..size).filter(|it| *it != group[2]) {
+            fleet.kill(number);
+            if group[..2].contains(&number) {
+                let disk = &mut fleet.nodes[number].disk;
+                disk.save(tables::LEVEL, &[], &NEXT);
+                disk.sync().unwrap();
+            }
+            fleet.install(BOTH, [number]);
+            fleet.act(number, |node, _| node.set_sealed(false));
+        }
+        assert_eq!(fleet.switched(), 2);
+        fleet.run_until(seconds(180), |fleet| fleet.switched() == size - 1);
+    }
 }
 
 #[test]
