@@ -10,6 +10,10 @@
 | `an_unsaved_parent` | The same name | Two members mark the settle, where they marked the spend |
 | `a_burnt_parent`, `a_thousand_conflicts_leave_a_bounded_record_and_settled_money_good` | The same names | The settle is refused as burnt, and the child as missing its parent. The recipient now first acts after the burn |
 | `an_unrelated_parent` | The same name | The settle is unpaid and the child is refused, but as "missing": each transaction's lock has its own address |
+| The hunts of `part-unseen`, `forget-on-restart` and `unrelated-vouch` | `unfounded-half`, `second-pick` | Their rules now apply only to kept spends with false or unread parents, and to draws. `coin-used-twice` now fails `not_final` first |
+| Counts of spends and keys in `the_books_of_real_wallets_balance_whatever_two_liars_do`, `no_one_time_key_repeats_…` and `payers_spend_coins_with_parents_…` | 72 is 36, over 70 is over 60, over 300 is over 150 | The same payments sign half as many spends |
+| `sync` sends writes, in `real_wallets_are_delayed_…` | It sends settles | A recipient signs nothing |
+| `truncated_and_oversized_messages` | The same name | Since levels, a request that does not decode is refused as unsupported. It used to get no answer |
 
 The tests of histories of version 1 are unchanged.
 

@@ -24,4 +24,4 @@ Wallets stay clogged in those last two runs. Why was not traced. Without ids, a 
 
 **Tried too.** A least window of 1, 2 or 8, places that last 11 s, and a window that doubles in 16 s. None cleared the orders without ids in 7 minutes, and with 8 that backlog grew again.
 
-**Tests.** `a_fleet_on_narrow_links_recovers_from_a_long_outage` and `so_does_one_whose_orders_have_no_ids` are both expected to fail. They are in `lab/sim/tests/narrow.rs`.
+**Tests.** `a_fleet_on_narrow_links_recovers_from_a_long_outage` and `so_does_one_whose_orders_have_no_ids` both pass, unchanged, since the payer settles and nodes no longer ask each other about parents. The window is still missing, and the run on real processes has not been repeated. They are in `lab/sim/tests/narrow.rs`.

@@ -1,6 +1,7 @@
 //! Brings settles into the cache. A saved one shows which spend of its key counts, whatever the key has signed since.
 
 use futures_util::future::try_join_all;
+use thistle_client::{SHORT_LINGER, Settled};
 use thistle_money::{Lock, OneTimeKey, TxId};
 use thistle_protocol::position_of;
 
@@ -51,10 +52,29 @@ impl Walker {
             let saved = self.cache().saved(key)?.map(|saved| saved.tx);
             let named = saved.or(self.payers.borrow().get(&key).copied());
             let candidates = named.map_or(signed.to_vec(), |tx| vec![tx]);
-            try_join_all(candidates.into_iter().map(|tx| self.read_settle(Lock { key, tx })))
+            try_join_all(candidates.into_iter().map(|tx| self.read_or_dispute(Lock { key, tx })))
                 .await?;
         }
         Ok(self.cache().settled(key)?)
+    }
+
+    /// A cheat can have a few members mark its settle, and then burn the key. With one member away, no read
+    /// decides that. An audit names the key and leaves it out: a child would have the settle read again.
+    async fn read_or_dispute(&self, lock: Lock) -> Result<(), Error> {
+        match self.read_settle(lock).await {
+            Err(error @ Error::Unavailable(position))
+                if self.unverified.borrow().is_some() && !self.is_unverified(position) =>
+            {
+                match self.client.peek_at_settle(lock, SHORT_LINGER).await {
+                    Ok(Settled::Saved(_)) => self.admit_settle(lock)?,
+                    Ok(Settled::Unpaid | Settled::Burnt) => {}
+                    Ok(_) => _ = self.disputed.borrow_mut().insert(lock.key),
+                    Err(_) => return Err(error),
+                }
+                Ok(())
+            }
+            result => result.map(drop),
+        }
     }
 
     /// The first of a transaction's inputs whose settle is not saved.

@@ -25,7 +25,7 @@ pub enum Event {
     /// A client wrote a settle, or read one.
     Settle(Box<Settle>),
     /// A client that knew only a settle's address waited there, and got its certificate.
-    Awaited { start_us: u64, address: Hash, tx: Hash, certificate: Certificate },
+    Awaited { start_us: u64, address: Hash, tx: Hash, certificate: Box<Certificate> },
     /// A recipient without caches checked that `parents` are all valid spends of `tx`.
     Verify { start_us: u64, end_us: u64, tx: Hash, parents: Vec<PublicKey>, valid: bool },
     /// A short read found that a majority speaks for this spend.

@@ -81,7 +81,7 @@ impl Recorder {
                     start_us: report.start.0,
                     address: written.certificate.statement.address.0,
                     tx: written.certificate.statement.tx.0,
-                    certificate: Self::certificate(report.end, &written.certificate),
+                    certificate: Self::certificate(report.end, &written.certificate).into(),
                 });
             }
             Operation::Write { spend, tx, result, .. } => {

@@ -111,7 +111,12 @@ impl History {
             self.settle(second, "pay", SettleResult::Saved).certificate.take().unwrap();
         self.0.pop();
         let (start_us, address) = (second * SECOND, lock("pay").0);
-        self.0.push(Event::Awaited { start_us, address, tx: tx("pay"), certificate });
+        self.0.push(Event::Awaited {
+            start_us,
+            address,
+            tx: tx("pay"),
+            certificate: certificate.into(),
+        });
     }
 
     fn save(

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use thistle_audit::{Audit, AuditVerdict, Cause, Fault, Standing, Walker};
 use thistle_liar::{Plot, Tactic};
-use thistle_money::{Amount, Source, Spend};
+use thistle_money::{Amount, Lock, Source, Spend};
 use thistle_probes::Scene;
 use thistle_protocol::{
     Held, Message, Record, Request,
@@ -90,7 +90,7 @@ fn the_books_of_real_wallets_balance_whatever_two_liars_do() {
     let mut world = Scene::play().world;
     let honest = audit(&mut world);
     // The burnt key has no child to show which of its spends was saved, so neither counts.
-    assert!(honest.is_sound() && honest.spends == 72, "{honest}");
+    assert!(honest.is_sound() && honest.spends == 36 && honest.settles == 36, "{honest}");
     assert_eq!((honest.burnt, honest.burnt_keys), (Amount::TOKEN, 1));
     let liars = world.nodes()[..2].to_vec();
     let secrets: Vec<_> = liars.iter().map(|liar| world.secret(*liar).clone()).collect();
@@ -223,4 +223,25 @@ fn three_liars_in_one_group_invent_money_and_the_audit_names_the_spend() {
     assert_eq!((found.faults, found.unspent.0 - found.genesis_supply.0), (vec![fault], 777));
     let found = walk(&mut world, async move |walker| walker.verify(&[coin.input]).await).unwrap();
     assert_eq!((found.coins[0].standing, found.faults), (Standing::Tainted, vec![fault]));
+}
+
+#[test]
+fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
+    let mut world = World::found(Plan { outputs: Purse::outputs(1), ..Plan::default() });
+    world.settle();
+    let (nodes, id) = (world.nodes(), world.add_client());
+    let (client, [spend, rival]) = (world.client(id), [1, 2].map(|to| world.purse(0).pay(to).0));
+    let (markers, key) = ([0, 1].map(|place| world.peer(nodes[place])), spend.key);
+    world.block_on(id, async move {
+        let written = client.write_with(&spend, Vec::new(), true).await.unwrap();
+        let lock = Lock { key, tx: written.certificate.statement.tx };
+        for member in markers {
+            let vouches = Some(written.short.clone());
+            client.call(member, Request::Settle { lock, vouches }).await.unwrap();
+        }
+        client.write(&rival).await.unwrap_err();
+    });
+    world.crash(nodes[6]);
+    let found = audit(&mut world);
+    assert!(found.is_sound() && found.disputed == [key], "{found}");
 }

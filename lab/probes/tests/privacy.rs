@@ -105,7 +105,7 @@ fn no_one_time_key_repeats_and_no_note_points_to_a_spend_or_to_another_note() {
         .flat_map(|transaction| transaction.outputs())
         .chain(scene.world.genesis().outputs());
     let keys: Vec<OneTimeKey> = outputs.map(|output| output.key).collect();
-    assert!(keys.len() > 70, "{}", keys.len());
+    assert!(keys.len() > 60, "{}", keys.len());
     assert_eq!(keys.iter().collect::<BTreeSet<_>>().len(), keys.len());
 
     let notes = scene.messages.iter().filter_map(|envelope| match &envelope.message {

@@ -141,14 +141,15 @@ impl Trial {
         let network = self.world.network().id();
         let inputs: Vec<_> = purses.iter().map(|purse| purse.input).collect();
         let total: u64 = inputs.iter().map(|input| input.amount.0).sum();
+        let memo = format!("bait {}", purses[0].key());
         let delivery = self.owners.any_keys(&mut self.random).map(|(owner, keys)| {
-            let delivery = Delivery::new(
-                &keys,
-                &Hash(self.random.random()),
-                Source::Lead(inputs[0].key),
-                1,
-                BAIT,
-            );
+            let (secret, source) = (Hash(self.random.random()), Source::Lead(inputs[0].key));
+            // Some keys are of an earlier release's kind, which the recipient must collect.
+            let delivery = if self.shape.script.is_none() && secret.0[0].is_multiple_of(4) {
+                Delivery::new(&keys, &secret, source, 1, BAIT)
+            } else {
+                Delivery::with_memo(&keys, &secret, source, 1, BAIT, &memo)
+            };
             (owner, delivery.expect("a wallet's keys are usable"))
         });
         let (name, bait) = (
@@ -159,10 +160,7 @@ impl Trial {
         let effect = Effect::Pay([Purse::output(name, rest)].into_iter().chain(bait).collect());
         let assembled = Transaction { inputs, effect }.assemble(network).expect("the sums agree");
         let note = delivery.zip(assembled.output(1)).map(|((owner, delivery), (_, origin))| {
-            (
-                owner,
-                delivery.note(origin, &format!("bait {}", purses[0].key())).expect("the memo fits"),
-            )
+            (owner, delivery.note(origin, &memo).expect("the memo fits"))
         });
         let child = Purse::paid_by(network, &assembled, 0, name).pay(self.random.random()).0;
         Half {
@@ -446,9 +444,13 @@ impl Trial {
     pub fn read(&mut self) -> Option<()> {
         let lock = lock_of(&self.duels.open.choose(&mut self.random)?.halves[0].spends[0]);
         let client = self.some_client(self.duels.honest_client);
-        client
-            .clone()
-            .spawn(async move { (client.read(lock.key).await, client.is_settled(lock).await) });
+        client.clone().spawn(async move {
+            (
+                client.read(lock.key).await,
+                client.standing(lock.key).await,
+                client.is_settled(lock).await,
+            )
+        });
         Some(())
     }
 }

@@ -32,6 +32,22 @@ pub fn orphaned_half(trial: &mut Trial) -> Checked {
     trial.require_burn(&rival)
 }
 
+/// The same, but the rival names a payer that never paid. The member keeps it through a restart, and then finds that out.
+pub fn unfounded_half(trial: &mut Trial) -> Checked {
+    let (purse, stranger) = (trial.scripted_purse(), trial.scripted_purse());
+    let (loner, _, cut) = trial.rival_for_loner(&purse)?;
+    let rival = stranger.pay(1).1.pay(3).0;
+    trial.offer(loner, &rival);
+    trial.run_for(SCENE)?;
+    trial.restart(loner);
+    trial.run_for(SCENE)?;
+    trial.lift(cut);
+    let cut = trial.cut_off(loner, true);
+    trial.run_for(BURN_LIMIT + 3 * SCENE)?;
+    trial.lift(cut);
+    trial.require_burn(&rival)
+}
+
 /// That member is cut off, and has no room for the rival. It must not say that it keeps it.
 pub fn crowded_half(trial: &mut Trial) -> Checked {
     let purse = trial.scripted_purse();

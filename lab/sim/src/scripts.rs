@@ -24,7 +24,7 @@ use crate::disk_scripts::{
 };
 use crate::excuse_scripts::{DETOUR_PLACES, NARROW_DETOUR, narrow_detour};
 use crate::failure::{Checked, require};
-use crate::half_scripts::{crowded_half, orphaned_half};
+use crate::half_scripts::{crowded_half, orphaned_half, unfounded_half};
 use crate::loss_scripts::{
     busy_and_deaf, crashed_out, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster,
     short_outage,
@@ -75,6 +75,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
     Script { name: "stray-half", cast: 6, liar: 1, play: stray_half },
     Script { name: "orphaned-half", cast: 4, liar: 3, play: orphaned_half },
+    Script { name: "unfounded-half", cast: 4, liar: 3, play: unfounded_half },
     Script { name: "crowded-half", cast: 4, liar: 3, play: crowded_half },
     Script { name: "recent-rollback", cast: 4, liar: 1, play: |trial| recent_rollback(trial, 0) },
     Script {

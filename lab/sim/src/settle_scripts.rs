@@ -98,6 +98,9 @@ pub fn inherited_settle(trial: &mut Trial) -> Checked {
 pub fn refused_settle(trial: &mut Trial) -> Checked {
     let spend = trial.scripted_purse().pay(1).0;
     trial.save_and_settle(&spend)?;
+    let lock = lock_of(&spend);
+    let reading = trial.inquire(async move |client| client.is_settled(lock).await)?;
+    require!("script", reading == Some(Ok(true)), "the settle reads as {reading:?}");
     let requests = Rc::new(RefCell::new(Vec::new()));
     let caught = Rc::clone(&requests);
     trial.add_filter(move |envelope| match envelope.message {
@@ -108,9 +111,9 @@ pub fn refused_settle(trial: &mut Trial) -> Checked {
         _ => Verdict::Pass,
     });
     // The history judges the answer.
-    let (client, lock) = (trial.world.client(trial.duels.honest_client), lock_of(&spend));
+    let client = trial.world.client(trial.duels.honest_client);
     client.clone().spawn(async move { client.settle(lock, None, SCENE).await });
-    for refusal in [Refusal::Busy, Refusal::NotSealed, Refusal::ParentUnreachable] {
+    for refusal in [Refusal::NotSealed, Refusal::ParentUnreachable, Refusal::Busy] {
         trial.run_for(SCENE / 3)?;
         for (asker, member, id, group) in requests.take() {
             let body = Reply::Refused(refusal.clone());

@@ -114,14 +114,12 @@ fn recover_from_a_long_outage(mut market: Market, minutes: u32) {
 }
 
 #[test]
-#[should_panic(expected = "payments still wait")] // Known bug: fleet-never-clears-after-long-outage
 fn a_fleet_on_narrow_links_recovers_from_a_long_outage() {
     recover_from_a_long_outage(Market { has_ids: true, ..Market::new(16, 0) }, 5);
 }
 
 /// Orders without ids gather into transactions of a hundred and more.
 #[test]
-#[should_panic(expected = "payments still wait")] // Known bug: fleet-never-clears-after-long-outage
 fn so_does_one_whose_orders_have_no_ids() {
     recover_from_a_long_outage(Market::new(16, 0), 5);
 }

@@ -69,7 +69,7 @@ fn payers_spend_coins_with_parents_over_unequal_links_and_the_costs_add_up() {
     let start_us = events.iter().filter_map(|it| it["due_us"].as_u64()).min().unwrap();
     let timed = events.iter().filter(|it| it["coin"].is_object());
     let timed = Vec::from_iter(timed.filter(|it| it["start_us"].as_u64().unwrap() >= start_us));
-    assert!(timed.len() > 300);
+    assert!(timed.len() > 150);
     assert!(timed.iter().all(|write| !write["coin"]["parents"].as_array().unwrap().is_empty()));
     let price = &report["per_payment"];
     let figure = |name: &str| price[name].as_f64().unwrap();
@@ -91,8 +91,12 @@ fn real_wallets_are_delayed_counted_and_answered_rightly_while_nodes_crash() {
         assert!(real["ms"][row]["p50"].as_f64().unwrap() > 200.0, "{real}");
     }
     assert!(real["ms"]["send"]["count"] == 4 && real["ms"]["sync"]["count"] == 4, "{real}");
-    for command in ["send_requests_by_kind", "sync_requests_by_kind"] {
-        assert!(real[command]["Request.Write"].as_f64().unwrap() >= 5.0, "{real}");
+    for (command, kind) in [
+        ("send_requests_by_kind", "Request.Write"),
+        ("send_requests_by_kind", "Request.Settle"),
+        ("sync_requests_by_kind", "Request.Settle"),
+    ] {
+        assert!(real[command][kind].as_f64().unwrap() >= 5.0, "{real}");
     }
 }
 

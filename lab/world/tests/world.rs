@@ -20,7 +20,7 @@ fn settled(seed: u64) -> (World, Id) {
 
 fn write(world: &mut World, id: Id, spend: &Spend) -> Result<(), Error> {
     let (client, spend) = (world.client(id), spend.clone());
-    world.block_on(id, async move { client.write(&spend).await.map(drop) })
+    world.block_on(id, async move { client.write_and_settle(&spend).await.map(drop) })
 }
 
 fn read(world: &mut World, id: Id, key: OneTimeKey) -> Result<Reading, Error> {

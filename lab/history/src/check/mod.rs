@@ -89,7 +89,7 @@ impl Checker {
             }
             Event::Settle(settle) => self.settle(&settle),
             Event::Awaited { start_us, address, tx, certificate } => {
-                self.take_awaited((start_us, address, tx, certificate));
+                self.take_awaited((start_us, address, tx, *certificate));
             }
             Event::Verify { end_us, tx, parents, valid, .. } => {
                 if valid {

@@ -58,6 +58,14 @@ impl Clock {
                 &mut write.end_us,
                 write.certificate.as_mut().map(|it| &mut it.at_us),
             ),
+            Event::Settle(settle) => (
+                &mut settle.start_us,
+                &mut settle.end_us,
+                settle.certificate.as_mut().map(|it| &mut it.at_us),
+            ),
+            Event::Awaited { start_us, certificate, .. } => {
+                (start_us, &mut certificate.at_us, None)
+            }
             Event::Read(read) => (&mut read.start_us, &mut read.end_us, None),
             Event::Saved { at_us, .. } => return *at_us = self.latest_us(*at_us),
             _ => return,

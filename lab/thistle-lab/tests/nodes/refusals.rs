@@ -10,7 +10,7 @@ use thistle_money::{
 };
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{MAX_MESSAGE_BYTES, MAX_NOTE_IDS};
-use thistle_protocol::{Message, Reply, Request, Stance};
+use thistle_protocol::{Message, Refusal, Reply, Request, Stance};
 use thistle_transport::{Delivery, Endpoint, Origin, Remote, Role};
 
 use crate::rig::{LIMIT, Rig, lock_of};
@@ -217,7 +217,8 @@ fn truncated_and_oversized_messages() {
             }
         }
         let (mut datagram, mut replies) = ([0; 2048], Vec::new());
-        while replies.is_empty() {
+        let is_answer = |it: &Message| matches!(it, Message::Reply { body: Reply::Payout(_), .. });
+        while !replies.iter().any(is_answer) {
             let (length, from) = socket.recv_from(&mut datagram).unwrap();
             let keep = |(Delivery::Message(bytes) | Delivery::Aside(bytes)): Delivery| {
                 replies.push(Message::decode(bytes).unwrap())
@@ -225,10 +226,11 @@ fn truncated_and_oversized_messages() {
             let origin = Origin { address: from, trusted: true, asked: None };
             endpoint.receive(0, origin, &mut datagram[..length], keep).unwrap();
         }
-        assert!(
-            matches!(replies[..], [Message::Reply { body: Reply::Payout(_), .. }]),
-            "{replies:?}"
-        );
+        // A request that does not decode may be of a later level.
+        let is_refusal = |it: &Message| {
+            matches!(it, Message::Reply { body: Reply::Refused(Refusal::Unsupported(_)), .. })
+        };
+        assert!(replies.iter().all(|it| is_answer(it) || is_refusal(it)), "{replies:?}");
     }
     assert_eq!(rig.read(&spend), Reading::Absent);
 
