@@ -63,6 +63,11 @@ impl Homes {
         self.round_trip.get().timeout(0)
     }
 
+    /// The same, but endless until a quorum has answered.
+    pub fn proven_timeout(&self) -> Duration {
+        self.order.get().map_or(Duration::MAX, |_| self.timeout())
+    }
+
     /// Gets a quorum's promise, and gives the head that must be extended.
     pub async fn prepare(&self, client: &Client, bid: Bid) -> Result<Head, Stop> {
         let ask = |home: usize| client.claim_register(&self.signing_keys[home], bid.ballot(0));

@@ -57,7 +57,8 @@ impl Run<'_> {
             if !is_wanted {
                 self.turns.borrow_mut().stop_waiting();
             } else if !is_behind {
-                bid = self.turns.borrow_mut().bid(client.now(), client.random_u64());
+                let timeout = self.homes.proven_timeout();
+                bid = self.turns.borrow_mut().bid(client.now(), timeout, client.random_u64());
             }
             let is_waiting = is_wanted && bid.is_none();
             if self.is_waiting.replace(is_waiting) != is_waiting {

@@ -1,5 +1,7 @@
 //! Ballots, and when a copy may bid. All of this is about fairness: any bid is safe.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Ballot;
 use thistle_protocol::Time;
@@ -11,6 +13,8 @@ const LAST_CLOCK_TERM: u64 = 1 << 31;
 /// For so many terms, one that has won and is still starting is left alone. A far copy needs more than
 /// one. This is also what a copy that dies just after it has won costs the others.
 const STARTING_TERMS: u32 = 3;
+/// The rank that a copy on a sound link gains for each term that it waits.
+const FULL_WEIGHT: u32 = 8;
 const RANDOM_BITS: u32 = 46;
 const TAG_BITS: u32 = 56;
 
@@ -19,7 +23,7 @@ const TAG_BITS: u32 = 56;
 pub(crate) struct Bid {
     /// About the clock's second.
     term: u32,
-    /// For how many terms the copy had waited.
+    /// For how long the copy had waited: see [`rank`].
     rank: u8,
     /// The clock's millisecond, and then random bits, so that no two runs share a bid.
     tag: u64,
@@ -47,6 +51,13 @@ impl Bid {
             _ => Self { term: self.term.saturating_add(1), rank: 0, tag: 0 },
         }
     }
+}
+
+/// Each whole second of `timeout` halves what a copy gains for the terms that it has `waited`. Such a copy uses up
+/// its starting terms, and if all gained alike, a sound one would sit out those of every slow one in a row.
+fn rank(waited: u32, timeout: Duration) -> u8 {
+    let halvings = timeout.as_secs().min(FULL_WEIGHT.ilog2().into());
+    u8::try_from(waited.saturating_mul(FULL_WEIGHT >> halvings)).unwrap_or(u8::MAX)
 }
 
 /// The highest bid that a copy has seen.
@@ -114,12 +125,12 @@ impl Turns {
         }
     }
 
-    /// A bid above all that were seen, if it is this copy's turn.
-    pub fn bid(&mut self, now: Time, random: u64) -> Option<Bid> {
+    /// A bid above all that were seen, if it is this copy's turn. Its homes answer within `timeout`.
+    pub fn bid(&mut self, now: Time, timeout: Duration, random: u64) -> Option<Bid> {
         let term = self.term(now);
         self.end_wasted_turn(term);
         let since = *self.waits_since.get_or_insert(term);
-        let rank_in = |term: u32| u8::try_from(term.saturating_sub(since)).unwrap_or(u8::MAX);
+        let rank_in = |term: u32| rank(term.saturating_sub(since), timeout);
         let tag = (self.unix_ms(now) % 1000) << RANDOM_BITS;
         let bid_in = |term| Bid { term, rank: rank_in(term), tag };
         let mut bid = bid_in(term);
@@ -180,7 +191,7 @@ mod tests {
             let now = Time(0) + std::time::Duration::from_millis(100 * tick);
             for number in (0..3).filter(|number| tick >= 10 * *number as u64) {
                 if holder != Some(number)
-                    && let Some(bid) = copies[number].bid(now, tick)
+                    && let Some(bid) = copies[number].bid(now, Duration::MAX, tick)
                 {
                     copies.iter_mut().for_each(|copy| copy.see(now, bid, None));
                     holder = Some(number);
@@ -199,8 +210,9 @@ mod tests {
             {
                 for (unix_ms, random) in [(0, 0), (u64::MAX, u64::MAX)] {
                     let last = Bid { term, rank, tag };
-                    let bid =
-                        Turns::new(Time(0), unix_ms, Some(last)).bid(Time(0), random).unwrap();
+                    let bid = Turns::new(Time(0), unix_ms, Some(last))
+                        .bid(Time(0), Duration::ZERO, random)
+                        .unwrap();
                     assert!(bid.ballot(0) > last.ballot(u32::MAX) && Bid::of(bid.ballot(0)) == bid);
                     assert!(bid.term <= (term + 1).max(LAST_CLOCK_TERM as u32));
                 }

@@ -357,7 +357,8 @@ fn a_page_that_does_not_match_its_name_is_passed_over() {
 
 #[test]
 fn a_fold_that_fails_or_a_dropped_run_ends_all_who_wait() {
-    struct Failing(thistle_client::Client);
+    /// It fails from so many entries on. A bid is stored with none.
+    struct Failing(thistle_client::Client, usize);
     impl Owner for Failing {
         fn client(&self) -> thistle_client::Client {
             self.0.clone()
@@ -366,18 +367,18 @@ fn a_fold_that_fails_or_a_dropped_run_ends_all_who_wait() {
             EPOCH_MS
         }
         fn fold(&self, _: u64, entries: &[Vec<u8>], _: &Cursor) -> Result<(), Halted> {
-            if entries.is_empty() { Ok(()) } else { Err(Halted) }
+            if entries.len() < self.1 { Ok(()) } else { Err(Halted) }
         }
     }
-    for limit in [0, 5000] {
+    for (limit, entries) in [(0, 0), (0, 1), (5000, 0), (5000, 1)] {
         let world = &mut small_world();
         let (id, log) = (world.add_client(), Log::new(keys(true), Cursor::default()));
         let client = world.client(id);
         world.block_on(id, async move {
             let appending = log.append(entry(0, 8)).unwrap();
-            let run = client.timeout(millis(limit), log.run(Failing(client.clone())));
+            let run = client.timeout(millis(limit), log.run(Failing(client.clone(), entries)));
             let (confirmed, end) = futures_util::future::join(log.confirm(), run).await;
-            assert_eq!(end, (limit > 0).then_some(Error::Halted));
+            assert_eq!(end, (limit > 0 || entries == 0).then_some(Error::Halted));
             assert_eq!(
                 (confirmed, appending.outcome().await),
                 (Err(Error::Halted), Err(Error::Halted))

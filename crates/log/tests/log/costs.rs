@@ -58,10 +58,10 @@ fn a_run_does_not_wait_for_the_one_before_however_that_ended() {
     set_round_trip(world, millis(10));
     copy.clock.set(|_| 5000);
     copy.restart(world);
-    for number in 0..40 {
+    for number in 0..80 {
         let (_, took) = copy.timed(world, async move |log| {
             log.lead().await.unwrap();
-            if number % 4 < 2 {
+            if number < 40 || number % 4 < 2 {
                 log.append(entry(number, 100)).unwrap().outcome().await.unwrap();
             }
         });

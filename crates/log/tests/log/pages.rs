@@ -139,7 +139,7 @@ fn a_narrow_lossy_link_carries_large_pages_both_ways() {
     println!("read 2 MB in {took:?}, {} offered", narrow.offered_bytes());
     assert!(reading.is_ok() && watcher.entries() == copy.entries());
     assert!(
-        took < millis(70_000),
+        took < millis(50_000),
         "the link needs 18 s, and a page with a lost fragment comes again"
     );
 

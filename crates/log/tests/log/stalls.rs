@@ -29,11 +29,12 @@ fn a_fresh_command_loses_no_time_to_any_one_stalled_quarter() {
 
 #[test]
 fn a_leader_goes_on_when_the_members_of_a_home_die() {
-    for home in 0..3 {
+    // The first moment is that of a head to all three homes, and the second lies between two such.
+    for (home, dies_at) in (0..3).flat_map(|home| [(home, 1000), (home, 1150)]) {
         let world = &mut world(Plan { nodes: 60, ..Plan::default() });
         let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
         let stream = copy.stream(world, 0..400, 100, millis(10));
-        world.run_for(millis(1150));
+        world.run_for(millis(dies_at));
         members(world, home).into_iter().for_each(|member| world.crash(member));
         let times = world.finish(stream);
         assert!(longest(&times[50..]) < millis(150), "it waited for a dead home");

@@ -3,14 +3,19 @@
 use std::time::Duration;
 
 use thistle_client::Task;
-use thistle_world::{Plan, World};
+use thistle_crypto::hash;
+use thistle_world::{Plan, Verdict, World};
 
 use crate::stage::{Clock, Copy, EPOCH_MS, entry, longest, millis, set_round_trip, world};
 
 const TRUE: Clock = |ms| EPOCH_MS + ms;
 
 fn copies<const N: usize>(round_trip: u64, clocks: [Clock; N]) -> (World, [Copy; N]) {
-    let mut world = world(Plan { seed: round_trip, ..Plan::default() });
+    copies_in(round_trip, round_trip, clocks)
+}
+
+fn copies_in<const N: usize>(seed: u64, round_trip: u64, clocks: [Clock; N]) -> (World, [Copy; N]) {
+    let mut world = world(Plan { seed, ..Plan::default() });
     let copies = clocks.map(|clock| {
         let mut copy = Copy::new(&mut world);
         copy.clock.set(clock);
@@ -39,6 +44,10 @@ fn keep_busy(world: &World, copy: &Copy, first: u64, time: Duration) -> Task<Dur
 
 fn longest_wait(round_trip: u64, clocks: [Clock; 3]) -> Duration {
     let (world, copies) = &mut copies(round_trip, clocks);
+    longest_wait_of(world, copies)
+}
+
+fn longest_wait_of(world: &mut World, copies: &[Copy; 3]) -> Duration {
     let tasks =
         [0, 1, 2].map(|it| keep_busy(world, &copies[it], (it as u64) << 32, millis(30_000)));
     longest(&tasks.map(|task| world.finish(task)))
@@ -67,6 +76,59 @@ fn none_of_three_copies_with_streams_of_pages_waits_5_s() {
 #[test]
 fn far_copies_still_get_their_turns() {
     assert!(longest_wait(600, [TRUE; 3]) < millis(12_000), "a copy starved");
+}
+
+/// A number under 1,000.
+fn dice(seed: u64, throw: u64) -> u64 {
+    let [low, high, ..] = hash("test", &(seed, throw)).0;
+    u64::from(u16::from_le_bytes([low, high])) % 1000
+}
+
+fn lose_each_way(world: &mut World, copy: &Copy, percent: u64) {
+    let (id, seed, mut sent) = (copy.id, world.client(copy.id).random_u64(), 0);
+    world.filter(move |envelope| {
+        sent += 1;
+        let is_its = envelope.from == id || envelope.to == id;
+        if is_its && dice(seed, sent) < percent * 10 { Verdict::Drop } else { Verdict::Pass }
+    });
+}
+
+/// The longest wait of a copy that writes now and then, while two others lose 40% each way.
+fn wait_beside_lossy_copies(seed: u64, round_trip: u64) -> Duration {
+    let (world, copies) = &mut copies_in(seed, round_trip, [TRUE; 3]);
+    let (healthy, lossy) = copies.split_first().unwrap();
+    for copy in lossy {
+        // In half the worlds they know their links as good ones.
+        if seed.is_multiple_of(2) {
+            copy.confirm(world).unwrap();
+        }
+        lose_each_way(world, copy, 40);
+    }
+    for (number, copy) in (1..).zip(lossy) {
+        drop(keep_busy(world, copy, number << 32, millis(60_000)));
+    }
+    let (end, mut waits) = (world.now() + millis(60_000), Vec::new());
+    while world.now() < end {
+        let number = waits.len() as u64;
+        world.run_for(millis(dice(seed, number) * 2));
+        waits.push(world.finish(keep_busy(world, healthy, number, millis(1))));
+    }
+    longest(&waits)
+}
+
+#[test]
+fn two_copies_on_lossy_links_keep_a_third_waiting_under_5_s() {
+    for (seed, round_trip) in (0..).zip([2, 2, 100, 100, 250, 250]) {
+        let wait = wait_beside_lossy_copies(seed, round_trip);
+        assert!(wait < millis(5000), "a copy starved for {wait:?} in world {seed}");
+    }
+}
+
+#[test]
+fn nor_do_two_sound_copies_starve_a_lossy_one() {
+    let (world, copies) = &mut copies(20, [TRUE; 3]);
+    lose_each_way(world, &copies[0], 20);
+    assert!(longest_wait_of(world, copies) < millis(5000), "a copy starved");
 }
 
 #[test]
