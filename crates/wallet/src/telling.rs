@@ -22,11 +22,21 @@ const POST_PLACE_TIME: Duration = Duration::from_secs(2);
 /// An inbox's key takes a curve multiplication, which a larger order should not pay for twice.
 const MAX_INBOXES_LOOKED_UP: usize = 64;
 
-pub(crate) struct Posts(Semaphore);
+/// An online wallet posts only so many of other runs' notes at once, in each part of the address space. A payout
+/// leaves thousands, and its own payments would wait behind them at each group.
+const MAX_INHERITED_POSTS: usize = 32;
+const PARTS: usize = 16;
+const _: () = assert!(MAX_INHERITED_POSTS * PARTS < MAX_POSTS_IN_FLIGHT);
+
+pub(crate) struct Posts {
+    all: Semaphore,
+    inherited: [Semaphore; PARTS],
+}
 
 impl Default for Posts {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_POSTS_IN_FLIGHT))
+        let inherited = [(); PARTS].map(|()| Semaphore::new(MAX_INHERITED_POSTS));
+        Self { all: Semaphore::new(MAX_POSTS_IN_FLIGHT), inherited }
     }
 }
 
@@ -87,13 +97,15 @@ impl Wallet {
                 orders[position].lines.replace(lines.collect());
             }
         }
+        let is_inherited = self.0.transfers.get(&built.id()).is_some_and(|it| !it.is_of_this_run());
+        let gives_way = is_inherited && self.is_online();
         let (built, shared) = (Rc::clone(built), Rc::clone(&orders));
         let task = self.spawn(async move |wallet| {
             let mut notes = built.notes(wallet.0.keys.network);
             notes.retain(|((position, _), ..)| !shared[*position].lines.borrow().is_empty());
             let post = async |((position, line), inbox, note): ((usize, usize), Inbox, &Note)| {
                 let order = &shared[position];
-                if wallet.post_note(inbox, note).await.is_ok() {
+                if wallet.post(inbox, note, gives_way).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
                     if order.lines.borrow().is_empty() {
                         order.told.notify_all();
@@ -108,8 +120,14 @@ impl Wallet {
 
     /// Returns once the inbox or its spare has the note, however long that takes.
     pub(crate) async fn post_note(&self, inbox: Inbox, note: &Note) -> Result<(), WalletError> {
+        self.post(inbox, note, false).await
+    }
+
+    async fn post(&self, inbox: Inbox, note: &Note, gives_way: bool) -> Result<(), WalletError> {
+        let part = &self.0.posts.inherited[usize::from(inbox.address().0.0[0]) * PARTS / 256];
         let attempt = async |client: Client| {
-            let permit = self.0.posts.0.acquire().await;
+            let share = if gives_way { Some(part.acquire().await) } else { None };
+            let permit = (share, self.0.posts.all.acquire().await);
             let was_stalled = self.is_stalled(&inbox.address());
             let mut post = pin!(client.post(inbox, note));
             if let Some(posted) = client.timeout(POST_PLACE_TIME, &mut post).await {

@@ -102,6 +102,19 @@ fn a_server_that_is_cut_off_proposes_only_its_first_order_and_can_cancel_both() 
 }
 
 #[test]
+#[should_panic(expected = "it had been proposed")] // Known bug: order-is-proposed-into-an-outage
+fn an_order_with_a_new_id_proposes_nothing_in_an_outage() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    town.go_online(&payer);
+    let id = payer.wallet.new_id().unwrap();
+    town.world.run_for(SECOND);
+    town.world.isolate(payer.id);
+    ask_and_give_up(&mut town, &payer, named(&id, &shop, 30));
+    let waiting = payer.wallet.orders().unwrap()[0].waiting;
+    assert_eq!(waiting, thistle_wallet::Waiting::Network, "it had been proposed");
+}
+
+#[test]
 fn an_order_that_checks_first_proposes_nothing_in_an_outage() {
     for heard_by in [0, 4] {
         let (mut town, [payer, _, shop, _]) = scene();

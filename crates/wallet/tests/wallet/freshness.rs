@@ -302,6 +302,23 @@ fn the_seed_alone_finds_a_treasury_that_never_synced() {
 }
 
 #[test]
+fn merges_that_the_log_never_took_lower_no_balance() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    shower(&mut town, &payer, &shop, 3600, 1);
+    town.sync(&shop);
+    let filter = drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
+    for round in 1..=3 {
+        shower(&mut town, &payer, &shop, 1, 1);
+        assert_eq!(town.try_sync(&shop).err(), Some(thistle_wallet::WalletError::Unavailable));
+        assert_eq!(shop.wallet.balance(), settled(3600 + round));
+    }
+    town.world.lift(filter);
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(3603));
+}
+
+#[test]
 fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));

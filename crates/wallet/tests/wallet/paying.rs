@@ -73,6 +73,16 @@ fn a_busy_payer_with_one_coin_soon_stops_waiting_for_change() {
 }
 
 #[test]
+#[should_panic(expected = "the burst is slow")] // Known bug: cold-burst-waits-for-pages
+fn a_cold_burst_at_500_a_second_takes_under_six_round_trips_and_soon_under_five() {
+    let (mut town, payer, shop) = online_pair();
+    let times = final_times(&mut town, &payer, &shop, 600, Duration::from_millis(2));
+    let worst = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
+    town.wait_for(&payer, 1_000_000_000 - 600_000);
+    assert!(worst(&times) < 6.0 && worst(&times[200..]) < 5.0, "the burst is slow: {times:.1?}");
+}
+
+#[test]
 fn change_that_is_spent_before_it_is_saved_is_waited_for_and_not_refused() {
     let (mut town, payer, shop) = online_pair();
     town.world.filter(|envelope| {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use thistle_client::Inbox;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
+use thistle_protocol::Request;
 use thistle_store::MemoryStore;
 use thistle_wallet::payout::{
     Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
@@ -17,6 +18,7 @@ use thistle_wallet::{
 };
 use thistle_world::Links;
 
+use crate::freshness::drop_requests;
 use crate::orders::{ask_and_give_up, assert_shop_has};
 use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, silence};
 
@@ -108,6 +110,43 @@ fn time_out_a_cancel_of_wages(town: &mut Town, copy: &Holder) {
     let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
     let asked = async move { client.timeout(SECOND, wallet.cancel_by_name("wages")).await };
     assert_eq!(town.world.block_on(copy.id, asked), None);
+}
+
+/// The longest that a server takes for a cancel, which needs only a turn, and for a payment, after another copy was
+/// killed with 16 batches of a payout unfinished.
+fn waits_after_a_killed_payout() -> (Duration, Duration) {
+    let mut town = Town::new(1, 7, &[(1, 1000); 24]);
+    let (command, server, shop) = (town.create(1), town.restore(1), town.create(2));
+    let command = kill(&mut town, &command);
+    town.sync(&command);
+    town.go_online(&server);
+    drop_requests(&mut town, &command, |it| matches!(it, Request::Write { .. }));
+    let all = rows((0..16 * ROWS_PER_BATCH).map(|it| (shop.wallet.address(), 1, it.to_string())));
+    let paying = run(command.wallet.clone(), all, "big".into(), Leave::default(), now_ms(&town));
+    let mut paying = town.world.spawn(command.id, paying);
+    town.world.run_for(15 * SECOND);
+    assert_eq!(paying.try_take().map(|it| it.err().map(|error| error.to_string())), None);
+    town.crash(&command);
+    let (mut cancels, mut payments) = (Duration::ZERO, Duration::ZERO);
+    for (cancelled, paid) in [("a", "b"), ("c", "d")] {
+        let start = town.world.now();
+        town.ask(&server, async |wallet| wallet.cancel(cancelled.into()).await).unwrap();
+        let middle = town.world.now();
+        let sending = town.start(&server, named(paid, &shop, 1));
+        town.world.finish(sending).unwrap();
+        (cancels, payments) =
+            (cancels.max(middle - start), payments.max(town.world.now() - middle));
+    }
+    town.wait_for(&server, 24_000 - 16 * ROWS_PER_BATCH as u64 - 2);
+    (cancels, payments)
+}
+
+#[test]
+fn a_server_does_not_wait_behind_another_copys_killed_payout() {
+    let (cancels, payments) = waits_after_a_killed_payout();
+    println!("a cancel took {cancels:?}, and a payment {payments:?}");
+    assert!(cancels < 5 * SECOND, "it waited for its turn");
+    assert!(payments < SECOND, "it waited behind the payout's notes");
 }
 
 #[test]

@@ -191,6 +191,14 @@ fn nor_do_two_that_fall_silent_as_two_others_return() {
     assert!(slowest(&times) <= 4.0, "it waits for a timer: {times:?}");
 }
 
+#[test]
+#[should_panic(expected = "it waits for several")] // Known bug: returning-member-waits-for-a-resend
+fn two_that_fall_silent_as_two_others_return_make_it_wait_for_one_resend() {
+    let times = pay_beside_each_silent_pair(1, Duration::ZERO);
+    let longest_resend = in_round_trips(Duration::from_millis(1200));
+    assert!(slowest(&times) <= 3.5 + longest_resend, "it waits for several: {times:?}");
+}
+
 /// Those that return could not ask about the parents. This payment needs their marks, and so their next
 /// resend. A few wait for several, each after the one before.
 #[test]
