@@ -67,10 +67,10 @@ The balance asks the same of the network. **The sync does not:** it merges 1,024
 | | What happened | Cause | Fix |
 |---|---|---|---|
 | 1 | Beside a payment that waits for a stalled cell, `sync` and `restore` only advised to sync again. | Such a payment also counts as unfinished, which was tested first. | They name it. `copies-one-home` requires that. |
-| 2 | Two copies lost 40% of their datagrams each way. A healthy third waited 11, 11, 22 and 25 s for its turn, in four runs. Beside one such copy it waited 2.8 s, and at 20% loss 2.1 s. | A copy's rank grew until it had written, so the two outranked it for ever. | A copy that has wasted its 3 terms waits anew. The longest waits are now 3.9, 5.6 and 5.9 s: 3 s for each such copy, so still over 5 s with two. |
+| 2 | Two copies lost 40% of their datagrams each way. A healthy third waited 11, 11, 22 and 25 s for its turn, in four runs. Beside one such copy it waited 2.8 s, and at 20% loss 2.1 s. | A copy's rank grew until it had written, so the two outranked it for ever. | A copy that has wasted its 3 terms waits anew. The longest waits are now 3.9, 5.6 and 5.9 s: 3 s for each such copy, so still over 5 s with two. That is [fixed since](waits-for-a-turn.md). |
 
 ## Left open
 
-- Beside another copy's payout of 30,000 rows to one address, killed again and again, a server's payments took up to 4.7, 8.0 and 10.2 s in three runs. It was not traced whether they waited for the turn.
+- Beside another copy's payout of 30,000 rows to one address, killed again and again, a server's payments took up to 4.7, 8.0 and 10.2 s in three runs. [A later trace](waits-for-a-turn.md#beside-a-killed-payout) found that little of such a wait is for the turn.
 - The lab's liar processes do not play `Tactic::Replay`, so only simulated nodes have replayed old heads.
 - A cancel of a payment that waits for a stalled cell was not tried. By the code it answers `paid: true`, though the recipient may never get the money.

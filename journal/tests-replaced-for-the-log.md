@@ -23,6 +23,18 @@ An independent reviewer (a model), who wrote none of the changes, compared every
 | `a_shop_that_went_through_each_release…`, for an expected failure | Upgraded and restored books were to complete an old invoice alike | They do not, which is [a checked limit](bugs/old-books-never-complete.md) | [Shops](../docs/shops.md#invoices-of-releases-before-050) |
 | The shops' `copies.rs`, and the checker's `event_meaning` | Copies gave equal events | They agree on ids, amounts and completions. Dates, order and running totals are their own | The changelog |
 
+## Put back since
+
+The one who put them back (a model) wrote this section.
+
+| Test | Now |
+|---|---|
+| The log's own: 2 MB in 50 s and not 70, a home that dies at 1,000 ms, runs that each append, a fold that fails with no entry | Each passes in its first form, beside the later one where that differs in its scene |
+| The probes' scene | It has 8 rounds of equal amounts again, and 48 spends. Only the test of the change's place keeps the longer one, since it needs 10 payments with change |
+| Stuck merges, with `Accept`s lost | `merges_that_the_log_never_took_lower_no_balance` checks the balance after each sync. Those syncs now say `Unavailable`, and so count no merges |
+| The shops' `copies.rs` | All compare a completion's `key` again, and two a payment's `invoice`. Whole events are [expected to differ](bugs/one-event-has-two-bodies.md) |
+| [The cold burst](bugs/cold-burst-waits-for-pages.md), [an order in an outage](bugs/order-is-proposed-into-an-outage.md), [two returning members](bugs/returning-member-waits-for-a-resend.md) | The bounds of 0.4.0 are back, in tests that are expected to fail |
+
 ## Changed, and as strict
 
 | Test | Why it stands |

@@ -13,3 +13,4 @@ A budget does not separate the two: 4 round trips take about 14 urged checks a s
 Nor does urging nothing for 20 s after a read that too few answered. That gave 4 round trips, but the choked fleet did not recover. It was tried only before that bound.
 
 **Test.** `two_that_fall_silent_as_two_others_return…`, in `crates/wallet/tests/wallet/round_trips.rs`, plays it in 8 worlds, and allows seven payments in eight one resend. The others wait for several: at worst 57.5 round trips in 0.4.0, and 82.5 since. `nor_do_two_that_fall_silent…` allows none, and is expected to fail.
+So is `…make_it_wait_for_one_resend`, the form of 0.4.0, which allows every payment in one world one resend: 2 of its 21 take 26.5 and 33.5 round trips.

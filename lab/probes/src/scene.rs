@@ -20,7 +20,7 @@ pub const MEMO: &str = "for the thistledown mattress";
 pub const PAYMENT_ID: &str = "invoice-number-";
 
 const FUNDS: Amount = Amount(1_000_000_000);
-const ROUNDS: u64 = 12;
+const ROUNDS: u64 = 8;
 
 /// Given a message that was sent, makes another for its sender to send too.
 pub type Forger = Box<dyn FnMut(&World, &Envelope) -> Option<Message>>;
@@ -59,6 +59,15 @@ impl Scene {
 
     /// Plays the scene, and panics unless every wallet ends with the right balance.
     pub fn play_with(seed: u64, forger: Forger) -> Scene {
+        Self::play_paying(seed, forger, ROUNDS, 0)
+    }
+
+    /// Plays it for longer, with a unit more in each round. A coin that fits a payment exactly leaves no change.
+    pub fn play_with_change() -> Scene {
+        Self::play_paying(1, Box::new(|_, _| None), 12, 1)
+    }
+
+    fn play_paying(seed: u64, forger: Forger, rounds: u64, rise: u64) -> Scene {
         let mut outputs = Purse::outputs(1);
         outputs.extend((0..WALLETS).map(|wallet| {
             Self::keys(wallet).view().own_output(Source::Genesis, 1 + u32::from(wallet), FUNDS)
@@ -93,9 +102,9 @@ impl Scene {
             wallet.go_online();
             scene.wallets.push((id, wallet));
         }
-        (0..ROUNDS / 2).for_each(|round| scene.pay_round(round));
+        (0..rounds / 2).for_each(|round| scene.pay_round(round, rise));
         scene.burn_and_churn();
-        (ROUNDS / 2..ROUNDS).for_each(|round| scene.pay_round(round));
+        (rounds / 2..rounds).for_each(|round| scene.pay_round(round, rise));
         scene.restore();
         scene.is_tapping.set(false);
         scene
@@ -112,7 +121,7 @@ impl Scene {
     }
 
     /// Each wallet pays the next the same amount, so all end as they began.
-    fn pay_round(&mut self, round: u64) {
+    fn pay_round(&mut self, round: u64, rise: u64) {
         for payer in 0..self.wallets.len() {
             let (id, recipient) = self.wallets[(payer + 1) % self.wallets.len()].clone();
             let address = match round % 4 {
@@ -122,8 +131,7 @@ impl Scene {
                 _ => recipient.address(),
             };
             self.addresses.push(address);
-            // More than any earlier round brought, so that it needs change.
-            let mut payment = Payment::to(address, Amount(Amount::TOKEN.0 + round));
+            let mut payment = Payment::to(address, Amount(Amount::TOKEN.0 + round * rise));
             payment.id = round.is_multiple_of(2).then(|| format!("{PAYMENT_ID}{round}"));
             payment.recipients[0].memo = MEMO.to_owned();
             let (id, wallet) = self.wallets[payer].clone();

@@ -129,7 +129,7 @@ fn no_one_time_key_repeats_and_no_note_points_to_a_spend_or_to_another_note() {
 
 #[test]
 fn a_wallet_does_not_put_the_payment_before_or_after_its_change_by_habit() {
-    let scene = Scene::play();
+    let scene = Scene::play_with_change();
     let (mut first, mut last, mut payments) = (0, 0, 0);
     for outputs in transactions(&scene).values().map(|transaction| transaction.outputs()) {
         let paid =

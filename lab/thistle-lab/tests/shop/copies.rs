@@ -11,21 +11,34 @@ use thistle_wallet::Payment;
 
 use crate::market::{Market, address, copy_folder};
 
-/// The events by id, once there are `count`, with what every copy says alike. Each has its own numbers, dates
-/// and running totals, and may have met another part of an invoice last.
-fn by_id(market: &Market, api: &Api, count: u64) -> BTreeMap<String, Value> {
-    let shared = |mut event: Value| {
-        let is_match = event["type"] == "matched";
-        let fields = event.as_object_mut().unwrap();
-        for own in ["sequence", "unix_ms", if is_match { "key" } else { "invoice" }] {
-            fields.remove(own).unwrap();
-        }
+type Events = BTreeMap<String, Value>;
+
+/// The events by id, without their numbers, once there are `count`.
+fn dated_by_id(market: &Market, api: &Api, count: u64) -> Events {
+    let unnumbered = |mut event: Value| {
+        event["sequence"].take();
         (event["id"].to_string(), event)
     };
-    market.events(api, count).into_iter().map(shared).collect()
+    market.events(api, count).into_iter().map(unnumbered).collect()
 }
 
-fn completions(events: &BTreeMap<String, Value>) -> usize {
+/// The same without the dates, which are each copy's own.
+fn by_id(market: &Market, api: &Api, count: u64) -> Events {
+    let mut events = dated_by_id(market, api, count);
+    events.values_mut().for_each(|event| assert!(event["unix_ms"].take().is_u64()));
+    events
+}
+
+/// The same without a payment's invoice, for copies that learn of terms and parts in different orders.
+fn bare_by_id(market: &Market, api: &Api, count: u64) -> Events {
+    let mut events = by_id(market, api, count);
+    for payment in events.values_mut().filter(|event| event["type"] != "matched") {
+        payment.as_object_mut().unwrap().remove("invoice").unwrap();
+    }
+    events
+}
+
+fn completions(events: &Events) -> usize {
     events.values().filter(|event| event["completes_invoice"] == true).count()
 }
 
@@ -56,6 +69,16 @@ fn a_copy_that_nobody_asks_completes_an_invoice_that_follows_its_payment() {
 
 #[test]
 fn rebuilt_books_and_a_restore_give_the_events_that_were_given_before() {
+    compare_rebuilt_events(bare_by_id);
+}
+
+#[test]
+#[should_panic(expected = "rebuilt events differ")] // Known bug: one-event-has-two-bodies
+fn they_give_them_with_the_same_dates_and_invoices() {
+    compare_rebuilt_events(dated_by_id);
+}
+
+fn compare_rebuilt_events(by_id: fn(&Market, &Api, u64) -> Events) {
     let mut market = Market::open(None);
     let (to, till) = (address(&market.shop), &market.shop.full);
     market.pay("early", &to, 7, "invoice:a");
@@ -87,10 +110,10 @@ fn a_copy_that_takes_over_between_two_halves_changes_no_event() {
     };
     (0..INVOICES).for_each(|number| bill(&market.shop.full, &number.to_string(), 10));
     pay_halves(&market, 1);
-    let before = by_id(&market, &market.shop.full, INVOICES);
+    let before = bare_by_id(&market, &market.shop.full, INVOICES);
     market.shop.stop().unwrap();
     pay_halves(&market, 2);
-    let after = by_id(&market, &market.restore_shop("second").full, 3 * INVOICES);
+    let after = bare_by_id(&market, &market.restore_shop("second").full, 3 * INVOICES);
     assert!(before.iter().all(|(id, event)| after[id] == *event), "one id has two bodies");
     assert_eq!(completions(&after) as u64, INVOICES);
 }
@@ -128,10 +151,10 @@ fn a_watch_only_server_completes_its_own_invoice_under_the_id_that_a_copy_with_t
     let unlogged = || watcher.full.get("/v1/status").unwrap()["unlogged_payments"].take();
     bill(&watcher.full, "a", 7);
     market.pay("paid", &to, 7, "invoice:a");
-    let told = by_id(&market, &watcher.full, 2);
+    let told = bare_by_id(&market, &watcher.full, 2);
     assert_eq!(completions(&told), 1);
     bill(&market.shop.full, "a", 7);
-    assert_eq!(by_id(&market, &market.shop.full, 2), told);
+    assert_eq!(bare_by_id(&market, &market.shop.full, 2), told);
     market.wait_until("the payment is logged", || unlogged() == 0);
 }
 
