@@ -122,7 +122,7 @@ fn waits_after_a_killed_payout() -> (Duration, Duration) {
     town.go_online(&server);
     drop_requests(&mut town, &command, |it| matches!(it, Request::Write { .. }));
     let all = rows((0..16 * ROWS_PER_BATCH).map(|it| (shop.wallet.address(), 1, it.to_string())));
-    let paying = run(command.wallet.clone(), all, "big".into(), Leave::default(), now_ms(&town));
+    let paying = run(command.wallet.clone(), all, "big".into(), Leave::default(), heard(&command));
     let mut paying = town.world.spawn(command.id, paying);
     town.world.run_for(15 * SECOND);
     assert_eq!(paying.try_take().map(|it| it.err().map(|error| error.to_string())), None);
