@@ -64,3 +64,8 @@ The first run with delay gave 289 ms, against 228 for UDP over the same distance
 and a driver with delayed datagrams in hand put off reading. With each read as it came, both took 223 ms.
 
 Holding 5,000 wallets was easy, and [paying them all at once](bugs/payday-overloads-a-gateway.md) was not. Leaving requests in TCP had seemed enough, but it only keeps repeats for later.
+
+## A near gateway that brings no quorum
+
+An independent tester (a model) gave a wallet one gateway nearby whose node had lost UDP, and a sound one 300 ms away. The wallet doubted the first and dialled the second, but after 500 ms
+it also dialled the first again, which won every time. Sends timed out. A gateway that was doubted in the last minute now waits for other dials to end. So a silent one can then cost 10 s, not half a second.
