@@ -227,7 +227,7 @@ fn three_liars_in_one_group_invent_money_and_the_audit_names_the_spend() {
 
 #[test]
 fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
-    let mut world = World::found(Plan { outputs: Purse::outputs(1), ..Plan::default() });
+    let mut world = World::found(Plan { nodes: 7, outputs: Purse::outputs(1), ..Plan::default() });
     world.settle();
     let (nodes, id) = (world.nodes(), world.add_client());
     let (client, [spend, rival]) = (world.client(id), [1, 2].map(|to| world.purse(0).pay(to).0));
