@@ -69,3 +69,10 @@ Holding 5,000 wallets was easy, and [paying them all at once](bugs/payday-overlo
 
 An independent tester (a model) gave a wallet one gateway nearby whose node had lost UDP, and a sound one 300 ms away. The wallet doubted the first and dialled the second, but after 500 ms
 it also dialled the first again, which won every time. Sends timed out. A gateway that was doubted in the last minute now waits for other dials to end. So a silent one can then cost 10 s, not half a second.
+
+## A wallet that choked on its own repeats
+
+The same tester had a wallet merge 1,000 coins through a gateway, which allows a connection 8 Mbit/s. UDP drops what a link cannot carry, but TCP queues it. So requests were repeated
+before they had left, and after 3 s the wallet took its own queue for a bad gateway, hung up, and sent everything again. Four syncs in a row failed. At 256 kbit/s a payout of 20 rows had paid none after 120 s.
+
+Requests now wait in the host for room on the connection, each at most once, and all their clocks start when they leave. That payout then took 16 s, against 19 by UDP on the same link, in one run each.

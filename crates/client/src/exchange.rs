@@ -342,11 +342,16 @@ impl Exchange {
             && !self.queue.is_crowded()
             && !self.client.is_network_busy()
         {
-            self.members.iter().for_each(|member| self.client.links().copy(member.call.id));
+            self.members.iter().for_each(|member| self.client.links().copy(now, member.call.id));
         }
         let is_in_vain = self.is_short()
             && now - self.started >= PROBE
             && self.client.holes().contains(&self.address);
+        // Its patience begins when its request has left.
+        let held = self.members.iter().filter_map(|it| self.client.links().held_until(it.call.id));
+        self.deadline = held
+            .min()
+            .map_or(self.deadline, |until| self.deadline.max(until + self.client.patience));
         if is_in_vain || now >= self.deadline {
             return Err(if matches!(Lane::of(&self.request), Lane::Read | Lane::Rationed) {
                 Error::Unavailable

@@ -143,7 +143,7 @@ impl Machine for Host {
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        self.client.links().poll_transmit()
+        self.client.links().poll_transmit(self.client.now())
     }
 
     fn commit(&mut self) -> Result<(), Fatal> {

@@ -44,6 +44,19 @@ struct Call {
     unserved_since: Option<Time>,
     is_answered: bool,
     wanted_since: Time,
+    /// When its message began to wait for room on the path. Until that has left, it is neither late nor repeated.
+    held_since: Option<Time>,
+    /// When the first such message left.
+    released_at: Option<Time>,
+}
+
+impl Call {
+    /// A wait in this host's own queue does not count while that moves.
+    fn unserved_since(&self, moved_at: Time) -> Option<Time> {
+        Some(
+            self.unserved_since? + self.held_since.map_or(Duration::ZERO, |since| moved_at - since),
+        )
+    }
 }
 
 pub(crate) struct Links {
@@ -54,7 +67,12 @@ pub(crate) struct Links {
     by_lane: [RoundTrip; Lane::COUNT],
     /// Large calls that were repeated and then answered, each with the time since its first send.
     echoes: HashMap<(u64, PublicKey), (Lane, Duration)>,
-    outbox: VecDeque<(Peer, Message)>,
+    /// Each with its call, if that is held.
+    outbox: VecDeque<(Peer, Message, Option<u64>)>,
+    /// How many bytes the path takes now, if it pushes back and does not drop.
+    pub room_bytes: Option<usize>,
+    /// When a message last found room.
+    moved_at: Time,
     random: ChaCha8Rng,
     pub strain: Strain,
     pub stats: Stats,
@@ -64,7 +82,21 @@ impl Links {
     pub fn new(random: ChaCha8Rng) -> Self {
         let (belief, calls, timers, by_node, by_lane, echoes, outbox, strain, stats) =
             Default::default();
-        Self { belief, calls, timers, by_node, by_lane, echoes, outbox, random, strain, stats }
+        let (room_bytes, moved_at) = Default::default();
+        Self {
+            belief,
+            calls,
+            timers,
+            by_node,
+            by_lane,
+            echoes,
+            outbox,
+            room_bytes,
+            moved_at,
+            random,
+            strain,
+            stats,
+        }
     }
 
     /// How long a request of this kind may take before something seems wrong.
@@ -100,6 +132,8 @@ impl Links {
             unserved_since: None,
             is_answered: false,
             wanted_since: wanted_since.unwrap_or(now),
+            held_since: None,
+            released_at: None,
         };
         self.calls.insert(id, call);
         self.send(now, id);
@@ -109,7 +143,7 @@ impl Links {
     /// Sends a request once, and expects no reply.
     pub fn tell(&mut self, peer: Peer, request: Request) {
         let message = Message::request(self.random.random(), GroupId::NONE, request);
-        self.outbox.push_back((peer, message));
+        self.outbox.push_back((peer, message, None));
         self.stats.requests += 1;
     }
 
@@ -129,6 +163,12 @@ impl Links {
     /// Whether the call's last send has had no reply.
     pub fn is_awaited(&self, id: u64) -> bool {
         self.calls.get(&id).is_some_and(|call| call.flight.is_some())
+    }
+
+    /// When the queue last moved, if the call's first send still waits there or has had to.
+    pub fn held_until(&self, id: u64) -> Option<Time> {
+        let call = self.calls.get(&id)?;
+        call.released_at.or(call.held_since.map(|_| self.moved_at))
     }
 
     /// Makes the call count as wanted from now on.
@@ -158,9 +198,9 @@ impl Links {
     }
 
     /// Sends a copy of a first send that has had no reply. That is no timeout, and no sign of strain.
-    pub fn copy(&mut self, id: u64) {
+    pub fn copy(&mut self, now: Time, id: u64) {
         if let Call { flight: Some((_, waited_ms)), sends: 1, .. } = *self.call(id) {
-            self.transmit(id, waited_ms, true);
+            self.transmit(now, id, waited_ms, true);
         }
     }
 
@@ -178,7 +218,9 @@ impl Links {
     /// The earliest time since which `count` members of one group have each left an open call unserved.
     pub fn unserved_since(&self, count: usize) -> Option<Time> {
         let open = self.calls.values().filter(|call| call.mailbox.is_some());
-        let mut waits = Vec::from_iter(open.filter_map(|call| Some((call.unserved_since?, call))));
+        let mut waits = Vec::from_iter(
+            open.filter_map(|call| Some((call.unserved_since(self.moved_at)?, call))),
+        );
         waits.sort_unstable_by_key(|(since, _)| *since);
         let mut groups = HashMap::<GroupId, BTreeSet<PublicKey>>::new();
         waits.into_iter().find_map(|(since, call)| {
@@ -261,13 +303,14 @@ impl Links {
     /// Resends what is due.
     pub fn advance(&mut self, now: Time) {
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
-            let &mut Call { peer, lane, flight, sends, .. } = self.call(id);
-            if let Some((sent_at, _)) = flight {
+            let &mut Call { peer, lane, flight, sends, held_since, .. } = self.call(id);
+            let is_held = held_since.is_some();
+            if let Some((sent_at, _)) = flight.filter(|_| !is_held) {
                 self.round_trip(peer.key, lane).time_out(sent_at, now);
             }
             if self.call(id).mailbox.is_none() {
                 self.forget(id);
-            } else if flight.is_some() && sends > 1 && !self.strain.may_resend(now) {
+            } else if is_held || flight.is_some() && sends > 1 && !self.strain.may_resend(now) {
                 self.wait(now, id);
             } else {
                 self.send(now, id);
@@ -280,11 +323,35 @@ impl Links {
     }
 
     pub fn has_output(&self) -> bool {
-        !self.outbox.is_empty()
+        !self.outbox.is_empty() && !self.lacks_room()
     }
 
-    pub fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        self.outbox.pop_front()
+    pub fn lacks_room(&self) -> bool {
+        !self.outbox.is_empty() && self.room_bytes == Some(0)
+    }
+
+    pub fn poll_transmit(&mut self, now: Time) -> Option<(Peer, Message)> {
+        loop {
+            let (peer, message, held) = self.outbox.pop_front_if(|_| self.room_bytes != Some(0))?;
+            if held.is_none_or(|id| self.release(now, id)) {
+                let bytes = || borsh::object_length(&message).unwrap_or(0);
+                self.room_bytes = self.room_bytes.map(|room| room.saturating_sub(bytes()));
+                self.moved_at = now;
+                return Some((peer, message));
+            }
+        }
+    }
+
+    /// Times a held call from now on. Returns false if it has been forgotten meanwhile.
+    fn release(&mut self, now: Time, id: u64) -> bool {
+        let Some(call) = self.calls.get_mut(&id) else { return false };
+        (call.unserved_since, call.held_since) = (call.unserved_since(now), None);
+        call.released_at.get_or_insert(now);
+        if let Some((sent_at, _)) = &mut call.flight {
+            *sent_at = now;
+            self.wait(now, id);
+        }
+        true
     }
 
     fn call(&mut self, id: u64) -> &mut Call {
@@ -318,16 +385,21 @@ impl Links {
         }
         call.unserved_since.get_or_insert(now);
         (call.flight, call.sends) = (Some((now, waited_ms)), call.sends.saturating_add(1));
-        self.transmit(id, waited_ms, is_repeat);
+        self.transmit(now, id, waited_ms, is_repeat);
         self.wait(now, id);
     }
 
-    fn transmit(&mut self, id: u64, waited_ms: u32, is_repeat: bool) {
+    fn transmit(&mut self, now: Time, id: u64, waited_ms: u32, is_repeat: bool) {
+        let held = self.room_bytes.map(|_| id);
         let (digest, call) = (self.belief.digest(), self.call(id));
+        if call.held_since.is_some() {
+            return;
+        }
+        call.held_since = held.map(|_| now);
         let (peer, group, body) = (call.peer, call.group, Request::clone(&call.request));
         // Only a member of a known group is worth hearing on this.
         let holes = (group != GroupId::NONE).then_some(digest);
-        self.outbox.push_back((peer, Message::Request { id, group, waited_ms, holes, body }));
+        self.outbox.push_back((peer, Message::Request { id, group, waited_ms, holes, body }, held));
         self.stats.requests += 1;
         self.stats.retransmissions += u64::from(is_repeat);
     }

@@ -32,6 +32,17 @@ impl Client {
         path.changed.notify_all();
     }
 
+    /// The path is a stream that takes about so many bytes now, or with `None` one that drops what it cannot carry.
+    /// Requests wait for room, and are timed only from when they leave. Otherwise the stream would fill with repeats.
+    pub fn set_room(&self, bytes: Option<usize>) {
+        self.links().room_bytes = bytes;
+    }
+
+    /// Whether requests wait for more.
+    pub fn lacks_room(&self) -> bool {
+        self.links().lacks_room()
+    }
+
     /// Ends at the next [`Self::change_path`].
     pub fn path_changed(&self) -> impl Future<Output = ()> + Unpin + use<> {
         self.shared.path.borrow().changed.notified()

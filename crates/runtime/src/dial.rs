@@ -18,7 +18,7 @@ use crate::{Waker, metered::Metered, names::MOST_ADDRESSES};
 const UNSENT_BYTES: usize = 1 << 20;
 /// The most that a gateway may send up to the end of its welcome.
 const HANDSHAKE_BYTES: usize = 64 * 1024;
-const BUFFER_BYTES: usize = 16 * 1024;
+pub(crate) const BUFFER_BYTES: usize = 16 * 1024;
 
 pub(crate) type DialError = Box<dyn Error + Send + Sync>;
 
@@ -72,6 +72,9 @@ fn open(
 ) -> Result<(Tunnel, Welcome), DialError> {
     let tcp = connect(url)?;
     tcp.set_nodelay(true)?;
+    // Requests then wait in the host, which knows that they have not left.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(BUFFER_BYTES as u32);
     tcp.set_read_timeout(Some(DIAL_PATIENCE))?;
     tcp.set_write_timeout(Some(DIAL_PATIENCE))?;
     drop(slot.upgrade().ok_or("it is no longer needed")?.set(tcp.try_clone()?));

@@ -105,8 +105,10 @@ impl Driver {
         work: impl FnOnce(&mut Self, &mut dyn Machine) -> T,
     ) -> T {
         let Some(mut pilot) = self.pilot.take() else { return work(self, host) };
+        host.client().set_room(self.socket.tunnels.room_bytes());
         // Ahead of the turn's own, so that a refusal is known before the turn waits.
         self.transmit(&mut Piloted { host, pilot: &mut pilot });
+        self.socket.tunnels.awaits_room = host.client().lacks_room();
         if self.statistics().send_failures > 0 && self.statistics().datagrams_sent == 0 {
             pilot.udp_refused(now());
         }

@@ -9,7 +9,7 @@ use tungstenite::{Error, Message};
 
 use crate::{
     Statistics, Waker,
-    dial::{Dial, Tunnel},
+    dial::{BUFFER_BYTES, Dial, Tunnel},
     metered::would_block,
     now,
 };
@@ -26,6 +26,8 @@ pub(crate) struct Tunnels {
     /// Bytes may wait above the kernel, where no poll sees them.
     pub has_unread: bool,
     has_unsent: bool,
+    /// The host has more to send.
+    pub awaits_room: bool,
 }
 
 impl Tunnels {
@@ -56,8 +58,14 @@ impl Tunnels {
         }
     }
 
+    /// What the gateway that is in use takes in one turn.
+    pub fn room_bytes(&self) -> Option<usize> {
+        self.open.as_ref().map(|_| if self.has_unsent { 0 } else { BUFFER_BYTES })
+    }
+
     pub fn source(&self) -> Option<PollFd<'_>> {
-        let room = if self.has_unsent { PollFlags::OUT } else { PollFlags::empty() };
+        let room =
+            if self.has_unsent || self.awaits_room { PollFlags::OUT } else { PollFlags::empty() };
         self.open.as_ref().map(|(_, tunnel)| PollFd::new(&tunnel.tcp, PollFlags::IN | room))
     }
 

@@ -230,3 +230,24 @@ fn wallets_spread_over_the_gateways() {
     }
     assert!(counts.len() == 3 && counts.values().all(|count| *count > 15), "{counts:?}");
 }
+
+#[test]
+fn requests_that_wait_for_a_slow_stream_are_not_repeated_and_only_a_still_one_is_left() {
+    for (room_bytes, is_left) in [(1, false), (0, true)] {
+        let mut rig = Rig::new(None, &[WORKS; 2], 0);
+        assert!(rig.ask().is_some());
+        let client = rig.host.client().with_patience(Duration::from_secs(600));
+        client.set_room(Some(0));
+        let before = rig.host.stats().retransmissions;
+        let mut calls = Vec::from_iter((0..7).cycle().take(2000).map(|number| {
+            let caller = client.clone();
+            client.spawn(async move { caller.call(peer(number), Request::Payout).await })
+        }));
+        for _ in 0..2100 {
+            client.set_room(Some(room_bytes));
+            rig.step();
+        }
+        assert_eq!((rig.dials > 1, rig.host.stats().retransmissions), (is_left, before));
+        assert!(is_left || calls.iter_mut().all(|it| it.try_take() == Some(Ok(Reply::Done))));
+    }
+}
