@@ -78,6 +78,11 @@ impl Flows {
         }
     }
 
+    /// Whether `peer` has lately asked or answered anything.
+    pub(super) fn is_heard(&self, now: Time, peer: &PublicKey) -> bool {
+        self.0.get(peer).is_some_and(|flow| now - flow.heard_at < LONGEST_LAG)
+    }
+
     /// The least pause before question `id` is repeated. A neighbour that is heard probably answers
     /// each repeat, into a full link. One that is dead or cut off costs nothing, so it is asked as often as before.
     pub(super) fn least_pause(&self, peer: &PublicKey, id: u64) -> Duration {

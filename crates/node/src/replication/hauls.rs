@@ -319,14 +319,17 @@ impl Hauls {
         let position = part.after.and_then(|key| cell.next_from(position_of(&key.address)));
         let size = shared.network.quorum().size();
         let group = shared.roster().nearest(position.unwrap_or(cell.first()), size);
-        let is_asked =
-            |key: &PublicKey| *key != shared.key && !shared.membership.is_silent(shared.now, key);
+        let is_silent = |key: &PublicKey| shared.membership.is_silent(shared.now, key);
+        // A full link loses or delays the pongs of all at once, and that must not end the copy.
+        let is_asked = |key: &PublicKey| {
+            *key != shared.key && (!is_silent(key) || shared.flows.is_heard(shared.now, key))
+        };
         let mut members = Vec::from_iter(group.iter().map(|seat| seat.key).filter(is_asked));
         members.shuffle(&mut shared.rng);
         // A slow source has more chunks under way, and so is given fewer.
         let source = *members.iter().min_by_key(|member| {
             let load = self.under_way.iter().filter(|(_, haul)| haul.source == **member).count();
-            (self.passed.contains(member), !part.agreeing.contains(member), load)
+            (is_silent(member), self.passed.contains(member), !part.agreeing.contains(member), load)
         })?;
         self.active_at = shared.now;
         if part.need != Need::Pressing {
@@ -334,7 +337,7 @@ impl Hauls {
             let each = if part.need == Need::Next { each / NEXT_IN_LINE_HASTE } else { each };
             // A late turn does not slow it down, and a pause saves nothing up.
             self.refill_at = (self.refill_at + each).max(shared.now + each / 2);
-        } else if members.len() + 1 >= size {
+        } else if members.iter().filter(|member| !is_silent(member)).count() + 1 >= size {
             // A group that is short of a second member cannot wait.
             self.schedule
                 .note_asked(shared.now, self.holdings.close.iter().map(|cell| cell.share()).sum());

@@ -142,7 +142,6 @@ fn a_comparison_of_ranges_does_not_flood_a_short_queue() {
 }
 
 #[test]
-#[should_panic(expected = "unfinished after 600s")] // Known bug: narrow-repair-takes-four-times-its-link
 fn a_copy_that_a_narrower_link_carries_in_minutes_ends_within_ten_behind_a_short_queue() {
     let width = Width { kbit_per_s: 500, queue: Duration::from_millis(100) };
     repair_behind(|_| true, width, Duration::from_secs(600));
@@ -150,7 +149,6 @@ fn a_copy_that_a_narrower_link_carries_in_minutes_ends_within_ten_behind_a_short
 
 /// A few bytes decide whether all is sent twice, so one speed alone shows little.
 #[test]
-#[should_panic(expected = "unfinished after 200s")] // Known bug: narrow-repair-takes-four-times-its-link
 fn a_copy_over_a_narrower_link_keeps_pace_behind_a_long_queue() {
     for kbit_per_s in 494..=506 {
         let width = Width { kbit_per_s, queue: Duration::from_secs(4) };
