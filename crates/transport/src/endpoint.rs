@@ -87,7 +87,10 @@ impl Control {
                     (control.challenge, control.urgent) = (Some(token), urgent);
                 }
                 Frame::Proof(token) => control.proof = Some(token),
-                Frame::Message(_) | Frame::Fragment(_) | Frame::Unknown { .. } => {}
+                Frame::Message(_)
+                | Frame::Fragment(_)
+                | Frame::Receipt(..)
+                | Frame::Unknown { .. } => {}
                 Frame::Aside(_) => return Err(ReceiveError::Malformed),
             }
         }
@@ -141,10 +144,19 @@ impl Endpoint {
             link.asked = None;
         }
         let rotation = || u64::from_le_bytes(self.identity.random());
+        let is_among_nodes = to.trusted && self.role == Role::Node;
+        let owed = std::mem::take(&mut link.owed_receipts);
         let write = |frames: &mut Vec<u8>| {
+            // The message may be the question that draws the repeat, so these go first.
+            for (id, message_bytes) in owed {
+                if let Some(held) = self.from_trusted.held((to.key, id, message_bytes)) {
+                    Frame::Receipt(id, held).write(frames);
+                }
+            }
             let start = frames.len();
-            let id = frame::write_message(message, rotation, frames);
-            if let Some(id) = id.filter(|_| to.trusted && self.role == Role::Node) {
+            let held = |id| self.spread.receipt(now_micros, to.key, id);
+            let id = frame::write_message(message, rotation, held, frames);
+            if let Some(id) = id.filter(|_| is_among_nodes) {
                 self.spread.delay(now_micros, to, id, frames, start);
             }
         };
@@ -257,10 +269,15 @@ impl Endpoint {
             match frame {
                 Frame::Message(message) => deliver(Delivery::Message(message)),
                 Frame::Fragment(fragment) => {
-                    if let Some(message) = reassembly.add(now_micros, sender, &fragment) {
+                    let whole = reassembly.add(now_micros, sender, &fragment);
+                    if trusted && self.role == Role::Node {
+                        link.hear_fragment((fragment.id, fragment.message_bytes), whole.is_some());
+                    }
+                    if let Some(message) = whole {
                         deliver(Delivery::Message(&message));
                     }
                 }
+                Frame::Receipt(id, held) => self.spread.hear_receipt(sender, id, held),
                 Frame::Challenge { .. }
                 | Frame::Proof(_)
                 | Frame::Aside(_)

@@ -45,6 +45,12 @@ pub const KEPT_MICROS: u64 = 4_000_000;
 /// The longest that an incomplete message waits for its next fragment: longer than callers' back-off.
 pub const REASSEMBLY_MICROS: u64 = 15_000_000;
 
+/// The most incomplete messages of one peer whose receipts wait for the next message to it. They fit one datagram.
+pub const RECEIPTS: usize = 16;
+
+/// What a receipt adds to a datagram.
+pub const RECEIPT_BYTES: usize = crate::frame::RECEIPT_BYTES;
+
 /// A node repeats a long message in bursts of this many datagrams, which any queue holds.
 pub const SPREAD_BURST_DATAGRAMS: usize = 4;
 

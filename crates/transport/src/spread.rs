@@ -1,13 +1,13 @@
-//! Sends a long message more slowly each time that it is repeated.
+//! Repeats a long message more slowly each time, and without the fragments that its receiver has.
 //!
 //! A message goes out in one burst, of which a short queue drops the end. Bursts that follow would
-//! fare no better, and would fill the link with fragments that the receiver has.
+//! fare no better.
 
 use std::collections::BTreeMap;
 
 use crate::{
     Remote,
-    frame::{self, MessageId},
+    frame::{self, Indices, MessageId},
     limits::{
         DATAGRAM_BYTES, LONGEST_SPREAD_MICROS, REASSEMBLY_MICROS, SPREAD_BURST_DATAGRAMS,
         SPREAD_BYTES, SPREAD_GAP_MICROS, SPREAD_MEMORY_BYTES,
@@ -26,8 +26,8 @@ pub fn spread_gap_micros(earlier: u32, datagrams: usize) -> u64 {
 }
 
 pub(crate) struct Spread {
-    /// How often each recent message has been sent.
-    sends: Pool<(PublicKey, MessageId), u32>,
+    /// How often each recent message has been sent, and what a receipt has named since.
+    sends: Pool<(PublicKey, MessageId), (u32, Indices)>,
     /// By when they are due, and then in the order in which they came.
     bursts: BTreeMap<(u64, u64), (Remote, Vec<u8>)>,
     serial: u64,
@@ -40,6 +40,19 @@ impl Spread {
         Self { sends: Pool::new(SPREAD_MEMORY_BYTES, REASSEMBLY_MICROS), bursts, serial, bytes }
     }
 
+    /// A receipt for a message that was not lately sent to `peer` is ignored.
+    pub fn hear_receipt(&mut self, peer: PublicKey, id: MessageId, held: Indices) {
+        if let Some((_, receipt)) = self.sends.get_mut(&(peer, id)) {
+            *receipt = held;
+        }
+    }
+
+    /// What the next send leaves out. A receipt serves for one only, as the peer may drop what it has.
+    pub fn receipt(&mut self, now_micros: u64, peer: PublicKey, id: MessageId) -> Indices {
+        self.sends.trim(now_micros);
+        self.sends.get_mut(&(peer, id)).map(|(_, held)| std::mem::take(held)).unwrap_or_default()
+    }
+
     /// Takes the message whose fragments lie in `frames` from `start` on, and leaves those that are to go at once.
     pub fn delay(
         &mut self,
@@ -50,8 +63,13 @@ impl Spread {
         start: usize,
     ) {
         self.sends.trim(now_micros);
-        let earlier = self.sends.take(&(to.key, id)).unwrap_or(0);
-        self.sends.put(now_micros, (to.key, id), earlier.saturating_add(1), 0);
+        let earlier = self.sends.take(&(to.key, id)).map_or(0, |(sends, _)| sends);
+        self.sends.put(
+            now_micros,
+            (to.key, id),
+            (earlier.saturating_add(1), Indices::default()),
+            0,
+        );
         let bytes = frames.len() - start;
         let gap_micros = spread_gap_micros(earlier, bytes.div_ceil(DATAGRAM_BYTES));
         if gap_micros == 0 || self.bytes + bytes > SPREAD_BYTES {

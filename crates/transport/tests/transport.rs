@@ -255,6 +255,70 @@ fn a_member_repeats_a_long_message_ever_more_slowly_and_holds_up_no_other() {
     assert_eq!(spans_ms, [0, 90, 180, 360, 720, 1350, 1350, 0]);
 }
 
+/// Two members, of which the second has lost every tenth datagram of `message`, and has asked again.
+fn after_a_receipt(message: &[u8]) -> (Host, Host) {
+    let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
+    for datagram in sender.datagrams_for(&receiver, message).chunks(10).flat_map(|ten| &ten[1..]) {
+        receiver.receive(sender.address, datagram).unwrap();
+    }
+    receiver.send(&sender, b"again");
+    assert_eq!(receiver.flush_to(&mut sender), 1);
+    (sender, receiver)
+}
+
+#[test]
+fn a_member_repeats_only_the_fragments_that_were_lost() {
+    for (bytes, lost) in [(2_000, 1), (44_000, 4), (MESSAGE_BYTES, 24)] {
+        let message = pattern(bytes);
+        let (mut sender, mut receiver) = after_a_receipt(&message);
+        sender.send(&receiver, &message);
+        assert_eq!(sender.flush_to(&mut receiver), lost);
+        assert_eq!(receiver.take(), [message]);
+    }
+}
+
+#[test]
+fn a_receipt_that_is_no_longer_true_costs_one_repeat_and_nobody_else_any() {
+    let message = pattern(44_000);
+    let (mut sender, _) = after_a_receipt(&message);
+    let restarted = Host { trusting: true, ..Host::new(2, 1, Role::Node, NETWORK) };
+    for (mut receiver, sends) in [(Host::member(3), 1), (restarted, 2)] {
+        for _ in 0..sends {
+            sender.send(&receiver, &message);
+            sender.flush_to(&mut receiver);
+        }
+        assert_eq!(receiver.take(), [&message[..]]);
+    }
+}
+
+#[test]
+fn receipts_are_few_and_are_sent_once_and_never_alone() {
+    let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
+    for bytes in 5_000..5_100 {
+        let datagrams = sender.datagrams_for(&receiver, &pattern(bytes));
+        receiver.receive(sender.address, &datagrams[0]).unwrap();
+    }
+    assert!(receiver.output().is_empty());
+    let [first, second] = [(); 2].map(|()| receiver.datagrams_for(&sender, b"hi").concat().len());
+    assert_eq!(first - second, RECEIPTS * RECEIPT_BYTES);
+}
+
+#[test]
+fn a_receipt_is_read_as_documented_and_refused_at_another_length() {
+    let (mut node, message) = (Host::member(2), pattern(10 * 1132));
+    let id = hash("thistle/transport/message", &message[..]);
+    let receipt = |length: u8| {
+        let body = [&id.0[..16], &[0xff, 0x01], &[0; 40]].concat();
+        sealed_in(5, &[&[7, length, 0], &body[..length.into()]].concat())
+    };
+    assert_eq!(node.datagrams_for(&Host::member(1), &message).len(), 10);
+    for length in [0, 16, 47, 49] {
+        assert_eq!(node.receive(address(1), &receipt(length)), Err(ReceiveError::Malformed));
+    }
+    assert_eq!(node.receive(address(1), &receipt(48)), Ok(()));
+    assert_eq!(node.datagrams_for(&Host::member(1), &message).len(), 1);
+}
+
 #[test]
 fn a_cold_client_gets_two_kilobytes_in_one_round_trip() {
     let (mut client, mut node) = after_a_request();
@@ -586,7 +650,7 @@ fn a_node_that_ignores_other_versions_seems_to_be_down() {
 
 #[test]
 fn a_frame_of_a_later_release_is_skipped_and_the_rest_counts() {
-    for kind in 7..=u8::MAX {
+    for kind in 8..=u8::MAX {
         let (mut node, frames) =
             (Host::member(2), [1, 1, 0, b'a', kind, 2, 0, 0, 1, 1, 1, 0, b'b']);
         assert_eq!(node.receive(address(1), &sealed_in(5, &frames)), Ok(()));
@@ -598,7 +662,7 @@ fn a_frame_of_a_later_release_is_skipped_and_the_rest_counts() {
 fn a_full_datagram_has_room_for_a_later_frame_of_eight_bytes() {
     let [low, high] = (SINGLE_MESSAGE_BYTES as u16).to_le_bytes();
     let message = pattern(SINGLE_MESSAGE_BYTES);
-    let frames = [&[7, 8, 0][..], &[9; 8], &[1, low, high], &message].concat();
+    let frames = [&[8, 8, 0][..], &[9; 8], &[1, low, high], &message].concat();
     let mut node = Host::member(2);
     assert_eq!(node.receive(address(1), &sealed_in(5, &frames)), Ok(()));
     assert_eq!(node.take(), [message]);
