@@ -20,4 +20,4 @@ With the least window of 4 and still three tries for a source, the script took 4
 **Cost.** A source that withholds a chunk is given up after about 6 s instead of 2. Behind 2 Mbit/s and a short queue a real copy is no slower: 322 s for 317 s with 250 ms, and 512 s for 572 s with 100 ms.
 At 10% loss a copy still goes at only about 130 KB/s, so a longer history would miss the 10 minutes. Asking for the missing fragments alone would cure that, but needs a new frame on the wire.
 
-[A narrower link with a short queue](narrow-repair-takes-four-times-its-link.md) misses them too, with and without this fix.
+[A narrower link with a short queue](narrow-repair-takes-four-times-its-link.md) missed them too, with and without this fix. Its own fix added that frame, which gains only about 15% at 10% loss.
