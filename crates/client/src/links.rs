@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{GroupId, Peer};
-use thistle_protocol::pace::{LARGE_BYTES, LONGEST_TIMEOUT, RoundTrip};
+use thistle_protocol::pace::{LARGE_BYTES, LATE, LONGEST_TIMEOUT, RoundTrip};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
 use crate::Stats;
@@ -73,6 +73,7 @@ pub(crate) struct Links {
     pub room_bytes: Option<usize>,
     /// When a message last found room.
     moved_at: Time,
+    pub held_up_at: Time,
     random: ChaCha8Rng,
     pub strain: Strain,
     pub stats: Stats,
@@ -82,7 +83,7 @@ impl Links {
     pub fn new(random: ChaCha8Rng) -> Self {
         let (belief, calls, timers, by_node, by_lane, echoes, outbox, strain, stats) =
             Default::default();
-        let (room_bytes, moved_at) = Default::default();
+        let (room_bytes, moved_at, held_up_at) = Default::default();
         Self {
             belief,
             calls,
@@ -93,6 +94,7 @@ impl Links {
             outbox,
             room_bytes,
             moved_at,
+            held_up_at,
             random,
             strain,
             stats,
@@ -345,6 +347,9 @@ impl Links {
     /// Times a held call from now on. Returns false if it has been forgotten meanwhile.
     fn release(&mut self, now: Time, id: u64) -> bool {
         let Some(call) = self.calls.get_mut(&id) else { return false };
+        if call.released_at.is_none() && call.held_since.is_some_and(|since| now - since > LATE) {
+            self.held_up_at = now;
+        }
         (call.unserved_since, call.held_since) = (call.unserved_since(now), None);
         call.released_at.get_or_insert(now);
         if let Some((sent_at, _)) = &mut call.flight {

@@ -38,6 +38,11 @@ impl Client {
         self.links().room_bytes = bytes;
     }
 
+    /// When a new request last left that had waited long for room.
+    pub fn last_held_up(&self) -> Time {
+        self.links().held_up_at
+    }
+
     /// Whether requests wait for more.
     pub fn lacks_room(&self) -> bool {
         self.links().lacks_room()

@@ -132,7 +132,10 @@ impl Run<'_> {
                     Part::Wanted(..) | Part::Asked(_) => {}
                 }
             }
-            for part in left.iter_mut().take(LOOK_AHEAD) {
+            // A page's links push later parts out of sight, and those still take memory.
+            let beyond = left.iter().skip(LOOK_AHEAD).filter(|it| !matches!(it, Part::Wanted(..)));
+            let sight = LOOK_AHEAD.saturating_sub(beyond.count()).max(LOOK_AHEAD / 2);
+            for part in left.iter_mut().take(sight) {
                 let Part::Wanted(kind, name, bytes) = *part else { continue };
                 let keys = &self.shared.keys;
                 let Some(fetch) = self.fetcher.try_fetch(client, keys, name, bytes) else { break };

@@ -148,7 +148,11 @@ impl Wallet {
     ) -> Result<(), WalletError> {
         while let lowest @ 1.. = left()? {
             let progress = self.until(|| Ok(left()? < lowest));
-            if self.client().timeout(STALL, progress).await.transpose()?.is_none() {
+            let (client, start) = (self.client(), self.now());
+            // Work that shares a slow connection all ends together.
+            if client.timeout(STALL, progress).await.transpose()?.is_none()
+                && client.last_held_up() <= start
+            {
                 break;
             }
         }

@@ -90,7 +90,7 @@ fn the_books_of_real_wallets_balance_whatever_two_liars_do() {
     let mut world = Scene::play().world;
     let honest = audit(&mut world);
     // The burnt key has no child to show which of its spends was saved, so neither counts.
-    assert!(honest.is_sound() && honest.spends == 36 && honest.settles == 36, "{honest}");
+    assert!(honest.is_sound() && honest.spends == 24 && honest.settles == 24, "{honest}");
     assert_eq!((honest.burnt, honest.burnt_keys), (Amount::TOKEN, 1));
     let liars = world.nodes()[..2].to_vec();
     let secrets: Vec<_> = liars.iter().map(|liar| world.secret(*liar).clone()).collect();

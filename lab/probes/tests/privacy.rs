@@ -98,7 +98,7 @@ fn no_message_or_stored_record_holds_a_wallets_keys_address_memo_or_payment_id()
 
 #[test]
 fn no_one_time_key_repeats_and_no_note_points_to_a_spend_or_to_another_note() {
-    let scene = Scene::play();
+    let scene = Scene::play_with_change();
     let transactions = transactions(&scene);
     let outputs = transactions
         .values()
