@@ -1,6 +1,6 @@
 # A node that lags can believe in a group with too many liars
 
-This is fixed for a node that lags. For facts that are made at the same time it is a limit.
+This is fixed for a node that lags, and for a first roster. For facts that are made at the same time it is a limit.
 
 **Found by** the simulator, as seeds 2047738 and 1026428. They were [answered by widening the premise](../exact-oracle.md#the-oracle).
 
@@ -58,7 +58,16 @@ rose from 494 ms to 1,220. Hurrying the polls that requests wait for was a wrong
 **Cost.** 4 bytes for each signature and each fact in a bulletin. A fact that does not fit takes a round trip with one group, and with its jury if it is near. One lying juror can make its facts fit nowhere.
 A node that knows no group with 3 holders can no longer cross a gap in the chain of certificates, and needs its seeds. Traffic at full size has not been measured again.
 
-**Not covered.** A first roster is fetched in pages, each on 3 equal digests. Two lying seeds and a stale one can make some pages older than others, and a group on the border of two then mixes their ages.
+**A first roster** is fetched in pages, each on 3 equal digests. Two lying seeds and a stale one could make some pages older than others, and a group on the border of two then mixed their ages.
+
+| Idea | Result |
+|---|---|
+| Confirm the whole sum, or name one version in each page | Not built. At full scale a fact comes every second or two, and a fetch takes longer. Seeds would have to keep old versions, and 3 would have to share one. |
+| End each page at a scope's border | Not built. A scope can have any number of idle seats, so a page would have no bound. |
+| Ask the seeds for the members of each scope that lies on several pages, and fetch only those again that 3 deny | Chosen. It uses the polls' message, and costs one round trip for a roster of 128 facts or more. |
+
+In one run of `bootstrap_with_two_seeds_down_while_the_roster_changes`, a roster of 40,000 that changed 10 times a second took 4.2 s of simulated time, and 5.6 s at 5% loss.
+While a seed stays stale, two liars who win every race can keep a scope of several pages from passing. The newcomer then waits.
 
 **Tests.** `crates/membership/src/tests/false_order.rs`, and the simulator's `chosen-facts` with the mutants `any-surroundings-fit`, `liars-confirm-members` and `few-expect-members`.
 `liars_that_meet_in_one_order_of_two_concurrent_facts_can_save_a_second_spend`, in `crates/handover/tests/handover/excuses.rs`, pins the limit.

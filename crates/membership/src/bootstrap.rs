@@ -1,4 +1,5 @@
 //! Fetches a first roster: the current facts, in [`crate::pages`] on whose digests the contacts agree.
+//! It counts once the [`crate::seams`] between those have been checked.
 //!
 //! The pages themselves come from *helpers*: members found on earlier pages, whom nobody need trust.
 //! Joins and the roster both grow with the fleet, so the seeds' traffic would grow with its square.
@@ -7,15 +8,18 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use thistle_crypto::Hash;
-use thistle_overlay::{Peer, Position, Prefix};
+use thistle_overlay::{Peer, Position, Prefix, Roster};
 use thistle_protocol::Time;
+use thistle_protocol::pace::Retry;
 use thistle_store::StoreError;
 
 use crate::Departed;
 use crate::context::Context;
 use crate::fact::Fact;
 use crate::message::{Extent, Span};
-use crate::pages::{Lane, MAX_LANES, Page, Source};
+use crate::pages::{FIRST_RETRY, Lane, MAX_LANES, Page, Source};
+use crate::polls::Agreement;
+use crate::seams::Seams;
 
 /// So many helpers may fail before any has helped. Then the contacts send all.
 const FIRST_CREDIT: i32 = 2;
@@ -24,6 +28,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Bootstrap {
     lanes: Vec<Lane>,
+    seams: Seams,
     /// The highest of any page.
     cutoff: u16,
     resident: Vec<Fact>,
@@ -42,6 +47,7 @@ impl Bootstrap {
 
     fn open(&mut self, context: &mut Context, span: Span, source: Source) {
         let (lists, wanted) = (context.contacts.clone(), (Extent::Current, span));
+        self.seams.add_around(span);
         self.lanes.push(Lane::open(context, &lists, wanted, source, LONGEST_RETRY));
     }
 
@@ -69,10 +75,44 @@ impl Bootstrap {
             let is_resident = fact.seat.stage.is_live() || fact.seat.stage.date() > 0;
             if is_resident { &mut self.resident } else { &mut self.undated }.push(fact);
         }
-        self.lanes.is_empty().then(|| {
-            self.resident.append(&mut self.undated);
-            Page { cutoff: self.cutoff, facts: std::mem::take(&mut self.resident) }
-        })
+        if self.lanes.is_empty() {
+            self.check_seams(context);
+        }
+        (self.lanes.is_empty() && !self.seams.is_checking()).then(|| self.take())
+    }
+
+    fn check_seams(&mut self, context: &mut Context) {
+        let members = self.resident.iter().map(|fact| fact.seat).filter(|it| it.stage.is_live());
+        let roster = Roster::new(context.quorum(), members);
+        let retry = Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY);
+        let unchecked = self.seams.check(context, &roster, retry);
+        self.fetch_again(context, unchecked);
+    }
+
+    /// Takes a contact's answers about the seams, and returns what [`Self::receive`] does.
+    pub fn hear(
+        &mut self,
+        context: &Context,
+        from: Peer,
+        answers: &[(u64, Agreement)],
+    ) -> Option<Page> {
+        self.seams.hear(context, from, answers).then(|| self.take())
+    }
+
+    fn take(&mut self) -> Page {
+        self.resident.append(&mut self.undated);
+        Page { cutoff: self.cutoff, facts: std::mem::take(&mut self.resident) }
+    }
+
+    /// Those that find no lane will fail the next check too.
+    fn fetch_again(&mut self, context: &mut Context, scopes: Vec<Prefix>) {
+        for scope in scopes.into_iter().take(MAX_LANES) {
+            self.seams.stop();
+            for facts in [&mut self.resident, &mut self.undated] {
+                facts.retain(|fact| !scope.contains(fact.position()));
+            }
+            self.open(context, scope.into(), Source::AllListed);
+        }
     }
 
     /// Moves the undated idle seats so far to the disk, if they are more than a node keeps in memory.
@@ -108,9 +148,11 @@ impl Bootstrap {
                 lane.ask(context, &context.contacts.clone(), None);
             }
         }
+        let failed = self.seams.advance(context);
+        self.fetch_again(context, failed);
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.lanes.iter().map(|lane| lane.retry.due).min()
+        self.lanes.iter().map(|lane| lane.retry.due).chain(self.seams.next_deadline()).min()
     }
 }

@@ -44,6 +44,7 @@ mod proof;
 mod provenance;
 mod references;
 mod retention;
+mod seams;
 mod seeking;
 mod sightings;
 mod solitude;

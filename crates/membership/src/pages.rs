@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_overlay::{Peer, Position};
 use thistle_protocol::pace::Retry;
@@ -20,7 +20,7 @@ use crate::message::{Extent, Message, Span};
 
 /// How many pages are fetched at once. 40,000 facts then take about 30 round trips.
 pub const MAX_LANES: usize = 16;
-const FIRST_RETRY: Duration = Duration::from_millis(400);
+pub const FIRST_RETRY: Duration = Duration::from_millis(400);
 
 /// A page with fewer is the last of its span. That is 7.5 KB, and twice as much for facts that seldom change.
 fn page_facts(extent: Extent) -> usize {
@@ -44,6 +44,15 @@ pub fn page(book: &Book, id: u64, extent: Extent, span: Span, with_facts: bool) 
     let facts = book.page(extent, span, page_facts(extent));
     let digest = page_digest(span, cutoff, &facts);
     Some(Message::Page { id, cutoff, digest, facts: with_facts.then_some(facts) })
+}
+
+/// In a random order: two lists may have one key at two addresses, and the transport tries only the last.
+pub fn everyone(lists: &[Vec<Peer>], random: &mut impl Rng) -> Vec<Peer> {
+    let mut peers = lists.concat();
+    peers.sort_unstable();
+    peers.dedup();
+    peers.shuffle(random);
+    peers
 }
 
 /// Who is first asked for a page.
@@ -106,12 +115,7 @@ impl Lane {
 
     /// Asks everyone listed for the digest, and `provider`, or else all of them, for the page.
     pub fn ask(&mut self, context: &mut Context, lists: &[Vec<Peer>], provider: Option<PublicKey>) {
-        let mut peers = lists.concat();
-        peers.sort_unstable();
-        peers.dedup();
-        // Two lists may have one key at two addresses, and the transport tries only the last.
-        peers.shuffle(&mut context.random);
-        for peer in peers {
+        for peer in everyone(lists, &mut context.random) {
             self.ask_one(context, peer, provider.is_none_or(|key| key == peer.key));
         }
     }

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use thistle_crypto::{PublicKey, hash};
-use thistle_overlay::{Peer, Position, Prefix, Seat};
+use thistle_overlay::{Peer, Position, Prefix, Roster, Seat};
 use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
 
@@ -75,6 +75,12 @@ impl Question {
         let cutoff = unproven.map(|it| it.fact.seat.stage.date().saturating_add(1)).max();
         let members = digest(id, context.pending.members(context.book.roster(), scope))?;
         Some(Self { id, scope, members, cutoff: cutoff.unwrap_or(0) })
+    }
+
+    /// Asks for the members that `roster` has, unless they are too many.
+    pub(crate) fn about(id: u64, roster: &Roster, scope: Prefix) -> Option<Self> {
+        let members = digest(id, roster.live_under(scope).iter().copied())?;
+        Some(Self { id, scope, members, cutoff: 0 })
     }
 
     /// Whether this node would ask just the same now.

@@ -69,6 +69,11 @@ impl Membership {
                     bootstrap.shelve(departed)?;
                 }
             }
+            (Message::Members(answers), Some(bootstrap)) => {
+                if let Some(roster) = bootstrap.hear(context, from, &answers) {
+                    self.take_first_roster(roster, store)?;
+                }
+            }
             (_, Some(_)) => {}
             (message, None) => self.route(from, message),
         }

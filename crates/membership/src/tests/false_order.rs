@@ -1,15 +1,17 @@
 //! True facts that reach a node in another order than they were made in.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use thistle_overlay::{Cell, Position, Roster, Seat, cells};
 
 use super::fleet::Fleet;
 use super::wire::seconds;
+use crate::book::Book;
 use crate::fact::Fact;
 use crate::message::Message;
+use crate::pages::page;
 use crate::polls::Agreement;
 
 const SLEEPER: usize = 39;
@@ -156,5 +158,42 @@ fn rosters_that_a_power_cut_left_with_different_facts_are_merged() {
         fleet.filter = None;
         (0..8).for_each(|number| fleet.start(number));
         fleet.run_until(seconds(30), |it| it.agrees() && it.roster().live().len() == 10);
+    }
+}
+
+/// Seed 2 misses two departures, one on either side of the first page's end. Seeds 0 and 1 back its later
+/// pages, which beat the other seeds', and agree to any members.
+#[test]
+fn a_first_roster_whose_pages_differ_in_age_has_no_group_that_never_was() {
+    for seed in 1..=4 {
+        let mut fleet = Fleet::found_patient(160, seed);
+        let (newcomer, mut real) = (fleet.add(), groups(fleet.roster()));
+        let stale = Book::load(&fleet.nodes[2].disk, fleet.network.quorum()).unwrap();
+        fleet.cut(|_, to| to == 2);
+        for leaver in fleet.numbers_of(&fleet.roster().live()[127..129]).into_iter().rev() {
+            fleet.act(leaver, |node, now| node.retire(now));
+            fleet.run_for(seconds(1));
+            assert!(!fleet.seat(leaver).stage.is_live());
+            real.extend(groups(fleet.roster()));
+        }
+        let mut stale_pages = BTreeMap::new();
+        fleet.filter = Some(Box::new(move |from, to, message| match message {
+            _ if to == 2 && from != newcomer => None,
+            Message::Fetch { id, extent, span, with_facts } if span.first.0 > 0 => {
+                stale_pages.insert((to, id), page(&stale, id, extent, span, with_facts));
+                Some(message)
+            }
+            Message::Page { id, .. } if from != 2 => match stale_pages.get(&(from, id)) {
+                Some(page) => page.clone().filter(|_| from < 2),
+                None => Some(message),
+            },
+            Message::Members(answers) if from < 2 => {
+                Some(Message::Members(answers.iter().map(|it| (it.0, Agreement::Has)).collect()))
+            }
+            _ => Some(message),
+        }));
+        fleet.start(newcomer);
+        fleet.run_until(seconds(5), |it| !it.node(newcomer).roster().live().is_empty());
+        assert!(groups(fleet.node(newcomer).roster()).is_subset(&real), "seed {seed}");
     }
 }
