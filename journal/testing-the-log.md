@@ -91,7 +91,17 @@ The third had three possible fixes:
 | Log each note that is still in the inbox and already settled | Built too. That release cleared a note only after archiving it, so any copy can tell. A sync now imports before it settles. |
 
 If a sale of 0.5.0 is taken for an old one all the same, its own `received` event completes the invoice, and no shop delivers twice on that id.
-A sale is missed only if the first copy to import lacks the store, and a stalled cell also hides the note or its key.
+
+That still missed a sale if the first copy to import lacked the store, and a stalled cell hid the note, its key or the page with its terms. A test showed each.
+
+| Option | Result |
+|---|---|
+| End no import beside such a cell | Not built. The wallet could not pay. |
+| Take a note with a hidden key for a sale | Not built. Anyone can write a note, so an invoice could complete unpaid. |
+| Log what was hidden, hold back the invoices that it bears on, and look again | Built. A payment that is collected meanwhile would look like a sale, so it is first logged as unsold. |
+
+Beside a gap, a note whose terms are unknown is logged too, and counts only if they prove to be those of 0.3.0.
+The cost: while an inbox that was stalled at the import stays so, no open invoice of 0.3.0 completes.
 
 ## Left open
 

@@ -118,7 +118,8 @@ impl<'a> Copier<'a> {
             self.ask(|books| books.bookmark()).await?.shared_with(wallet.bookmark()?);
         let mut at = Copied { last_entry, last_attachment, ..Copied::default() };
         let mut first_unnamed = u64::MAX;
-        let mut old_gaps = wallet.old_gaps()?;
+        let count_hidden = || Ok::<_, WalletError>(wallet.old_gaps()? + wallet.hidden_sales()?);
+        let mut hidden = count_hidden()?;
         // Payments for invoices that another copy may have made since the last reading. No other waits for them.
         let mut unbilled = VecDeque::<Entry>::new();
         loop {
@@ -151,7 +152,7 @@ impl<'a> Copier<'a> {
             let last_entry = unbilled.front().map_or(at.last_entry, |first| first.sequence - 1);
             if !steps.is_empty() {
                 // The next run looks again at whatever an old page or a lost plan may yet tell more of.
-                let (last_entry, last_attachment) = match old_gaps {
+                let (last_entry, last_attachment) = match hidden {
                     0 => (last_entry.min(first_unnamed - 1), at.last_attachment),
                     _ => (0, 0),
                 };
@@ -167,7 +168,7 @@ impl<'a> Copier<'a> {
 
             // News of an invoice's past may free events that wait, and an old page may name a payee.
             let is_mark = |it: &Attachment| it.name.starts_with(COMPLETED_PREFIX);
-            if mem::replace(&mut old_gaps, wallet.old_gaps()?) > old_gaps {
+            if mem::replace(&mut hidden, count_hidden()?) > hidden {
                 (at, unbilled) = Default::default();
             } else if at.holds_back && attachments.iter().any(is_mark) {
                 (at.last_entry, at.holds_back, unbilled) = Default::default();

@@ -68,8 +68,22 @@ impl Wallet {
         let inboxes = self.inboxes(address_number);
         let first = self.list_inbox(inboxes.first(), inboxes.places[0], &is_known);
         let (first, spare) = join(first, self.list_spare(address_number, &is_known)).await;
+        let first = first.map(Option::unwrap_or_default);
         let result = first.as_ref().and(spare.as_ref()).map(drop).map_err(Clone::clone);
         (first.into_iter().chain(spare).flatten().collect(), result)
+    }
+
+    /// All notes that can be listed, and whether that is so of both inboxes. It is for a caller that clears none.
+    pub(crate) async fn list_all_notes(
+        &self,
+        address_number: u32,
+    ) -> Result<(Vec<Note>, bool), WalletError> {
+        let inboxes = self.inboxes(address_number);
+        let list = |inbox, at: usize| self.list_inbox(inbox, inboxes.places[at], |_| false);
+        let (first, spare) = join(list(inboxes.first(), 0), list(inboxes.spare(), 1)).await;
+        let lists = [first?, spare?];
+        let is_whole = lists.iter().all(Option::is_some);
+        Ok((lists.into_iter().flatten().flatten().collect(), is_whole))
     }
 
     pub(crate) async fn list_spare(
@@ -79,21 +93,23 @@ impl Wallet {
     ) -> Result<Vec<Note>, WalletError> {
         let inboxes = self.inboxes(address_number);
         let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], is_known).await?;
+        let notes = notes.unwrap_or_default();
         notes.iter().for_each(|note| self.0.spare_notes.add(address_number, note));
         Ok(notes)
     }
 
+    /// `None` if it is in a stalled cell.
     async fn list_inbox(
         &self,
         inbox: Access<'_>,
         place: Address,
         is_known: impl Fn(NoteId) -> bool,
-    ) -> Result<Vec<Note>, WalletError> {
+    ) -> Result<Option<Vec<Note>>, WalletError> {
         let client = self.client();
         match self.unless_stalled(|| place, client.list_except(inbox, is_known)).await {
-            Some(listed) if !self.is_stalled(&place) => Ok(listed?),
+            Some(listed) if !self.is_stalled(&place) => Ok(Some(listed?)),
             // The books must know of the hole, or its end would raise no doubt.
-            _ => self.heed_holes().map(|()| Vec::new()),
+            _ => self.heed_holes().map(|()| None),
         }
     }
 

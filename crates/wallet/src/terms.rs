@@ -77,7 +77,7 @@ pub enum Past {
     Open,
     /// They completed it, and its event must keep that id.
     Completed(Completion),
-    /// An old page that may tell has yet to be read.
+    /// An old page or note that may tell has yet to be read.
     Unknown,
 }
 
@@ -123,7 +123,12 @@ impl Wallet {
         Ok(match (self.old_lines(memo)?, attachment) {
             (None, _) => Past::Unknown,
             (Some(_), None) => Past::Open,
-            (Some(lines), Some(attachment)) => completion_by(&attachment, &lines)?,
+            (Some(lines), Some(attachment)) => match completion_by(&attachment, &lines)? {
+                Past::Open if self.read(|books| Ok(books.may_hide_sale(&attachment)))? => {
+                    Past::Unknown
+                }
+                past => past,
+            },
         })
     }
 

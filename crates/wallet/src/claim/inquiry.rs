@@ -160,7 +160,13 @@ impl Inquiry<'_> {
             {
                 Finding::Stalled { is_paid: true, may_be_final: false }
             }
-            Settles::Saved if !is_hidden && self.may_collect() => self.write(collection).await?,
+            Settles::Saved if !is_hidden && self.may_collect() => {
+                match Box::pin(wallet.mark_unsold(self.received)).await {
+                    Ok(()) => self.write(collection).await?,
+                    Err(WalletError::Unavailable) => Finding::Unknown,
+                    Err(error) => return Err(error),
+                }
+            }
             Settles::Saved if !is_hidden => Finding::Paid,
             settles => self.judge(settles),
         })

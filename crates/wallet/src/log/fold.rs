@@ -97,6 +97,9 @@ impl Wallet {
     pub(crate) fn fold_income(&self, income: &Income) -> Result<(), WalletError> {
         let key = self.credit_income(income)?;
         self.write(|books| books.forget_kept_note(&key))?;
+        if income.may_be_old() && self.hidden_sales()? > 0 {
+            self.write(|books| books.log_collected(&income.arrival(self.view_keys()).posting()))?;
+        }
         self.change(|books| books.log_income(&key))
     }
 

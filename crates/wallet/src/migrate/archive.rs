@@ -42,7 +42,8 @@ impl Wallet {
             }
         }
         self.keep_hidden_facts().await?;
-        self.read_reopened_places().await
+        self.read_reopened_places().await?;
+        self.find_reopened_sales().await
     }
 
     /// Where this copy's reading goes on.
@@ -106,10 +107,10 @@ impl Wallet {
 
     /// Enters the last places' `records`, and that there are no more.
     async fn end_import(&self, mut records: Vec<Record>) -> Result<(), WalletError> {
-        if records.iter().any(Record::bills) {
+        if records.iter().any(Record::may_bill) {
             self.enter_old(mem::take(&mut records)).await?;
         }
-        if self.read(Books::has_invoices_of_0_3_0)? {
+        if self.read(Books::may_have_invoices_of_0_3_0)? {
             self.enter_old(records).await?;
             records = self.unpaged_sales().await?;
         }

@@ -7,6 +7,7 @@ use thistle_money::{
     Amount, Coin, NOTE_BYTES, NetworkId, Note, OneTimeKey, Output, Source, Steering, WalletKeys,
 };
 
+use super::hidden_sales::Hidden;
 use super::intents::Certainty;
 use super::invoices::Summary;
 use super::keepsakes::Keepsake;
@@ -211,4 +212,9 @@ fn the_importers_records_keep_their_encodings() {
     assert_eq!(borsh::to_vec(&Keepsake::Terms("a".into())).unwrap(), [5, 1, 0, 0, 0, b'a']);
     let sale = Keepsake::Sale { rank: 2, posting: arrival().posting() };
     assert_eq!(pin(&sale), pin(&(6_u8, 2_u64, arrival().posting())));
+    let key = arrival().output.key;
+    let searched = [Hidden::Notes, Hidden::Keys([(key, "a".into())].into())]
+        .map(|hidden| Record::Searched { address_number: 3, hidden });
+    assert_eq!(pin(&searched), pin(&((12_u8, 3_u32, 0_u8), (12_u8, 3_u32, 1_u8, 1_u32, key, "a"))));
+    assert_eq!(pin(&Record::Unsold(key)), pin(&(13_u8, key)));
 }

@@ -12,6 +12,7 @@ use thistle_money::{Amount, OneTimeKey, ViewKeys};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use super::page::Item;
+use super::sales::is_invoice_of_0_3_0;
 use crate::books::Books;
 use crate::history::Posting;
 use crate::{INVOICE_PREFIX, Wallet, WalletError};
@@ -20,6 +21,9 @@ use crate::{INVOICE_PREFIX, Wallet, WalletError};
 const LINES: Table = Table(90);
 /// A hidden place to its summary.
 const SUMMARIES: Table = Table(91);
+/// Stand for the places of payments that no page has.
+const SALES: [u8; 8] = (u64::MAX - 1).to_be_bytes();
+const KEPT: [u8; 8] = u64::MAX.to_be_bytes();
 
 /// What a page of a release before 0.5.0 says of an invoice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -97,11 +101,19 @@ impl Books {
         self.store.save(LINES, &prefix_of(name), &OldLine::Terms);
     }
 
+    pub(super) fn index_kept_payment(&mut self, rank: u64, posting: &Posting) {
+        self.index_payment(KEPT, rank, posting);
+    }
+
+    /// It counts only if the terms are those of 0.3.0, which a gap may yet hide.
+    pub(super) fn index_sale(&mut self, rank: u64, posting: &Posting) {
+        self.index_payment(SALES, rank, posting);
+    }
+
     /// Those of one invoice count in the order of their ranks.
-    pub(super) fn index_kept_payment(&mut self, rank: u64, Posting { output, memo, .. }: &Posting) {
+    fn index_payment(&mut self, place: [u8; 8], rank: u64, Posting { output, memo, .. }: &Posting) {
         if memo.starts_with(INVOICE_PREFIX) {
-            let (last, rank) = (u64::MAX.to_be_bytes(), rank.to_be_bytes());
-            let key = [&prefix_of(memo)[..], &last, &rank, &output.key.0.0].concat();
+            let key = [&prefix_of(memo)[..], &place, &rank.to_be_bytes(), &output.key.0.0].concat();
             self.store.save(
                 LINES,
                 &key,
@@ -119,11 +131,15 @@ impl Books {
             if !key.starts_with(&prefix) {
                 return ControlFlow::Break(());
             }
-            found.push(decode::<OldLine>(LINES, value));
+            let is_sale = key[prefix.len()..].starts_with(&SALES);
+            found.push((is_sale, decode::<OldLine>(LINES, value)));
             ControlFlow::Continue(())
         })?;
-        let (mut lines, mut seen) =
-            (found.into_iter().collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
+        if !found.is_empty() && !self.attachment(name)?.is_some_and(|it| is_invoice_of_0_3_0(&it)) {
+            found.retain(|(is_sale, _)| !is_sale);
+        }
+        let mut lines = found.into_iter().map(|(_, line)| line).collect::<Result<Vec<_>, _>>()?;
+        let mut seen = BTreeSet::new();
         lines.retain(|line| seen.insert(*line));
         // A watch-only store may have the terms from a page that is now hidden.
         let is_named = !lines.is_empty()

@@ -163,9 +163,11 @@ impl Wallet {
             Keepsake::LostPlan(transaction) => self.write(|it| it.log_lost_plan(&transaction)),
             Keepsake::Terms(name) => self.change(|books| books.index_kept_terms(&name)),
             // The copy that ended the import first may have settled it since.
-            Keepsake::Sale { .. } if self.read(|books| Ok(books.import.logged.is_done))? => Ok(()),
+            Keepsake::Sale { posting, .. } if self.read(|it| Ok(it.import.logged.is_done))? => {
+                self.write(|books| books.log_collected(&posting))
+            }
             Keepsake::Sale { rank, posting } => {
-                self.change(|books| books.index_kept_payment(rank, &posting))
+                self.change(|books| books.index_sale(rank, &posting))
             }
         }
     }

@@ -19,6 +19,7 @@
 //! letters      notes that were archived in place of being posted
 //! invoices     the order in which old pages have an invoice's terms and payments
 //! sales        payments that completed an invoice before any page had them
+//! hidden_sales those of them that a stalled cell may hide
 //! ```
 //!
 //! A watch-only copy cannot log. It takes what is certain straight into its books, and leaves alone the
@@ -29,6 +30,7 @@ mod coins;
 mod drafts;
 #[cfg(test)]
 mod formats;
+mod hidden_sales;
 mod ids;
 mod intents;
 mod invoices;

@@ -3,11 +3,12 @@
 //! Its pages lie in numbered *places*. A place that a stalled cell hides is a *gap*, unless it is known to
 //! have nothing that the log lacks. Every hidden place is read once its cell reopens.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::{Store, StoreError, StoreExt};
 
+use super::hidden_sales::Hidden;
 use super::record::Record;
 use crate::books::{Books, HEAD};
 use crate::{MAX_ADDRESSES, Wallet, WalletError, log};
@@ -25,6 +26,8 @@ pub(super) struct Progress {
     pub waived: BTreeSet<u64>,
     /// The counted addresses that the pages give out.
     pub addresses: u32,
+    /// By the number of an address.
+    pub hidden_sales: BTreeMap<u32, Hidden>,
 }
 
 /// The places that a store had read when it was upgraded.
@@ -45,6 +48,8 @@ pub(crate) struct Import {
     /// What a watch-only copy has read by itself.
     pub(super) previewed: Progress,
     pub(super) read: Read,
+    /// How many sales the fold has met since the import.
+    pub(super) late_sales: u64,
     #[borsh(skip)]
     pub(super) is_needless: bool,
 }

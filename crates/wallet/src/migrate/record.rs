@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{Amount, Coin, OneTimeKey, Transaction, TxId};
 
+use super::hidden_sales::Hidden;
 use super::intents::Certainty;
 use super::keepsakes::Keepsake;
 use super::page::{Item, Letter};
@@ -43,6 +44,10 @@ pub(crate) enum Record {
     Posted(Hash),
     /// The owner says that no payout hides in the gaps and the lost plans so far.
     Waived,
+    /// The log has all sales at this address, but for what is hidden.
+    Searched { address_number: u32, hidden: Hidden },
+    /// No earlier release has collected the payment to this key.
+    Unsold(OneTimeKey),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -79,7 +84,13 @@ impl Reader {
 impl Record {
     /// Whether it can change a balance, the history or an answer about an id.
     pub fn is_news(&self) -> bool {
-        !matches!(self, Self::Free(_) | Self::Posted(_) | Self::Unpaid { life: Life::FIRST, .. })
+        !matches!(
+            self,
+            Self::Free(_)
+                | Self::Posted(_)
+                | Self::Unsold(_)
+                | Self::Unpaid { life: Life::FIRST, .. }
+        )
     }
 }
 
@@ -106,6 +117,12 @@ impl Wallet {
             }
             Record::Imported => self.advance(reader, |progress| progress.is_done = true),
             Record::Facts(items) => self.take_items(items, None, reader),
+            // The log has overtaken this search for sales.
+            Record::Kept(_)
+                if reader == Reader::Preview && self.read(|it| Ok(it.import.logged.is_done))? =>
+            {
+                Ok(())
+            }
             Record::Kept(keepsakes) => keepsakes.into_iter().try_for_each(|it| self.fold_kept(it)),
             Record::Replaced(places) => self.advance(reader, |it| it.replaced.extend(places)),
             Record::Free(keys) => self.write(|it| keys.iter().try_for_each(|key| it.log_free(key))),
@@ -124,6 +141,10 @@ impl Wallet {
                 self.advance(reader, |it| it.waived.extend(&it.hidden))?;
                 self.write(Books::waive_lost_plans)
             }
+            Record::Searched { address_number, hidden } => {
+                self.advance(reader, |progress| progress.searched(address_number, hidden))
+            }
+            Record::Unsold(key) => self.change(|books| books.log_unsold(&key)),
         }
     }
 
