@@ -123,7 +123,7 @@ def finality(books: Books) -> Violations:
 
 
 def denials(books: Books) -> Violations:
-    """Once a payment was shown as final, nobody calls it unsaved, unpaid or not final. Unknown is allowed."""
+    """Once a payment is final, nobody calls it unsaved, unpaid or not final. Unknown is allowed."""
     for entry in books.record:
         for name in _denied(entry):
             if books.payments[name].final_s < entry["start_s"]:
@@ -146,7 +146,7 @@ def listed_cells(books: Books) -> Violations:
     """What is paid beside a listed cell becomes final while that cell is still dead."""
     for entry in (entry for entry in books.answers("send") if entry["about"].get("is_beside_listed_cell")):
         dead_s = max(fault["end_s"] for fault in books.faults if fault["start_s"] < entry["start_s"])
-        if books.payments[trace(entry["about"]["pays"][0])].final_s > dead_s:
+        if books.payments[trace(entry["about"]["pays"][0])].shown_s > dead_s:
             yield Violation("swallowed", f"{name_of(entry)} succeeded, but its payee could not collect it")
 
 

@@ -24,6 +24,8 @@ class Payment:
     paid_s: float = math.inf
     """When anyone had first been told that it is paid."""
     final_s: float = math.inf
+    """When it had first been reported by its payer, or shown as final."""
+    shown_s: float = math.inf
     """When it had first been shown as final: to its recipient, or by a proof."""
     keys: set[str] = field(default_factory=set)
 
@@ -60,6 +62,12 @@ class Books:
         for entry in record:
             if payment := self.payments.get(entry["about"].get("order", "")):
                 _read_verdict(entry, payment)
+        for entry in record:
+            for payment in filter(None, map(self.payments.get, _reported(entry))):
+                # What an earlier release has paid is final only once it is collected.
+                if not any(ask["about"].get("released") for ask in payment.asks):
+                    payment.final_s = min(payment.final_s, entry["end_s"])
+                    payment.paid_s = min(payment.paid_s, entry["end_s"])
         for entry, line in self.receipts():
             if payment := self.payments.get(trace(line)):
                 _show_final(entry, payment)
@@ -121,6 +129,18 @@ class Books:
         return payment
 
 
+def _reported(entry: Entry) -> list[str]:
+    """The payments that their payer reports as made. A cancel that is too late says only that one will be."""
+    about = entry["about"]
+    if entry["kind"] == "find":
+        return [] if entry["code"] else [about["order"]]
+    names = [trace(row) for row in about.get("pays", [])]
+    if not names or entry["code"] == 0 or is_told_paid(entry):
+        return names
+    rows = zip(names, (entry["answer"] or {}).get("results", []), strict=False)
+    return [name for name, row in rows if row["status"] in ("paid", "already_paid")]
+
+
 def _read_verdict(entry: Entry, payment: Payment) -> None:
     """Reads the answer to a question about an order."""
     answer = entry["answer"]
@@ -140,3 +160,4 @@ def _read_verdict(entry: Entry, payment: Payment) -> None:
 def _show_final(entry: Entry, payment: Payment) -> None:
     payment.paid_s = min(payment.paid_s, entry["end_s"])
     payment.final_s = min(payment.final_s, entry["end_s"])
+    payment.shown_s = min(payment.shown_s, entry["end_s"])

@@ -81,7 +81,7 @@ class Payroll:
         self._folder = f"{self._payer.name}-restored"
         self._run(self._folder, "restore", f"--network={NETWORK}", text=self._payer.words)
         status = self._payout(self._rows, MONTH, "--status")["answer"]
-        paid = status["uncollected"] if status else -1
+        paid = status["collected"] if status else -1
         if paid not in wanted:
             (aim.was_early if paid < wanted.start else aim.was_late)()
         return paid in wanted
