@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use thistle_money::Spend;
 use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Refusal, Reply, Request};
+use thistle_protocol::{Message, Refusal, Reply, Request, position_of};
 use thistle_world::{Envelope, Filter, Id, Verdict, World};
 
+use crate::kept::kept;
 use crate::{SOON, Scene, is_burnt, record};
 
 const KEPT: Reply = Reply::Refused(Refusal::ParentUnreachable);
@@ -112,11 +113,12 @@ fn a_half_is_not_refused_for_a_burnt_parent_before_its_group_has_seen_it() {
 fn halves_meet_within_a_minute_however_many_other_spends_are_kept() {
     let mut scene = Scene::new(NODES);
     let (coin, holders) = (scene.paid(100), [0, 1].map(|index| scene.world.nodes()[index]));
-    let stuck = scene.world.purse(1).input.key.address();
+    // Each settle of that key has an address of its own, at the key's position.
+    let stuck = position_of(&scene.world.purse(1).input.key.address());
     let unanswered = |only: Option<_>| {
         move |envelope: &Envelope| match &envelope.message {
             Message::Request { body: Request::Check(address), .. }
-                if only.is_none_or(|only| only == *address) =>
+                if only.is_none_or(|only| only == position_of(address)) =>
             {
                 Verdict::Drop
             }
@@ -134,6 +136,7 @@ fn halves_meet_within_a_minute_however_many_other_spends_are_kept() {
         scene.client = scene.world.add_client();
     }
     scene.world.run_for(SOON);
+    assert!(holders.iter().all(|holder| kept(&scene, *holder).len() >= 2048), "too few are kept");
     let cut = scene.world.filter(unanswered(None));
     let halves = [101, 102].map(|name| coin.pay(name).0);
     for (holder, half) in holders.into_iter().zip(&halves) {

@@ -15,7 +15,7 @@ use crate::{SOON, Scene, is_burnt, record, write};
 const UNREACHABLE: Reply = Reply::Refused(Refusal::ParentUnreachable);
 
 /// The size of each spend that `node` keeps on its disk.
-fn kept(scene: &Scene, node: Id) -> Vec<usize> {
+pub fn kept(scene: &Scene, node: Id) -> Vec<usize> {
     let mut sizes = Vec::new();
     let visit = &mut |_: &[u8], value: &[u8]| {
         sizes.push(value.len());
