@@ -36,7 +36,7 @@ def address(key: str) -> str:
 
 
 def lock_address(key: str, tx: str) -> str:
-    return address(key)[:32] + tagged("thistle/lock", key, tx)[:32]
+    return address(key)[:16] + tagged("thistle/lock", key, tx)[:48]
 
 
 def position(key: str) -> int:

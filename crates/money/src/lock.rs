@@ -22,10 +22,13 @@ impl Lock {
         keys.iter().map(|key| Self { key: *key, tx: *tx })
     }
 
-    /// Where the settle is kept. The first half is its parent's, so the two always have one group.
+    /// Where the settle is kept. It has its parent's position, so the two always have one group.
+    ///
+    /// The rest is as long as it can be. A payer can grind the two parts apart, and two locks with one
+    /// address would keep each other from being saved.
     pub fn address(&self) -> Address {
         let mut address = self.key.address();
-        address.0.0[16..].copy_from_slice(&hash("thistle/lock", self).0[..16]);
+        address.0.0[8..].copy_from_slice(&hash("thistle/lock", self).0[..24]);
         address
     }
 }

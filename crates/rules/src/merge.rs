@@ -24,7 +24,7 @@ pub fn merge(own: Option<Record>, offered: Record, grant: Option<Grant>) -> Merg
     let offered = Record { held, ..offered };
     let Some(own) = own else { return Merged { record: offered, aside: None } };
     if own.held.is_settle() || offered.held.is_settle() {
-        // Two locks can be ground to one address, and at most one is ever marked. Neither burns the other.
+        // A settle has no signature, so nothing that shares its address can burn it.
         return Merged { record: if own.is_marked() { own } else { offered }, aside: None };
     }
     let before = SpendVersion::of(&own);

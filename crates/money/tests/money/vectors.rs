@@ -97,6 +97,8 @@ fn locks_and_notes_of_version_3_have_not_changed() {
     let payment = world.pay_bob_steered(70, 2, &Steering::Direct(vec![3, 15]));
     let Paid::Wallet { note, sealer, .. } = &payment.paid[0] else { panic!("no note") };
     let (id, lock) = (payment.assembled.id(), payment.assembled.locks().next().unwrap());
+    assert_eq!(lock.address().0.0[..8], lock.key.address().0.0[..8]);
+    assert_eq!(lock.address().0.0[8..], thistle_crypto::hash("thistle/lock", &lock).0[..24]);
     let actual = [
         ("payment_id", id.to_string()),
         ("lock", encoded(&lock)),
