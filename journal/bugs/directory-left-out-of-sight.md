@@ -9,4 +9,7 @@ So three such starts in one group can lose a saved spend, as [three snapshots](s
 
 **Fix.** None on the node's side. `moved` says to delete the old directory. A command that voids the old one before it is copied would be no easier to remember.
 
+**Checked** by an independent reviewer (a model): that is no proof. The old directory cannot know, but the new one can. If `moved` took only a copy that such a command had made,
+forgetting the command would be safe: the copy would count as restored, and be filled from its groups. That was not built.
+
 **Test.** `so_is_a_whole_directory_that_was_out_of_sight_at_the_move`, in `crates/thistle/tests/commands/stores.rs`, is expected to fail.

@@ -1,4 +1,4 @@
-# A marker that was evicted unheard counted as a denier
+# A marker that was evicted unheard counted as a denier (partly open)
 
 **Found by** the simulator: seed 9002944, check `history`. It has been shown only on the virtual network.
 
@@ -20,7 +20,7 @@ A write that reaches the group ends that, unless a parent is burnt. Since 0.5.0 
 Members now rule after each seal, and never again on a group that they have ruled out. `one_lone_mark_is_ruled_out_although_its_group_loses_one_member_after_another` and the mutant `late-ruling` show that.
 It costs a question to each member for every 64 such spends, at each change of view.
 
-**What is left is a limit.** A first proof held only while vouches were unsigned. A model that had not written it objected that the group need not learn the past: it could mark the spend now,
+**An attempt to prove the rest a limit.** A first proof held only while vouches were unsigned. A model that had not written it objected that the group need not learn the past: it could mark the spend now,
 if a marker could *prove* that the parents had passed. The proof below allows any signatures.
 
 Writing a spend again decides it unless a parent is burnt. So take a spend `S` whose parent `T` lies in the same group, as a payer's settle and its spend always do. The proof assumes three things:
@@ -43,4 +43,8 @@ More rounds before `S` counts as saved change nothing, since in B the same five 
 **What the proof does not say.** It shows that some runs with no liar must stay undecided, and not that all must which do today. If markers kept their vouches, the group could accept 5 whose signers are all still members.
 That was not built: only a payer that burns its own key gets here, and it chooses who vouches. Without assumption 3, kept vouches would leave only markers that are lost or silent themselves.
 
-`two_lone_marks_beside_a_member_that_is_lost_for_good_stay_undecided` pins the limit, and `a_marker_that_is_evicted_unheard_is_no_denier` is run B.
+**Checked** by an independent reviewer (a model): the proof does not hold under the premise. Runs A and B do show that such a spend can never be *ruled out*.
+But [a stolen key counts as a liar](../../docs/threat-model.md) in every group that a node still believes in, so run C has three. Members would lose that run already, since the words of `M1`, `M2` and `X` pass a mark.
+So a fix exists while an honest marker answers: it keeps the vouches, and members take those of a group that they know was in use. That trusts 5 past keys where words trust 3. It costs about 400 bytes for each mark until that has spread.
+
+`two_lone_marks_are_completed_although_a_member_is_lost_for_good` is expected to fail, and `a_marker_that_is_evicted_unheard_is_no_denier` is run B.
