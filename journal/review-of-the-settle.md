@@ -27,7 +27,7 @@ Three honest marks and two liars then make a payment final that the honest membe
 |---|---|---|
 | `halves_meet_within_a_minute_however_many_other_spends_are_kept` | The same | **It had lost its load.** It dropped checks of a key's address, which now go to a lock's, so no junk was kept. Restored, and it asserts the load |
 | The checker's drill `finished_elsewhere` | The same | **It had lost its aim.** It counted paid rows as `uncollected`, and so found none. Restored |
-| The control of `a_copy_that_a_narrower_link_carries…`, within 200 s | `a_copy_over_a_narrower_link_keeps_pace_behind_a_long_queue`, expected to fail | **Weaker.** The bound stands, with a known issue, but nothing required that copy to end. A new test requires it within 10 minutes |
+| The control of `a_copy_that_a_narrower_link_carries…`, within 200 s | `a_copy_over_a_narrower_link_keeps_pace_behind_a_long_queue` | Stricter, now that it is no longer expected to fail: the same bound at 13 speeds |
 | `a_settle_sent_before_its_parent_waits_for_it`, `a_check_that_every_member_holds_is_not_repeated_meanwhile` | `whoever_waits_for_a_settle_gets_its_certificate_and_brings_none_about`, `with_a_certificate_for_every_parent_no_member_asks_another` | Sound. No write waits for a parent any more |
 | `a_parent_that_passed_once_is_read_again_for_the_next_write` | `a_settle_is_refused_if_its_parent_is_missing_another_spend_burnt_or_a_ticket`, and the next row | As strict |
 | `vouches_from_before_a_burn_do_not_pass_a_write…` | `acknowledgements_from_before_a_burn_do_not_pass_a_settle…` | As strict for settles, with two ignorant members besides. **Weaker for draws:** it no longer replays old answers to a restarted member, and draws still rest on fresh ones |

@@ -147,12 +147,6 @@ fn a_copy_that_a_narrower_link_carries_in_minutes_ends_within_ten_behind_a_short
     repair_behind(|_| true, width, Duration::from_secs(600));
 }
 
-#[test]
-fn a_copy_over_a_narrower_link_ends_within_ten_minutes_behind_a_long_queue() {
-    let width = Width { kbit_per_s: 500, queue: Duration::from_secs(4) };
-    repair_behind(|_| true, width, Duration::from_secs(600));
-}
-
 /// A few bytes decide whether all is sent twice, so one speed alone shows little.
 #[test]
 fn a_copy_over_a_narrower_link_keeps_pace_behind_a_long_queue() {
