@@ -33,6 +33,7 @@ Those were judged on models and counts. Only the chosen design was built.
 | The first sync writes old coins' settles | Their spend does | A sync then costs the same with any number of coins. Old coins' parents are the wallet's own keys |
 | A note follows from the plan | It is also salted from the seed | The plan is in the log, so the *payer's* view key could post the note early. The recipient would clear it as junk, and the inbox never takes a cleared note again |
 | A transaction's notes share 30 s before they are contested | Each has its own | An early note used up the true one's, and a balance was wrongly `complete`. The wallet's tests found it |
+| A note that is answered and undecided is contested after 30 s | Not if 3 members acknowledge its settle, and nothing is burnt | An independent tester (a model) kept one member behind and killed two. A final payment was then missing from a `complete` balance |
 | One hint, for payments of one input | One for each inbox and input, up to 64 | Several inputs were a round trip slower |
 
 ## Wrong guesses

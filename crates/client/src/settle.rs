@@ -229,9 +229,11 @@ impl<'a> Settle<'a> {
                 };
                 members.extract_if(.., lacks_mark).for_each(|key| exchange.redirect(&key, request));
             }
-            let is_handed = has_vouches || handing.is_some();
-            // With vouches and no burn, only silence keeps a settle from being saved.
-            if self.answers.count(&group) >= majority && (!is_handed || burn.is_some()) {
+            // With vouches or with marks that spread, and no burn, only faults keep a settle from being saved.
+            let is_due = has_vouches
+                || handing.is_some()
+                || self.acknowledgements.heard.count(&group) >= self.client.quorum().witnesses();
+            if self.answers.count(&group) >= majority && (!is_due || burn.is_some()) {
                 let linger =
                     if burn.is_some() { self.linger.min(SHORT_LINGER) } else { self.linger };
                 let end = *answered_at.get_or_insert(self.client.now()) + linger;

@@ -13,7 +13,7 @@ use thistle_world::Id;
 
 use crate::hostile::{burn_under_a_settle, hush, loosen, post, verify, write};
 use crate::restoring::{inbox, watch_only};
-use crate::town::{Town, finish_with_replacements, settled};
+use crate::town::{Town, finish_with_replacements, plain, settled};
 
 fn check(town: &mut Town, checker: Id, proof: &PaymentProof) -> Task<Result<bool, ProofError>> {
     let (client, proof) = (town.world.client(checker), proof.clone());
@@ -80,6 +80,29 @@ fn three_honest_marks_are_not_final_until_they_have_spread() {
     assert_eq!(watcher.wallet.balance(), settled(100));
     let restored = town.restore(2);
     town.drain(&restored, 100);
+}
+
+#[test]
+fn a_final_payment_that_laggards_deny_for_long_is_unknown_and_not_contested() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop, nodes) = (town.create(1), town.create(2), town.world.nodes());
+    town.world.partition(&nodes[5..], &town.world.clients());
+    town.world.partition(&nodes[5..], &nodes[..5]);
+    town.send(&payer, plain(&shop, 100)).unwrap();
+    town.crash(&payer);
+    town.world.run_for(Duration::from_secs(1));
+    town.world.heal();
+    town.world.partition(&nodes[5..], &nodes[..5]);
+    town.world.partition(&nodes[..2], &town.world.clients());
+    for _ in 0..8 {
+        _ = town.try_sync(&shop);
+        assert_ne!(shop.wallet.balance(), settled(0));
+        town.world.run_for(Duration::from_secs(5));
+    }
+    town.world.heal();
+    town.world.run_for(Duration::from_secs(120));
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(100));
 }
 
 #[test]
