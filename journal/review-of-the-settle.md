@@ -49,7 +49,7 @@ The wallet's raises two bounds on requests, of a `send` and of a `sync`. Those a
 
 | Bug | Verdict |
 |---|---|
-| [A directory out of sight](bugs/directory-left-out-of-sight.md) | A fix exists. It stays a known issue |
+| [A directory out of sight](bugs/directory-left-out-of-sight.md) | It was no proof, and the bug has since been fixed |
 | [Lone marks beside a lost member](bugs/evicted-marker-counts-as-a-denier.md) | The proof needs a third liar. It is a known issue again |
 | [Concurrent facts](bugs/laggard-believes-in-three-liars.md) | It holds. It does not cover a first roster of mixed ages, which that account lists as not covered |
 | [Leavers and rulings](bugs/leavers-take-the-ruling-along.md) | It was fixed, and needs no proof |

@@ -11,7 +11,7 @@ One lasting stall with 108 wallets, 978 read faults, and 29 killed joins.
 | Find | Cause | Fix | Test |
 |---|---|---|---|
 | Five of 7 founders were restored from backups made before their first run. They served, and a final payment was made again. | Only a run marked a store, but a founder's holds an incarnation before that. | `found` marks it. | `founders_that_were_copied_before_their_first_run_wait_for_their_operators_word` |
-| Five of 7 moved their stores to volumes mounted over the old ones, and later started without them, with the same loss. | `moved` made a second original. | The directory counts its moves, and a mark from before the last is a copy's. `moved` also voids the old mark where it can reach it. [One case is left](bugs/directory-left-out-of-sight.md). | `what_a_move_leaves_behind_is_a_copy` |
+| Five of 7 moved their stores to volumes mounted over the old ones, and later started without them, with the same loss. | `moved` made a second original. | The directory counts its moves, and a mark from before the last is a copy's. `moved` also voids the old mark where it can reach it. [Otherwise it refuses, unless `moving` has](bugs/directory-left-out-of-sight.md). | `what_a_move_leaves_behind_is_a_copy` |
 | `moved` with no store reported success. | | It refuses. | The same |
 | After a wallet was restored from its words, `leave` promised a seat that no keyring had. | A missing keyring was taken for another machine's. | `leave` must read the seat, or be told `--kept-elsewhere`. | `a_lost_keyring_and_a_join_that_fails_cost_no_seat` |
 | A join that could not make its directory left a seat `unstarted`. | It took the seat first. | It makes the directory first. | The same |

@@ -195,31 +195,44 @@ impl NodeDirectory {
         origin::of(&store, self.moves()?).map_err(DaemonError::file(&store))
     }
 
-    /// Has the node go on from a copied store, on the word that no newer one exists. The node must
-    /// be stopped.
+    /// Voids the store, so that a copy that is made afterwards can take over. Returns false, and changes
+    /// nothing, if it is itself a copy whose original may be in use. The node must be stopped.
+    pub fn release_store(&self) -> Result<bool, DaemonError> {
+        let (store, _lock) = (self.store_path(), self.lock_store()?);
+        if self.store_origin()? == Origin::Copy {
+            return origin::is_released(&store).map_err(DaemonError::file(&store));
+        }
+        origin::release(&store, self.moves()?).map_err(DaemonError::file(&store))?;
+        Ok(true)
+    }
+
+    /// Voids the store that this one was copied from, if it is in reach. Returns false if that may still
+    /// pass for the newest. The node must be stopped.
+    pub fn void_original(&self) -> Result<bool, DaemonError> {
+        let (store, _lock) = (self.store_path(), self.lock_store()?);
+        // An original that cannot be written, such as another user's, is out of reach.
+        Ok(self.store_origin()? != Origin::Copy
+            || origin::supersede(&store).unwrap_or(false)
+            || origin::is_released(&store).map_err(DaemonError::file(&store))?)
+    }
+
+    /// Has the node go on from a copied store. The caller answers for it that no newer one exists, and that
+    /// the original is [void](Self::void_original) or gone. The node must be stopped.
     pub fn note_moved(&self) -> Result<(), DaemonError> {
-        self.take_store(|_| ())
+        let _lock = self.lock_store()?;
+        // The mark comes last, so that a crash leaves no two originals.
+        files::write_value(&self.path.join(MOVES_FILE), &self.moves()?.saturating_add(1))?;
+        self.mark_store()
     }
 
-    /// The same, and the store that it was copied from counts as a copy from now on. The inner error
-    /// says why that one, which may be another user's, could not be told.
-    pub fn note_moved_for_good(&self) -> Result<std::io::Result<()>, DaemonError> {
-        self.take_store(origin::supersede)
-    }
-
-    /// The mark comes last, so that a crash leaves no two originals.
-    fn take_store<T>(&self, first: impl FnOnce(&Path) -> T) -> Result<T, DaemonError> {
+    fn lock_store(&self) -> Result<DiskStore, DaemonError> {
         let store = self.store_path();
         if !DiskStore::exists(&store)? {
             return Err(DaemonError::malformed(&store)(
                 "it holds no store; is its volume mounted?",
             ));
         }
-        let _lock = DiskStore::open(&store)?;
-        let outcome = first(&store);
-        files::write_value(&self.path.join(MOVES_FILE), &self.moves()?.saturating_add(1))?;
-        self.mark_store()?;
-        Ok(outcome)
+        Ok(DiskStore::open(&store)?)
     }
 
     fn moves(&self) -> Result<u64, DaemonError> {

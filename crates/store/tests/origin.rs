@@ -45,3 +45,15 @@ fn only_the_files_that_were_marked_last_are_the_original() {
     fs::write(store.join("origin"), "").unwrap();
     assert_eq!(origin(&store), Origin::Copy, "damaged");
 }
+
+#[test]
+fn a_copy_that_voided_its_original_and_was_cut_short_can_do_so_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| folder.path().join(it));
+    start(&old);
+    copy(&old, &new);
+    for _ in 0..2 {
+        assert!(origin::supersede(&new).unwrap());
+        assert_eq!(origin::of(&old, 0).unwrap(), Origin::Copy);
+    }
+}

@@ -4,8 +4,9 @@
 //! bytes in other files. Each [`mark`] makes a new file, so an earlier one that is written over it in
 //! place shows too. A snapshot of the whole file system does not.
 //!
-//! A move leaves the marked files behind. So a mark also has the count of moves, which the caller keeps
-//! outside the store, and its own path, by which a copy can [`supersede`] it.
+//! A move leaves the marked files behind, and they cannot know of it. So a copy takes over only once they
+//! are void: by a [`release`] before it was made, or because it can reach and [`supersede`] them. A mark also
+//! has the count of moves, which the caller keeps outside the store, for a store that was moved unmarked.
 
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
@@ -31,7 +32,7 @@ pub enum Origin {
     Unmarked,
     /// They are the files that were marked last, wherever they have been renamed to.
     Original,
-    /// They are others, or a move has left them behind.
+    /// They are others, or were voided for a move.
     Copy,
 }
 
@@ -40,6 +41,16 @@ struct Mark {
     files: [Identity; 2],
     moves: u64,
     folder: Vec<u8>,
+    standing: Standing,
+}
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+enum Standing {
+    InUse,
+    /// Void, in favour of any store that has this mark.
+    Released,
+    /// Void, in favour of the copy with these files, which can so repeat a move that was cut short.
+    SupersededBy([Identity; 2]),
 }
 
 impl Mark {
@@ -94,31 +105,58 @@ pub fn of(store: &Path, moves: u64) -> io::Result<Origin> {
         return Ok(if moves == 0 { Origin::Unmarked } else { Origin::Copy });
     };
     let present = identities(store, &file)?;
-    let is_original = Mark::read(&file)?.is_some_and(|it| it.names(&present) && it.moves >= moves);
+    let is_original = Mark::read(&file)?.is_some_and(|it| {
+        it.standing == Standing::InUse && it.names(&present) && it.moves >= moves
+    });
     Ok(if is_original { Origin::Original } else { Origin::Copy })
 }
 
-/// Voids the mark that the one in `store` was copied from, if that is still where it was made.
-pub fn supersede(store: &Path) -> io::Result<()> {
-    let Some(own) = open(store)? else { return Ok(()) };
-    let Some(mark) = Mark::read(&own)? else { return Ok(()) };
+/// Whether `store` was [released](release), or copied from a store that had been.
+pub fn is_released(store: &Path) -> io::Result<bool> {
+    let Some(file) = open(store)? else { return Ok(false) };
+    Ok(Mark::read(&file)?.is_some_and(|it| it.standing == Standing::Released))
+}
+
+/// Voids the original of the copy in `store`, if that is still where it was marked and has not been
+/// marked since. Returns whether it is void in favour of this copy.
+pub fn supersede(store: &Path) -> io::Result<bool> {
+    let Some(own) = open(store)? else { return Ok(false) };
+    let Some(mut mark) = Mark::read(&own)? else { return Ok(false) };
     let source = Path::new(OsStr::from_bytes(&mark.folder));
-    if source != store.canonicalize()?
-        && let Some(theirs) = open(source)?
-        && Mark::read(&theirs)?.as_ref() == Some(&mark)
-    {
-        File::options().write(true).truncate(true).open(source.join(NAME))?.sync_all()?;
+    let Some(theirs) = open(source)? else { return Ok(false) };
+    // Another copy may lie there, and hide the original.
+    if !mark.names(&identities(source, &theirs)?) {
+        return Ok(false);
     }
-    Ok(())
+    let found = Mark::read(&theirs)?;
+    let is_unchanged = found.as_ref() == Some(&mark);
+    mark.standing = Standing::SupersededBy(identities(store, &own)?);
+    if !is_unchanged || source == store.canonicalize()? {
+        return Ok(found == Some(mark));
+    }
+    let mut file = File::options().write(true).open(source.join(NAME))?;
+    file.write_all(&borsh::to_vec(&mark)?)?;
+    file.sync_all()?;
+    Ok(true)
 }
 
 /// Makes the store in the folder `store` the original, durably. The caller must have it open.
 pub fn mark(store: &Path, moves: u64) -> io::Result<()> {
+    write(store, moves, Standing::InUse)
+}
+
+/// Voids the original in `store`, durably and so that its later copies show it. The caller must have it open.
+pub fn release(store: &Path, moves: u64) -> io::Result<()> {
+    write(store, moves, Standing::Released)
+}
+
+fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
     let folder = store.canonicalize()?.into_os_string().into_vec();
     let draft = store.join(DRAFT);
     let mut file = private::open_file(&draft)?;
     file.set_len(0)?;
-    file.write_all(&borsh::to_vec(&Mark { files: identities(store, &file)?, moves, folder })?)?;
+    let mark = Mark { files: identities(store, &file)?, moves, folder, standing };
+    file.write_all(&borsh::to_vec(&mark)?)?;
     file.sync_all()?;
     fs::rename(draft, store.join(NAME))?;
     File::open(store)?.sync_all()

@@ -67,10 +67,16 @@ enum Command {
     /// A node on an empty or old store stays out while a stalled cell needs its real one. This lets
     /// it be a member again. The real store can then no longer help that cell to reopen.
     GiveUpStore(give_up::Args),
+    /// Void the stopped node's store, before it is moved to another disk or machine
+    ///
+    /// What the move leaves behind can then not pass for the newest store. Run `moved` at the new
+    /// place, or here to call the move off.
+    Moving,
     /// Say that the store was moved here by copying, and is the newest that the node has
     ///
     /// A node takes a copied store for an old one, since it may be a backup, and stays out while a
     /// stalled cell needs its real one. Run this before you start it, and it goes on where it stopped.
+    /// The original must have been voided with `moving`, or still be at its path on this machine.
     Moved(moved::Args),
     /// List the network's members as a file for `thistle wallet payout`
     Members(members::Args),
@@ -94,6 +100,7 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Keep(args) => seats::keep(&dir, &args, format),
         Command::Seats(args) => seats::list(&args, format),
         Command::GiveUpStore(args) => give_up::run(&dir, &args, format),
+        Command::Moving => moved::prepare(&dir, format),
         Command::Moved(args) => moved::run(&dir, &args, format),
         Command::Members(args) => members::run(&dir, &args, format),
         Command::Seed(args) => seed::run(&dir, &args, format),

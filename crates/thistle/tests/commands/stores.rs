@@ -71,7 +71,7 @@ fn a_group_stays_shut_on_empty_and_on_old_stores_and_reopens_with_the_real_ones(
             remove(store);
             copy(&folder, &format!("{store}.{kind}"), store);
             // Stamps must expose an old store even on its operator's word.
-            folder.run(&format!("node moved --yes --dir {store}/.."));
+            folder.run(&format!("node moved --yes --original-is-gone --dir {store}/.."));
         });
         if !is_real {
             assert_shut(&folder);
@@ -104,13 +104,14 @@ fn copied_stores_wait_for_their_operators_word_if_a_group_needs_them() {
     folder.wait_until_sealed("n0");
     assert!(nodes[0].log().contains("the store is a copy"));
     folder.refuses("node moved --dir n0 --yes", "stop it");
+    folder.refuses("node moving --dir n0", "stop it");
 
     restart(&folder, &mut nodes, move_by_copying);
     wait_until("a node waits", || status(&folder, "n4")["awaits_old_disk"] == true);
     assert!(folder.run("node status --dir n4").contains("run `thistle node moved`"));
     folder.refuses("node moved --dir n4", "--yes");
     restart(&folder, &mut nodes, |store| {
-        folder.run(&format!("node moved --yes --dir {store}/.."));
+        folder.run(&format!("node moved --yes --original-is-gone --dir {store}/.."));
     });
     // The store on which it took a new incarnation is its own.
     nodes[0].kill();
@@ -207,6 +208,9 @@ fn what_a_move_leaves_behind_is_a_copy() {
         let [store, hidden, volume] =
             ["/store", ".hidden", ".volume"].map(|it| format!("{node}{it}"));
         let moved = format!("node moved --yes --dir {node}");
+        if origin(&folder, node) != Origin::Unmarked {
+            folder.run(&format!("node moving --dir {node}"));
+        }
         rename(&folder, &store, &hidden);
         folder.refuses(&moved, "holds no store");
         copy(&folder, &hidden, &store);
@@ -226,12 +230,46 @@ fn what_a_move_leaves_behind_is_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for the newest")] // Known bug: directory-left-out-of-sight
 fn so_is_a_whole_directory_that_was_out_of_sight_at_the_move() {
     let folder = Folder::new();
     found(&folder, 7);
+    let origins = || ["hidden", "n0"].map(|it| origin(&folder, it));
     rename(&folder, "n0", "hidden");
     copy(&folder, "hidden", "n0");
+    // This one finds a copy at its original's path.
+    copy(&folder, "hidden", "second");
+    for node in ["n0", "second"] {
+        folder.refuses(&format!("node moving --dir {node}"), "is a copy");
+        folder.refuses(&format!("node moved --yes --dir {node}"), "thistle node moving");
+    }
+    assert_eq!(origins(), [Origin::Original, Origin::Copy]);
+
+    folder.run("node moving --dir hidden");
+    copy(&folder, "hidden/.", "n0");
     folder.run("node moved --yes --dir n0");
-    assert_eq!(origin(&folder, "hidden"), Origin::Copy, "it passes for the newest");
+    assert_eq!(origins(), [Origin::Copy, Origin::Original], "it passes for the newest");
+    rename(&folder, "n0", "volume");
+    rename(&folder, "hidden", "n0");
+    start(&folder, "n0").wait_for_line("the store is a copy");
+}
+
+#[test]
+fn a_move_can_be_called_off_and_an_original_yields_to_one_fresh_copy() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    copy(&folder, "n0", "stale");
+    for _ in 0..2 {
+        folder.run("node moving --dir n0");
+        assert_eq!(origin(&folder, "n0"), Origin::Copy);
+    }
+    folder.run("node moved --yes --dir n0");
+    folder.refuses("node moved --yes --dir stale", "has changed");
+    assert_eq!(origin(&folder, "n0"), Origin::Original);
+
+    copy(&folder, "n0", "first");
+    // Birth times are as coarse as the kernel's tick.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    copy(&folder, "n0", "second");
+    folder.run("node moved --yes --dir first");
+    folder.refuses("node moved --yes --dir second", "has changed");
 }
