@@ -56,9 +56,9 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
     if balance.has_stalled_records {
         notice!("INCOMPLETE: {STALLED_RECORDS}.");
     }
-    let (client, cache, coins) =
-        (session.client(), session.directory.walk_cache(), session.wallet.coins()?);
-    let payers = session.wallet.payers()?;
+    let (client, cache, wallet) =
+        (session.client(), session.directory.walk_cache(), session.wallet.clone());
+    let (coins, payers) = session.block_on(wallet.holdings())??;
     let verification = session
         .block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins, payers))??;
     format.print(&verification, &verification)?;

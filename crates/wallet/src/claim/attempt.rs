@@ -75,7 +75,9 @@ pub(super) async fn glance(
         Finding::Stalled { may_be_final: true, .. } => Outlook::Hidden,
         Finding::Credited | Finding::Unknown => Outlook::Behind,
         Finding::Contested { is_burnt: false } => Outlook::Complete,
-        Finding::Paid if !wallet.is_watch_only() || attempt.collection.is_none() => Outlook::Behind,
+        Finding::Paid if !wallet.is_watch_only() || !has_loose_memo(attempt.received) => {
+            Outlook::Behind
+        }
         _ if finding.is_pending() != is_pending => Outlook::Behind,
         _ => Outlook::Complete,
     })

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use thistle_client::{Error, Reading, SHORT_LINGER};
-use thistle_money::{Collection, Lock, Parents, Received};
+use thistle_money::{Collection, Lock, NoteVersion, Parents, Received};
 
 use super::state::{Claim, Finding};
 use crate::finality::{Finality, finality};
@@ -167,7 +167,10 @@ impl Inquiry<'_> {
                     Err(error) => return Err(error),
                 }
             }
-            Settles::Saved if !is_hidden => Finding::Paid,
+            // Only the log can give it a memo. Any other is credited with the coin that its collection will make.
+            Settles::Saved if !is_hidden && self.received.version == NoteVersion::One => {
+                Finding::Paid
+            }
             settles => self.judge(settles),
         })
     }

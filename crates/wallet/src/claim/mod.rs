@@ -5,6 +5,7 @@
 
 mod attempt;
 mod handover;
+mod holdings;
 mod inquiry;
 mod ledger;
 mod memos;
@@ -147,9 +148,13 @@ impl Claims {
         newer.insert((claim.address_number, NoteId::of(&claim.note)));
     }
 
-    /// Whether every claim with this memo, or with any, has had an answer.
+    /// Whether every claim with this memo, or with any, has had an answer. One that is paid and waits for the
+    /// seed leaves its own memo open, and no other: anyone can make such a payment.
     pub fn are_all_answered(&self, memo: Option<&str>) -> bool {
-        !self.unanswered.borrow().keys().any(|id| self.memos.borrow().may_bear(id, memo))
+        let may_bear = |id: &Hash| self.memos.borrow().may_bear(id, memo);
+        let awaits_seed = |(id, it): (&Hash, &Finding)| *it == Finding::Paid && may_bear(id);
+        let is_open = memo.is_some() && self.answered.borrow().iter().any(awaits_seed);
+        !is_open && !self.unanswered.borrow().keys().any(may_bear)
     }
 }
 

@@ -8,11 +8,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use thistle_client::{Inbox, NoteId};
-use thistle_money::{Note, OneTimeKey};
+use thistle_money::{Coin, Note, NoteError, OneTimeKey};
 use thistle_protocol::Time;
 use thistle_store::{StoreError, StoreExt, Table};
 
-use super::Claim;
+use super::{Claim, Collector};
 use crate::books::{Books, HEAD};
 use crate::{Wallet, WalletError};
 
@@ -35,6 +35,10 @@ struct Kept {
 /// When each kept note is next asked after, and the gap that follows.
 #[derive(Default)]
 pub(super) struct Checks(RefCell<BTreeMap<(Time, OneTimeKey), Duration>>);
+
+fn damaged(error: NoteError) -> StoreError {
+    StoreError::Damaged(format!("a kept note: {error}"))
+}
 
 impl Books {
     fn kept_count(&self) -> Result<u64, StoreError> {
@@ -61,6 +65,13 @@ impl Wallet {
     /// stay in the inboxes until one syncs.
     pub fn unlogged_payments(&self) -> Result<u64, WalletError> {
         self.read(Books::kept_count)
+    }
+
+    /// What was paid to `key`, if that is one of those payments.
+    pub(super) fn unlogged_output(&self, key: &OneTimeKey) -> Result<Option<Coin>, WalletError> {
+        let Some(kept) = self.read(|books| books.kept(key))? else { return Ok(None) };
+        let opened = Collector(self).open(&Claim::new(kept.address_number, *kept.note), None);
+        Ok(Some(opened.map_err(damaged)?.coin))
     }
 
     /// Keeps the note of a payment that is about to be credited, so that one write to the disk has both.
@@ -153,7 +164,7 @@ impl Wallet {
         }
         let (client, receiver) = (self.client(), self.0.keys.view.receiver(kept.address_number));
         let note = receiver.reseal(&kept.note, client.random_bytes());
-        let note = note.map_err(|error| StoreError::Damaged(format!("a kept note: {error}")))?;
+        let note = note.map_err(damaged)?;
         let inbox = Inbox::of(&receiver.address(self.0.keys.network));
         let is_posted = client.post(inbox, &note).await.is_ok();
         if is_posted && !is_logged()? {

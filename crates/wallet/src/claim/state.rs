@@ -51,7 +51,7 @@ pub(crate) enum Finding {
         /// A key that pays it has signed twice.
         is_burnt: bool,
     },
-    /// Only a step is lacking that this attempt may not take: a settle, or an old key's collection.
+    /// Only a step is lacking that this attempt may not take: a settle, or collecting a key of version 1.
     Paid,
     /// A settle, the paid key or the key that it is collected into is in a stalled cell.
     Stalled {

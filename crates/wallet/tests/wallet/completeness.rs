@@ -233,14 +233,14 @@ fn an_old_note_that_a_member_pushes_brings_no_coin_unasked() {
 }
 
 #[test]
-fn a_watch_only_copy_counts_an_uncollected_old_key_as_pending_and_not_as_waiting() {
+fn a_watch_only_copy_credits_an_uncollected_old_key_once() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 2));
     let (spend, note, _) = loosen(&mut town, &payer, 5).old_promise(&town, &shop, 0);
     assert!(write(&mut town, spend));
     post(&mut town, &shop, vec![note]);
     assert_eq!(town.sync(&watcher).waiting_notes, 0, "it is paid");
-    assert_eq!(look(&mut town, &watcher), Balance { pending: Amount(5), ..settled(0) });
+    assert_eq!(look(&mut town, &watcher), settled(5));
     let no_page = drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
     town.try_sync(&shop).unwrap_err();
     town.world.lift(no_page);

@@ -5,6 +5,7 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, Delivery, Effect, Note, Source, Transaction, WalletAddress};
 use thistle_store::MemoryStore;
 
+use crate::completeness::has_receipts_with;
 use crate::hostile::{loosen, post, write};
 use crate::junk::{LATER_VERSION, rubbish};
 use crate::restoring::inbox;
@@ -98,6 +99,22 @@ fn a_key_that_binds_no_memo_pays_a_new_seed_with_none() {
     for copy in [shop, town.restore(2)] {
         assert_eq!((copy.received(), copy.wallet.balance()), (vec![String::new()], settled(100)));
     }
+}
+
+#[test]
+fn a_watcher_does_not_deny_the_memo_of_a_paid_key_that_binds_none() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, watcher) = (town.create(1), crate::restoring::watch_only(&mut town, OLD));
+    let note = pay_in_version_one(&mut town, &payer, &watcher);
+    post(&mut town, &watcher, vec![note("invoice:1")]);
+    town.go_online(&watcher);
+    town.sync(&watcher);
+    assert!(!has_receipts_with(&mut town, &watcher, "invoice:1"));
+    assert!(has_receipts_with(&mut town, &watcher, "invoice:2"));
+    town.restore(OLD);
+    town.sync(&watcher);
+    assert!(has_receipts_with(&mut town, &watcher, "invoice:1"));
+    assert_eq!(watcher.received(), ["invoice:1"]);
 }
 
 /// Its bytes are those of a payment that release 0.2.0 left unfinished, whose memo must count.

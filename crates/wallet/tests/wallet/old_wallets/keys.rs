@@ -61,10 +61,32 @@ fn one_that_was_not_is_made_final_by_a_view_key_and_collected_by_the_seed() {
     assert_eq!(verify(&mut town, &proof), Ok(false));
     let watcher = watch_only(&mut town, OLD);
     town.sync(&watcher);
-    assert_eq!((watcher.wallet.balance().pending.0, verify(&mut town, &proof)), (100, Ok(true)));
+    assert_eq!((look(&mut town, &watcher), verify(&mut town, &proof)), (settled(100), Ok(true)));
+    assert_eq!(watcher.received(), ["cheat"]);
+    let holdings = |town: &mut Town| {
+        let wallet = watcher.wallet.clone();
+        town.world.block_on(watcher.id, async move { wallet.holdings().await }).unwrap().0
+    };
+    assert_eq!(
+        (holdings(&mut town), watcher.wallet.unlogged_payments()),
+        (vec![proof.output], Ok(1))
+    );
+
     let shop = town.restore(OLD);
     assert_ne!(shop.wallet.coins().unwrap()[0].key, proof.output.key, "an old copy may collect it");
+    assert_eq!(holdings(&mut town), shop.wallet.coins().unwrap());
     town.drain(&shop, 100);
+    town.sync(&watcher);
+    assert_eq!(
+        (look(&mut town, &watcher), watcher.wallet.unlogged_payments()),
+        (settled(0), Ok(0))
+    );
+    let [seen, made] = [&watcher, &shop].map(|copy| {
+        Vec::from_iter(
+            copy.wallet.history(0, 10).unwrap().into_iter().map(|it| (it.key, it.amount)),
+        )
+    });
+    assert_eq!(seen, made);
 }
 
 #[test]
