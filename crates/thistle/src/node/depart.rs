@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_daemon::{DaemonError, Lease, NodeDirectory, Status, control};
 use thistle_join::JoinError;
-use thistle_node::{Phase, Wait};
+use thistle_node::{LevelStatus, Phase, Wait};
 use thistle_program::output::{Format, notice};
 
 use super::seats::online;
@@ -164,6 +164,7 @@ const NOT_KEPT: &str = "nothing was changed, since no keyring has this node's se
 /// Says why a node will not go. One that is starting cannot tell yet, and is asked again.
 fn check(node: &NodeDirectory, status: &Status, way: &Way) -> Result<()> {
     let Status { node: status, .. } = status;
+    check_level(status.phase, status.level, way)?;
     if way.phases.contains(&status.phase) {
         return Ok(());
     } else if RETIRE.phases.contains(&status.phase) {
@@ -186,6 +187,17 @@ fn check(node: &NodeDirectory, status: &Status, way: &Way) -> Result<()> {
         status.phase == Phase::Starting || others >= needed,
         "the network needs {needed} members and has {}; {} after another has joined",
         status.members,
+        way.verb
+    );
+    Ok(())
+}
+
+/// A fleet that has switched levels does not see a straggler off, so the wait would never end.
+fn check_level(phase: Phase, level: Option<LevelStatus>, way: &Way) -> Result<()> {
+    ensure!(
+        phase == way.phases[1] || !level.is_some_and(|it| it.is_outdated),
+        "the node cannot {} on this release, since the network has switched to a level that it \
+         does not speak. Upgrade and restart the node, and run this again",
         way.verb
     );
     Ok(())
@@ -236,4 +248,26 @@ fn progress(status: &Status, Way { phases, doing, .. }: &Way) -> String {
     }
     let left = node.sealed + node.unsealed + node.unreleased;
     format!("{doing}: {left} cells left to hand over, {} stalled", node.stalled.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_protocol::Level;
+
+    use super::*;
+
+    #[test]
+    fn an_outdated_node_is_told_to_upgrade_unless_it_has_gone() {
+        let (active, highest) = (Level::FIRST, Level::FIRST);
+        let level = |is_outdated| Some(LevelStatus { active, highest, is_outdated, next: None });
+        for way in [&RETIRE, &LEAVE] {
+            for phase in [Phase::Joining, Phase::Member, way.phases[0]] {
+                let refusal = check_level(phase, level(true), way).unwrap_err();
+                assert!(refusal.to_string().contains("Upgrade"));
+                check_level(phase, level(false), way).unwrap();
+                check_level(phase, None, way).unwrap();
+            }
+            check_level(way.phases[1], level(true), way).unwrap();
+        }
+    }
 }
