@@ -30,8 +30,8 @@ Three honest marks and two liars then make a payment final that the honest membe
 | The control of `a_copy_that_a_narrower_link_carries…`, within 200 s | `a_copy_over_a_narrower_link_keeps_pace_behind_a_long_queue` | Stricter, now that it is no longer expected to fail: the same bound at 13 speeds |
 | `a_settle_sent_before_its_parent_waits_for_it`, `a_check_that_every_member_holds_is_not_repeated_meanwhile` | `whoever_waits_for_a_settle_gets_its_certificate_and_brings_none_about`, `with_a_certificate_for_every_parent_no_member_asks_another` | Sound. No write waits for a parent any more |
 | `a_parent_that_passed_once_is_read_again_for_the_next_write` | `a_settle_is_refused_if_its_parent_is_missing_another_spend_burnt_or_a_ticket`, and the next row | As strict |
-| `vouches_from_before_a_burn_do_not_pass_a_write…` | `acknowledgements_from_before_a_burn_do_not_pass_a_settle…` | As strict for settles, with two ignorant members besides. **Weaker for draws:** it no longer replays old answers to a restarted member, and draws still rest on fresh ones |
-| `a_kept_half_burns_its_key_although_its_parent_has_burnt_since`, and the two tests of a burnt parent in `answered_halves.rs` | The same scenes | They keep the promise for coins. But the parent is now a settle, so **they no longer reach `ParentBurnt`**, which only draws can |
+| `vouches_from_before_a_burn_do_not_pass_a_write…` | `acknowledgements_from_before_a_burn_do_not_pass_a_settle…` | As strict for settles, with two ignorant members besides. **It was weaker for draws:** it no longer replays old answers to a restarted member, and draws still rest on fresh ones. Restored as `answers_from_before_a_burn_do_not_pass_a_draw…` |
+| `a_kept_half_burns_its_key_although_its_parent_has_burnt_since`, and the two tests of a burnt parent in `answered_halves.rs` | The same scenes | They keep the promise for coins. But the parent is now a settle, so **they no longer reach `ParentBurnt`**, which only draws can. Restored with draws in `burnt_tickets.rs`, with the same times and bounds. One of the three [found a bug](bugs/kept-draw-of-a-burnt-ticket.md) |
 | `so_do_those_of_many_addresses_on_long_paths`, expected to fail | `a_spend_with_its_certificates_needs_no_place…` | The same flood, with a new bound of 5 round trips. A spend whose certificates do not fit can still be delayed, and has no test |
 | 12 items for each missed spend, in `copying.rs` | 24 | As strict: 12 for each record, and there are two |
 | At least 4 spends and transactions, in `audit.rs` | 2, and 2 settles | As strict: the same payments, with no collections |

@@ -150,7 +150,7 @@ impl Flight {
         let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
         let pause = (PAUSE_PER_KEPT * kept.len() as u32).clamp(POSTPONED_PAUSE, LONGEST_PAUSE);
         attempt.step = Step::Postponed { until: shared.now + pause };
-        if refusal == Refusal::ParentBurnt && attempt.row.is_none() {
+        if refusal == Refusal::ParentBurnt {
             // Of all lasting refusals, only this can meet a true spend whose rival is saved.
             attempt.step = Step::Parting(Parting::new(shared));
         } else if refusal.is_lasting() {

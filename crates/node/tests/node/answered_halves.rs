@@ -12,25 +12,31 @@ use thistle_world::{Envelope, Filter, Id, Verdict, World};
 use crate::kept::kept;
 use crate::{SOON, Scene, is_burnt, record};
 
-const KEPT: Reply = Reply::Refused(Refusal::ParentUnreachable);
+pub const KEPT: Reply = Reply::Refused(Refusal::ParentUnreachable);
 /// With no more nodes than a group, none is evicted, and each holds the parent too.
-const NODES: usize = 7;
+pub const NODES: usize = 7;
 
 /// A member that is cut off, and the second spend of a key whose first the others have saved.
 fn conflict(scene: &mut Scene) -> (Id, Spend) {
-    let (coin, loner) = (scene.paid(100), scene.world.nodes()[0]);
+    let coin = scene.paid(100);
+    (save_without_one(scene, &coin.pay(101).0), coin.pay(102).0)
+}
+
+/// Cuts a member off, has the others save `spend`, and returns that member.
+pub fn save_without_one(scene: &mut Scene, spend: &Spend) -> Id {
+    let loner = scene.world.nodes()[0];
     scene.isolate(loner);
     let deafness = scene.world.filter(move |envelope| match envelope.to == loner {
         true => Verdict::Drop,
         false => Verdict::Pass,
     });
-    scene.write(&coin.pay(101).0).unwrap();
+    scene.write(spend).unwrap();
     scene.world.lift(deafness);
-    (loner, coin.pay(102).0)
+    loner
 }
 
 /// The member's first reply to the write, even if that is `Busy`.
-fn first_reply(scene: &mut Scene, node: Id, spend: &Spend) -> Option<Reply> {
+pub fn first_reply(scene: &mut Scene, node: Id, spend: &Spend) -> Option<Reply> {
     let reply = Rc::new(RefCell::new(None));
     let (heard, client) = (Rc::clone(&reply), scene.client);
     scene.world.filter(move |envelope| {
@@ -48,7 +54,7 @@ fn first_reply(scene: &mut Scene, node: Id, spend: &Spend) -> Option<Reply> {
 }
 
 /// Lets the loner check parents, and hear nothing else of its group.
-fn let_only_checks_pass(scene: &mut Scene, loner: Id) -> Filter {
+pub fn let_only_checks_pass(scene: &mut Scene, loner: Id) -> Filter {
     let client = scene.client;
     scene.world.heal();
     scene.world.filter(move |envelope| match &envelope.message {
@@ -60,7 +66,7 @@ fn let_only_checks_pass(scene: &mut Scene, loner: Id) -> Filter {
     })
 }
 
-fn burns_within_a_minute(scene: &mut Scene, spend: &Spend) -> bool {
+pub fn burns_within_a_minute(scene: &mut Scene, spend: &Spend) -> bool {
     let is_burnt_everywhere = |world: &World| {
         let burns =
             |node: &Id| record(world, *node, spend.address()).is_some_and(|it| is_burnt(&it));
