@@ -115,9 +115,6 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
         &json!({ "address": address, "amount": amount, "key": key, "memo": proof.memo, "final": is_final }),
         format_args!("{amount} tokens were paid to {address}\nPayment key: {key}\n{memo}\n{state}"),
     )?;
-    ensure!(
-        is_final,
-        "the payment is not final; check again once the payer or the recipient has synced"
-    );
+    ensure!(is_final, "the payment is not final; check again once the recipient has synced");
     Ok(())
 }
