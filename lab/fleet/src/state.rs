@@ -239,15 +239,16 @@ impl State {
     }
 
     /// How many groups would have more than `f` liars once `leaving` and all earlier leavers had gone.
+    /// A liar that is evicted counts too, since it will be back.
     pub fn captured_groups(&self, leaving: &[Number]) -> usize {
         let (mut members, mut liars) = (BTreeSet::new(), BTreeSet::new());
         for (number, member) in self.members.iter().enumerate() {
-            let Some(seat) = self.seat(number).filter(|seat| seat.stage.is_live()) else {
-                continue;
-            };
-            if member.is(Condition::Lying) {
+            let Some(seat) = self.seat(number) else { continue };
+            let (is_live, is_gone) = (seat.stage.is_live(), member.is(Condition::Gone));
+            if member.is(Condition::Lying) && (is_live || !is_gone) {
                 liars.insert(seat.position);
-            } else if member.is(Condition::Gone)
+            } else if !is_live
+                || is_gone
                 || member.is(Condition::Retiring)
                 || leaving.contains(&number)
             {
@@ -347,8 +348,8 @@ mod tests {
     use super::*;
     use crate::site::key_seed;
 
-    /// How many groups have too many liars after site 3 of 10 is evicted.
-    fn captured_after_loss(doomed: Vec<usize>) -> usize {
+    /// A thousand nodes at ten sites, of which a hundred lie.
+    fn with_liars(doomed: Vec<usize>) -> State {
         let members = Vec::from_iter((0..1000).map(|node| {
             let (seed, address) = (key_seed(1, node), ([127, 0, 0, 1], 1).into());
             Member::new(seed, Peer { key: SecretKey::from_seed(&seed).public(), address })
@@ -363,12 +364,29 @@ mod tests {
         for (member, seat) in state.members.iter_mut().zip(&seats) {
             member.set(Condition::Lying, liars.contains(&seat.position));
         }
+        state
+    }
+
+    /// How many groups have too many liars after site 3 is evicted.
+    fn captured_after_loss(state: &State) -> usize {
         state.captured_groups(&Vec::from_iter((3..1000).step_by(10)))
     }
 
     #[test]
     fn the_eviction_of_a_doomed_site_brings_no_third_liar_into_a_group() {
-        assert!(captured_after_loss(Vec::new()) > 0);
-        assert_eq!(captured_after_loss(vec![3]), 0);
+        assert!(captured_after_loss(&with_liars(Vec::new())) > 0);
+        assert_eq!(captured_after_loss(&with_liars(vec![3])), 0);
+    }
+
+    #[test]
+    fn a_liar_keeps_its_place_in_the_count_while_it_is_evicted() {
+        let mut state = with_liars(Vec::new());
+        let captured = captured_after_loss(&state);
+        for liar in state.liars().0 {
+            let seat = *state.seat(liar).unwrap();
+            state.merge(Seat { stage: seat.stage.left(), ..seat }, 0);
+        }
+        assert!(captured > 0);
+        assert_eq!((captured_after_loss(&state), state.captured_groups(&[])), (captured, 0));
     }
 }
