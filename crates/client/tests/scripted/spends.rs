@@ -7,7 +7,7 @@ use std::time::Duration;
 use thistle_client::{Error, Operation, Reading, Written};
 use thistle_crypto::Signature;
 use thistle_money::{BurnProof, Compact, Signed, Spend};
-use thistle_protocol::{Held, Record, Refusal, Reply, Request, position_of};
+use thistle_protocol::{Acknowledgement, Held, Record, Refusal, Reply, Request, position_of};
 
 use crate::member::{Member, record};
 use crate::stage::{ROUND_TRIP, Stage, warm};
@@ -101,6 +101,22 @@ fn a_forged_repeated_or_borrowed_acknowledgement_is_not_the_fifth() {
         each(&mut stage, 1..3, |member| member.is_down = true);
         each(&mut stage, 3..7, |member| member.lie(|_, honest| vec![honest; 5].concat()));
         assert_eq!(write(&mut stage, &spend).0, Err(Error::Unknown));
+    }
+}
+
+#[test]
+fn nor_is_one_that_names_an_incarnation_which_is_not_in_the_group() {
+    let (mut stage, spend, _) = warm();
+    let statement = write(&mut stage, &spend).0.unwrap().certificate.statement;
+    each(&mut stage, 1..3, |member| member.is_down = true);
+    let own = thistle_overlay::Stage::FOUNDER;
+    for named in [own, own.left(), own.next(1).unwrap()] {
+        each(&mut stage, 0..1, |member| {
+            let signed =
+                Acknowledgement::sign_all(member.network, &member.secret, named, &[statement]);
+            member.lie(move |_, _| vec![Reply::Acknowledged(Box::new(signed[0].clone()))]);
+        });
+        assert_eq!(write(&mut stage, &spend).0.err(), (named != own).then_some(Error::Unknown));
     }
 }
 
