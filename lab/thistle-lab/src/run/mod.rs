@@ -317,7 +317,7 @@ fn play(
 }
 
 fn order_checks(game: &Game, budget: Option<Duration>) {
-    let (mut saved, threads) = (game.saved.keys().clone(), game.troupe.threads());
+    let (mut saved, threads) = (game.saved.to_read_back(), game.troupe.threads());
     saved.shuffle(&mut rand::rng());
     eprintln!("checking the balances, and reading back {} spends", saved.len());
     for (keys, thread) in

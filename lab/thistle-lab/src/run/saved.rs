@@ -24,6 +24,8 @@ pub struct Saved {
     parents: RwLock<Parents>,
     /// Keys that signed twice and have no saved settle. Nothing shows an audit which spend was saved.
     contested: RwLock<BTreeSet<PublicKey>>,
+    /// Keys that were seen settled before any write of theirs was seen saved.
+    settled_first: RwLock<BTreeSet<PublicKey>>,
 }
 
 fn shelf(position: Position) -> usize {
@@ -33,8 +35,8 @@ fn shelf(position: Position) -> usize {
 impl Saved {
     pub fn new(keeps_parents: bool) -> Self {
         let shelves = vec![Vec::new(); 1 << SHELF_BITS].into();
-        let (keys, parents, contested) = Default::default();
-        Self { keys, shelves, keeps_parents, parents, contested }
+        let (keys, parents, contested, settled_first) = Default::default();
+        Self { keys, shelves, keeps_parents, parents, contested, settled_first }
     }
 
     /// Empty unless it was told to keep them.
@@ -53,12 +55,22 @@ impl Saved {
         self.keys().len() - contested.len()
     }
 
-    pub fn note_settle(&self, key: &PublicKey) {
+    /// [`Self::keys`], and those whose spend only a recipient has seen saved, by settling it.
+    pub fn to_read_back(&self) -> Vec<OneTimeKey> {
+        let mut keys = self.keys().clone();
+        let settled = self.settled_first.read().expect("no holder panics");
+        keys.extend(settled.iter().copied().map(OneTimeKey));
+        keys
+    }
+
+    pub fn note_settle(&self, key: &PublicKey, is_listed: bool) {
+        self.settled_first.write().expect("no holder panics").extend((!is_listed).then_some(*key));
         self.contested.write().expect("no holder panics").remove(key);
     }
 
     pub fn push(&self, write: Write) {
         let (key, parents) = (OneTimeKey(write.key), write.coin.parents);
+        self.settled_first.write().expect("no holder panics").remove(&key.0);
         let mut contested = self.contested.write().expect("no holder panics");
         contested.retain(|key| !parents.contains(key));
         contested.extend((!write.honest).then_some(key.0));

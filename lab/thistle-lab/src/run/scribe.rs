@@ -59,7 +59,9 @@ fn write(queue: &Receiver<Event>, output: impl Write, saved: &Saved) -> io::Resu
             Event::Write(write) if write.certificate.is_some() && listed.insert(write.key) => {
                 saved.push(*write);
             }
-            Event::Settle(settle) if settle.certificate.is_some() => saved.note_settle(&settle.key),
+            Event::Settle(settle) if settle.certificate.is_some() => {
+                saved.note_settle(&settle.key, listed.contains(&settle.key))
+            }
             Event::End { .. } => break,
             _ => {}
         }
