@@ -370,3 +370,17 @@ fn another_lock_at_the_same_address_neither_burns_a_settle_nor_keeps_it_out() {
     let squatter = merge(None, other, None).record;
     assert_eq!(merge(Some(squatter), settle, scene.grant(&marked)), expected);
 }
+
+#[test]
+#[should_panic(expected = "the mark stays weak")] // Known bug: liar-weakens-a-mark
+fn a_mark_that_a_liar_has_weakened_comes_to_rest_on_settles_again() {
+    let scene = Scene::new();
+    let [weak, full] = [Mark::Passed(Some(ShortId([1; 16]))), Mark::AfterSettles(ShortId([1; 16]))];
+    let take = |own, mark| {
+        let claim = scene.version(mark);
+        let is_backer = |_: &PublicKey| backs(&scene.version(full), &claim);
+        let grant = Grant::seconded(scene.quorum, claim, &scene.keys, is_backer);
+        merge(own, record(&scene.spend, mark), grant).record
+    };
+    assert_eq!(take(Some(take(None, weak)), full).held.mark(), full, "the mark stays weak");
+}
