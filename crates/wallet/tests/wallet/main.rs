@@ -21,6 +21,7 @@ mod hostile;
 mod junk;
 mod many_addresses;
 mod memos;
+mod narrow_links;
 mod old_ids;
 mod old_wallets;
 mod orders;

@@ -1,0 +1,56 @@
+//! A wallet behind a slow link, on a healthy network.
+
+use std::time::Duration;
+
+use thistle_wallet::payout::Leave;
+use thistle_world::Width;
+
+use crate::payouts::{heard, rows, run};
+use crate::town::{Holder, Town, seeds, settled};
+
+const PAYMENTS: u64 = 60;
+
+/// A shop that one payout has paid many times, and that has not looked yet.
+fn paid_shop(seed: u64) -> (Town, Holder) {
+    let mut town = Town::new(seed, 8, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let rows = rows((0..PAYMENTS).map(|row| (shop.wallet.address(), 1, format!("m{row}"))));
+    let leave = Leave { again: false, ignore_unfinished: false };
+    let payout = run(payer.wallet.clone(), rows, "x".to_owned(), leave, heard(&payer));
+    assert!(town.world.block_on(payer.id, payout).unwrap().1.is_none());
+    (town, shop)
+}
+
+fn sync_slowly(town: &mut Town, holder: &Holder, queue_ms: u64) {
+    let width = Width { kbit_per_s: 256, queue: Duration::from_millis(queue_ms) };
+    town.world.narrow(&[holder.id], width);
+    let synced = town.try_sync(holder);
+    assert!(synced.is_ok(), "the sync failed behind a queue of {queue_ms} ms");
+    assert_eq!(holder.wallet.balance(), settled(PAYMENTS));
+}
+
+/// They hold 11 and 40 KB.
+const QUEUES_MS: [u64; 2] = [350, 1250];
+
+#[test]
+#[should_panic(expected = "the sync failed")] // Known bug: sync-fails-on-a-slow-link
+fn one_sync_collects_and_logs_many_payments() {
+    for seed in seeds("NARROW_SEEDS", 0..4) {
+        for queue_ms in QUEUES_MS {
+            let (mut town, shop) = paid_shop(seed);
+            sync_slowly(&mut town, &shop, queue_ms);
+        }
+    }
+}
+
+#[test]
+fn one_sync_restores_many_payments() {
+    for seed in seeds("NARROW_SEEDS", 0..4) {
+        for queue_ms in QUEUES_MS {
+            let (mut town, shop) = paid_shop(seed);
+            town.sync(&shop);
+            let restored = town.seed_only(2);
+            sync_slowly(&mut town, &restored, queue_ms);
+        }
+    }
+}
