@@ -5,7 +5,7 @@ Release 0.4.0 only fixes bugs, and keeps each fix whatever it costs. This sets i
 ## Method
 
 Both were built with `cargo build --release --locked`, and ran alternately, three times each with no warm-up, on one 32-core AMD EPYC VM that ran nothing else.
-A run is the four commands of [the manual](../docs/performance.md#payments), in the order Peak, Sparse, Shops and real wallets, with the same seeds each time. It takes 5 minutes.
+A run is [four commands](cost-of-the-log.md#method), in the order Peak, Sparse, Shops and real wallets, with the same seeds each time. It takes 5 minutes.
 
 The host had other tenants. The VM's processors waited for the host's for 126 / 374 / 12 s in the runs of 0.3.0, and 289 / 27 / 13 s in those of 0.4.0.
 Each release had its highest p50 and p99 in Peak when that wait was longest, so the third pair is the fairest.

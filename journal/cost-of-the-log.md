@@ -6,7 +6,14 @@
 ## Method
 
 Both were built with `cargo build --release --locked -p thistle -p thistle-lab`, and ran alternately, three times each with no warm-up, on a 32-core VM that ran nothing else (AMD EPYC).
-A run is the four commands of [the manual](../docs/performance.md#payments), in the order Peak, Sparse, real wallets and Shops, with the same seeds each time. It takes 5 minutes.
+A run is these four loads, in order and each with `--rtt-ms 80`. It takes 5 minutes.
+
+| Load | Command |
+|---|---|
+| Peak | `trace peak --seed 720 \| run - --nodes 200` |
+| Sparse | `trace calm --seed 740 --rate 75 --seconds 20 \| run - --nodes 1000` |
+| Real wallets | `trace calm --seed 761 --rate 25 --seconds 62 \| run - --nodes 300 --real-wallets` |
+| Shops | `trace shops --seed 750 \| run - --nodes 200` |
 
 The host had other tenants. The VM's processors waited for the host's for 92 / 40 / 477 s in the runs of 0.4.0, and 21 / **2,830** / 93 s in those of the log.
 So the log's second run was starved, and its medians in Peak and Shops were 3.6 and 5.4 s. No run of 0.4.0 was starved as badly, so these runs cannot say whether it would have fared better.
