@@ -146,3 +146,4 @@ Each has 60 nodes.
 | `spread`: 419 payments, round trips of 20 to 140 ms | 354 / 336 / 356 | 300 / 280 / 289 | 449 / 446 / 477 | 742 / 637 / 533 |
 
 **The third `sleepy` run of the settle gave no report within the 15 s that it was allowed,** start and checks included. Nothing of it was kept, so it is not known whether the lab or a payment was slow.
+Eight more, of a debug build on 3 cores of the shared machine, each took 16 to 20 s, with every payment final and no violation. Their medians were 184 to 423 ms.
