@@ -30,4 +30,4 @@ open are the README's [known issues](../README.md#known-issues). Most belong to 
 | Notes and balances | [A copied note](bugs/note-copied-to-other-inbox-destroys-payment.md), [the view key](bugs/view-key-deletes-payments.md), [a parked note](bugs/balance-complete-with-parked-note.md), [the end of guards](bugs/stuck-beside-a-hole.md) |
 | Payouts | [Takeovers](bugs/takeover-of-paused-run-pays-twice.md), [a refused run](bugs/refused-run-pays-the-wrong-row.md), [months](bugs/late-row-disarms-repeat-guard.md), [a stray quote](bugs/stray-quote-swallows-a-row.md), [a synced copy](bugs/synced-copy-disarms-takeover.md), [a stalled half](bugs/half-stall-refuses-every-id.md), [a claim with no booking](bugs/claim-without-booking-skips-rows.md) |
 | Shops | [Which event completes](bugs/invoice-completed-twice-or-never.md), [an uncollected payment](bugs/watcher-leaves-a-final-payment-pending.md), [a hidden page](bugs/overpaid-beside-a-stall.md), [an empty place](bugs/empty-place-stops-events.md), [a place closed too soon](bugs/closed-page-was-read-elsewhere.md), [a closed page](bugs/writer-closes-a-hidden-page.md), [a silent flag](bugs/cut-link-closes-a-hidden-page.md), [a sale after a restart](bugs/clean-restart-then-early-sale.md), [terms made again](bugs/remade-terms-jump-an-early-payment.md), [undecided pages](bugs/watch-only-keeps-losing-terms.md), [a busy copy](bugs/busy-copy-starves-the-other.md), [the page](bugs/page-refusal-vanishes.md) |
-| Floods and narrow links | [Repair](bugs/repair-floods-own-link.md), [a short queue](bugs/repair-floods-a-short-queue.md), [a narrower one](bugs/narrow-repair-takes-four-times-its-link.md), [jitter](bugs/jitter-counts-as-a-clog.md), [repeats after a choke](bugs/choked-fleet-stays-choked.md), [a long outage](bugs/fleet-never-clears-after-long-outage.md), [words about stalls](bugs/stall-words-fill-the-links.md), [a restore](bugs/restore-stalls-behind-a-home-link.md), [a slow sync](bugs/sync-fails-on-a-slow-link.md), [a page behind a short queue](bugs/page-never-passes-a-short-queue.md), [peeks](bugs/peeks-stop-payments.md), [junk notes](bugs/junk-notes-hold-up-a-payment-for-minutes.md) |
+| Floods and narrow links | [Repair](bugs/repair-floods-own-link.md), [a short queue](bugs/repair-floods-a-short-queue.md), [a narrower one](bugs/narrow-repair-takes-four-times-its-link.md), [jitter](bugs/jitter-counts-as-a-clog.md), [repeats after a choke](bugs/choked-fleet-stays-choked.md), [a long outage](bugs/fleet-never-clears-after-long-outage.md), [words about stalls](bugs/stall-words-fill-the-links.md), [a restore](bugs/restore-stalls-behind-a-home-link.md), [a slow sync](bugs/sync-fails-on-a-slow-link.md), [peeks](bugs/peeks-stop-payments.md), [junk notes](bugs/junk-notes-hold-up-a-payment-for-minutes.md) |

@@ -1,4 +1,4 @@
-# A sync fails on a slow link
+# A sync fails on a slow link (open)
 
 **Found by** an independent tester (a model), before 0.5.0 was released.
 
@@ -18,6 +18,9 @@ and the next began again. Before that, the listing had filled the link: once a b
 
 So small pages and longer waits were not enough: even 21 copies of 4 KiB overflow the queue if they leave at once.
 
-**Open.** With all three, a delay of 2 s passes for a narrow link, and `a_sync_that_logs_slowly_does_not_give_up` fails. So none is in use.
+**A restore fails too,** behind a queue of 100 ms. A page's fragments add up only within one call, but the fetcher backs off and turns to other members.
 
-**Test.** `one_sync_collects_and_logs_many_payments`, which is expected to fail.
+**Open.** [A patch](../../experiments/the-settle/slow-links.patch) has all three changes, and asks again at once for a page that a short answer has overtaken. With it 29 of 30 seeds pass for each failure, and 2 of 3 real syncs.
+It adds a timer and several rules, and costs a first large batch some round trips on a fast link, which was not measured. So it is not in use.
+
+**Tests.** `one_sync_collects_and_logs_many_payments` and `one_sync_restores_many_payments` are expected to fail.

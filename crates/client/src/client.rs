@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use rand::Rng;
-use thistle_money::Address;
 use thistle_overlay::{GroupId, Quorum};
-use thistle_protocol::pace::{SLOW, back_off};
+use thistle_protocol::pace::back_off;
 use thistle_protocol::{Network, Peer, Reply, Request, Time};
 
 use crate::exchange::Exchange;
 use crate::host::Shared;
-use crate::lane::Lane;
 use crate::links::Links;
 use crate::lookup::Router;
 use crate::mailbox::Mailbox;
@@ -24,9 +22,6 @@ use crate::{Error, Report, RoutesError, Sleep, Task};
 
 /// Long enough to outlast a handover or a restart, and short enough for a person to wait.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
-
-/// A queue that holds a third of a reply has nearly always let all its fragments through by then.
-const MAX_DRAWS: usize = 24;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
@@ -155,39 +150,6 @@ impl Client {
 
     /// One node's first reply, which is only its word. The request is resent until there is one.
     pub async fn call(&self, peer: Peer, request: Request) -> Result<Reply, Error> {
-        self.call_beside(peer, request, async |_| ()).await
-    }
-
-    /// The same, for a reply of many fragments, of which a short queue passes only some each time.
-    ///
-    /// When it is late, the node is asked where `address` lies. If that short answer comes first, the
-    /// reply stands in no queue, so it is drawn again at once. The link thus sets the pace.
-    pub async fn call_for_much(
-        &self,
-        peer: Peer,
-        address: Address,
-        request: Request,
-    ) -> Result<Reply, Error> {
-        let pause = self.links().timeout(Lane::Read).min(SLOW);
-        let draw = async |id| {
-            self.sleep(SLOW).await;
-            for _ in 0..MAX_DRAWS {
-                self.sleep(pause).await;
-                if self.call(peer, Request::Locate(address)).await.is_ok() {
-                    self.links().draw_again(self.now(), id);
-                }
-            }
-        };
-        self.call_beside(peer, request, draw).await
-    }
-
-    /// Runs `beside`, with the call's id, until the call ends.
-    async fn call_beside(
-        &self,
-        peer: Peer,
-        request: Request,
-        beside: impl AsyncFnOnce(u64),
-    ) -> Result<Reply, Error> {
         let wants_zone = matches!(request, Request::Locate(_));
         let mailbox = Mailbox::default();
         let call = self.open(peer, GroupId::NONE, &Rc::new(request), &mailbox);
@@ -199,11 +161,6 @@ impl Client {
                 }
             }
         };
-        let beside = async {
-            beside(call.id).await;
-            std::future::pending().await
-        };
-        let reply = async { select(pin!(reply), pin!(beside)).await.factor_first().0 };
         self.timeout(self.patience, reply).await.ok_or(Error::Unavailable)
     }
 

@@ -206,13 +206,6 @@ impl Links {
         }
     }
 
-    /// Sends a copy of the last send, whose reply is known to be lost.
-    pub fn draw_again(&mut self, now: Time, id: u64) {
-        if let Some((_, waited_ms)) = self.call(id).flight {
-            self.transmit(now, id, waited_ms, true);
-        }
-    }
-
     /// Sends every open call again, with its back-off forgotten. Answered ones go too, so that pushes
     /// follow this host to its new address.
     pub fn send_all_again(&mut self, now: Time) {

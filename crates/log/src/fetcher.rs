@@ -65,8 +65,7 @@ impl Fetcher {
         let ask_one = |place: Place| async move {
             let group = client.locate(place.address()).await.ok()?.group;
             let member = group.members()[client.random_u64() as usize % group.members().len()];
-            let peek = Request::Peek(place.owner);
-            open(place, client.call_for_much(member.peer(), place.address(), peek).await.ok()?)
+            open(place, client.call(member.peer(), Request::Peek(place.owner)).await.ok()?)
         };
         let ask_all = |place: Place| {
             let asked = client.ask_group(Request::Peek(place.owner), move |_, it| open(place, it));
