@@ -244,7 +244,7 @@ fn every_payment_can_be_found_however_old() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-fn a_watch_only_wallet_calls_unsettled_money_incoming_and_offers_no_send() {
+fn a_watch_only_wallet_shows_final_money_calls_pending_money_incoming_and_offers_no_send() {
     let mut market = Market::open(None);
     let to = address(&market.shop);
     market.shop.stop().unwrap();
@@ -252,6 +252,14 @@ fn a_watch_only_wallet_calls_unsettled_money_incoming_and_offers_no_send() {
     let watcher = Served::watch(&market.fleet, 1, &market.shop_folder().join("watcher")).unwrap();
     let browser = Browser::open(&market);
     browser.unlock(&watcher.full);
+    browser.await_text("#balance", "3 tokens");
+    // Only a stall or an earlier release leaves money pending, so the answer is altered on its way.
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            const text = await (await real(url, options)).text();
+            return new Response(text.replace('\"pending\":0', '\"pending\":3000000'));
+        })(window.fetch.bind(window)))",
+    );
     browser.await_text("#balance-note", "3 more is on its way in, and not final yet");
     assert_eq!(browser.text("#send"), "");
 }
