@@ -29,6 +29,6 @@ It also let [a lost disk](wiped-marker-counts-as-a-denier.md) deny one.
 **Tests.** `nor_do_newcomers_deny_it_once_all_who_heard_the_word_have_left`, and the script `relayed-denial` with the mutant `words-stay`.
 
 **Cost.** One more kind of item, of about 100 bytes, which lasts while its spend is unmarked. A word proves nothing, so a liar can forge one for a member that then leaves.
-That member counts as a marker, as it would if it had been evicted.
+Once it is [released](ticket-lost-to-liars.md#what-else-it-took), that member counts as a marker, as it would if it had been evicted.
 
 A [farewell could still hide a group](farewell-hides-a-missed-group.md) from a member that had missed it.

@@ -1,4 +1,4 @@
-# Two liars could make a joiner lose its ticket (open for draws of earlier releases)
+# Two liars could make a joiner lose its ticket
 
 **Found by** the draw's designer, by [argument](../draw.md#what-is-left). [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
 
@@ -30,16 +30,15 @@ That is safe only if it was never sent without an escrow, so such orders have a 
 
 Two liars can still cheat 2 slow members, if a third goes within the same minute. That is 5 faults in one group, which is [beyond what it bears](../../docs/tickets.md#limits).
 
-## What is left
+## Draws of earlier releases
 
-A draw that an earlier release has already sent. Its signature may be out, and nothing takes that back. `liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement` and
-`nor_by_offering_it_as_a_record_to_copy`, in `crates/join/tests/join/churn.rs`, show it by silencing the trustees, and are expected to fail.
+The signature of a draw that an earlier release has sent may be out, and nothing takes that back.
 
 **No fix exists if the liars strike before the upgrade.** They wait until they are 2 of the last 3 holders, and offer the draw as a record. Release 0.4.0 saves it, the honest holder reveals its share, and the liars
 say no more. One share opens nothing, so only another draw can give this joiner a seat. But every honest member has seen just what it would see if the liars were the joiner's own, which then has 3 shares and knows
 its position. Any rule that gives the first joiner another draw gives the second a second pick.
 
-**That proof does not cover liars that strike after the upgrade,** as those in the two tests do, and no proof was found. These were tried on paper:
+**That proof does not cover liars that strike after the upgrade.** These were tried on paper, before [the waiver](#the-waiver):
 
 | Attempt | Outcome |
 |---|---|
@@ -52,8 +51,8 @@ its position. Any rule that gives the first joiner another draw gives the second
 
 An independent reviewer (a model) checked the proof against the code of 0.4.0, and looked for a simpler fix.
 
-**The proof holds.** `orphans.rs` passes over a copied draw only once fewer than 3 holders are left, and `is_unfit` lets a member mark a draw that it holds if that was ever fair. Neither has changed since 0.4.0.
-`nor_by_having_it_saved_when_they_are_two_of_its_last_three_holders`, in `churn.rs`, plays the attack on today's nodes: the draw is saved, and the join does not end. It is expected to fail too.
+**The proof holds.** `orphans.rs` passes over a copied draw only once fewer than 3 holders are left, and `is_unfit` lets a member mark a draw that it holds if that was ever fair.
+`nor_by_having_it_saved_when_they_are_two_of_its_last_three_holders` played the attack on upgraded nodes too: the draw was saved, and the join did not end.
 The proof assumes that the 4 holders who left never answer again. Any 2 of them could open the draw.
 
 **That test also widens what is left.** Liars that strike after the upgrade need no burn. So a fix that only makes the burn harmless would pass the first two tests, and save no ticket from liars that hold shares.
@@ -76,4 +75,49 @@ A later one gets a saved draw on as little as one honest word, and cannot tell t
 - "A key has one saved spend" would no longer rule out a second pick by itself. A fault in its successor lets an attacker aim nodes, whereas this bug costs one price and gains the liars nothing.
 - If 0.4.0 sent both a draw and its replacement only to liars, they can still burn the first key after the upgrade. A burnt key does not show whether a draw was saved there, so the second could never be opened.
 
-So the bug stays open, with no proof that it must. It needs a join of an earlier release that died as it sent its draw, and was not resumed until 3 of its group had gone.
+## The waiver
+
+The first of those attempts had failed because a later group could deny a saved draw. Members now [abstain](saved-spend-denied-after-a-handover.md) until they have ruled that out, under a burn too. So it was built, with
+[these rules](../../docs/tickets.md#draws-of-earlier-releases). The draw bears its form, and the ticket does not, so new joins read nothing more. Nothing is reshared.
+
+**No second pick.** Suppose that 5 members call the first key void, and 5 save a draw there.
+
+- If the save was in an earlier view, 5 members that do not abstain have denied a saved spend. The rulings exclude that.
+- If both were in one view, they share an honest member. Had it spoken first, it would have shown its mark. Otherwise it knew a rival, and did not speak.
+- If the save was in a later view, its honest members had sealed, and so had the waiver or the burn. They did not speak.
+
+The second key follows from the first, has at most one saved spend, and has other secrets. The argument assumes that no member [forgets](ticket-lost-when-its-only-holder-returns.md) a saved draw's mark, as that for a single key does.
+
+**No loss.** Suppose that no honest node had a mark or a burn at the first key when it was upgraded, and that 5 honest members of each of its groups answer until they are released.
+The first honest mark would have to be first-hand, which takes the joiner's escrow. The joiner gives that only for a draw that it cannot have denied, and 5 honest members always deny this one.
+They also take the waiver, whatever liars have shown them. So the key is void, and the second key's draw is as safe as a new join's. If the second key's cell is stalled, the joiner runs the old risk of a burn.
+
+| Rejected | Why |
+|---|---|
+| Mark an old draw while it is fresh | Liars show it to one honest member as it goes stale. That mark and their two words then block both ways. |
+| Have the flag day decide: a member that sealed without the draw knows that it was never saved | No old draw could then be finished without its joiner, and newcomers that come together need the leavers' word all the same. |
+| Put the second draw beside the first, as a settle is | Every spend's address follows from its key. A second key needs no new kind of record. |
+
+## What else it took
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| Two liars forge a word for a member that then retires. That makes 3 that are not clear, so the key is in doubt for good. | `nor_by_forging_words_for_members_that_then_retire` | A former member that awaits its release has dropped nothing, so its own denial clears it. |
+| They bury that case under 14,400 others, and the leaver goes after 15 s, unasked. | `nor_by_burying_those_words_in_junk` | With thousands of cases, releases wait until a pass brings no ruling. |
+| A mark beside a rival counted as a denial. A joiner could so have a member forget its saved draw, by making that an orphan. Release 0.4.0 has the same rule. | The simulator's `forgotten-mark`, on 6 seeds of 6 | Such a mark is no word either way. |
+
+**Tests.** `crates/join/tests/join/old_draws.rs` has the three that were expected to fail. They now sign as 0.4.0 did, where they had silenced the trustees of a new join. The third requires the draw to stay unsaved.
+The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second pick, and each rule against it has a mutant.
+
+**Cost.** A group no longer finishes by itself an old draw that had 1 or 2 marks at the upgrade. Junk words delay each release, by at least 2 passes at 640 words a second.
+
+## What is left
+
+| At the first key | Outcome | Must it be so? |
+|---|---|---|
+| A draw was saved before the upgrade, with fewer than 3 honest holders | Lost | Yes, by the checked proof. `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second` pins it. |
+| It was burnt before the upgrade | Lost, as before | On a network that ran a release with no words, the same stores can follow from a saved draw whose marks were lost in a handover. Otherwise it is only caution. `nor_does_a_key_that_was_burnt_before_the_upgrade` pins it. |
+| One of its groups has 3 members that lie or are lost unheard | Lost once the draw is stale | That group's liars can [keep its cell shut](../../docs/handover.md#stalls) for good, which costs a new join its ticket too. |
+| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost, unless the join is resumed while the draw is fresh | Not proved, and the group used to finish it. All 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
+
+Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish a fresh draw, at the old risks. That has not been tried.

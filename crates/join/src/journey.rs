@@ -4,12 +4,14 @@ use std::{cell::RefCell, collections::BTreeMap, fmt, time::Duration};
 
 use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
-use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Spend, Transaction, TxId};
+use thistle_money::{
+    Address, BurnProof, Compact, Input, OneTimeKey, Origin, Spend, Transaction, TxId,
+};
 use thistle_protocol::{Peer, Refusal, Time};
 use thistle_store::{Store, StoreError};
 use thistle_ticket::escrow::{Escrow, STEP};
 use thistle_ticket::{
-    Admission, AdmissionError, Draw, Form, Ticket, check_coin, draw_secret, payment,
+    Admission, AdmissionError, Draw, Form, Ticket, check_coin, draw_secret, payment, second_secret,
 };
 use thistle_wallet::{SendError, Wallet};
 
@@ -21,6 +23,7 @@ use crate::{
     progress::{Funds, Order, Progress},
     rounds::{self, Stamps},
     stalls::{avoids_stalls, can_draw, while_clear},
+    waiving::waive,
 };
 
 /// How long the first attempt at a draw waits for the last members. Each further attempt waits
@@ -163,6 +166,14 @@ enum Standing {
     Burnt(BurnProof),
 }
 
+/// Where a new draw goes: to the `second` key, if the `first` is void.
+fn place_of_draw(first: &SecretKey, second: Option<&SecretKey>) -> (OneTimeKey, Form) {
+    match second {
+        None => (OneTimeKey(first.public()), Form::Escrowed),
+        Some(second) => (OneTimeKey(second.public()), Form::Second(first.public())),
+    }
+}
+
 impl<'a> Journey<'a> {
     fn new(
         client: &'a Client,
@@ -193,7 +204,7 @@ impl<'a> Journey<'a> {
                 Progress::Funded(funds)
                 | Progress::OrderedDigest(funds, ..)
                 | Progress::OrderedApart(funds, ..)
-                | Progress::OrderedEscrowed(funds, ..),
+                | Progress::Ordered(funds, ..),
             ) => funds,
             None => {
                 let standing = self.look(self.key(), Step::Paying).await?;
@@ -245,21 +256,31 @@ impl<'a> Journey<'a> {
     async fn buy(&mut self, funds: &Funds) -> Result<Admission, JoinError> {
         let (network, drawer) = (self.client.network().id(), draw_secret(self.secret));
         let quorum = self.client.network().quorum();
-        let (draw_key, payment) =
-            (OneTimeKey(drawer.public()), payment(funds.coin, &drawer.public()));
+        let (second, payment) = (second_secret(&drawer), payment(funds.coin, &drawer.public()));
         let paid = payment.id(network).map_err(AdmissionError::Ticket)?;
         let (mut backoff, mut grace, mut step) = (self.client.backoff(), GRACE, Step::Drawing);
         let (mut has_waited, mut burnt_since, mut is_paid) = (false, None, false);
-        let mut is_ticket_burnt = false;
+        let (mut is_ticket_burnt, mut has_waived) = (false, false);
         loop {
             let mut approval = None;
-            let key = if is_paid { draw_key } else { self.key() };
-            let standing = match self.look(key, step).await? {
+            has_waived |= matches!(self.latest_form(), Some(Form::Second(_)));
+            let (draw_key, form) = place_of_draw(&drawer, has_waived.then_some(&second));
+            let standing = self.look(if is_paid { draw_key } else { self.key() }, step).await?;
+            let must_waive = is_paid && !has_waived && self.must_waive(&standing, &second);
+            if must_waive {
+                has_waived = self.waive(funds.coin, &drawer).await?;
+                if has_waived || !self.shows_draw(&standing) {
+                    backoff.wait().await;
+                    continue;
+                }
+            }
+            let standing = match standing {
                 Standing::Pending(tx) if self.is_shown_only_by_liars(&tx) => Standing::Unsigned,
                 standing => standing,
             };
             let is_saved = matches!(standing, Standing::Saved(_));
-            let is_apart = self.orders.latest().is_some_and(|it| it.ticket.form == Form::Apart);
+            let is_apart = self.latest_form().is_some_and(|form| form != Form::Digest);
+            let is_usable = |order: &&Order| !has_waived || order.ticket.form == form;
             let order = match standing {
                 Standing::Saved(tx) if tx == paid => {
                     is_paid = true;
@@ -285,24 +306,28 @@ impl<'a> Journey<'a> {
                 _ if is_apart && !is_paid => {
                     step = Step::Buying;
                     (self.report)(step);
-                    is_paid = self
-                        .write(&self.sign(payment.clone(), self.secret, &funds.origin)?)
-                        .await?;
+                    let ticket = self.sign(payment.clone(), self.secret, &funds.origin)?;
+                    is_paid = self.write(&ticket).await?;
                     continue;
                 }
-                _ => match (self.orders.latest(), self.prospect().await) {
+                _ => match (self.orders.latest().filter(is_usable), self.prospect().await) {
                     (Some(order), Prospect::Good(approved)) => {
                         approval = approved;
                         order
                     }
                     (Some(_), Prospect::Unknown) => continue,
+                    // Liars could burn a replacement at this key.
+                    (Some(_), Prospect::Stale) if must_waive => {
+                        backoff.wait().await;
+                        continue;
+                    }
                     // A stale draw is not sent: a liar could use it to block the next one.
                     (Some(_), Prospect::Stale) if !std::mem::replace(&mut has_waited, true) => {
                         self.client.sleep(Escrow::lifetime(quorum) + COPYING).await;
                         continue;
                     }
                     _ => {
-                        if self.order_draw(funds, draw_key, grace).await? {
+                        if self.order_draw(funds, draw_key, form, grace).await? {
                             has_waited = false;
                         } else {
                             grace += GRACE;
@@ -313,20 +338,14 @@ impl<'a> Journey<'a> {
                 },
             };
             step = Step::Buying;
-            let (signer, origin) = match order.ticket.form {
-                Form::Digest => (self.secret, Ok(order.origin.clone())),
-                Form::Apart => (&drawer, order.ticket.draw_origin()),
-            };
-            let origin = origin.map_err(AdmissionError::Ticket)?;
-            let spend = self.sign(order.ticket.transaction(network), signer, &origin)?;
+            let signer = if order.ticket.form.waived_key().is_some() { &second } else { &drawer };
+            let spend = self.sign_order(order, signer)?;
             // No trustee takes the escrow of a burnt ticket, whose draw only gets its refusal.
-            if let Some(Approval { group, stamps, .. }) = approval.filter(|_| !is_ticket_burnt) {
-                let escrow = Escrow::new(signer, quorum, funds.coin, &spend, &stamps);
-                if !rounds::entrust(self.client, escrow, &group).await {
-                    (is_paid, has_waited) = (false, false);
-                    backoff.wait().await;
-                    continue;
-                }
+            let approval = approval.filter(|_| !is_ticket_burnt);
+            if !self.entrust(signer, funds.coin, &spend, approval).await {
+                (is_paid, has_waited) = (false, false);
+                backoff.wait().await;
+                continue;
             }
             if is_saved || self.write(&spend).await? {
                 step = Step::Opening;
@@ -340,6 +359,36 @@ impl<'a> Journey<'a> {
         }
     }
 
+    fn latest_form(&self) -> Option<Form> {
+        self.orders.latest().map(|order| order.ticket.form)
+    }
+
+    /// Whether to give up the first draw key, which shows `standing`. While the second key's cell is
+    /// stalled, the risk of liars is the smaller one.
+    fn must_waive(&self, standing: &Standing, second: &SecretKey) -> bool {
+        let is_stalled = self.client.holes().contains(&Address::of(&second.public()));
+        match (standing, self.latest_form()) {
+            (Standing::Saved(_), _) => false,
+            (Standing::Burnt(_), Some(Form::Apart)) | (_, Some(Form::Second(_))) => true,
+            (_, form) => self.is_waiver(standing) || form == Some(Form::Apart) && !is_stalled,
+        }
+    }
+
+    /// Returns whether the key of `drawer` is now void.
+    async fn waive(&self, coin: Input, drawer: &SecretKey) -> Result<bool, JoinError> {
+        let waiver = self.sign_draw(&Ticket::waiver(coin, drawer.public()), drawer)?;
+        waive(self.client, &waiver, &self.orders.draws()).await
+    }
+
+    fn shows_draw(&self, standing: &Standing) -> bool {
+        !matches!(standing, Standing::Unsigned) && !self.is_waiver(standing)
+    }
+
+    /// A draw key signs nothing else that is not an order.
+    fn is_waiver(&self, standing: &Standing) -> bool {
+        matches!(standing, Standing::Pending(tx) if self.orders.with_ticket(*tx).is_none())
+    }
+
     /// An honest holder would have passed the draw on, and the others would then mark it.
     fn is_shown_only_by_liars(&self, draw: &TxId) -> bool {
         self.refused.borrow().get(draw).is_some_and(|(first, last)| *last - *first >= COPYING)
@@ -348,9 +397,7 @@ impl<'a> Journey<'a> {
     /// Of the latest order. An approval that is not of this very moment is asked for again, since
     /// a member that gave it may have gone, and left too few with good shares.
     async fn prospect(&self) -> Prospect {
-        let Some(Order { ticket: Ticket { draw, form, .. }, is_escrowed, .. }) =
-            self.orders.latest()
-        else {
+        let Some(Order { ticket: Ticket { draw, form, .. }, .. }) = self.orders.latest() else {
             return Prospect::Stale;
         };
         let quorum = self.client.network().quorum();
@@ -362,7 +409,8 @@ impl<'a> Journey<'a> {
         // A draw that goes stale on its way leaves its signature with liars, so an older one must have
         // `f` members to spare. One that had no escrow may be with them already, and is best finished.
         let is_new = |it: &Approval| it.draw == *draw && self.client.now() - it.at < STEP;
-        let needs_spares = *is_escrowed && !self.approval.borrow().as_ref().is_some_and(is_new);
+        let is_escrowed = !matches!(form, Form::Digest | Form::Apart);
+        let needs_spares = is_escrowed && !self.approval.borrow().as_ref().is_some_and(is_new);
         if !draw.stays_fresh(&group, quorum, if needs_spares { quorum.faults() } else { 0 }) {
             return Prospect::Stale;
         } else if *form == Form::Digest {
@@ -391,6 +439,7 @@ impl<'a> Journey<'a> {
         &mut self,
         funds: &Funds,
         key: OneTimeKey,
+        form: Form,
         grace: Duration,
     ) -> Result<bool, JoinError> {
         // The read brings the routes to the drawing group up to date.
@@ -404,8 +453,8 @@ impl<'a> Journey<'a> {
         };
         let (group, at) = (holders.clone(), self.client.now());
         self.approval.replace(Some(Approval { draw: draw.clone(), group, stamps, at }));
-        let ticket = Ticket { draw, coin: funds.coin, form: Form::Apart };
-        let order = Order { ticket, origin: funds.origin.clone(), holders, is_escrowed: true };
+        let ticket = Ticket { draw, coin: funds.coin, form };
+        let order = Order { ticket, origin: funds.origin.clone(), holders };
         self.orders.propose(&order.encode()).await
     }
 
@@ -416,6 +465,31 @@ impl<'a> Journey<'a> {
         origin: &Origin,
     ) -> Result<Spend, AdmissionError> {
         Ok(transaction.assemble(self.client.network().id())?.spend(signer, origin.clone())?)
+    }
+
+    /// Returns whether `spend` may be written. Without an `approval` it needs no escrow.
+    async fn entrust(
+        &self,
+        signer: &SecretKey,
+        coin: Input,
+        spend: &Spend,
+        approval: Option<Approval>,
+    ) -> bool {
+        let Some(Approval { group, stamps, .. }) = approval else { return true };
+        let escrow = Escrow::new(signer, self.client.network().quorum(), coin, spend, &stamps);
+        rounds::entrust(self.client, escrow, &group).await
+    }
+
+    fn sign_order(&self, order: &Order, drawer: &SecretKey) -> Result<Spend, AdmissionError> {
+        let (Order { ticket, origin, .. }, network) = (order, self.client.network().id());
+        match ticket.form {
+            Form::Digest => self.sign(ticket.transaction(network), self.secret, origin),
+            _ => self.sign_draw(ticket, drawer),
+        }
+    }
+
+    fn sign_draw(&self, ticket: &Ticket, signer: &SecretKey) -> Result<Spend, AdmissionError> {
+        self.sign(ticket.transaction(self.client.network().id()), signer, &ticket.draw_origin()?)
     }
 
     /// Returns whether it is saved.
@@ -434,8 +508,10 @@ impl<'a> Journey<'a> {
                 self.refused.borrow_mut().entry(tx).or_insert((now, now)).1 = now;
                 Ok(false)
             }
-            // The ticket's saved mark has yet to reach a majority of its group.
-            Err(Error::Refused(Refusal::ParentUnsaved)) if is_draw => Ok(false),
+            // The ticket's saved mark, or the waiver, has yet to reach a majority of its group.
+            Err(Error::Refused(Refusal::ParentUnsaved | Refusal::ParentHalfSaved)) if is_draw => {
+                Ok(false)
+            }
             result => Ok(unless_final(result)?.is_some()),
         }
     }

@@ -17,6 +17,7 @@ mod stalls;
 mod starts;
 mod tenancy;
 pub mod vacancies;
+mod waiving;
 
 pub use error::JoinError;
 pub use journey::{Step, join, join_unmarked, redeem};

@@ -1,7 +1,7 @@
 //! The draws that a joiner may sign, kept in the overlay so that the node key alone finds them.
 //!
 //! Each lies in a slot of its own, and is decided before it is signed. There is a second only if
-//! the first went stale before any member had it.
+//! the first went stale before any member had it, or is an earlier release's and unsaved.
 
 use thistle_client::{Client, Decision, Peeked};
 use thistle_crypto::SecretKey;
@@ -32,6 +32,12 @@ impl<'a> Orders<'a> {
 
     pub fn latest(&self) -> Option<&Order> {
         self.decided.last()
+    }
+
+    /// The transactions that fix their draws.
+    pub fn draws(&self) -> Vec<TxId> {
+        let network = self.client.network().id();
+        self.decided.iter().flat_map(|it| it.ticket.transaction(network).id(network)).collect()
     }
 
     /// The order whose draw `tx` fixes.

@@ -22,8 +22,6 @@ pub(crate) struct Order {
     pub origin: Origin,
     /// Where the shares are, since the group may change before they are revealed.
     pub holders: Vec<Peer>,
-    /// Whether its draw is sent only through an escrow. Releases that had none cannot read such an order.
-    pub is_escrowed: bool,
 }
 
 impl Order {
@@ -33,27 +31,23 @@ impl Order {
 
     /// The value of its slot.
     pub fn encode(&self) -> Vec<u8> {
-        let variant = match self.ticket.form {
-            Form::Digest => Progress::OrderedDigest,
-            Form::Apart if self.is_escrowed => Progress::OrderedEscrowed,
-            Form::Apart => Progress::OrderedApart,
+        let (funds, draw, holders) = (self.funds(), self.ticket.draw.clone(), self.holders.clone());
+        let progress = match self.ticket.form {
+            Form::Digest => Progress::OrderedDigest(funds, draw, holders),
+            Form::Apart => Progress::OrderedApart(funds, draw, holders),
+            form => Progress::Ordered(funds, draw, holders, form),
         };
-        let progress = variant(self.funds(), self.ticket.draw.clone(), self.holders.clone());
         borsh::to_vec(&progress).expect("encoding into memory cannot fail")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let progress = borsh::from_slice(bytes).ok()?;
-        let is_escrowed = matches!(progress, Progress::OrderedEscrowed(..));
-        let (form, Funds { coin, origin }, draw, holders) = match progress {
+        let (form, Funds { coin, origin }, draw, holders) = match borsh::from_slice(bytes).ok()? {
             Progress::OrderedDigest(funds, draw, holders) => (Form::Digest, funds, draw, holders),
-            Progress::OrderedApart(funds, draw, holders)
-            | Progress::OrderedEscrowed(funds, draw, holders) => {
-                (Form::Apart, funds, draw, holders)
-            }
+            Progress::OrderedApart(funds, draw, holders) => (Form::Apart, funds, draw, holders),
+            Progress::Ordered(funds, draw, holders, form) => (form, funds, draw, holders),
             Progress::Funded(_) | Progress::Admitted(_) => return None,
         };
-        Some(Self { ticket: Ticket { draw, coin, form }, origin, holders, is_escrowed })
+        Some(Self { ticket: Ticket { draw, coin, form }, origin, holders })
     }
 }
 
@@ -65,7 +59,7 @@ pub(crate) enum Progress {
     OrderedDigest(Funds, Draw, Vec<Peer>),
     Admitted(Admission),
     OrderedApart(Funds, Draw, Vec<Peer>),
-    OrderedEscrowed(Funds, Draw, Vec<Peer>),
+    Ordered(Funds, Draw, Vec<Peer>, Form),
 }
 
 impl Progress {
@@ -107,7 +101,7 @@ mod tests {
         let holders = vec![Peer { key: PublicKey([4; 32]), address: ([192, 0, 2, 1], 5).into() }];
         let draw = Draw { key: node, dealings: Vec::new() };
         let ticket = Ticket { draw, coin, form: Form::Digest };
-        let mut order = Order { ticket, origin, holders, is_escrowed: false };
+        let mut order = Order { ticket, origin, holders };
         let bytes = order.encode();
         assert_eq!(
             hash("pin", &bytes).to_string(),
@@ -117,9 +111,10 @@ mod tests {
         order.ticket.form = Form::Apart;
         assert_eq!(order.encode(), [&[3], &bytes[1..]].concat());
         assert_eq!(Order::decode(&order.encode()).unwrap().ticket, order.ticket);
-        assert!(!Order::decode(&order.encode()).unwrap().is_escrowed);
-        order.is_escrowed = true;
-        assert_eq!(order.encode(), [&[4], &bytes[1..]].concat());
-        assert!(Order::decode(&order.encode()).unwrap().is_escrowed);
+        order.ticket.form = Form::Escrowed;
+        assert_eq!(order.encode(), [&[4], &bytes[1..], &[2]].concat());
+        order.ticket.form = Form::Second(node);
+        assert_eq!(order.encode(), [&[4], &bytes[1..], &[3], &node.0].concat());
+        assert_eq!(Order::decode(&order.encode()).unwrap().ticket, order.ticket);
     }
 }

@@ -425,7 +425,7 @@ impl Node {
                 }
                 Action::CopyAhead(key) => self.duties.expect_eviction(&mut self.shared, key),
                 Action::CheckSaved { token, address, tx } => {
-                    self.spends.parents.start(Purpose::Ticket(token), tx, [address].into_iter());
+                    self.spends.parents.check_ticket(Purpose::Ticket(token), tx, address);
                 }
             }
         }

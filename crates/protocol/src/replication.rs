@@ -320,6 +320,8 @@ pub struct Question {
 pub struct Recollection {
     /// It has marked the spend.
     pub is_marked: bool,
+    /// It has not been released since it was last sealed there, and so has dropped nothing.
+    pub is_custodian: bool,
     /// The digest of the latest view before which it knows the spend not to have been saved.
     pub unsaved_before: Option<Hash>,
     /// The speakers of the words that it holds.

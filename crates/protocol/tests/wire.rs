@@ -301,6 +301,7 @@ impl Samples {
         let entries = vec![Entry { key: word.key(address), version: Item::Word(word).version() }];
         let recollection = replication::Recollection {
             is_marked: false,
+            is_custodian: true,
             unsaved_before: Some(view),
             speakers: vec![word.speaker],
             groups: vec![vec![(Position(2), Stage::FOUNDER)]],

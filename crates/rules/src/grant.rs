@@ -5,6 +5,7 @@ use thistle_money::{Checked, Spend, TxId};
 use thistle_overlay::Quorum;
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{Mark, ShortId};
+use thistle_ticket::{is_waiver, waiver_before};
 
 use crate::{Vouched, Vouches};
 
@@ -16,17 +17,25 @@ pub struct Passed {
 }
 
 impl Passed {
-    /// Unless some parent of `spend`, which is `checked`, is not among `vouched`.
+    /// Unless some parent of `spend`, which is `checked`, is not among `vouched`. A second key's draw also
+    /// needs the [first key's waiver](crate::Word::of_waiver) there.
     pub fn new(spend: &Spend, checked: &Checked, vouched: &[Vouched]) -> Option<Self> {
         let tx = checked.signed.tx;
         let Some((paying, _)) = checked.parents else {
             return Some(Self { tx, mark: Mark::Passed(None) });
         };
         let is_vouched = |address| vouched.contains(&Vouched { address, tx: paying });
-        // A draw names its ticket itself.
-        let is_draw = spend.inputs()[0].is_of_draw();
-        let mark =
-            if is_draw { Mark::Passed(None) } else { Mark::AfterSettles(ShortId::of(paying)) };
+        let is_void = |(address, tx)| vouched.contains(&Vouched { address, tx });
+        if !waiver_before(spend).is_none_or(is_void) {
+            return None;
+        }
+        let mark = match spend.inputs()[0].is_of_draw() {
+            // Its mark would hide a draw's from readers.
+            true if is_waiver(spend) => Mark::None,
+            // A draw names its ticket itself.
+            true => Mark::Passed(None),
+            false => Mark::AfterSettles(ShortId::of(paying)),
+        };
         spend.parent_addresses(checked).into_iter().all(is_vouched).then_some(Self { tx, mark })
     }
 }

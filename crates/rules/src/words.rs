@@ -31,12 +31,25 @@ impl Word {
 
     /// The same for a ticket's draw, which a later rival must not void. A mark beside a rival still
     /// counts for nothing, since both may be marked. But only one can be known to be saved.
-    pub fn of_draw(record: Option<&Record>, tx: TxId) -> Self {
-        match record {
+    /// Such a mark is no denial either, since members forget their own on a majority of those.
+    pub fn of_draw(record: Option<&Record>, tx: TxId) -> Option<Self> {
+        Some(match record {
             Some(Record { held: Held::Saved(_), tx: saved, .. }) => {
                 Self::of(&SpendState::Marked(*saved), tx)
             }
+            Some(burnt @ Record { rival: Some(_), .. }) if burnt.is_marked() => return None,
             _ => Self::of(&record.map_or(SpendState::Absent, Record::state), tx),
+        })
+    }
+
+    /// The word on whether a draw key is void, of a member that does not abstain. It vouches if it has
+    /// marked no draw, and holds the `waiver` or a burn, so that it never will speak for one.
+    pub fn of_waiver(record: Option<&Record>, waiver: TxId) -> Self {
+        match record {
+            None => Self::Absent,
+            Some(record) if record.is_marked() => Self::Unmarked,
+            Some(record) if record.tx == waiver || record.rival.is_some() => Self::Vouches,
+            Some(_) => Self::Unmarked,
         }
     }
 }
@@ -58,7 +71,7 @@ pub enum Finding {
     Burnt,
 }
 
-/// Proof that a spend is saved.
+/// Proof that a spend is saved, or that a waiver's key is void.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Vouched {
     pub(crate) address: Address,

@@ -185,11 +185,27 @@ fn beside_a_rival_only_a_draw_that_is_known_to_be_saved_is_vouched_for() {
     for mark in MARKS {
         let (alone, own) = (record(&scene.spend, mark), tx(&scene.spend));
         let burnt = Record { rival: Some(rival), ..alone.clone() };
-        let vouches = |record, tx| Word::of_draw(Some(record), tx) == Word::Vouches;
+        let vouches = |record, tx| Word::of_draw(Some(record), tx) == Some(Word::Vouches);
         assert_eq!(vouches(&alone, own), mark != Mark::None);
         assert_eq!(vouches(&burnt, own), mark == Mark::Saved);
         assert!(!vouches(&alone, rival.tx) && !vouches(&burnt, rival.tx));
         assert_eq!(Word::of(&burnt.state(), own), Word::Unmarked);
+        assert_eq!(Word::of_draw(Some(&burnt), own) == Some(Word::Unmarked), mark == Mark::None);
+    }
+}
+
+#[test]
+fn a_key_is_called_void_only_with_no_mark_and_its_waiver_or_a_burn() {
+    let scene = Scene::new();
+    let rival = scene.world.purse(0).pay(101).0.signed().unwrap();
+    assert_eq!(Word::of_waiver(None, rival.tx), Word::Absent);
+    for mark in MARKS {
+        let (alone, own) = (record(&scene.spend, mark), tx(&scene.spend));
+        let burnt = Record { rival: Some(rival), ..alone.clone() };
+        let is_void = |record, waiver| Word::of_waiver(Some(record), waiver) == Word::Vouches;
+        assert_eq!(is_void(&alone, own), mark == Mark::None);
+        assert_eq!(is_void(&burnt, rival.tx), mark == Mark::None);
+        assert!(!is_void(&alone, rival.tx));
     }
 }
 

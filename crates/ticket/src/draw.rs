@@ -104,7 +104,7 @@ impl Opening {
         let Ticket { draw, coin, form } = &self.ticket;
         let dealings = draw.dealings.iter().zip(&self.shares).map(open).collect::<Option<_>>()?;
         let record =
-            (*form == Form::Apart).then(|| (draw.key, Outcome::hash_draw(&self.ticket.bytes())));
+            (*form != Form::Digest).then(|| (draw.key, Outcome::hash_draw(&self.ticket.bytes())));
         Some(Admission { node: coin.key.0, coin: *coin, dealings, record })
     }
 }

@@ -16,7 +16,7 @@ use thistle_crypto::{Hash, PublicKey, SecretKey, Signature, hash, sealed};
 use thistle_money::{Input, NetworkId, Spend};
 use thistle_overlay::Quorum;
 
-use crate::{Dealing, Share, sharing::recover};
+use crate::{Dealing, Share, Ticket, sharing::recover, waiver::is_second};
 
 /// Longer than one round of approvals, by which stamps can differ, and a trustee's relay together.
 pub const STEP: Duration = Duration::from_secs(12);
@@ -43,6 +43,8 @@ impl Stamp {
 pub struct Escrow {
     /// What the draw's ticket has destroyed.
     pub coin: Input,
+    /// The key that the ticket names, if the draw is its second key's.
+    pub waived_key: Option<PublicKey>,
     /// In the order of the dealing's holders.
     stamps: Vec<Stamp>,
     /// The draw's key deals the secret that unseals the spend.
@@ -82,8 +84,10 @@ impl Escrow {
         let bytes = borsh::to_vec(spend).expect("encoding into memory cannot fail");
         let (stamps, sealed) =
             (stamps.values().copied().collect(), sealed::seal(&sealing_key(secret), &bytes));
+        let ticket = spend.transaction().and_then(Ticket::claimed_by);
+        let waived_key = ticket.and_then(|ticket| ticket.form.waived_key());
         let mut escrow =
-            Self { coin, stamps, dealing, sealed, signature: Signature([0; 64]), salt };
+            Self { coin, waived_key, stamps, dealing, sealed, signature: Signature([0; 64]), salt };
         escrow.signature = drawer.sign(&escrow.digest(network));
         escrow
     }
@@ -100,8 +104,8 @@ impl Escrow {
 
     /// Names it.
     pub fn digest(&self, network: NetworkId) -> Hash {
-        let Self { coin, stamps, dealing, sealed, salt, .. } = self;
-        hash("thistle/draw/escrow", &(network, coin, stamps, dealing, sealed, salt))
+        let Self { coin, waived_key, stamps, dealing, sealed, salt, .. } = self;
+        hash("thistle/draw/escrow", &(network, coin, waived_key, stamps, dealing, sealed, salt))
     }
 
     /// Whether the draw's key made it, and it is no larger than a real one.
@@ -110,6 +114,7 @@ impl Escrow {
         self.dealing.has_shape(quorum)
             && self.stamps.len() == self.dealing.shares.len()
             && self.sealed.len() <= 2048 + quorum.size() * dealing_bytes
+            && self.waived_key.is_none_or(|first| is_second(&self.key(), &first))
             && self.key().verify(&self.digest(network), &self.signature)
     }
 

@@ -11,8 +11,8 @@
 //! 5. **Reveal.** A member that knows the draw is saved gives up its shares. Each member collects
 //!    them in an [`Opening`], and keeps the [`Admission`]. The position is a hash of the secrets.
 //!
-//! A key has at most one saved spend, so a payment has at most one position. Members keep no state
-//! for a draw that is not paid for: see [`answer`].
+//! A key has at most one saved spend, and a [second key](second_secret) draws only if the first can have none.
+//! So a payment has at most one position. Members keep no state for a draw that is not paid for: see [`answer`].
 
 mod admission;
 mod dealing;
@@ -21,6 +21,7 @@ pub mod escrow;
 mod member;
 mod sharing;
 mod ticket;
+mod waiver;
 
 pub use admission::{Admission, AdmissionError, Admitted, check_coin};
 pub use dealing::Dealing;
@@ -28,3 +29,4 @@ pub use draw::{Draw, Opening};
 pub use member::{DrawRefusal, DrawReply, DrawRequest, Member, answer};
 pub use sharing::Share;
 pub use ticket::{Form, Ticket, draw_secret, payment};
+pub use waiver::{is_waiver, second_secret, waiver_before};

@@ -7,15 +7,27 @@ use thistle_money::{
 };
 use thistle_overlay::{Group, Quorum};
 
-use crate::{Dealing, Draw};
+use crate::{Dealing, Draw, waiver::is_second};
 
 /// Where a ticket's draw is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Form {
     /// By a digest in the ticket, as in release 0.1.0. Its group can neither check nor open it.
     Digest,
-    /// In a record of its own that holds no money, at a key that the ticket names.
+    /// In a record of its own that holds no money, at a key that the ticket names. Releases 0.2.0 to 0.4.0
+    /// sent it with no escrow, so liars may hold its signature.
     Apart,
+    /// The same, but sent only through an escrow.
+    Escrowed,
+    /// That, at the [second key](crate::second_secret) of a ticket that names this one.
+    Second(PublicKey),
+}
+
+impl Form {
+    /// The key that must be void, if the draw is a second key's.
+    pub fn waived_key(self) -> Option<PublicKey> {
+        if let Self::Second(first) = self { Some(first) } else { None }
+    }
 }
 
 /// A draw, and the coin that pays for it.
@@ -59,7 +71,7 @@ impl Ticket {
         let digest = draw_digest(dealings.iter().map(|dealing| dealing.digest(network, key)));
         let (input, effect) = match self.form {
             Form::Digest => (self.coin, Effect::Ticket(digest)),
-            Form::Apart => (
+            _ => (
                 Input::of_draw(OneTimeKey(*key), self.coin.key),
                 Effect::Draw(record_digest(self.coin, digest), self.bytes()),
             ),
@@ -67,14 +79,32 @@ impl Ticket {
         Transaction { inputs: vec![input], effect }
     }
 
-    /// The witness of a draw that is kept [`Form::Apart`]: its parent is the [`payment`].
+    /// The witness of a draw that has its own record: its parent is the [`payment`].
     pub fn draw_origin(&self) -> Result<Origin, SpendError> {
-        Ok(Origin::of_draw(payment(self.coin, &self.draw.key).summary()?))
+        let named = self.form.waived_key().unwrap_or(self.draw.key);
+        Ok(Origin::of_draw(payment(self.coin, &named).summary()?))
     }
 
+    /// Earlier releases wrote no form, and marked no draw that had one.
     pub(crate) fn bytes(&self) -> Box<[u8]> {
         let contents = (self.coin, &self.draw.dealings);
-        borsh::to_vec(&contents).expect("encoding into memory cannot fail").into()
+        let bytes = match self.form {
+            Form::Digest | Form::Apart => borsh::to_vec(&contents),
+            form => borsh::to_vec(&(contents, form)),
+        };
+        bytes.expect("encoding into memory cannot fail").into()
+    }
+
+    /// What `transaction` holds, unchecked.
+    pub(crate) fn claimed_by(transaction: &Transaction) -> Option<Self> {
+        let (Effect::Draw(_, bytes), [input]) = (&transaction.effect, &transaction.inputs[..])
+        else {
+            return None;
+        };
+        let mut rest = &bytes[..];
+        let (coin, dealings) = BorshDeserialize::deserialize(&mut rest).ok()?;
+        let form = if rest.is_empty() { Form::Apart } else { borsh::from_slice(rest).ok()? };
+        Some(Self { draw: Draw { key: input.key.0, dealings }, coin, form })
     }
 
     /// The ticket whose draw `transaction` fixes, if its coin is worth the price and it holds the very
@@ -86,13 +116,9 @@ impl Ticket {
         quorum: Quorum,
         price: Amount,
     ) -> Option<Self> {
-        let (Effect::Draw(_, bytes), [input]) = (&transaction.effect, &transaction.inputs[..])
-        else {
-            return None;
-        };
-        let (coin, dealings): (Input, _) = borsh::from_slice(bytes).ok()?;
-        let ticket = Self { draw: Draw { key: input.key.0, dealings }, coin, form: Form::Apart };
-        let is_sound = coin.amount >= price
+        let ticket = Self::claimed_by(transaction)?;
+        let is_sound = ticket.coin.amount >= price
+            && ticket.form.waived_key().is_none_or(|first| is_second(&ticket.draw.key, &first))
             && ticket.draw.has_shape(quorum)
             && ticket.transaction(network) == *transaction;
         is_sound.then_some(ticket)

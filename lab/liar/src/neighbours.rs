@@ -106,6 +106,7 @@ impl Scene<'_> {
             Query::Recall(spends) => {
                 let recall = |&Question { spend: (at, tx), view, .. }: &Question| Recollection {
                     is_marked: self.false_record(at, Some(tx)).is_some_and(|it| it.is_marked()),
+                    is_custodian: true,
                     unsaved_before: Some(view),
                     speakers: Vec::new(),
                     groups: Vec::new(),

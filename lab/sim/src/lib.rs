@@ -35,6 +35,7 @@ mod ticket_scripts;
 mod tickets;
 mod trial;
 mod vouch_scripts;
+mod waiver_scripts;
 mod weather;
 
 use std::num::NonZeroUsize;

@@ -28,13 +28,15 @@ use crate::recovery::REPAIR_LIMIT;
 use crate::trial::Trial;
 
 /// Time enough to save a ticket, open it and vote on a seat.
-const SCENE: Duration = Duration::from_secs(15);
+pub const SCENE: Duration = Duration::from_secs(15);
 /// Time enough for a round trip, and less than a trustee waits before it relays an escrow.
 const MOMENT: Duration = Duration::from_millis(400);
 
-struct Joiner {
+#[derive(Clone)]
+pub struct Joiner {
     fare: Purse,
-    drawer: SecretKey,
+    pub drawer: SecretKey,
+    form: Form,
     node: Id,
     client: Id,
 }
@@ -276,7 +278,7 @@ pub fn late_escrow(trial: &mut Trial) -> Checked {
     trial.require_admission(&honest, &spend, &trial.open(&ticket))
 }
 
-fn is_about_draw(message: &Message) -> bool {
+pub fn is_about_draw(message: &Message) -> bool {
     matches!(message, Message::Request { body: Request::Draw(_), .. })
 }
 
@@ -285,9 +287,14 @@ fn is_copying(message: &Message) -> bool {
 }
 
 impl Joiner {
-    fn ticket(&self, dealings: Vec<Dealing>) -> Ticket {
+    /// The same joiner, with its draws in that `form` at the key of `drawer`.
+    pub fn drawing(&self, drawer: SecretKey, form: Form) -> Self {
+        Self { drawer, form, ..self.clone() }
+    }
+
+    pub fn ticket(&self, dealings: Vec<Dealing>) -> Ticket {
         let draw = Draw { key: self.drawer.public(), dealings };
-        Ticket { draw, coin: self.fare.input, form: Form::Apart }
+        Ticket { draw, coin: self.fare.input, form: self.form }
     }
 }
 
@@ -298,7 +305,7 @@ impl Trial {
         let (drawer, fare) = (self.scripted_purse().secret, self.scripted_purse());
         let node = self.world.add_node(fare.secret.clone());
         self.churn.gone.insert(node);
-        Ok(Joiner { fare, drawer, node, client: self.world.add_client() })
+        Ok(Joiner { fare, drawer, form: Form::Escrowed, node, client: self.world.add_client() })
     }
 
     /// Has the key of `fare` sign `transaction`, and lets its group save that.
@@ -309,13 +316,13 @@ impl Trial {
         self.run_for(SCENE / 3)
     }
 
-    fn paid_joiner(&mut self) -> Checked<Joiner> {
+    pub fn paid_joiner(&mut self) -> Checked<Joiner> {
         let joiner = self.joiner()?;
         self.spend(&joiner.fare, payment(joiner.fare.input, &joiner.drawer.public()))?;
         Ok(joiner)
     }
 
-    fn drop_messages(&mut self, is_dropped: fn(&Message) -> bool) -> Filter {
+    pub fn drop_messages(&mut self, is_dropped: fn(&Message) -> bool) -> Filter {
         self.add_filter(
             move |envelope| {
                 if is_dropped(&envelope.message) { Verdict::Drop } else { Verdict::Pass }
@@ -324,7 +331,7 @@ impl Trial {
     }
 
     /// Only `markers` hear from parents' groups, so no other node marks a spend at first hand.
-    fn hush(&mut self, markers: &[Id]) -> Filter {
+    pub fn hush(&mut self, markers: &[Id]) -> Filter {
         let markers = markers.to_vec();
         self.add_filter(move |envelope| match envelope.message {
             Message::Reply { body: Reply::State(_), .. } if !markers.contains(&envelope.to) => {
@@ -335,7 +342,7 @@ impl Trial {
     }
 
     /// No honest node but `markers` has marked `spend`, and each of them that runs has.
-    fn require_markers(&self, spend: &Spend, markers: &[Id]) -> Checked {
+    pub fn require_markers(&self, spend: &Spend, markers: &[Id]) -> Checked {
         let tx = spend.signed().expect("it is well formed").tx;
         for (id, node) in self.world.honest_nodes() {
             let is_right = has_mark(node, spend.address(), tx) == markers.contains(&id);
@@ -353,21 +360,21 @@ impl Trial {
         answer(request, &Member { secret, network, quorum, group, saved, now: Default::default() })
     }
 
-    fn deal(&self, joiner: &Joiner, dealer: &SecretKey, group: &[PublicKey]) -> Dealing {
+    pub fn deal(&self, joiner: &Joiner, dealer: &SecretKey, group: &[PublicKey]) -> Dealing {
         match self.ask(dealer, group, &DrawRequest::Deal { key: joiner.drawer.public() }) {
             DrawReply::Dealt(dealing) => dealing,
             other => unreachable!("a member deals, but answered {other:?}"),
         }
     }
 
-    fn fair_ticket(&self, joiner: &Joiner, group: &[Id]) -> Ticket {
+    pub fn fair_ticket(&self, joiner: &Joiner, group: &[Id]) -> Ticket {
         let keys: Vec<_> = group.iter().map(|id| self.world.peer(*id).key).collect();
         joiner.ticket(
             group.iter().map(|id| self.deal(joiner, self.world.secret(*id), &keys)).collect(),
         )
     }
 
-    fn open(&self, ticket: &Ticket) -> Admission {
+    pub fn open(&self, ticket: &Ticket) -> Admission {
         let (mut opening, request) =
             (Opening::new(ticket.clone()), DrawRequest::Reveal(ticket.clone()));
         for holder in ticket.draw.holders() {
@@ -380,7 +387,7 @@ impl Trial {
         opening.admission().expect("all holders have been asked")
     }
 
-    fn sign_ticket(&self, joiner: &Joiner, ticket: &Ticket) -> Spend {
+    pub fn sign_ticket(&self, joiner: &Joiner, ticket: &Ticket) -> Spend {
         self.sign(joiner, ticket, ticket.transaction(self.world.network().id()))
     }
 
@@ -456,7 +463,7 @@ impl Trial {
         self.world.send(joiner.client, id, message);
     }
 
-    fn deny_shares(&mut self, joiner: &Joiner, ticket: &Ticket, what: &str) -> Checked {
+    pub fn deny_shares(&mut self, joiner: &Joiner, ticket: &Ticket, what: &str) -> Checked {
         let (teller, client) = (Rc::new(Cell::new(None)), joiner.client);
         let (told, nodes) = (teller.clone(), self.world.honest_nodes().map(|(id, _)| id));
         let honest: Vec<Id> = nodes.collect();
@@ -483,7 +490,7 @@ impl Trial {
         Ok(())
     }
 
-    fn deny_seat(&mut self, joiner: &Joiner, admission: &Admission, what: &str) -> Checked {
+    pub fn deny_seat(&mut self, joiner: &Joiner, admission: &Admission, what: &str) -> Checked {
         self.world.start_with(joiner.node, admission.clone());
         self.run_for(SCENE)?;
         self.world.crash(joiner.node);
@@ -507,7 +514,7 @@ impl Trial {
         Ok(())
     }
 
-    fn require_seat(&mut self, joiner: &Joiner, admission: Admission) -> Checked {
+    pub fn require_seat(&mut self, joiner: &Joiner, admission: Admission) -> Checked {
         let (key, position) = (admission.node, admission.position());
         self.churn.gone.remove(&joiner.node);
         self.world.start_with(joiner.node, admission);

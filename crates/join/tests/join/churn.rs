@@ -6,7 +6,7 @@ use thistle_client::Reading;
 use thistle_crypto::{SecretKey, hash};
 use thistle_join::Step;
 use thistle_money::{OneTimeKey, Spend};
-use thistle_protocol::{Held, Message, Record, Reply, Request, replication};
+use thistle_protocol::{Held, Message, Record, Reply, Request};
 use thistle_store::{Store, Table};
 use thistle_ticket::{
     Admitted, Draw, DrawReply, DrawRequest, Form, Member, Opening, Ticket, answer,
@@ -33,13 +33,13 @@ pub enum Exit {
 }
 
 impl Operator {
-    fn node_key(&self) -> OneTimeKey {
+    pub fn node_key(&self) -> OneTimeKey {
         OneTimeKey(self.secret.public())
     }
 
     /// Runs a join until it sends a spend of `key`, which only the closest `reached` members get,
     /// and kills it. No trustee helps, as none did before release 0.5.0.
-    fn stop_at(&mut self, key: OneTimeKey, reached: usize) -> Spend {
+    pub fn stop_at(&mut self, key: OneTimeKey, reached: usize) -> Spend {
         let sent = Rc::new(RefCell::new(None));
         let (seen, machine, reached) =
             (sent.clone(), self.machine, self.world.group(key.address())[..reached].to_vec());
@@ -222,17 +222,24 @@ fn a_ticket_that_reached_nobody_is_sent_again_unchanged() {
     operator.world.block_on(operator.machine, write).expect("it is the one that is saved");
 }
 
-/// Leaves what release 0.1.0 did once it had decided its draw, and gives the ticket that it signs, and its draw.
-fn begin_as_first_release(operator: &mut Operator) -> (Spend, Ticket) {
+/// Runs the join of `operator(5)` until the price is at the node key, and gives the ticket that it would send.
+pub fn fund(operator: &mut Operator) -> Spend {
     // Another network with the same genesis shows the coin that the wallet pays.
     let mut twin = self::operator(5);
     let paid = twin.stop_at(twin.node_key(), 0);
     let _task = operator.start();
     operator.reach(Step::Drawing);
     operator.crash();
+    paid
+}
 
-    let (network, node) = (operator.world.network().clone(), operator.secret.public());
-    let group = operator.world.group(operator.node_key().address());
+/// Decides a draw as an earlier release did, as the order with this `number`. Gives it with its bytes.
+pub fn order(operator: &mut Operator, paid: &Spend, form: Form, number: u64) -> (Ticket, Vec<u8>) {
+    let (variant, key) = match form {
+        Form::Digest => (1u8, operator.node_key()),
+        _ => (3, operator.draw_key()),
+    };
+    let (network, group) = (operator.world.network().clone(), operator.world.group(key.address()));
     let holders: Vec<_> = group.iter().map(|id| operator.world.peer(*id)).collect();
     let keys: Vec<_> = holders.iter().map(|holder| holder.key).collect();
     let deal = |id: &Id| {
@@ -245,21 +252,33 @@ fn begin_as_first_release(operator: &mut Operator) -> (Spend, Ticket) {
             saved: None,
             now: Default::default(),
         };
-        match answer(&DrawRequest::Deal { key: node }, &member) {
+        match answer(&DrawRequest::Deal { key: key.0 }, &member) {
             DrawReply::Dealt(dealing) => dealing,
             other => panic!("{other:?}"),
         }
     };
-    let draw = Draw { key: node, dealings: group.iter().map(deal).collect() };
-    let ticket = Ticket { draw, coin: paid.inputs()[0], form: Form::Digest };
-    let order = borsh::to_vec(&(1u8, ticket.coin, &paid.origin, &ticket.draw, holders)).unwrap();
-    operator.node_disk.put(Table(63), &[network.id().0.0, node.0].concat(), order.clone());
-    operator.node_disk.sync().unwrap();
-    let owner =
-        SecretKey::from_seed(&operator.secret.derive("thistle/ticket-order", &network.id()).0);
-    let client = operator.world.client(operator.machine);
-    let decided = async move { client.decide(&owner, 0, None, &order).await };
+    let draw = Draw { key: key.0, dealings: group.iter().map(deal).collect() };
+    let ticket = Ticket { draw, coin: paid.inputs()[0], form };
+    let order =
+        borsh::to_vec(&(variant, ticket.coin, &paid.origin, &ticket.draw, holders)).unwrap();
+    let seed = match number {
+        0 => operator.secret.derive("thistle/ticket-order", &network.id()),
+        _ => operator.secret.derive("thistle/ticket-order", &(network.id(), number)),
+    };
+    let (client, value) = (operator.world.client(operator.machine), order.clone());
+    let decided =
+        async move { client.decide(&SecretKey::from_seed(&seed.0), 0, None, &value).await };
     operator.world.block_on(operator.machine, decided).unwrap();
+    (ticket, order)
+}
+
+/// Leaves what release 0.1.0 did once it had decided its draw, and gives the ticket that it signs, and its draw.
+fn begin_as_first_release(operator: &mut Operator) -> (Spend, Ticket) {
+    let paid = fund(operator);
+    let (ticket, order) = order(operator, &paid, Form::Digest, 0);
+    let (network, node) = (operator.world.network().clone(), operator.secret.public());
+    operator.node_disk.put(Table(63), &[network.id().0.0, node.0].concat(), order);
+    operator.node_disk.sync().unwrap();
     let assembled = ticket.transaction(network.id()).assemble(network.id()).unwrap();
     (assembled.spend(&operator.secret, paid.origin).unwrap(), ticket)
 }
@@ -371,69 +390,6 @@ fn a_stale_draw_that_a_node_passes_on_late_does_not_burn_its_replacement() {
 #[test]
 fn nor_does_one_that_it_has_kept_for_over_a_day() {
     return_with_stale_draw(Duration::from_secs(25 * 3600));
-}
-
-#[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
-fn liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement() {
-    let mut operator = operator(4);
-    let stale = operator.stop_at(operator.draw_key(), 0);
-    operator.replace_group(Exit::Retire);
-    let next = operator.stop_at(operator.draw_key(), 1);
-    let (first, second) = (stale.signed().unwrap(), next.signed().unwrap());
-    let proof = thistle_money::BurnProof { key: stale.key, first, second };
-    let (client, peer) =
-        (operator.world.client(operator.machine), operator.world.peer(operator.group()[0]));
-    operator.world.block_on(operator.machine, async move {
-        while client.call(peer, Request::Burn(Box::new(proof))).await != Ok(Reply::Done) {}
-    });
-    operator.assert_keeps_ticket();
-}
-
-#[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
-fn nor_by_offering_it_as_a_record_to_copy() {
-    let mut operator = operator(4);
-    let stale = operator.stop_at(operator.draw_key(), 0);
-    operator.replace_group(Exit::Retire);
-    let next = operator.stop_at(operator.draw_key(), 1);
-    let (tx, rival) = (next.signed().unwrap().tx, stale.signed().ok());
-    let record = Record { tx, held: Held::Bare(next.compact()), rival };
-    let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
-    let group = operator.group();
-    for member in &group[..5] {
-        operator.world.send(group[6], *member, Message::Replication(offer.clone()));
-    }
-    operator.world.run_for(Duration::from_secs(1));
-    operator.assert_keeps_ticket();
-}
-
-#[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
-fn nor_by_having_it_saved_when_they_are_two_of_its_last_three_holders() {
-    let mut operator = operator(4);
-    let (holders, stale) = (operator.group(), operator.stop_at(operator.draw_key(), 0));
-    operator.replace(holders[3..].to_vec(), Exit::Retire);
-    let liars = [holders[0], holders[1]];
-    operator.world.filter(move |envelope| match &envelope.message {
-        Message::Request { body: Request::Draw(request), .. }
-            if liars.contains(&envelope.to) && matches!(**request, DrawRequest::Reveal(_)) =>
-        {
-            Verdict::Drop
-        }
-        _ => Verdict::Pass,
-    });
-    let tx = stale.signed().unwrap().tx;
-    let record = Record { tx, held: Held::Bare(stale.compact()), rival: None };
-    let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
-    for member in operator.group().into_iter().filter(|it| *it != liars[0]) {
-        operator.world.send(liars[0], member, Message::Replication(offer.clone()));
-    }
-    operator.world.run_for(Duration::from_secs(20));
-    let (client, key) = (operator.world.client(operator.machine), stale.key);
-    let reading = operator.world.block_on(operator.machine, async move { client.read(key).await });
-    assert!(matches!(reading, Ok(Reading::Valid(_))), "a fix may well leave it unsaved");
-    operator.assert_keeps_ticket();
 }
 
 #[test]

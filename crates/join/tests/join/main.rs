@@ -2,6 +2,7 @@
 
 mod churn;
 mod escrows;
+mod old_draws;
 mod operator;
 mod stalls;
 mod vacancies;

@@ -50,6 +50,10 @@ impl Escrows {
         Stamp { run: self.run, milliseconds: (now - Time(0)).as_millis() as u64 }
     }
 
+    pub fn holds(&self, address: &Address) -> bool {
+        self.held.keys().any(|(at, _)| at == address)
+    }
+
     pub fn next_deadline(&self) -> Option<Time> {
         self.held.values().map(|held| held.retry.due).min()
     }
@@ -97,8 +101,8 @@ pub(super) fn take(
 
 /// The node asks the ticket's group, and knows by the next try.
 fn is_paid(shared: &Shared, spends: &mut Spends, escrow: &Escrow) -> Result<bool> {
-    let ticket = payment(escrow.coin, &escrow.key()).id(shared.network.id());
-    match ticket {
+    let named = escrow.waived_key.unwrap_or(escrow.key());
+    match payment(escrow.coin, &named).id(shared.network.id()) {
         Ok(tx) if escrow.coin.amount >= shared.network.rules().ticket_price => {
             Ok(spends.saved_ticket(shared, escrow.coin.key.address(), tx)? == Some(tx))
         }
@@ -111,8 +115,12 @@ pub(super) fn advance(shared: &mut Shared) -> Result {
     let due = shared.escrows.held.iter().filter(|(_, held)| held.retry.due <= now);
     for place in Vec::from_iter(due.map(|(place, _)| *place)) {
         let Some(mut held) = shared.escrows.held.remove(&place) else { continue };
-        // A draw that a member has recorded spreads by itself.
-        if shared.records.spend_version(&place.0)?.is_none() && held.push(shared) {
+        let is_kept = match shared.records.spend_version(&place.0)? {
+            None => held.push(shared),
+            // A recorded draw spreads by itself, but an earlier release's is marked only beside an escrow.
+            Some(own) => !own.is_marked() && !own.is_burnt && now < held.expires,
+        };
+        if is_kept {
             held.retry.fires(now);
             shared.escrows.held.insert(place, held);
         }

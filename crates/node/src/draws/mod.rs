@@ -10,7 +10,7 @@ mod orphans;
 use thistle_money::{Address, Body, Compact, Effect, Spend, Transaction, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::{Held, Mark, Network, Record, Reply, position_of};
-use thistle_ticket::{Draw, DrawRefusal, DrawReply, DrawRequest, Member, Ticket};
+use thistle_ticket::{Draw, DrawRefusal, DrawReply, DrawRequest, Form, Member, Ticket};
 
 pub(crate) use self::escrows::Escrows;
 pub(crate) use self::openings::Openings;
@@ -62,10 +62,14 @@ pub(crate) fn is_unfit(
         return Ok(false);
     }
     let (address, quorum) = (spend.address(), shared.network.quorum());
-    let Some(Ticket { draw, .. }) = paid_ticket(&shared.network, spend) else {
-        return Ok(true);
-    };
+    let Some(ticket) = paid_ticket(&shared.network, spend) else { return Ok(true) };
+    let (is_waiver, Ticket { draw, form, .. }) = (ticket.is_waiver(), ticket);
+    // Liars may have kept it until it can no longer be opened. So it takes the joiner's word anew.
+    let is_unbidden = form == Form::Apart && !shared.escrows.holds(&address);
     Ok(match shared.records.spend_version(&address)? {
+        // It is recorded, and then there is no more to do.
+        own if is_waiver => own.is_some_and(|own| own.tx == tx && !own.is_burnt),
+        own if is_unbidden && own.is_none_or(|own| !own.is_marked() && !own.is_burnt) => true,
         // Nothing is lost yet: refused now, the joiner can draw again.
         None => !draw.is_fresh(group, quorum),
         // A late copy of a stale draw would burn its replacement before that is saved.

@@ -97,7 +97,9 @@ impl Openings {
         }
         let ticket = record.held.transaction().and_then(|it| ticket_in(&shared.network, it));
         let has_room = record.is_marked() || self.errands.len() < MAX_FOLLOWED;
-        let Some(ticket) = ticket.filter(|_| has_room) else { return Ok(false) };
+        let Some(ticket) = ticket.filter(|it| has_room && !it.is_waiver()) else {
+            return Ok(false);
+        };
         let errand = Errand {
             holders: ticket.draw.holders(),
             answered: BTreeSet::new(),

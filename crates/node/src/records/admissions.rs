@@ -6,16 +6,18 @@ use std::ops::ControlFlow;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Effect, TxId};
 use thistle_overlay::Cell;
-use thistle_protocol::replication::{Item, Key, Kind};
-use thistle_protocol::{Record, position_of};
-use thistle_store::{Table, decode};
+use thistle_protocol::replication::{Item, Key, Kind, Word};
+use thistle_protocol::{Record, ShortId, position_of};
+use thistle_store::{StoreExt, Table, decode};
 use thistle_ticket::Admission;
 
-use super::{Records, misfiled};
+use super::{Case, META, Records, misfiled};
 use crate::Result;
 
 /// The addresses of tickets that [`crate::draws`] has not finished with.
 const UNOPENED: Table = Table(9);
+/// Present until the draws of an earlier release have been looked through.
+pub(super) const HAS_OLD_DRAWS: &[u8] = b"old draws";
 
 /// What the copying and the opening of draws have to tell each other.
 #[derive(Default)]
@@ -98,6 +100,24 @@ impl Records {
     pub fn strike_ticket(&mut self, address: &Address) {
         self.tickets.rolls.remove(address);
         self.store.delete(UNOPENED, &address.0.0);
+    }
+
+    /// Releases before 0.4.0 kept no words, so a group could lose all trace of a burnt key's saved draw.
+    /// Such a key must not pass for void. It gets a word with no view to rule from, which leaves it in doubt.
+    pub(super) fn doubt_burnt_draws(&mut self) -> Result {
+        if self.store.load::<()>(META, HAS_OLD_DRAWS)?.is_none() {
+            return Ok(());
+        }
+        self.store.delete(META, HAS_OLD_DRAWS);
+        let word = Word { tx: ShortId([0; 16]), speaker: PublicKey([0; 32]) };
+        for address in self.tickets.new.clone() {
+            if self.spend_version(&address)?.is_some_and(|own| own.is_burnt) {
+                self.add_word(address, word, None)?;
+                // A liar may have opened this case before.
+                self.save_case(Case { spend: (address, word.tx), unsaved_before: None });
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn load_tickets(&mut self) -> Result {

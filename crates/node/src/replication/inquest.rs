@@ -94,6 +94,7 @@ impl Inquest {
         let list_only = |(key, Parting { left, since, groups, .. })| {
             let answer = Recollection {
                 is_marked: false,
+                is_custodian: false,
                 unsaved_before: None,
                 speakers: Vec::new(),
                 groups,
@@ -370,7 +371,15 @@ impl Inquest {
                 .suspects
                 .as_ref()
                 .is_some_and(|groups| groups.iter().skip_while(|group| !is_in(group)).all(is_in));
-        self.may_hold_mark(shared, seat) || !has_stayed && self.may_have_left_word(shared, seat)
+        // One that has gone outside only once, and awaits its release, still has any mark that it gave.
+        // So a word that a liar has forged for it does not count.
+        let has_left_once = |groups: &Vec<Group>| {
+            let since = groups.iter().skip_while(|it| !is_in(it)).skip_while(|it| is_in(it));
+            since.chain([&self.group]).all(|group| !group.contains(&seat.key))
+        };
+        let has_records = has_stayed
+            || account.answer.is_custodian && account.suspects.as_ref().is_some_and(has_left_once);
+        self.may_hold_mark(shared, seat) || !has_records && self.may_have_left_word(shared, seat)
     }
 
     /// Whether its disk may have a mark that it has handed to nobody.

@@ -62,7 +62,8 @@ fn recall_one(shared: &Shared, past: &Past, question: &Question) -> Result<Recol
     let names = |group: &Group| group.members().iter().map(|it| (it.position, it.stage)).collect();
     let groups = groups.iter().map(names).collect();
     let shortlist = shared.records.shortlist(&spend)?;
-    Ok(Recollection { is_marked, unsaved_before, speakers, groups, shortlist })
+    let is_custodian = shared.last_sealed_view(&spend.0).is_some();
+    Ok(Recollection { is_marked, is_custodian, unsaved_before, speakers, groups, shortlist })
 }
 
 /// Every group that this node has had since the view that it or the asker has come to, or none if it cannot tell.

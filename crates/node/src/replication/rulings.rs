@@ -28,6 +28,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// Between two steps of a pass, each of which looks at as many cases as one question holds.
 const STEP_GAP: Duration = Duration::from_millis(100);
+/// With more steps, the passes that a change of view needs outlast the usual wait before a release.
+const LONG_PASS_STEPS: usize = 32;
 /// A spend is asked about no more often than this.
 const REPEAT_GAP: Duration = Duration::from_millis(400);
 /// The rounds whose answers are still taken, however late they come.
@@ -58,6 +60,13 @@ pub(super) struct Rulings {
     is_pass_clean: bool,
     /// Such a pass has ended.
     has_ruled: bool,
+    /// The steps of this pass so far, and of the last.
+    steps: usize,
+    last_steps: usize,
+    /// This pass began in the present views, and has brought a member no ruling.
+    is_pass_idle: bool,
+    /// Such a pass has ended.
+    is_stuck: bool,
 }
 
 fn has_cases(records: &Records) -> Result<bool> {
@@ -70,8 +79,11 @@ impl Rulings {
         Ok(!self.has_ruled && has_cases(records)?)
     }
 
+    /// Liars could bury a case in junk until its former members have gone. So those also wait for
+    /// long passes, for as long as each brings a ruling. Cases that arise after a seal need none.
     pub fn awaits(&self, leaver: &PublicKey, now: Time) -> bool {
-        self.partings.awaited(now).any(|key| key == leaver)
+        let is_long = self.steps.max(self.last_steps) > LONG_PASS_STEPS;
+        is_long && !self.is_stuck || self.partings.awaited(now).any(|key| key == leaver)
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
@@ -81,6 +93,7 @@ impl Rulings {
         let has_changed = has_sealed || news.has_view;
         if has_changed {
             (self.is_pass_clean, self.has_ruled) = (false, false);
+            (self.is_pass_idle, self.is_stuck) = (false, false);
         }
         if news.has_case || has_changed && has_cases(&shared.records)? {
             let soon = shared.now + SHORTEST_PAUSE;
@@ -117,6 +130,12 @@ impl Rulings {
             self.step_at = Some(shared.now + self.pause);
         }
         self.is_pass_clean |= first.is_none();
+        self.is_pass_idle |= first.is_none();
+        self.steps += 1;
+        if self.resume_at.is_none() {
+            self.is_stuck |= self.is_pass_idle;
+            self.last_steps = std::mem::take(&mut self.steps);
+        }
         let mut open = Vec::new();
         for case in cases {
             let address = &case.spend.0;
@@ -204,6 +223,7 @@ impl Rulings {
                 *place = None;
             } else if save_progress(shared, inquest, case)? == Some(view) {
                 *place = None;
+                self.is_pass_idle &= shared.sealed_group(&spend.0).is_none();
                 self.partings.forget(shared, &spend)?;
             } else {
                 self.partings.note(shared, inquest)?;

@@ -6,9 +6,11 @@ use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::{Refusal, Request, Subnet, Time};
 use thistle_rules::{Passed, Vouched};
+use thistle_ticket::waiver_before;
 
 use super::kept::{Kept, Row};
 use super::parting::Parting;
+use super::read::{Role, Subject};
 use super::{ParentChecks, Purpose, parents};
 use crate::draws;
 use crate::outbox::Asker;
@@ -224,10 +226,13 @@ impl Attempt {
             let is_unknown =
                 |parent: &Address| self.vouched.iter().all(|it| it.address() != *parent);
             let parents = self.spend.parent_addresses(&self.checked).into_iter().filter(is_unknown);
+            let parents = parents.map(|address| Subject { address, tx: *tx, role: Role::Parent });
+            let waiver = waiver_before(&self.spend);
+            let waiver = waiver.map(|(address, tx)| Subject { address, tx, role: Role::Waiver });
             if matches!(self.step, Step::Postponed { .. }) {
-                checks.repeat(purpose, *tx, parents);
+                checks.repeat(purpose, parents.chain(waiver));
             } else {
-                checks.start(purpose, *tx, parents);
+                checks.start(purpose, parents.chain(waiver));
             }
             self.step = Step::Checking(check);
         }

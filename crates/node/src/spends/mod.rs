@@ -209,7 +209,7 @@ impl Spends {
         let saved = own.map(|own| own.tx).or(self.saved_tickets.get(&address).copied());
         if saved.is_none() {
             let purpose = Purpose::Reveal { address, tx: ticket };
-            self.parents.start(purpose, ticket, [address].into_iter());
+            self.parents.check_ticket(purpose, ticket, address);
         }
         Ok(saved)
     }

@@ -15,7 +15,7 @@ use thistle_protocol::pace::{LATE, RoundTrip, straggler_due};
 use thistle_protocol::{Refusal, Reply, Time};
 use thistle_rules::{Finding, Vouched};
 
-use super::read::{Read, Subject};
+use super::read::{Read, Role, Subject};
 use super::repeats::Repeats;
 use crate::shared::Shared;
 
@@ -70,17 +70,17 @@ impl ParentChecks {
         self.serial
     }
 
-    /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt.
-    pub fn start(&mut self, purpose: Purpose, tx: TxId, parents: impl Iterator<Item = Address>) {
-        self.begin(purpose, parents.map(|address| purpose.subject(address, tx)));
+    /// Checks that the ticket or draw `tx` is saved at `address`.
+    pub fn check_ticket(&mut self, purpose: Purpose, tx: TxId, address: Address) {
+        self.start(purpose, [Subject { address, tx, role: Role::Ticket }].into_iter());
     }
 
-    /// The same for a write whose last check failed. It waits for its turn.
-    pub fn repeat(&mut self, purpose: Purpose, tx: TxId, parents: impl Iterator<Item = Address>) {
-        self.repeats.push(purpose, parents.map(|address| purpose.subject(address, tx)).collect());
+    /// For a write whose last check failed. It waits for its turn.
+    pub(super) fn repeat(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
+        self.repeats.push(purpose, subjects.collect());
     }
 
-    fn begin(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
+    pub(super) fn start(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
         let mut unread = 0;
         for subject in subjects {
             self.unstarted.entry(subject).or_default().push(purpose);
@@ -122,7 +122,7 @@ impl ParentChecks {
         }
         self.repeats.begin_turn(now);
         while let Some((purpose, subjects)) = self.repeats.pop() {
-            self.begin(purpose, subjects.into_iter());
+            self.start(purpose, subjects.into_iter());
         }
         for (subject, purposes) in std::mem::take(&mut self.unstarted) {
             let id = shared.request_id();
@@ -195,12 +195,6 @@ impl ParentChecks {
 
     pub fn next_deadline(&self) -> Option<Time> {
         if self.has_work() { Some(Time(0)) } else { self.timers.first().map(|(due, _)| *due) }
-    }
-}
-
-impl Purpose {
-    fn subject(self, address: Address, tx: TxId) -> Subject {
-        Subject { address, tx, is_ticket: !matches!(self, Self::Write { .. }) }
     }
 }
 

@@ -15,9 +15,17 @@ const MAX_GROUPS: usize = 4;
 pub(super) struct Subject {
     pub address: Address,
     pub tx: TxId,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    Parent,
     /// A draw has no children for a burn to block, and a liar may hold the key's signature on a
     /// draw that it replaced. So one that is known to be saved passes in spite of a rival.
-    pub is_ticket: bool,
+    Ticket,
+    /// It passes if its key is void.
+    Waiver,
 }
 
 pub(super) struct Read {
@@ -63,8 +71,9 @@ impl Read {
     }
 
     fn ask_one(&self, shared: &mut Shared, member: Peer) {
-        let Subject { address, is_ticket, .. } = self.subject;
-        let body = if is_ticket { Request::Read(address) } else { Request::Check(address) };
+        let Subject { address, role, .. } = self.subject;
+        let body =
+            if role == Role::Parent { Request::Check(address) } else { Request::Read(address) };
         shared.outbox.send_now(member, Message::request(self.id, self.newest().id(), body));
     }
 
@@ -85,12 +94,16 @@ impl Read {
         if !self.groups.iter().any(|known| known.contains(&from.key)) {
             return;
         }
-        let address = self.subject.address;
+        let Subject { address, role, .. } = self.subject;
         let word = match reply {
-            Reply::Record(record) if self.subject.is_ticket => {
-                Word::of_draw(record.as_deref(), self.subject.tx)
+            Reply::Record(record) if role == Role::Ticket => {
+                let Some(word) = Word::of_draw(record.as_deref(), self.subject.tx) else { return };
+                word
             }
-            _ if self.subject.is_ticket && !matches!(reply, Reply::Zone(_)) => return,
+            Reply::Record(record) if role == Role::Waiver => {
+                Word::of_waiver(record.as_deref(), self.subject.tx)
+            }
+            _ if role != Role::Parent && !matches!(reply, Reply::Zone(_)) => return,
             Reply::State(SpendState::Burnt(proof)) => {
                 if proof.key.address() == address && proof.verify(shared.network.id()).is_ok() {
                     self.is_burnt = true;

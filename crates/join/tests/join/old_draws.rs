@@ -1,0 +1,277 @@
+//! Draws that a release before 0.5.0 sent with no escrow, and that two liars have kept.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use thistle_client::Reading;
+use thistle_money::{Address, BurnProof, Spend};
+use thistle_protocol::replication::{self, Answer, Entry, Query, Version, Word};
+use thistle_protocol::{Held, Mark, Message, Record, Reply, Request, ShortId};
+use thistle_store::{Store, StoreExt, Table};
+use thistle_ticket::{DrawRequest, Form, draw_secret};
+use thistle_world::{Id, Verdict};
+
+use crate::churn::{Exit, fund, operator, order};
+use crate::operator::Operator;
+
+const SCENE: Duration = Duration::from_secs(20);
+
+/// A join of release 0.4.0 whose ticket is saved.
+struct OldJoin {
+    operator: Operator,
+    paid: Spend,
+    orders: u64,
+}
+
+fn record(draw: &Spend, rival: Option<&Spend>) -> Record {
+    let rival = rival.map(|rival| rival.signed().unwrap());
+    Record { tx: draw.signed().unwrap().tx, held: Held::Bare(draw.compact()), rival }
+}
+
+impl OldJoin {
+    fn new() -> Self {
+        let mut operator = operator(5);
+        let paid = fund(&mut operator);
+        let (client, ticket) = (operator.world.client(operator.machine), paid.clone());
+        let write = async move { client.write(&ticket).await };
+        operator.world.block_on(operator.machine, write).unwrap();
+        Self { operator, paid, orders: 0 }
+    }
+
+    /// Decides and signs a draw of the present group, which no honest node gets.
+    fn draw(&mut self) -> Spend {
+        let (ticket, _) = order(&mut self.operator, &self.paid, Form::Apart, self.orders);
+        self.orders += 1;
+        let assembled = ticket.transaction(self.paid.network).assemble(self.paid.network).unwrap();
+        assembled.spend(&draw_secret(&self.operator.secret), ticket.draw_origin().unwrap()).unwrap()
+    }
+
+    /// The two closest members. From now on they reveal no share, deny no spend and help no ruling.
+    fn liars(&mut self) -> [Id; 2] {
+        let group = self.operator.group();
+        let liars = [group[0], group[1]];
+        self.operator.world.filter(move |envelope| {
+            let is_lost = match &envelope.message {
+                Message::Request { body: Request::Draw(request), .. } => {
+                    liars.contains(&envelope.to) && matches!(**request, DrawRequest::Reveal(_))
+                }
+                Message::Reply { body: Reply::Record(_), .. }
+                | Message::Replication(replication::Message::Answer {
+                    body: Answer::Recalled { .. },
+                    ..
+                }) => liars.contains(&envelope.from),
+                _ => false,
+            };
+            if is_lost { Verdict::Drop } else { Verdict::Pass }
+        });
+        liars
+    }
+
+    fn offer(&mut self, liar: Id, record: Record) {
+        let offer = Message::Replication(replication::Message::Query(1, Query::Keep(vec![record])));
+        for member in self.operator.group().into_iter().filter(|it| *it != liar) {
+            self.operator.world.send(liar, member, offer.clone());
+        }
+        self.operator.world.run_for(SCENE);
+    }
+
+    /// Has `liar` slip `words` into a page of its log.
+    fn forge(&mut self, liar: Id, words: impl Iterator<Item = (Address, Word)>) {
+        let reader = self.operator.group()[2];
+        let (world, caught) = (&mut self.operator.world, Rc::new(RefCell::new(None)));
+        let page = caught.clone();
+        let filter = world.filter(move |envelope| match &envelope.message {
+            Message::Replication(
+                it @ replication::Message::Answer { body: Answer::Tail { .. }, .. },
+            ) if (envelope.from, envelope.to) == (liar, reader) => {
+                page.replace(Some(it.clone()));
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        assert!(world.run_until(SCENE, |_| caught.borrow().is_some()));
+        world.lift(filter);
+        let mut page = caught.take().unwrap();
+        let replication::Message::Answer { body: Answer::Tail { entries, .. }, .. } = &mut page
+        else {
+            unreachable!()
+        };
+        entries.extend(words.map(|(at, it)| Entry { key: it.key(at), version: Version::Word(it) }));
+        let last = entries.last().unwrap().key;
+        world.send(liar, reader, Message::Replication(page));
+        assert!(
+            world.run_until(SCENE, |it| it.node(reader).unwrap().item(&last).unwrap().is_some())
+        );
+    }
+
+    /// Liars show a draw, and forge every member's word for it. `junk_pages` of other words lie before those.
+    fn retire_under_forged_words(leavers: usize, junk_pages: u8) {
+        let mut join = Self::new();
+        let (group, draw, [liar, _]) = (join.operator.group(), join.draw(), join.liars());
+        join.offer(liar, record(&draw, None));
+        let (address, tx) = (draw.address(), ShortId::of(draw.signed().unwrap().tx));
+        let word = |id: &Id| Word { tx, speaker: join.operator.world.peer(*id).key };
+        let words = Vec::from_iter(group.iter().map(word));
+        join.forge(liar, words.iter().map(|word| (address, *word)));
+        for page in 0..junk_pages {
+            let junk = |index: u16| {
+                let (mut near, [high, low]) = (address, index.to_be_bytes());
+                near.0.0[8..13].copy_from_slice(&[0, 0, page, high, low]);
+                (near, words[0])
+            };
+            join.forge(liar, (0..480).map(junk));
+        }
+        join.operator.replace(group[7 - leavers..].to_vec(), Exit::Retire);
+        // Holders of the draw are kept for its sake, but their successors are not.
+        join.operator.replace(join.operator.group()[6..].to_vec(), Exit::Retire);
+        join.assert_seated_by_second_key();
+    }
+
+    /// Restarts the group on stores of release 0.4.0, of which those of `holders` have `record`.
+    fn upgrade(&mut self, holders: &[Id], record: &Record) {
+        let (group, world) = (self.operator.group(), &mut self.operator.world);
+        group.iter().for_each(|id| world.crash(*id));
+        for &id in &group {
+            let mut disk = world.disk(id);
+            if holders.contains(&id) {
+                thistle_node::plant(&mut disk, self.paid.network, record.clone());
+                disk.put(Table(9), &record.address().0.0, Vec::new());
+            }
+            disk.save(Table(0), b"format", &4u32);
+            disk.sync().unwrap();
+            world.restart(id);
+        }
+        world.settle();
+    }
+
+    fn read(&mut self) -> Reading {
+        let Operator { machine, .. } = self.operator;
+        let (client, key) = (self.operator.world.client(machine), self.operator.draw_key());
+        self.operator.world.block_on(machine, async move { client.read(key).await.unwrap() })
+    }
+
+    fn assert_seated_by_second_key(&mut self) {
+        assert_ne!(self.operator.assert_keeps_ticket().address, self.operator.draw_key().address());
+    }
+}
+
+#[test]
+fn liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement() {
+    let mut join = OldJoin::new();
+    let (stale, operator) = (join.draw(), &mut join.operator);
+    operator.replace_group(Exit::Retire);
+    let next = operator.stop_at(operator.draw_key(), 1);
+    let (first, second) = (stale.signed().unwrap(), next.signed().unwrap());
+    let proof = BurnProof { key: stale.key, first, second };
+    let (client, peer) =
+        (operator.world.client(operator.machine), operator.world.peer(operator.group()[0]));
+    operator.world.block_on(operator.machine, async move {
+        while client.call(peer, Request::Burn(Box::new(proof))).await != Ok(Reply::Done) {}
+    });
+    join.assert_seated_by_second_key();
+}
+
+#[test]
+fn nor_by_offering_it_as_a_record_to_copy() {
+    let mut join = OldJoin::new();
+    let stale = join.draw();
+    join.operator.replace_group(Exit::Retire);
+    let next = join.operator.stop_at(stale.key, 1);
+    let [liar, _] = join.liars();
+    join.offer(liar, record(&next, Some(&stale)));
+    join.assert_seated_by_second_key();
+}
+
+#[test]
+fn nor_by_having_it_saved_when_they_are_two_of_its_last_three_holders() {
+    let mut join = OldJoin::new();
+    let (holders, stale) = (join.operator.group(), join.draw());
+    join.operator.replace(holders[3..].to_vec(), Exit::Retire);
+    let [liar, _] = join.liars();
+    join.offer(liar, record(&stale, None));
+    assert!(matches!(join.read(), Reading::Unsaved(_)));
+    join.assert_seated_by_second_key();
+}
+
+#[test]
+fn nor_by_burning_the_key_with_two_such_draws() {
+    let mut join = OldJoin::new();
+    let (holders, first) = (join.operator.group(), join.draw());
+    join.operator.replace(holders[4..].to_vec(), Exit::Retire);
+    let (second, [liar, _]) = (join.draw(), join.liars());
+    join.offer(liar, record(&second, Some(&first)));
+    assert!(matches!(join.read(), Reading::Burnt { saved: None, .. }));
+    join.assert_seated_by_second_key();
+}
+
+#[test]
+fn nor_by_forging_words_for_members_that_then_retire() {
+    OldJoin::retire_under_forged_words(1, 0);
+    OldJoin::retire_under_forged_words(3, 0);
+}
+
+#[test]
+fn nor_by_burying_those_words_in_junk() {
+    OldJoin::retire_under_forged_words(1, 30);
+}
+
+#[test]
+fn a_draw_that_was_saved_before_the_upgrade_is_opened_without_its_joiner() {
+    let mut join = OldJoin::new();
+    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
+    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    join.upgrade(&group[..5], &marked);
+    join.operator.replace_group(Exit::Retire);
+    assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
+}
+
+#[test]
+fn one_with_too_many_marks_to_be_denied_is_finished_by_its_joiner() {
+    let mut join = OldJoin::new();
+    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
+    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    join.upgrade(&group[2..3], &marked);
+    let [liar, _] = join.liars();
+    join.offer(liar, marked.clone());
+    assert!(matches!(join.read(), Reading::Undecided(_)));
+    assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
+}
+
+impl OldJoin {
+    fn assert_gets_no_second_draw(&mut self) {
+        self.operator.world.filter(|envelope| match &envelope.message {
+            Message::Request { body: Request::Draw(request), .. }
+                if matches!(**request, DrawRequest::Deal { .. }) =>
+            {
+                panic!("the first key passed for void")
+            }
+            _ => Verdict::Pass,
+        });
+        let mut task = self.operator.start();
+        self.operator.world.run_for(10 * SCENE);
+        assert!(task.try_take().is_none_or(|result| result.is_err()));
+    }
+}
+
+/// Its honest members cannot tell it from a draw whose joiner has the liars' shares and knows its position.
+#[test]
+fn a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second() {
+    let mut join = OldJoin::new();
+    let (holders, bare) = (join.operator.group(), record(&join.draw(), None));
+    join.operator.replace(holders[3..].to_vec(), Exit::Retire);
+    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    join.liars();
+    join.upgrade(&join.operator.group(), &marked);
+    join.assert_gets_no_second_draw();
+}
+
+#[test]
+fn nor_does_a_key_that_was_burnt_before_the_upgrade() {
+    let mut join = OldJoin::new();
+    let (holders, first) = (join.operator.group(), join.draw());
+    join.operator.replace(holders[4..].to_vec(), Exit::Retire);
+    let (burnt, group) = (record(&join.draw(), Some(&first)), join.operator.group());
+    join.offer(group[0], burnt.clone());
+    join.upgrade(&group, &burnt);
+    join.operator.replace(group[..5].to_vec(), Exit::Retire);
+    join.assert_gets_no_second_draw();
+}
