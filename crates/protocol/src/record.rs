@@ -56,8 +56,9 @@ impl Mark {
     pub fn includes(self, other: Self) -> bool {
         let rank = |mark| match mark {
             Self::None => 0,
-            Self::Passed(_) | Self::AfterSettles(_) => 1,
-            Self::Saved => 2,
+            Self::Passed(_) => 1,
+            Self::AfterSettles(_) => 2,
+            Self::Saved => 3,
         };
         rank(self) >= rank(other)
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, Signature};
 use thistle_money::{Address, BurnProof, TxId};
-use thistle_overlay::{Group, GroupId, Quorum, Stage};
+use thistle_overlay::{Group, GroupId, Quorum};
 
 use crate::acknowledgement::{MAX_DEPTH, VOUCH};
 use crate::{Acknowledgement, Certificate, Statement};
@@ -33,7 +33,7 @@ impl<A> Stance<A> {
     }
 }
 
-/// A [`Certificate`] without what its receiver knows: the statement and the members' keys.
+/// A [`Certificate`] without what its receiver knows: the statement, and the members' keys and incarnations.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShortCertificate {
     /// The group that it names.
@@ -47,8 +47,6 @@ pub struct ShortCertificate {
 pub struct ShortAcknowledgement {
     /// The signer's place in the group.
     pub member: u8,
-    /// Its incarnation.
-    pub stage: Stage,
     /// Without the sibling that makes a vouch.
     pub path: Vec<Hash>,
     /// As in [`Acknowledgement`].
@@ -61,7 +59,7 @@ impl ShortCertificate {
         let shorten = |it: &Acknowledgement| {
             let path = it.path.iter().skip(it.is_vouch().into()).take(MAX_DEPTH).copied().collect();
             let member = group.index_of(&it.signer)?.try_into().ok()?;
-            Some(ShortAcknowledgement { member, stage: it.stage, path, signature: it.signature })
+            Some(ShortAcknowledgement { member, path, signature: it.signature })
         };
         let mut signatures =
             Vec::from_iter(certificate.acknowledgements.iter().filter_map(shorten));
@@ -84,10 +82,11 @@ impl ShortCertificate {
             && self.signatures.is_sorted_by(|one, next| one.member < next.member);
         let expand = |short: &ShortAcknowledgement| {
             let vouch = are_vouches.then_some(VOUCH);
+            let seat = group.members().get(usize::from(short.member))?;
             Some(Acknowledgement {
                 statement: Statement { address, tx, group: self.group },
-                signer: group.members().get(usize::from(short.member))?.key,
-                stage: short.stage,
+                signer: seat.key,
+                stage: seat.stage,
                 path: vouch.into_iter().chain(short.path.iter().take(MAX_DEPTH).copied()).collect(),
                 signature: short.signature,
             })

@@ -73,9 +73,8 @@ impl Samples {
     }
 
     fn short(&self) -> ShortCertificate {
-        let Acknowledgement { statement, stage, path, signature, .. } =
-            self.acknowledgement.clone();
-        let signatures = vec![ShortAcknowledgement { member: 2, stage, path, signature }];
+        let Acknowledgement { statement, path, signature, .. } = self.acknowledgement.clone();
+        let signatures = vec![ShortAcknowledgement { member: 2, path, signature }];
         ShortCertificate { group: statement.group, signatures }
     }
 

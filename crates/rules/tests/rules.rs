@@ -388,7 +388,6 @@ fn another_lock_at_the_same_address_neither_burns_a_settle_nor_keeps_it_out() {
 }
 
 #[test]
-#[should_panic(expected = "the mark stays weak")] // Known bug: liar-weakens-a-mark
 fn a_mark_that_a_liar_has_weakened_comes_to_rest_on_settles_again() {
     let scene = Scene::new();
     let [weak, full] = [Mark::Passed(Some(ShortId([1; 16]))), Mark::AfterSettles(ShortId([1; 16]))];

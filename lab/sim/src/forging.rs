@@ -68,9 +68,8 @@ impl Trial {
                 let others = (0..)
                     .zip(group.members())
                     .filter(|(place, _)| best.signatures.iter().all(|it| it.member != *place));
-                let invent = |(member, seat): (u8, &Seat)| ShortAcknowledgement {
+                let invent = |(member, _)| ShortAcknowledgement {
                     member,
-                    stage: seat.stage,
                     path: Vec::new(),
                     signature: Signature([1; 64]),
                 };

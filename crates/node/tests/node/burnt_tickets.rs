@@ -30,7 +30,7 @@ fn draws(scene: &mut Scene) -> [Spend; 2] {
     }
     [0, 1].map(|skipped| {
         let draw = Draw { key, dealings: dealings[skipped..].to_vec() };
-        let ticket = Ticket { draw, coin: coin.input, form: Form::Apart };
+        let ticket = Ticket { draw, coin: coin.input, form: Form::Escrowed };
         let assembled = ticket.transaction(network).assemble(network).unwrap();
         assembled.spend(&secret, ticket.draw_origin().unwrap()).unwrap()
     })

@@ -252,13 +252,9 @@ impl Hose {
     fn junk_settle(&self, secret: &SecretKey) -> Request {
         let lock = Lock { key: OneTimeKey(secret.public()), tx: TxId(Hash(rand::random())) };
         let (group, signature) = (&self.target.group, secret.sign(&lock.tx.0));
-        let signers = (0..).zip(group.members()).take(self.target.majority);
-        let signatures = signers.map(|(member, seat)| ShortAcknowledgement {
-            member,
-            stage: seat.stage,
-            path: Vec::new(),
-            signature,
-        });
+        let signers = (0..).take(self.target.majority);
+        let signatures =
+            signers.map(|member| ShortAcknowledgement { member, path: Vec::new(), signature });
         Request::Settle {
             lock,
             vouches: Some(ShortCertificate { group: group.id(), signatures: signatures.collect() }),
