@@ -266,8 +266,8 @@ impl<'a> Journey<'a> {
             has_waived |= matches!(self.latest_form(), Some(Form::Second(_)));
             let (draw_key, form) = place_of_draw(&drawer, has_waived.then_some(&second));
             let standing = self.look(if is_paid { draw_key } else { self.key() }, step).await?;
-            let must_waive = is_paid && !has_waived && self.must_waive(&standing, &second);
-            if must_waive {
+            let is_exposed = is_paid && !has_waived && self.is_exposed(&standing, &second);
+            if is_exposed && self.must_waive(&standing) {
                 has_waived = self.waive(funds.coin, &drawer).await?;
                 if has_waived || !self.shows_draw(&standing) {
                     backoff.wait().await;
@@ -275,7 +275,7 @@ impl<'a> Journey<'a> {
                 }
             }
             let standing = match standing {
-                Standing::Pending(tx) if self.is_shown_only_by_liars(&tx) => Standing::Unsigned,
+                Standing::Pending(tx) if self.needs_escrow(&tx) => Standing::Unsigned,
                 standing => standing,
             };
             let is_saved = matches!(standing, Standing::Saved(_));
@@ -317,7 +317,8 @@ impl<'a> Journey<'a> {
                     }
                     (Some(_), Prospect::Unknown) => continue,
                     // Liars could burn a replacement at this key.
-                    (Some(_), Prospect::Stale) if must_waive => {
+                    (Some(_), Prospect::Stale) if is_exposed => {
+                        has_waived = self.waive(funds.coin, &drawer).await?;
                         backoff.wait().await;
                         continue;
                     }
@@ -363,14 +364,21 @@ impl<'a> Journey<'a> {
         self.orders.latest().map(|order| order.ticket.form)
     }
 
-    /// Whether to give up the first draw key, which shows `standing`. While the second key's cell is
-    /// stalled, the risk of liars is the smaller one.
-    fn must_waive(&self, standing: &Standing, second: &SecretKey) -> bool {
+    /// Whether others may hold a signature of the first draw key, which shows `standing`. While the second
+    /// key's cell is stalled, one that only liars may hold is the smaller risk.
+    fn is_exposed(&self, standing: &Standing, second: &SecretKey) -> bool {
         let is_stalled = self.client.holes().contains(&Address::of(&second.public()));
-        match (standing, self.latest_form()) {
-            (Standing::Saved(_), _) => false,
-            (Standing::Burnt(_), Some(Form::Apart)) | (_, Some(Form::Second(_))) => true,
-            (_, form) => self.is_waiver(standing) || form == Some(Form::Apart) && !is_stalled,
+        !matches!(standing, Standing::Unsigned)
+            || self.latest_form() == Some(Form::Apart) && !is_stalled
+    }
+
+    /// Whether an exposed key is best given up, however fresh its draw. Two signatures can burn it.
+    fn must_waive(&self, standing: &Standing) -> bool {
+        let has_two = self.latest_form() == Some(Form::Apart) && self.orders.draws().len() > 1;
+        match standing {
+            Standing::Saved(_) => false,
+            Standing::Burnt(_) => true,
+            _ => has_two || self.is_waiver(standing),
         }
     }
 
@@ -389,9 +397,11 @@ impl<'a> Journey<'a> {
         matches!(standing, Standing::Pending(tx) if self.orders.with_ticket(*tx).is_none())
     }
 
-    /// An honest holder would have passed the draw on, and the others would then mark it.
-    fn is_shown_only_by_liars(&self, draw: &TxId) -> bool {
-        self.refused.borrow().get(draw).is_some_and(|(first, last)| *last - *first >= COPYING)
+    /// Whether a `draw` that members show cannot be finished by its write alone.
+    fn needs_escrow(&self, draw: &TxId) -> bool {
+        let is_refused = |(first, last): &(Time, Time)| *last - *first >= COPYING;
+        self.latest_form() == Some(Form::Apart) && self.orders.draws().last() == Some(draw)
+            || self.refused.borrow().get(draw).is_some_and(is_refused)
     }
 
     /// Of the latest order. An approval that is not of this very moment is asked for again, since

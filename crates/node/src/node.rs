@@ -390,7 +390,7 @@ impl Node {
             }
             requests.serve(shared, spends, inboxes)?;
             spends.advance(shared)?;
-            self.openings.advance(shared, spends)?;
+            self.openings.advance(shared)?;
             let has_changes = self.spread_changes()?;
             if !has_changes && !self.spends.parents.has_work() && !self.shared.outbox.has_looped() {
                 break;

@@ -344,6 +344,10 @@ fn read(shared: &mut Shared, address: &Address, tx: Option<ShortId>) -> Result<R
         Some(record) if !is_marked(&record) && shared.abstains(address)? => {
             Reply::Doubted(Box::new(record))
         }
+        // An earlier release could lose its marks in a handover, and its key must not pass for void.
+        Some(record) if !record.is_marked() && shared.records.was_opened(&record)? => {
+            Reply::Doubted(Box::new(record))
+        }
         record => Reply::Record(record.map(Box::new)),
     })
 }

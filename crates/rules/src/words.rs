@@ -31,15 +31,13 @@ impl Word {
 
     /// The same for a ticket's draw, which a later rival must not void. A mark beside a rival still
     /// counts for nothing, since both may be marked. But only one can be known to be saved.
-    /// Such a mark is no denial either, since members forget their own on a majority of those.
-    pub fn of_draw(record: Option<&Record>, tx: TxId) -> Option<Self> {
-        Some(match record {
+    pub fn of_draw(record: Option<&Record>, tx: TxId) -> Self {
+        match record {
             Some(Record { held: Held::Saved(_), tx: saved, .. }) => {
                 Self::of(&SpendState::Marked(*saved), tx)
             }
-            Some(burnt @ Record { rival: Some(_), .. }) if burnt.is_marked() => return None,
             _ => Self::of(&record.map_or(SpendState::Absent, Record::state), tx),
-        })
+        }
     }
 
     /// The word on whether a draw key is void, of a member that does not abstain. It vouches if it has

@@ -185,12 +185,11 @@ fn beside_a_rival_only_a_draw_that_is_known_to_be_saved_is_vouched_for() {
     for mark in MARKS {
         let (alone, own) = (record(&scene.spend, mark), tx(&scene.spend));
         let burnt = Record { rival: Some(rival), ..alone.clone() };
-        let vouches = |record, tx| Word::of_draw(Some(record), tx) == Some(Word::Vouches);
+        let vouches = |record, tx| Word::of_draw(Some(record), tx) == Word::Vouches;
         assert_eq!(vouches(&alone, own), mark != Mark::None);
         assert_eq!(vouches(&burnt, own), mark == Mark::Saved);
         assert!(!vouches(&alone, rival.tx) && !vouches(&burnt, rival.tx));
         assert_eq!(Word::of(&burnt.state(), own), Word::Unmarked);
-        assert_eq!(Word::of_draw(Some(&burnt), own) == Some(Word::Unmarked), mark == Mark::None);
     }
 }
 

@@ -103,11 +103,14 @@ impl OldJoin {
         );
     }
 
-    /// Liars show a draw, and forge every member's word for it. `junk_pages` of other words lie before those.
-    fn retire_under_forged_words(leavers: usize, junk_pages: u8) {
+    /// Liars forge every member's word for the later of two draws. `junk_pages` of other words lie before those.
+    fn retire_under_forged_words(leavers: usize, junk_pages: u8, is_shown: bool) {
         let mut join = Self::new();
+        join.draw();
         let (group, draw, [liar, _]) = (join.operator.group(), join.draw(), join.liars());
-        join.offer(liar, record(&draw, None));
+        if is_shown {
+            join.offer(liar, record(&draw, None));
+        }
         let (address, tx) = (draw.address(), ShortId::of(draw.signed().unwrap().tx));
         let word = |id: &Id| Word { tx, speaker: join.operator.world.peer(*id).key };
         let words = Vec::from_iter(group.iter().map(word));
@@ -205,13 +208,14 @@ fn nor_by_burning_the_key_with_two_such_draws() {
 
 #[test]
 fn nor_by_forging_words_for_members_that_then_retire() {
-    OldJoin::retire_under_forged_words(1, 0);
-    OldJoin::retire_under_forged_words(3, 0);
+    OldJoin::retire_under_forged_words(1, 0, true);
+    OldJoin::retire_under_forged_words(1, 0, false);
+    OldJoin::retire_under_forged_words(3, 0, true);
 }
 
 #[test]
 fn nor_by_burying_those_words_in_junk() {
-    OldJoin::retire_under_forged_words(1, 30);
+    OldJoin::retire_under_forged_words(1, 30, true);
 }
 
 #[test]
@@ -233,6 +237,22 @@ fn one_with_too_many_marks_to_be_denied_is_finished_by_its_joiner() {
     let [liar, _] = join.liars();
     join.offer(liar, marked.clone());
     assert!(matches!(join.read(), Reading::Undecided(_)));
+    join.operator.world.filter(move |it| match &it.message {
+        Message::Reply { body: Reply::Refused(_), .. } if group[..2].contains(&it.from) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
+}
+
+/// They could deny it until a waiver has burnt it, and then fall silent.
+#[test]
+fn so_is_a_fresh_one_that_liars_deny() {
+    let mut join = OldJoin::new();
+    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
+    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    join.upgrade(&group[2..3], &marked);
     assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
 }
 
@@ -265,7 +285,7 @@ fn a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no
 }
 
 #[test]
-fn nor_does_a_key_that_was_burnt_before_the_upgrade() {
+fn a_key_that_liars_burnt_before_the_upgrade_gets_a_second() {
     let mut join = OldJoin::new();
     let (holders, first) = (join.operator.group(), join.draw());
     join.operator.replace(holders[4..].to_vec(), Exit::Retire);
@@ -273,5 +293,19 @@ fn nor_does_a_key_that_was_burnt_before_the_upgrade() {
     join.offer(group[0], burnt.clone());
     join.upgrade(&group, &burnt);
     join.operator.replace(group[..5].to_vec(), Exit::Retire);
-    join.assert_gets_no_second_draw();
+    join.assert_seated_by_second_key();
+}
+
+#[test]
+fn but_not_if_its_draw_was_opened_and_the_marks_were_lost() {
+    let mut join = OldJoin::new();
+    let draw = join.draw();
+    join.operator.assert_keeps_ticket();
+    join.operator.replace(join.operator.group()[4..].to_vec(), Exit::Retire);
+    let burnt = record(&join.draw(), Some(&draw));
+    join.upgrade(&join.operator.group(), &burnt);
+    let Operator { machine, .. } = join.operator;
+    let (client, tx) = (join.operator.world.client(machine), ShortId::of(burnt.tx));
+    let denial = async move { client.marked(draw.key, tx).await };
+    assert!(join.operator.world.block_on(machine, denial).is_err(), "the key passed for void");
 }

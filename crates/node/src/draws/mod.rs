@@ -14,7 +14,6 @@ use thistle_ticket::{Draw, DrawRefusal, DrawReply, DrawRequest, Form, Member, Ti
 
 pub(crate) use self::escrows::Escrows;
 pub(crate) use self::openings::Openings;
-pub(crate) use self::orphans::{hear_denial, is_unwanted};
 use crate::shared::Shared;
 use crate::spends::Spends;
 use crate::{Result, past_views};

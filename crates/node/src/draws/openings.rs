@@ -15,11 +15,10 @@ use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
-use super::orphans::{is_live, is_orphan};
+use super::orphans::is_live;
 use super::{escrows, ticket_in, with_witness};
 use crate::Result;
 use crate::shared::Shared;
-use crate::spends::Spends;
 
 /// Long enough for the other holders to have marked the draw too.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -62,7 +61,7 @@ impl Openings {
         self.errands.values_mut().for_each(|errand| errand.retry.hurry(now));
     }
 
-    pub fn advance(&mut self, shared: &mut Shared, spends: &mut Spends) -> Result {
+    pub fn advance(&mut self, shared: &mut Shared) -> Result {
         escrows::advance(shared)?;
         for address in shared.records.take_new_tickets() {
             if !self.follow(shared, address)? {
@@ -77,7 +76,7 @@ impl Openings {
             errand.retry.longest =
                 if now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
             errand.retry.fires(now);
-            if !errand.run(shared, spends, address)? {
+            if !errand.run(shared, address)? {
                 finished.push(*address);
             }
         }
@@ -123,7 +122,7 @@ impl Openings {
         let Some((&address, errand)) = errand else { return Ok(()) };
         if errand.holders.contains(&from.key) {
             errand.answered.insert(from.key);
-            shared.records.roll_mut(address).present.insert(from.key);
+            shared.records.roll_mut(address).insert(from.key);
         }
         let (genesis, quorum) = (shared.network.genesis(), shared.network.quorum());
         let price = shared.network.rules().ticket_price;
@@ -142,19 +141,14 @@ impl Openings {
 
 impl Errand {
     /// Takes up the draw's write, or asks for its shares. Returns whether there is more to do.
-    fn run(&mut self, shared: &mut Shared, spends: &mut Spends, address: &Address) -> Result<bool> {
+    fn run(&mut self, shared: &mut Shared, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);
         if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {
             return Ok(false);
         }
         if self.call_ends <= shared.now {
-            let roll = shared.records.roll_mut(*address);
-            (roll.present, roll.is_complete) = (std::mem::take(&mut self.answered), true);
+            *shared.records.roll_mut(*address) = std::mem::take(&mut self.answered);
             self.call_ends = shared.now + ROLL_CALL;
-        }
-        if is_orphan(shared, address, &self.opening.ticket().draw, self.tx)? {
-            // This asks the group, whose denial ends the draw.
-            spends.saved_ticket(shared, *address, self.tx)?;
         }
         if let Some(open) = version.filter(|it| !it.is_marked() && !it.is_burnt) {
             // No client may ever write it again, and its holders will not stay for long.

@@ -6,18 +6,16 @@ use std::ops::ControlFlow;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Effect, TxId};
 use thistle_overlay::Cell;
-use thistle_protocol::replication::{Item, Key, Kind, Word};
-use thistle_protocol::{Record, ShortId, position_of};
-use thistle_store::{StoreExt, Table, decode};
+use thistle_protocol::replication::{Item, Key};
+use thistle_protocol::{Record, position_of};
+use thistle_store::{Table, decode};
 use thistle_ticket::Admission;
 
-use super::{Case, META, Records, misfiled};
+use super::{Records, misfiled};
 use crate::Result;
 
 /// The addresses of tickets that [`crate::draws`] has not finished with.
 const UNOPENED: Table = Table(9);
-/// Present until the draws of an earlier release have been looked through.
-pub(super) const HAS_OLD_DRAWS: &[u8] = b"old draws";
 
 /// What the copying and the opening of draws have to tell each other.
 #[derive(Default)]
@@ -26,15 +24,8 @@ pub(super) struct Tickets {
     new: Vec<Address>,
     /// Unopened, each with the holders of its shares.
     awaited: Vec<(Address, BTreeSet<PublicKey>)>,
-    rolls: BTreeMap<Address, Roll>,
-}
-
-/// The holders of a draw that have lately answered. One that has left the roster may still be handing over.
-#[derive(Default)]
-pub(crate) struct Roll {
-    pub present: BTreeSet<PublicKey>,
-    /// The others have had time to answer.
-    pub is_complete: bool,
+    /// The holders that have lately answered. One that has left the roster may still be handing over.
+    rolls: BTreeMap<Address, BTreeSet<PublicKey>>,
 }
 
 impl Records {
@@ -45,6 +36,13 @@ impl Records {
             Some(_) => Err(misfiled(&key)),
             None => Ok(None),
         }
+    }
+
+    /// Whether either half of a burnt `record` is a draw that was opened.
+    pub fn was_opened(&self, record: &Record) -> Result<bool> {
+        let Some(rival) = record.rival else { return Ok(false) };
+        let has = |tx| self.version(&Key::of_admission(record.address(), tx));
+        Ok(has(record.tx)?.is_some() || has(rival.tx)?.is_some())
     }
 
     /// The caller has verified that `admission` belongs under `key`.
@@ -80,44 +78,17 @@ impl Records {
         held.map(|(address, _)| address).chain(new).any(|at| cell.contains(position_of(at)))
     }
 
-    /// Deletes the `record` of a draw that is not saved, and never will be.
-    pub fn forget_draw(&mut self, address: &Address, record: Record) {
-        if record.is_marked() {
-            self.backing.count(&mut *self.store, -1);
-        }
-        self.delete(&Key { address: *address, kind: Kind::Spend }, &Item::Spend(record));
-        self.tickets.new.push(*address);
-    }
-
-    pub fn roll(&self, address: &Address) -> Option<&Roll> {
+    pub fn roll(&self, address: &Address) -> Option<&BTreeSet<PublicKey>> {
         self.tickets.rolls.get(address)
     }
 
-    pub fn roll_mut(&mut self, address: Address) -> &mut Roll {
+    pub fn roll_mut(&mut self, address: Address) -> &mut BTreeSet<PublicKey> {
         self.tickets.rolls.entry(address).or_default()
     }
 
     pub fn strike_ticket(&mut self, address: &Address) {
         self.tickets.rolls.remove(address);
         self.store.delete(UNOPENED, &address.0.0);
-    }
-
-    /// Releases before 0.4.0 kept no words, so a group could lose all trace of a burnt key's saved draw.
-    /// Such a key must not pass for void. It gets a word with no view to rule from, which leaves it in doubt.
-    pub(super) fn doubt_burnt_draws(&mut self) -> Result {
-        if self.store.load::<()>(META, HAS_OLD_DRAWS)?.is_none() {
-            return Ok(());
-        }
-        self.store.delete(META, HAS_OLD_DRAWS);
-        let word = Word { tx: ShortId([0; 16]), speaker: PublicKey([0; 32]) };
-        for address in self.tickets.new.clone() {
-            if self.spend_version(&address)?.is_some_and(|own| own.is_burnt) {
-                self.add_word(address, word, None)?;
-                // A liar may have opened this case before.
-                self.save_case(Case { spend: (address, word.tx), unsaved_before: None });
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn load_tickets(&mut self) -> Result {

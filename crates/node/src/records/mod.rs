@@ -108,8 +108,7 @@ pub fn is_of_earlier_release(store: &dyn Store) -> Result<bool> {
 
 /// Brings a store to this release's format, which earlier ones refuse. It precedes every other write.
 fn take_format(store: &mut dyn Store) -> Result {
-    let format = store.load::<u32>(META, b"format")?;
-    match format {
+    match store.load::<u32>(META, b"format")? {
         Some(FORMAT) => return Ok(()),
         Some(1) => migration::name_doubts_by_spend(store)?,
         // The rows of formats 2 to 4 are read as they are.
@@ -117,9 +116,6 @@ fn take_format(store: &mut dyn Store) -> Result {
         Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
     }
     store.save(META, b"format", &FORMAT);
-    if format.is_some() {
-        store.save(META, admissions::HAS_OLD_DRAWS, &());
-    }
     Ok(())
 }
 
@@ -145,7 +141,6 @@ impl Records {
             witnesses: Witnesses::default(),
         };
         records.load_tickets()?;
-        records.doubt_burnt_draws()?;
         records.count_old_clearances()?;
         Ok(records)
     }

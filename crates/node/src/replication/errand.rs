@@ -13,8 +13,8 @@ use thistle_rules::backs;
 use super::doubts::{self, Testimony};
 use super::serve::SMALL_QUERY;
 use super::{Common, adopt, send};
+use crate::Result;
 use crate::shared::Shared;
-use crate::{Result, draws};
 
 /// The most items in one errand. Verifying and storing them takes a few milliseconds.
 pub(super) const MAX_ENTRIES: usize = 128;
@@ -227,10 +227,7 @@ impl Errand {
                 fetched => fetched,
             };
             if let Some(record) = record.filter(|record| record.tx == claim.tx) {
-                let is_lone = self.words(index).count() < shared.network.quorum().witnesses();
-                if !(is_lone && draws::is_unwanted(shared, address, &record)?) {
-                    common.doubts.weigh(shared, address, group, record, &testimony)?;
-                }
+                common.doubts.weigh(shared, address, group, record, &testimony)?;
             } else if claim.is_marked() && !self.to_fetch.contains(key) {
                 // It was held, unmarked, when the errand began. A marked rival has displaced it.
                 unsent.push(*key);

@@ -140,10 +140,7 @@ impl Rulings {
         for case in cases {
             let address = &case.spend.0;
             let is_over = shared.records.close_case(&case.spend)?;
-            if !is_over
-                && is_open(shared, &case)
-                && shared.records.spend_version(address)?.is_some()
-            {
+            if !is_over && is_open(shared, &case) {
                 self.is_pass_clean &= !shared.is_member(address);
                 open.push(case);
             } else if is_over || is_settled(shared, address) {

@@ -19,9 +19,9 @@ use thistle_store::{StoreExt, decode};
 use super::errand::ITEM_COST;
 use super::serve::ANSWER_BYTES;
 use super::{adopt, send};
+use crate::Result;
 use crate::records::{Records, STRAYS};
 use crate::shared::Shared;
-use crate::{Result, draws};
 
 /// The most strays that are on offer at once.
 pub(super) const MAX_OFFERED: usize = 128;
@@ -110,9 +110,7 @@ impl Strays {
                 shared.records.store_mut().delete(STRAYS, &row);
             } else if shared.sealed_group(&address).is_some() {
                 // From here on it is handed over like any record.
-                if !draws::is_unwanted(shared, &address, &record)? {
-                    shared.records.merge_spend(&address, record, None)?;
-                }
+                shared.records.merge_spend(&address, record, None)?;
                 shared.records.store_mut().delete(STRAYS, &row);
             } else if !shared.is_member(&address) {
                 let group = shared.roster().group(position_of(&address));
@@ -174,9 +172,7 @@ pub(super) fn keep(shared: &mut Shared, offered: &[Record]) -> Result<Vec<Addres
     }
     shared.pacer.charge(shared.now, lacking.len() * ITEM_COST);
     for (key, item) in adopt::verified(shared, lacking) {
-        if let Item::Spend(record) = item
-            && !draws::is_unwanted(shared, &key.address, &record)?
-        {
+        if let Item::Spend(record) = item {
             shared.records.merge_spend(&key.address, record, None)?;
         }
     }

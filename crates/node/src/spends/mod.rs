@@ -303,9 +303,6 @@ impl Spends {
                     shared.membership.checked(shared.now, token, verdict.is_ok());
                 }
                 Purpose::Reveal { address, tx } => {
-                    if matches!(verdict, Err(Refusal::ParentMissing | Refusal::ParentUnsaved)) {
-                        crate::draws::hear_denial(shared, &address, tx)?;
-                    }
                     let Ok([vouched]) = verdict.as_deref() else { continue };
                     self.saved_tickets.insert(address, tx);
                     let own = shared.records.spend_of(&address, ShortId::of(tx))?;

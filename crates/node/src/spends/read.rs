@@ -97,8 +97,7 @@ impl Read {
         let Subject { address, role, .. } = self.subject;
         let word = match reply {
             Reply::Record(record) if role == Role::Ticket => {
-                let Some(word) = Word::of_draw(record.as_deref(), self.subject.tx) else { return };
-                word
+                Word::of_draw(record.as_deref(), self.subject.tx)
             }
             Reply::Record(record) if role == Role::Waiver => {
                 Word::of_waiver(record.as_deref(), self.subject.tx)
