@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use thistle_client::Client;
 use thistle_program::files::{
-    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, exists, make_folder, read_network,
+    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, exists, make_folder, read_network, replace,
 };
 use thistle_program::home;
 use thistle_protocol::Network;
@@ -16,7 +16,7 @@ use thistle_store::{DiskStore, damaged};
 
 use crate::Error;
 use crate::secret::Secret;
-use crate::vault::{self, Passphrase};
+use crate::vault::Passphrase;
 
 /// How long a command waits for another.
 const LOCK_PATIENCE: Duration = Duration::from_secs(120);
@@ -225,14 +225,15 @@ impl Directory {
     /// Decrypts the key file. It asks for the `passphrase` only if there is one.
     pub fn unlock(&self, passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Secret> {
         self.ensure_wallet()?;
-        let bytes = vault::read(&self.keys(), passphrase)?;
-        Secret::from_stored(&bytes).context("the key file is from a newer release; upgrade Thistle")
+        let name = self.keys().display().to_string();
+        let file = fs::read(self.keys()).with_context(|| format!("cannot read {name}"))?;
+        Secret::from_key_file(&name, &file, passphrase)
     }
 
     /// Replaces the key file.
     pub fn save_secret(&self, secret: &Secret, passphrase: &str) -> Result<()> {
         let has_hard_links = self.keys().metadata().is_ok_and(|it| it.nlink() > 1);
-        vault::write(&self.keys(), &secret.to_stored()?, passphrase)?;
+        replace(&self.keys(), secret.to_key_file(passphrase)?.as_bytes(), Readers::Owner)?;
         if has_hard_links {
             self.tell(
                 "The key file had a hard link, which keeps the old passphrase, as any backup does.",

@@ -30,24 +30,33 @@
 //! ```
 //!
 //! [`local`] has the parts beneath the handle, for a program that drives the wallet on its own thread.
+//! Folders, sockets and threads need Unix. The rest also builds for a browser.
 
 mod calls;
+#[cfg(unix)]
 mod cancels;
+mod clock;
+#[cfg(unix)]
 mod directory;
 mod error;
 mod handle;
+#[cfg(unix)]
 mod opening;
 mod pay;
 mod receipts;
 mod reply;
 mod secret;
+#[cfg(unix)]
 mod seeds;
+#[cfg(unix)]
 mod session;
+#[cfg(unix)]
 mod stops;
 mod vault;
 
 pub use error::Error;
 pub use handle::Handle;
+#[cfg(unix)]
 pub use opening::SeedWords;
 pub use pay::Pay;
 pub use receipts::{Cursor, Incoming, Receipts};
@@ -60,9 +69,12 @@ pub use thistle_wallet::{
 
 /// A wallet on the calling thread, as the command line runs it. A [`Handle`]'s thread does the same.
 pub mod local {
+    pub use crate::clock::unix_ms;
+    #[cfg(unix)]
     pub use crate::directory::Directory;
     pub use crate::handle::Desk;
     pub use crate::secret::{Secret, new_seed, seed_words};
-    pub use crate::session::{Past, Session, unix_ms};
+    #[cfg(unix)]
+    pub use crate::session::{Past, Session};
     pub use crate::vault::{Passphrase, composed};
 }

@@ -8,7 +8,7 @@ use thistle_wallet::{
     Recipient, SendError, Wallet, WalletError,
 };
 
-use crate::session::unix_ms;
+use crate::clock::unix_ms;
 use crate::{Error, Handle, Reply};
 
 /// The longest that [`Handle::await_archive`] waits.

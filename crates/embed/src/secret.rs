@@ -3,10 +3,15 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_client::Client;
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{ViewKeys, WalletKeys};
-use thistle_wallet::Seed;
+use thistle_store::Store;
+use thistle_wallet::{Clock, Config, Seed, Wallet};
 use zeroize::Zeroizing;
+
+use crate::clock::unix_ms;
+use crate::vault::{self, Passphrase};
 
 const WORDS: usize = 24;
 /// No two words of the list begin with the same four letters, and metal backups keep no more.
@@ -32,7 +37,7 @@ pub enum Secret {
 /// # Panics
 /// If the operating system has none to give.
 pub fn new_seed() -> Seed {
-    Seed::generate(thistle_runtime::random_seed().expect("the operating system gives randomness"))
+    Seed::generate(vault::random().expect("the operating system gives randomness"))
 }
 
 /// The seed as 24 BIP-39 words. A new seed's checksum is inverted, so that no earlier release takes them:
@@ -106,14 +111,38 @@ impl Secret {
         }
     }
 
+    /// Opens this secret's wallet on `store`. See [`Config::restoring`].
+    pub fn open(&self, client: Client, store: Box<dyn Store>, restoring: bool) -> Result<Wallet> {
+        let config = Config { clock: Clock::Wall(unix_ms), restoring, ..Config::default() };
+        Ok(match self {
+            Secret::Seed(seed) => Wallet::open(client, store, &Seed(*seed), config)?,
+            _ => Wallet::open_watch_only(client, store, self.view()?, self.is_new(), config)?,
+        })
+    }
+
+    /// The text of a key file. An empty `passphrase` leaves it unprotected.
+    pub fn to_key_file(&self, passphrase: &str) -> Result<String> {
+        vault::seal(&self.to_stored()?, passphrase)
+    }
+
+    /// Decrypts a key file, which errors call `name`. It asks for the `passphrase` only if there is one.
+    pub fn from_key_file(
+        name: &str,
+        file: &[u8],
+        passphrase: impl FnOnce() -> Result<Passphrase>,
+    ) -> Result<Secret> {
+        let bytes = vault::open(name, file, passphrase)?;
+        Secret::from_stored(&bytes).context("the key file is from a newer release; upgrade Thistle")
+    }
+
     /// What a key file seals.
-    pub(crate) fn to_stored(&self) -> Result<Zeroizing<Vec<u8>>> {
+    fn to_stored(&self) -> Result<Zeroizing<Vec<u8>>> {
         let mut bytes = Zeroizing::new(borsh::to_vec(self)?);
         bytes.extend(self.mark());
         Ok(bytes)
     }
 
-    pub(crate) fn from_stored(mut bytes: &[u8]) -> Option<Secret> {
+    fn from_stored(mut bytes: &[u8]) -> Option<Secret> {
         Self::deserialize(&mut bytes).ok().filter(|secret| bytes == secret.mark())
     }
 

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::rc::Rc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use thistle_client::{Client, Host};
@@ -13,7 +13,7 @@ use thistle_program::home;
 use thistle_protocol::Network;
 use thistle_runtime::Driver;
 use thistle_store::{DiskStore, StoreError};
-use thistle_wallet::{Clock, Config, Seed, Wallet, WalletError};
+use thistle_wallet::{Wallet, WalletError};
 use tokio::sync::oneshot;
 
 use crate::directory::Directory;
@@ -32,11 +32,6 @@ pub enum Past<'a> {
     None(&'a [Note]),
     /// They may have any history, which a sync must find.
     Unknown,
-}
-
-/// The machine's wall clock, in milliseconds since 1970.
-pub fn unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// A host with the routes that a folder has saved.
@@ -159,30 +154,20 @@ impl Session {
     ) -> Result<Session> {
         let client = host.client();
         let network = client.network();
-        let view = secret.view()?;
         let open = || {
-            let store = Box::new(DiskStore::open(directory.store())?);
-            let config = Config { clock: Clock::Wall(unix_ms), restoring, ..Config::default() };
-            match secret {
-                Secret::Seed(seed) => Wallet::open(host.client(), store, &Seed(*seed), config),
-                Secret::View(..) | Secret::NewView(..) => Wallet::open_watch_only(
-                    host.client(),
-                    store,
-                    view.clone(),
-                    secret.is_new(),
-                    config,
-                ),
-            }
+            let store = DiskStore::open(directory.store()).map_err(WalletError::from)?;
+            secret.open(host.client(), Box::new(store), restoring)
         };
-        let wallet = match open() {
-            Err(WalletError::Store(StoreError::Damaged(_))) => {
+        let opened = open();
+        let wallet = match opened.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            Some(WalletError::Store(StoreError::Damaged(_))) => {
                 directory.set_store_aside()?;
                 open()?
             }
-            Err(WalletError::WrongStore) if !home::is_bound(directory.path(), network.id())? => {
+            Some(WalletError::WrongStore) if !home::is_bound(directory.path(), network.id())? => {
                 return Err(home::foreign(directory.path(), network.id()).into());
             }
-            opened => opened?,
+            _ => opened?,
         };
         home::bind(directory.path(), network.id())?;
         stops::show(&wallet, &directory)?;

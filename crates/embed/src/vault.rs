@@ -1,13 +1,9 @@
 //! The key file: a wallet's secret, encrypted under a passphrase.
 
-use std::fs;
-use std::path::Path;
-
 use anyhow::{Context, Result, anyhow, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, sealed};
-use thistle_program::files::{Readers, replace};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -39,9 +35,16 @@ struct Cost {
     passes: u32,
 }
 
-/// Encrypts `secret` into a new file that only this user can read. It appears whole or not at all.
-pub fn write(path: &Path, secret: &[u8], passphrase: &str) -> Result<()> {
-    write_as_spelt(path, secret, &composed(passphrase))
+/// 32 bytes of the system's randomness.
+pub fn random() -> Result<[u8; 32]> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).context("the system gave no randomness")?;
+    Ok(bytes)
+}
+
+/// Encrypts `secret` into the text of a key file.
+pub fn seal(secret: &[u8], passphrase: &str) -> Result<String> {
+    seal_as_spelt(secret, &composed(passphrase))
 }
 
 /// The form in which a passphrase is used. Keyboards and
@@ -58,29 +61,27 @@ fn spellings(typed: Passphrase) -> Vec<Passphrase> {
     spellings
 }
 
-fn write_as_spelt(path: &Path, secret: &[u8], passphrase: &str) -> Result<()> {
+fn seal_as_spelt(secret: &[u8], passphrase: &str) -> Result<String> {
     let argon2id =
         (!passphrase.is_empty()).then_some(Cost { memory_kib: MEMORY_KIB, passes: PASSES });
-    let salt = Hash(thistle_runtime::random_seed()?);
+    let salt = Hash(random()?);
     let sealed = hex::encode(sealed::seal(&stretch(passphrase, &salt, argon2id)?, secret));
-    let text = serde_json::to_string_pretty(&KeyFile { version: VERSION, argon2id, salt, sealed })?;
-    Ok(replace(path, text.as_bytes(), Readers::Owner)?)
+    Ok(serde_json::to_string_pretty(&KeyFile { version: VERSION, argon2id, salt, sealed })?)
 }
 
-/// Decrypts the file at `path`. It asks for the passphrase only if there is one.
-pub fn read(
-    path: &Path,
+/// Decrypts a key file, which errors call `name`. It asks for the passphrase only if there is one.
+pub fn open(
+    name: &str,
+    bytes: &[u8],
     passphrase: impl FnOnce() -> Result<Passphrase>,
 ) -> Result<Zeroizing<Vec<u8>>> {
     let damaged = || {
         format!(
-            "the key file {} is damaged. Your money is on the network: \
-             `restore` from your seed words into a new folder",
-            path.display()
+            "the key file {name} is damaged. Your money is on the network: \
+             `restore` from your seed words into a new folder"
         )
     };
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let file: KeyFile = serde_json::from_slice(&bytes).with_context(damaged)?;
+    let file: KeyFile = serde_json::from_slice(bytes).with_context(damaged)?;
     ensure!(
         file.version == VERSION,
         "the key file has format {}, but this release reads {VERSION}; upgrade Thistle",
@@ -119,41 +120,40 @@ mod tests {
 
     #[test]
     fn only_the_right_passphrase_opens_the_file() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("keys.json");
-        write(&path, &[7; 32], "correct horse").unwrap();
-        assert!(!fs::read_to_string(&path).unwrap().contains(&hex::encode([7; 8])));
-        assert_eq!(*read(&path, given("correct horse")).unwrap(), [7; 32]);
-        let error = read(&path, given("wrong horse")).unwrap_err();
+        let text = seal(&[7; 32], "correct horse").unwrap();
+        assert!(!text.contains(&hex::encode([7; 8])));
+        assert_eq!(*open("keys", text.as_bytes(), given("correct horse")).unwrap(), [7; 32]);
+        let error = open("keys", text.as_bytes(), given("wrong horse")).unwrap_err();
         assert!(error.to_string().contains("passphrase is wrong"));
     }
 
     #[test]
     fn a_passphrase_opens_its_file_however_its_accents_are_composed() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("keys.json");
         let forms @ [whole, apart, mixed] =
             ["\u{e9}t\u{e9}", "e\u{301}te\u{301}", "\u{e9}te\u{301}"];
-        write(&path, &[7; 32], mixed).unwrap();
+        let text = seal(&[7; 32], mixed).unwrap();
         for typed in forms {
-            assert_eq!(*read(&path, given(typed)).unwrap(), [7; 32]);
+            assert_eq!(*open("keys", text.as_bytes(), given(typed)).unwrap(), [7; 32]);
         }
-        assert!(read(&path, given("ete")).is_err());
+        assert!(open("keys", text.as_bytes(), given("ete")).is_err());
         for (old, typed) in [(apart, whole), (apart, apart), (whole, apart), (mixed, mixed)] {
-            write_as_spelt(&path, &[7; 32], old).unwrap();
-            assert_eq!(*read(&path, given(typed)).unwrap(), [7; 32]);
+            let text = seal_as_spelt(&[7; 32], old).unwrap();
+            assert_eq!(*open("keys", text.as_bytes(), given(typed)).unwrap(), [7; 32]);
         }
     }
 
     #[test]
     fn a_file_without_a_passphrase_asks_for_none_and_still_shows_damage() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("keys.json");
-        write(&path, &[7; 32], "").unwrap();
-        assert_eq!(*read(&path, || panic!("asked")).unwrap(), [7; 32]);
-        let mut file: KeyFile = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let text = seal(&[7; 32], "").unwrap();
+        assert_eq!(*open("keys", text.as_bytes(), || panic!("asked")).unwrap(), [7; 32]);
+        let mut file: KeyFile = serde_json::from_str(&text).unwrap();
         file.salt.0[0] ^= 1;
-        fs::write(&path, serde_json::to_vec(&file).unwrap()).unwrap();
-        assert!(read(&path, given("")).unwrap_err().to_string().contains("is damaged"));
+        let text = serde_json::to_string(&file).unwrap();
+        assert!(
+            open("keys", text.as_bytes(), given(""))
+                .unwrap_err()
+                .to_string()
+                .contains("is damaged")
+        );
     }
 }

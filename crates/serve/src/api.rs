@@ -9,7 +9,7 @@ use thistle_wallet::Wallet;
 
 use crate::access::{Access, Owner};
 use crate::failure::{Code, Failure};
-use crate::shop::{NETWORK_PATIENCE, Shop};
+use crate::shop::Shop;
 use crate::{events, invoices, page, payments, proofs, requests};
 
 const MAX_BODY_BYTES: usize = 16 * 1024;
@@ -80,13 +80,5 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
 }
 
 async fn balance(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
-    let balance =
-        shop.wallet.run(async |wallet, _| wallet.checked_balance(NETWORK_PATIENCE).await).await?;
-    Ok(Json(json!({
-        "spendable": balance.spendable,
-        "pending": balance.pending,
-        "frozen": balance.frozen,
-        "complete": balance.complete,
-        "has_stalled_records": balance.has_stalled_records,
-    })))
+    thistle_teller::balance(&shop.wallet).await.map(Json)
 }

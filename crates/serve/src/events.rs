@@ -6,13 +6,12 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use serde::Deserialize;
+use thistle_teller::limits::MAX_WAIT_S;
 
 use crate::access::Access;
 use crate::books::{History, Page};
 use crate::failure::{Code, Failure};
 use crate::shop::{Shop, page_limit};
-
-pub(crate) const MAX_WAIT_S: u64 = 30;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -10,7 +10,6 @@ mod books;
 mod clerk;
 mod copying;
 mod events;
-mod failure;
 mod invoice;
 mod invoices;
 mod listener;
@@ -26,6 +25,7 @@ mod webhook;
 use std::net::SocketAddr;
 
 pub use server::Server;
+use thistle_teller::failure;
 
 /// The arguments of `thistle wallet serve`.
 #[derive(Clone, clap::Args)]

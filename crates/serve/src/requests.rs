@@ -1,43 +1,22 @@
-//! Writing and reading payment requests, so that no client needs a parser of its own.
+//! The routes that write and read payment requests.
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use qrcode::QrCode;
-use qrcode::render::svg;
 use serde::Deserialize;
-use serde_json::{Value, json};
-use thistle_money::{Amount, MAX_MEMO_BYTES};
-use thistle_wallet::{InvalidPayment, PaymentUri};
+use serde_json::Value;
+use thistle_teller::requests::{self, AddressQuery};
 
 use crate::access::Access;
-use crate::failure::{Code, Failure};
+use crate::failure::Failure;
 use crate::shop::Shop;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct AddressQuery {
-    amount: Option<Amount>,
-    #[serde(default)]
-    memo: String,
-}
 
 pub(crate) async fn make(
     _: Access,
     State(Shop { address, .. }): State<Shop>,
     query: Result<Query<AddressQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
-    let AddressQuery { amount, memo } = query?.0;
-    if amount == Some(Amount::ZERO) {
-        return Err(Code::Invalid.because(InvalidPayment::ZeroAmount));
-    } else if memo.len() > MAX_MEMO_BYTES {
-        return Err(Code::Invalid.because(InvalidPayment::Memo));
-    }
-    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
-    let code = QrCode::new(&uri).map_err(|error| Code::Invalid.because(error))?;
-    Ok(Json(
-        json!({ "address": address, "uri": uri, "qr_svg": code.render::<svg::Color>().build() }),
-    ))
+    requests::make(address, query?.0).map(Json)
 }
 
 #[derive(Deserialize)]
@@ -51,13 +30,5 @@ pub(crate) async fn read(
     State(shop): State<Shop>,
     query: Result<Query<RequestQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
-    let request = PaymentUri::parse(&query?.text, shop.network)
-        .map_err(|error| Code::Invalid.because(error))?;
-    Ok(Json(json!({
-        "address": request.address,
-        "amount": request.amount,
-        "memo": request.memo,
-        "expires_unix_ms": request.expires.map(|time| time.saturating_mul(1000)),
-        "payment_id": request.payment_id(),
-    })))
+    requests::read(&query?.text, shop.network).map(Json)
 }

@@ -7,20 +7,15 @@ use std::time::Duration;
 use thistle_embed::Handle;
 pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
+pub(crate) use thistle_teller::limits::{NETWORK_PATIENCE, page_limit};
 use thistle_wallet::Wallet;
 use tokio::sync::{Mutex, watch};
 
 use crate::access::Tokens;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
-use crate::failure::{Code, Failure};
+use crate::failure::Failure;
 use crate::names::Doubles;
-
-/// How long a question waits for the network, before its answer says what is unknown.
-pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
-
-const DEFAULT_PAGE_ITEMS: usize = 100;
-pub(crate) const MAX_PAGE_ITEMS: usize = 1000;
 
 #[derive(Clone)]
 pub(crate) struct Shop {
@@ -75,10 +70,4 @@ impl Shop {
             .wait_for(|it| it.last_entry >= last_entry && it.last_attachment >= last_attachment);
         Ok(matches!(tokio::time::timeout(patience, level).await, Ok(Ok(_))))
     }
-}
-
-pub(crate) fn page_limit(asked: Option<usize>) -> Result<usize, Failure> {
-    Some(asked.unwrap_or(DEFAULT_PAGE_ITEMS))
-        .filter(|limit| (1..=MAX_PAGE_ITEMS).contains(limit))
-        .ok_or_else(|| Code::Invalid.because(format!("`limit` is 1 to {MAX_PAGE_ITEMS}")))
 }

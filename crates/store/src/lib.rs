@@ -3,6 +3,7 @@
 //! Protocol code sees only [`Store`], so it runs unchanged on a [`DiskStore`] and on the simulator's
 //! [`MemoryStore`].
 
+#[cfg(unix)]
 mod disk;
 mod error;
 mod memory;
@@ -12,8 +13,8 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use disk::journal::syncs;
-pub use disk::{DiskStore, damaged, origin};
+#[cfg(unix)]
+pub use disk::{DiskStore, damaged, journal::syncs, origin};
 pub use error::StoreError;
 pub use memory::MemoryStore;
 

@@ -6,6 +6,7 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
 use thistle_store::{Store, StoreError, StoreExt};
+use thistle_teller::Search;
 use thistle_wallet::{Completion, Entry, Kind, Past};
 
 use super::{Books, EVENT_IDS, EVENTS, MOST_SEARCHED};
@@ -93,33 +94,16 @@ pub(crate) struct Facts {
 }
 
 impl Facts {
-    /// `wanted` is in lower case. It may be written as the page shows it, or as its forms take it.
-    fn matches(self, wanted: &str) -> bool {
-        let amount = wanted.trim_start_matches(['+', '-', '−']).replace(',', ".").parse().ok();
-        let is_code = |code: String| {
-            let (start, end) = wanted.split_once('…').unwrap_or_default();
-            code.contains(wanted)
-                || (wanted.contains('…') && code.starts_with(start) && code.ends_with(end))
-        };
-        // Random ids are full of digits.
-        let is_id = |id: String| match amount {
-            Some(_) => {
-                id == wanted
-                    || id.split(|it: char| !it.is_alphanumeric()).any(|word| word == wanted)
-            }
-            None => id.to_lowercase().contains(wanted),
-        };
-        let mut codes =
-            [Some(self.key.to_string()), self.to, self.transaction].into_iter().flatten();
-        // Any short text is in some code.
-        (wanted.len() >= LEAST_CODE_CHARACTERS && codes.any(is_code))
-            || self.memo.to_lowercase().contains(wanted)
-            || self.payment_id.is_some_and(is_id)
-            || amount == Some(self.amount)
+    fn matches(self, search: &Search) -> bool {
+        let codes = [Some(self.key.to_string()), self.to, self.transaction];
+        search.finds(
+            self.amount,
+            &self.memo,
+            self.payment_id.as_deref(),
+            codes.into_iter().flatten(),
+        )
     }
 }
-
-const LEAST_CODE_CHARACTERS: usize = 8;
 
 fn damaged(error: serde_json::Error) -> StoreError {
     StoreError::Damaged(format!("an event does not decode: {error}"))
@@ -329,7 +313,7 @@ impl Books {
         search: &str,
         is_incoming_only: bool,
     ) -> Result<History, StoreError> {
-        let search = search.trim().to_lowercase();
+        let search = Search::new(search);
         let newest = before.saturating_sub(1).min(self.cursors.last_event);
         let count = if search.is_empty() && !is_incoming_only { limit } else { MOST_SEARCHED };
         let count = newest.saturating_sub(after).min(count as u64);

@@ -1,0 +1,246 @@
+//! Sending. Every payment has an id, so that any request can be repeated.
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use thistle_client::Client;
+use thistle_embed::{Error, Handle, Pay};
+use thistle_money::Amount;
+use thistle_wallet::{
+    IdPeek, InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, Recipient,
+    RefusedOrder, SendError, Wallet, WalletError,
+};
+
+use crate::failure::{Code, Failure};
+use crate::limits::{NETWORK_PATIENCE, PATIENCE, page_limit};
+
+/// A request to pay.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewPayment {
+    /// It pays once.
+    pub id: String,
+    /// An address or a payment request.
+    pub to: String,
+    /// Required even if `to` names it, so that a request from a stranger cannot choose it.
+    pub amount: Amount,
+    /// Words for the recipient.
+    pub memo: Option<String>,
+    /// The `refusal` of an earlier answer, for an id that is asked for again.
+    pub after_refusal: Option<String>,
+    #[serde(default)]
+    check_first: bool,
+}
+
+fn describe(id: &str, receipt: &Receipt) -> Value {
+    let keys: Vec<_> = receipt.outputs.iter().map(|output| output.key).collect();
+    let amount = Amount::checked_sum(receipt.outputs.iter().map(|output| output.amount));
+    json!({ "id": id, "amount": amount, "transaction": receipt.transaction, "keys": keys, "repeated": receipt.repeated })
+}
+
+/// Refuses what cannot be a payment's id.
+pub fn check_id(id: &str) -> Result<(), Failure> {
+    let is_valid = (1..=MAX_ID_BYTES).contains(&id.len());
+    is_valid.then_some(()).ok_or_else(|| Code::Invalid.because(InvalidPayment::Id))
+}
+
+impl From<SendError> for Failure {
+    fn from(error: SendError) -> Self {
+        let code = match error {
+            SendError::Invalid(_) => Code::Invalid,
+            SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
+            SendError::IdReused => Code::Conflict,
+            SendError::Withdrawn | SendError::IdClosed | SendError::IdDerived => Code::Cancelled,
+            SendError::Stalled => Code::Stalled,
+            SendError::Burnt => Code::Burnt,
+            SendError::WatchOnly => Code::Forbidden,
+            SendError::Busy => Code::Busy,
+            SendError::Wallet(_) | SendError::IdStalled | SendError::IdInUse => {
+                Code::OutcomeUnknown
+            }
+        };
+        code.because(reason_of(&error))
+    }
+}
+
+/// The wallet's words, but for its advice to those who type commands.
+fn reason_of(error: &SendError) -> String {
+    match error {
+        SendError::Withdrawn => "this id was cancelled or refused. Nothing was paid".to_owned(),
+        error => error.to_string(),
+    }
+}
+
+/// The failure of a call that may have moved money.
+fn failure(error: Error) -> Failure {
+    match error {
+        Error::Send(error) => error.into(),
+        Error::InvalidRequest(_) => Code::Invalid.because(error),
+        Error::Expired => Code::Expired.because(error),
+        Error::PayoutPaid { .. } | Error::MayBeOldPayout => Code::Conflict.because(error),
+        Error::Busy => Failure::busy(),
+        _ => Code::OutcomeUnknown.because(
+            "the payment is not finished, and may still complete; repeat this request, with the same id",
+        ),
+    }
+}
+
+/// A refusal that need not be the id's last word says how to ask again.
+async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Failure {
+    let failure = failure(error);
+    if failure.may_be_asked_again()
+        && let Ok(Ok(Some(refusal))) = wallet.ask(move |wallet| wallet.refusal_to_follow(&id)).await
+    {
+        return failure.naming_refusal(refusal);
+    }
+    failure
+}
+
+/// Pays, or repeats the answer for an id that has paid.
+pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure> {
+    let NewPayment { id, to, amount, memo, after_refusal, check_first } = payment;
+    check_id(&id)?;
+    if check_first {
+        wallet.ask(Wallet::check_before_paying).await?;
+    }
+    let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
+    let receipt = match wallet.with_patience(PATIENCE).pay(pay).await {
+        Ok(receipt) => receipt,
+        Err(error) => return Err(failure_of_order(wallet, id, error).await),
+    };
+    Ok(describe(&id, &receipt))
+}
+
+/// This copy's word on an id is certain only if it is paid or under way here. The rest is for the log.
+async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Value, Failure> {
+    let logged = match wallet.order(id)? {
+        OrderState::Paid(_)
+        | OrderState::UnderWay(_)
+        | OrderState::Refused(SendError::IdClosed) => None,
+        _ => client.timeout(NETWORK_PATIENCE, wallet.peek_id(id)).await.and_then(Result::ok),
+    };
+    if logged == Some(IdPeek::MayBePaid) {
+        client.timeout(NETWORK_PATIENCE, wallet.finish_payment(id)).await.transpose()?;
+        if wallet.receipt(id)?.is_none()
+            && let Some(Ok(Some(receipt))) =
+                client.timeout(NETWORK_PATIENCE, wallet.find_receipt(id)).await
+        {
+            return Ok(describe(id, &receipt));
+        }
+    }
+    let unknown = |why: &str| {
+        Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
+    };
+    match (wallet.order(id)?, logged) {
+        (OrderState::Paid(receipt), _) => Ok(describe(id, &receipt)),
+        (OrderState::UnderWay(order), _) => {
+            Err(unknown(&format!("the payment is under way, and {}", order.waiting)))
+        }
+        (OrderState::Refused(SendError::IdClosed), _) | (_, Some(IdPeek::Closed)) => {
+            if wallet.is_cancelling_name(id)? {
+                return Err(Code::OutcomeUnknown.because(
+                    "a payment with this id is stopped, but its cancel has yet to stop any payout of \
+                     this name; ask again",
+                ));
+            }
+            Err(SendError::IdClosed.into())
+        }
+        (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Err(error.into()),
+        (_, Some(IdPeek::MayBePaid)) => {
+            Err(unknown("another copy of the wallet has begun to pay this id"))
+        }
+        // It may have been asked for again since, and an order on another copy's disk leaves no trace.
+        (OrderState::Refused(error), Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(format!(
+            "this id has not paid, and this server refused its last request: {}. If it was asked for \
+             again at another copy of the wallet, cancel the id to be sure",
+            reason_of(&error)
+        ))),
+        (OrderState::Unknown, Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(
+            "there is no finished payment with this id, and this server has none under way. \
+             Another copy of the wallet may have: cancel the id to be sure",
+        )),
+        (_, None) => Err(unknown("the network did not say whether this id has paid")),
+    }
+}
+
+/// The receipt of the payment with this id, or why there is none.
+pub async fn find(wallet: &Handle, id: String) -> Result<Value, Failure> {
+    wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
+}
+
+/// Stops the id, and says whether it had paid.
+pub async fn cancel(wallet: &Handle, id: String) -> Result<Value, Failure> {
+    let is_paid = match wallet.with_patience(PATIENCE).cancel(&id).await {
+        Err(Error::Send(SendError::Wallet(WalletError::UnreadPages))) => {
+            return Err(Code::OutcomeUnknown.because(
+                "a payment with this id is stopped, as GET shows. But a stalled cell holds a page \
+                 of an earlier release, where a payout of this name may be booked, and that is not",
+            ));
+        }
+        answer => answer.map_err(failure)?,
+    };
+    Ok(json!({ "id": id, "paid": is_paid }))
+}
+
+/// A new, random id.
+pub async fn mint(wallet: &Handle) -> Result<Value, Failure> {
+    Ok(json!({ "id": wallet.ask(Wallet::new_id).await?? }))
+}
+
+/// It only saves time, so a network that does not answer is no error.
+pub async fn prepare(wallet: &Handle, id: String) -> Result<Value, Failure> {
+    let prepared = wallet.run(async move |wallet, client| {
+        let prepared = match client.timeout(NETWORK_PATIENCE, wallet.prepare_id(&id)).await {
+            None | Some(Err(SendError::Wallet(WalletError::Unavailable))) => false,
+            Some(prepared) => prepared?,
+        };
+        Ok(json!({ "id": id, "prepared": prepared }))
+    });
+    prepared.await?
+}
+
+/// Only an order that the command line left behind has more than one recipient.
+fn describe_terms(
+    id: &str,
+    unix_ms: u64,
+    total: Option<Amount>,
+    count: usize,
+    first: &Recipient,
+) -> Value {
+    let only = (count == 1).then_some(first);
+    let to = only.and_then(|recipient| match recipient.payee {
+        Payee::Address(address) => Some(address),
+        _ => None,
+    });
+    let memo = only.map_or("", |recipient| &recipient.memo);
+    json!({ "id": id, "unix_ms": unix_ms, "amount": total, "recipients": count, "to": to, "memo": memo })
+}
+
+fn describe_order(order: &OpenOrder) -> Value {
+    let OpenOrder { id, unix_ms, recipients, waiting } = order;
+    let total = Amount::checked_sum(recipients.iter().map(|recipient| recipient.amount));
+    let mut shown = describe_terms(id, *unix_ms, total, recipients.len(), &recipients[0]);
+    shown["waiting"] = waiting.name().into();
+    shown["reason"] = waiting.to_string().into();
+    shown
+}
+
+fn describe_refused(wallet: &Wallet, order: &RefusedOrder) -> Result<Value, WalletError> {
+    let RefusedOrder { id, unix_ms, total, recipient_count, first_recipient, reason } = order;
+    let mut shown = describe_terms(id, *unix_ms, Some(*total), *recipient_count, first_recipient);
+    shown["reason"] = reason_of(reason).into();
+    shown["refusal"] = wallet.refusal_to_follow(id)?.into();
+    Ok(shown)
+}
+
+/// The orders that have yet to end, and the latest that ended unpaid.
+pub async fn under_way(wallet: &Handle, limit: Option<usize>) -> Result<Value, Failure> {
+    let limit = page_limit(limit)?;
+    let list = move |wallet: &Wallet| {
+        let (orders, refused) = (wallet.orders()?, wallet.refused_orders()?);
+        let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
+        let refused = refused.iter().take(limit).map(|order| describe_refused(wallet, order));
+        let refused = refused.collect::<Result<Vec<_>, WalletError>>()?;
+        Ok(json!({ "orders": shown, "count": orders.len(), "refused": refused }))
+    };
+    wallet.ask(list).await?
+}
