@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use thistle_money::{NetworkId, WalletAddress};
+use thistle_money::{Deposit, NetworkId};
 use thistle_protocol::Family;
 
 use crate::files::Version;
@@ -22,7 +22,7 @@ pub struct Config {
     /// Where to serve Prometheus metrics over HTTP. They are off by default.
     pub metrics: Option<SocketAddr>,
     /// Where the operator wants to be paid. The node tells anyone who asks.
-    pub payout_address: Option<WalletAddress>,
+    pub payout_address: Option<Deposit>,
     /// A gateway for wallets without UDP. There is none by default.
     pub gateway: Option<GatewaySettings>,
 }
@@ -58,8 +58,8 @@ impl Config {
 
     /// Refuses a payout address that nobody on `network` could pay.
     pub fn check_payout(&self, network: NetworkId) -> Result<(), DaemonError> {
-        let keys = self.payout_address.map(|address| address.keys_on(network));
-        keys.transpose().map(drop).map_err(|_| DaemonError::ForeignPayout)
+        let is_payable = self.payout_address.iter().all(|it| it.is_payable_on(network));
+        is_payable.then_some(()).ok_or(DaemonError::ForeignPayout)
     }
 
     pub(crate) fn check(&self) -> Result<(), DaemonError> {

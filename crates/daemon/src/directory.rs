@@ -13,6 +13,7 @@
 //! | `keyring.toml` | the keyring that has the seat |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
+//! | `seats-seen` | when it first saw each seat |
 //! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
 //! | `left` | the same, once it has handed over and left its seat to the keyring |
 //! | `handed-over` | the stage at which this node, or one before it on its seat, finished leaving |

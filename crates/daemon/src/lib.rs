@@ -3,6 +3,7 @@
 //! [`Founding`] makes a network, a [`NodeDirectory`] holds one node, [`run`] runs it, and
 //! [`control`] talks to it while it runs. A [`Keyring`] lets its seat outlive it.
 
+mod ages;
 mod agreement;
 mod config;
 pub mod control;
@@ -24,6 +25,7 @@ mod upkeep;
 
 use std::io;
 
+pub use ages::SeatAges;
 pub use config::Config;
 pub use directory::NodeDirectory;
 pub use doorbell::test_address;

@@ -144,7 +144,7 @@ fn serve<H: Hooks>(
         address: peer.address,
         admission: directory.sound_admission(network)?,
         is_copy: directory.store_origin()? == Origin::Copy,
-        payout: config.payout_address,
+        payout: config.payout_address.clone(),
         config: thistle_node::Config::default(),
         seed: random_seed()?.into_iter().fold(0, |seed, byte| seed << 8 | u64::from(byte)),
     };

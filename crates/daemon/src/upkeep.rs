@@ -1,4 +1,4 @@
-//! What the run loop does now and then: logging changes, and remembering the neighbours.
+//! What the run loop does now and then: logging changes, and remembering neighbours and new seats.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use thistle_overlay::Peer;
 use thistle_program::files::Readers;
 
 use crate::NodeDirectory;
+use crate::ages::Registrar;
 use crate::files::{self, Version};
 
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -26,6 +27,7 @@ pub struct Upkeep {
     path: PathBuf,
     saved: Contacts,
     logged: Option<Status>,
+    registrar: Registrar,
     due: Instant,
 }
 
@@ -34,7 +36,8 @@ impl Upkeep {
         let path = directory.path().join(CONTACTS_FILE);
         // Without contacts there are still the seeds, and the file is soon written again.
         let saved = files::read_toml(&path).unwrap_or_default();
-        Self { path, saved, logged: None, due: Instant::now() }
+        let registrar = Registrar::new(directory.path());
+        Self { path, saved, logged: None, registrar, due: Instant::now() }
     }
 
     /// The neighbours that the node last had.
@@ -48,6 +51,7 @@ impl Upkeep {
             self.due = now + INTERVAL;
             self.log_changes(node.status());
             self.save_contacts(node.neighbours());
+            self.registrar.follow(node.roster());
         }
     }
 

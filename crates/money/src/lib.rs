@@ -18,6 +18,7 @@ mod amount;
 mod assembled;
 mod burn;
 mod delivery;
+mod deposit;
 mod error;
 mod genesis;
 mod ids;
@@ -32,12 +33,14 @@ mod spend;
 mod trail;
 mod transaction;
 mod tree;
+mod uri;
 
 pub use address::{AddressError, PublicKeys, WalletAddress};
 pub use amount::{Amount, AmountError};
 pub use assembled::Assembled;
 pub use burn::{BurnError, BurnProof};
 pub use delivery::Delivery;
+pub use deposit::Deposit;
 pub use error::SpendError;
 pub use genesis::{Genesis, GenesisError, GenesisTree, MAX_GENESIS_OUTPUTS};
 pub use ids::{Address, NetworkId, OneTimeKey, TxId};
@@ -54,3 +57,4 @@ pub use transaction::{
     Effect, Input, MAX_INPUTS, MAX_OUTPUTS, Outcome, Output, Source, Summary, Transaction,
 };
 pub use tree::{Proof, Subtree};
+pub use uri::{PaymentUri, UriError};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use thistle_crypto::{Hash, SecretKey};
-use thistle_money::WalletAddress;
+use thistle_money::Deposit;
 use thistle_overlay::Stage;
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
@@ -69,7 +69,7 @@ pub struct Setup {
     /// The node then acts as on an empty one: see [`crate::Node::is_on_copy`].
     pub is_copy: bool,
     /// Where its operator is paid.
-    pub payout: Option<WalletAddress>,
+    pub payout: Option<Deposit>,
     /// Pace and budgets.
     pub config: Config,
     /// Randomness, which must differ on every start.

@@ -181,7 +181,7 @@ impl Requests {
     ) -> Result<Option<Arrival>> {
         let Arrival { asker, address, request } = &arrival;
         let reply = match request {
-            Request::Payout => Reply::Payout(shared.payout.map(Box::new)),
+            Request::Payout => Reply::Payout(shared.payout.clone().map(Box::new)),
             Request::Introduce => {
                 let own = shared.roster().get_resident(&shared.key);
                 let is_live = own.is_some_and(|seat| seat.stage.is_live());

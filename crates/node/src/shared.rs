@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_handover::Handover;
 use thistle_membership::Membership;
-use thistle_money::{Address, WalletAddress};
+use thistle_money::{Address, Deposit};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
 use thistle_protocol::replication::Word;
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Sender, Time, position_of};
@@ -26,7 +26,7 @@ pub(crate) struct Shared {
     pub network: Network,
     pub secret: SecretKey,
     pub key: PublicKey,
-    pub payout: Option<WalletAddress>,
+    pub payout: Option<Deposit>,
     pub config: Config,
     pub records: Records,
     pub membership: Membership,

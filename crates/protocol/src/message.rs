@@ -2,9 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{
-    Address, BurnProof, Hint, Lock, Note, OneTimeKey, Signed, Spend, WalletAddress,
-};
+use thistle_money::{Address, BurnProof, Deposit, Hint, Lock, Note, OneTimeKey, Signed, Spend};
 use thistle_overlay::{GroupId, Peer, Position, Prefix, Seat, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
@@ -289,7 +287,7 @@ pub enum Reply {
         Vec<Note>,
     ),
     /// Where the node's operator is paid, if it has said.
-    Payout(Option<Box<WalletAddress>>),
+    Payout(Option<Box<Deposit>>),
     /// A step of a ticket's draw.
     Draw(Box<DrawReply>),
     /// A page of a scan.

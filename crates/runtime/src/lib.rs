@@ -15,6 +15,8 @@ mod socket;
 mod statistics;
 #[cfg(feature = "wss")]
 mod tls;
+#[cfg(feature = "wss")]
+mod trust;
 mod tunnels;
 mod versions;
 mod waker;
@@ -28,6 +30,8 @@ pub use intake::Link;
 pub use statistics::Statistics;
 use thistle_protocol::Time;
 pub use thistle_transport::VERSION as WIRE_VERSION;
+#[cfg(feature = "wss")]
+pub use trust::tls_config;
 pub use waker::Waker;
 
 /// The time on the clock that all drivers of this process share. It runs on while the machine is suspended,

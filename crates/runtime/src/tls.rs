@@ -6,8 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use rustls::{ClientConfig, ClientConnection};
-use rustls_platform_verifier::BuilderVerifierExt;
+use rustls::ClientConnection;
 
 use crate::dial::DialError;
 
@@ -20,12 +19,7 @@ pub(crate) struct Tls {
 impl Tls {
     /// Blocks for the handshake.
     pub fn connect(host: &str, mut tcp: TcpStream) -> Result<Self, DialError> {
-        // Named, since a program that embeds the wallet may link several providers.
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let config = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_platform_verifier()?
-            .with_no_client_auth();
+        let config = crate::tls_config()?;
         let mut session = ClientConnection::new(Arc::new(config), host.to_owned().try_into()?)?;
         session.complete_io(&mut tcp)?;
         Ok(Self { session, tcp })

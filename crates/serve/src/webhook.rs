@@ -4,6 +4,10 @@
 //! is that event's id. No retry, restart or restore can then bring an event under a second id, as it can
 //! when a post holds whichever are waiting.
 
+mod link;
+mod portion;
+
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 
@@ -11,15 +15,16 @@ use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
+use hyper::header::RETRY_AFTER;
+use hyper::{Request, StatusCode};
+use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use thistle_program::output::notice;
 use thistle_store::StoreError;
 use tokio::sync::watch;
-use ureq::Agent;
-use ureq::http::header::RETRY_AFTER;
-use ureq::http::{StatusCode, Uri};
-use ureq::tls::{RootCerts, TlsConfig};
 
+use self::link::Link;
+use self::portion::Portion;
 use crate::books::{Page, Stored};
 use crate::clerk::Clerk;
 use crate::failure::Failure;
@@ -27,37 +32,46 @@ use crate::shop::unix_ms;
 
 const SECRET_PREFIX: &str = "whsec_";
 const EVENTS_PER_READ: usize = 1000;
-/// The longest that Standard Webhooks recommends.
-const TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// A receiver's mistake must not hold up the events for days.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
-/// An answer is read to its end only so that its connection can serve the next post.
-const MOST_ANSWER_BYTES: u64 = 64 * 1024;
 
-#[derive(Clone)]
+/// An event that has yet to be accepted.
+struct Waiting {
+    sequence: u64,
+    id: String,
+    json: Box<RawValue>,
+}
+
+impl Waiting {
+    fn of(event: Stored) -> Result<Self, StoreError> {
+        Ok(Self { sequence: event.sequence, id: event.facts()?.id, json: event.into_json()? })
+    }
+}
+
 struct Post {
+    events: usize,
     sequence: u64,
     id: String,
     body: String,
 }
 
 impl Post {
-    fn of(events: impl Iterator<Item = Stored>) -> Result<Self, StoreError> {
+    fn of<'a>(events: impl Iterator<Item = &'a Waiting>) -> Self {
         let (mut ids, mut page) = (Vec::new(), Page { events: Vec::new(), next: 0 });
         for event in events {
-            ids.push(event.facts()?.id);
+            ids.push(&event.id[..]);
             page.next = event.sequence;
-            page.events.push(event.into_json()?);
+            page.events.push(event.json.clone());
         }
         // A receiver may skip an id that it has seen, so one id must never name other events.
-        let id = match &ids[..] {
-            [id] => id.clone(),
+        let id = match ids[..] {
+            [id] => id.to_owned(),
             _ => format!("msg_{}", hex::encode(&Sha256::digest(ids.join(","))[..16])),
         };
         let body = serde_json::to_string(&page).expect("a page has only string keys");
-        Ok(Self { sequence: page.next, id, body })
+        Self { events: ids.len(), sequence: page.next, id, body }
     }
 }
 
@@ -66,6 +80,7 @@ enum Rejection {
     Gone,
     Retry {
         cause: String,
+        status: Option<StatusCode>,
         not_before: Duration,
     },
 }
@@ -80,56 +95,41 @@ pub(crate) fn new_secret(random: [u8; 32]) -> String {
     format!("{SECRET_PREFIX}{}", STANDARD.encode(random))
 }
 
-#[derive(Clone)]
 pub(crate) struct Webhook {
-    url: Uri,
+    link: Link,
     key: Hmac<Sha256>,
-    agent: Agent,
 }
 
 impl Webhook {
     pub fn new(url: &str, secret: &str) -> Result<Self> {
-        let url = url
-            .parse::<Uri>()
-            .ok()
-            .filter(|url| matches!(url.scheme_str(), Some("http" | "https")));
         let key = secret.strip_prefix(SECRET_PREFIX).and_then(|text| STANDARD.decode(text).ok());
         let key = key.context(
             "webhook.secret is not `whsec_` and then base64; delete it to get a new one",
         )?;
-        // Events go to the address that the operator gave, and nowhere else.
-        let config = Agent::config_builder().max_redirects(0).proxy(None);
-        let config = config
-            .timeout_global(Some(TIMEOUT))
-            .http_status_as_error(false)
-            .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build());
-        Ok(Self {
-            url: url.context("--webhook must be an http:// or https:// URL")?,
-            key: Hmac::new_from_slice(&key)?,
-            agent: config.build().into(),
-        })
+        Ok(Self { link: Link::new(url)?, key: Hmac::new_from_slice(&key)? })
     }
 
     /// Runs until the books stop, and keeps the reason for the latest failure in `error`.
     pub async fn run(
-        self,
+        mut self,
         clerk: Clerk,
         events_per_post: usize,
         error: watch::Sender<Option<String>>,
     ) -> Result<Infallible, Failure> {
         let (accepted, mut unsaved) = watch::channel(clerk.cursors.borrow().delivered);
         let post_all = async {
+            let mut portion = Portion::new(events_per_post);
             loop {
                 let after = *accepted.borrow();
                 clerk.await_event(after).await?;
-                let posts = clerk.read(move |books| {
-                    let mut events = books.events(after, EVENTS_PER_READ)?.into_iter();
-                    let posts = 0..events.len().div_ceil(events_per_post);
-                    let posts = posts.map(|_| Post::of(events.by_ref().take(events_per_post)));
-                    posts.collect::<Result<Vec<_>, _>>()
+                let waiting = clerk.read(move |books| {
+                    books.events(after, EVENTS_PER_READ)?.into_iter().map(Waiting::of).collect()
                 });
-                for post in posts.await? {
-                    accepted.send_replace(self.deliver(post, &error).await?);
+                let mut waiting: VecDeque<_> = waiting.await?;
+                while !waiting.is_empty() {
+                    let post = self.deliver(&waiting, &mut portion, &error).await;
+                    waiting.drain(..post.events);
+                    accepted.send_replace(post.sequence);
                     error.send_replace(None);
                 }
             }
@@ -152,25 +152,38 @@ impl Webhook {
         }
     }
 
-    /// Repeats the post until it is accepted, and returns its last event's number.
+    /// Posts the first of the `waiting` events until some are accepted, and returns that post.
     async fn deliver(
-        &self,
-        post: Post,
+        &mut self,
+        waiting: &VecDeque<Waiting>,
+        portion: &mut Portion,
         error: &watch::Sender<Option<String>>,
-    ) -> Result<u64, Failure> {
-        let mut longest = FIRST_PAUSE;
+    ) -> Post {
+        let (mut longest, mut has_failed) = (FIRST_PAUSE, false);
         loop {
-            let (webhook, attempt) = (self.clone(), post.clone());
-            let posted = tokio::task::spawn_blocking(move || webhook.post(&attempt));
-            match posted.await.map_err(|_| Failure::busy())? {
-                Ok(()) => return Ok(post.sequence),
+            let post = Post::of(waiting.iter().take(portion.events));
+            match self.post(&post).await {
+                Ok(()) => {
+                    portion.accept(post.events);
+                    return post;
+                }
                 Err(Rejection::Gone) => {
                     let cause = "it answered 410 Gone, so nothing is posted until a restart";
                     notice!("The webhook has stopped: {cause}.");
                     error.send_replace(Some(cause.into()));
                     return std::future::pending().await;
                 }
-                Err(Rejection::Retry { cause, not_before }) => {
+                Err(Rejection::Retry { status: Some(StatusCode::PAYLOAD_TOO_LARGE), .. })
+                    if post.events > 1 =>
+                {
+                    portion.halve(post.events);
+                }
+                Err(Rejection::Retry { cause, status, not_before }) => {
+                    // Smaller posts would only run into a limit on their rate sooner.
+                    let is_throttled = status == Some(StatusCode::TOO_MANY_REQUESTS);
+                    if !is_throttled && std::mem::replace(&mut has_failed, true) {
+                        portion.halve(post.events);
+                    }
                     let pause = longest.mul_f64(0.5 + fastrand::f64() / 2.0).max(not_before);
                     notice!("The webhook failed: {cause}. It is tried again in {pause:.1?}.");
                     error.send_replace(Some(cause));
@@ -181,29 +194,25 @@ impl Webhook {
         }
     }
 
-    fn post(&self, Post { id, body, .. }: &Post) -> Result<(), Rejection> {
+    async fn post(&mut self, Post { id, body, .. }: &Post) -> Result<(), Rejection> {
         let timestamp = unix_ms() / 1000;
-        let request = self.agent.post(&self.url).content_type("application/json");
-        let response = request
+        let request = Request::builder()
             .header("webhook-signature", self.signature(id, timestamp, body))
             .header("webhook-id", id)
-            .header("webhook-timestamp", timestamp)
-            .send(body);
-        let mut response = response.map_err(|error| Rejection::Retry {
-            cause: error.to_string(),
-            not_before: Duration::ZERO,
-        })?;
-        let _ = response.body_mut().with_config().limit(MOST_ANSWER_BYTES).read_to_vec();
-        match response.status() {
+            .header("webhook-timestamp", timestamp);
+        let unanswered =
+            |cause| Rejection::Retry { cause, status: None, not_before: Duration::ZERO };
+        let answer = self.link.post(request, body.clone()).await.map_err(unanswered)?;
+        match answer.status {
             status if status.is_success() => Ok(()),
             StatusCode::GONE => Err(Rejection::Gone),
             status => {
-                let asked = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok());
+                let asked = answer.headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok());
                 let not_before = asked.and_then(|text| retry_after(text, SystemTime::now()));
                 let note =
                     if status.is_redirection() { ", and redirects are not followed" } else { "" };
-                let cause = format!("it answered {status}{note}");
-                Err(Rejection::Retry { cause, not_before: not_before.unwrap_or_default() })
+                let (cause, status) = (format!("it answered {status}{note}"), Some(status));
+                Err(Rejection::Retry { cause, status, not_before: not_before.unwrap_or_default() })
             }
         }
     }

@@ -44,7 +44,7 @@ enum Command {
     /// Walk the graph from genesis, and check that no money was invented
     Audit(thistle_audit::Args),
     /// Join, run, inspect and retire a node
-    Node(node::Args),
+    Node(Box<node::Args>),
     /// Write a network file whose seeds are members now
     Network(network::Args),
     /// Make a new network from its founders' public keys
@@ -67,7 +67,7 @@ fn main() -> ExitCode {
         Command::Devnet(args) => devnet::run(&args),
         Command::Wallet(args) => thistle_wallet_cli::run(args),
         Command::Audit(args) => thistle_audit::run(args),
-        Command::Node(args) => node::run(args),
+        Command::Node(args) => node::run(*args),
         Command::Network(args) => network::run(&args),
         Command::Genesis(args) => genesis::run(&args),
         Command::Completions { shell } => {

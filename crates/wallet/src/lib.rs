@@ -54,7 +54,6 @@ mod telling;
 mod tending;
 mod terms;
 mod transfer;
-mod uri;
 mod wallet;
 
 pub use addresses::MAX_ADDRESSES;
@@ -75,5 +74,5 @@ pub use payout::Cancelled;
 pub use proof::{PaymentProof, ProofError};
 pub use sync::SyncReport;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};
-pub use uri::{PaymentUri, UriError};
+pub use thistle_money::{PaymentUri, UriError};
 pub use wallet::{Config, Wallet};

@@ -61,7 +61,7 @@ pub fn examples() -> Vec<Vec<u8>> {
     let address = view.address(network.id());
     let paid = view.open(&SAMPLES.note, network.genesis()).expect("the note is ours").coin.input;
     let mut config = Config::new(SocketAddr::from(([127, 0, 0, 1], 1)));
-    config.payout_address = Some(address);
+    config.payout_address = Some(thistle_money::Deposit { address, memo: "invoice:ada".into() });
     let texts = [
         "18446744073709.551615".to_owned(),
         network.id().to_string(),

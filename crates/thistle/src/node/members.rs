@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use thistle_client::Client;
 use thistle_crypto::PublicKey;
-use thistle_daemon::{NodeDirectory, control};
-use thistle_money::{Amount, WalletAddress};
+use thistle_daemon::{NodeDirectory, SeatAges, control};
+use thistle_money::{Amount, Deposit, MAX_MEMO_BYTES};
 use thistle_overlay::{Roster, Seat, Stage};
 use thistle_program::output::{Format, notice};
 use thistle_protocol::{Reply, Request};
@@ -19,11 +19,15 @@ use thistle_runtime::Driver;
 /// Members asked at once, and how long each may take.
 const WINDOW: usize = 512;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Of a node's key, in a memo.
+const KEY_DIGITS: usize = 16;
+const MAX_ID_BYTES: usize = MAX_MEMO_BYTES - "payout  for node ".len() - KEY_DIGITS;
+const AGE_UNITS: [(char, u64); 4] = [('d', 86_400), ('h', 3600), ('m', 60), ('s', 1)];
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  thistle node members --dir node --amount 2.5 > payout.csv
+  thistle node members --dir node --amount 2.5 --id 2027-03 --min-age 30d > payout.csv
   thistle wallet --dir treasury payout payout.csv --id 2027-03
 
 Each member is asked for its payout address, and so is each node that stands aside for others on its
@@ -32,6 +36,32 @@ pub struct Args {
     /// What each member is to get, in tokens
     #[arg(long, value_name = "TOKENS", default_value = "1")]
     amount: Amount,
+    /// The payout's --id, which each row's memo then names beside its node
+    #[arg(long, value_name = "KEY", value_parser = parse_id)]
+    id: Option<String>,
+    /// Leave out the seats that this node has known for less than this, such as 30d, 12h, 5m or 90s
+    #[arg(long, value_name = "AGE", value_parser = parse_age, default_value = "0s")]
+    min_age: Duration,
+}
+
+fn parse_id(text: &str) -> Result<String, String> {
+    let fits = (1..=MAX_ID_BYTES).contains(&text.len()) && !text.contains(char::is_control);
+    let rule = || format!("to fit a memo, it is 1 to {MAX_ID_BYTES} bytes on one line");
+    fits.then(|| text.to_owned()).ok_or_else(rule)
+}
+
+fn parse_age(text: &str) -> Result<Duration, &'static str> {
+    let seconds = |(unit, length): (char, u64)| {
+        text.strip_suffix(unit)?.parse::<u64>().ok()?.checked_mul(length)
+    };
+    let age = AGE_UNITS.into_iter().find_map(seconds).map(Duration::from_secs);
+    age.ok_or("give a whole number of days, hours, minutes or seconds, such as 30d, 12h, 5m or 90s")
+}
+
+/// Rounded down to its largest unit.
+fn show_age(age_s: u64) -> String {
+    let (unit, length) = AGE_UNITS.into_iter().find(|it| age_s >= it.1).unwrap_or(('s', 1));
+    format!("{}{unit}", age_s / length)
 }
 
 #[derive(Serialize)]
@@ -40,7 +70,9 @@ struct Member {
     address: std::net::SocketAddr,
     /// If not, its payout address is unknown.
     answered: bool,
-    payout_address: Option<WalletAddress>,
+    payout_address: Option<Deposit>,
+    /// How long this node has known the seat.
+    age_s: u64,
     /// It runs, and leaves its groups to members on its machine.
     stands_aside: bool,
 }
@@ -58,7 +90,13 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     if let Some(why) = control::status(directory)?.node.waiting_for {
         bail!("the members are unknown, since this node has not started: {why}");
     }
-    let listing = control::members(directory)?;
+    let (listing, ages) = (control::members(directory)?, SeatAges::read(directory)?);
+    ensure!(
+        ages.longest() >= args.min_age,
+        "this node has watched the seats for only {}, so it cannot tell which are older than \
+         --min-age; lower that, or ask a node that has run for longer",
+        show_age(ages.longest().as_secs())
+    );
     let (quorum, live_count, long_gone) = (network.quorum(), listing.live.len(), listing.long_gone);
     let would_crowd = |seat: &&Seat| seat.would_crowd(&listing.live, quorum);
     let known = listing.live.iter().chain(listing.away.iter().filter(would_crowd));
@@ -72,7 +110,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         for seat in aside {
             seats.entry(seat.key).or_insert(seat);
         }
-        let asked = stream::iter(seats.into_values()).map(|seat| ask(&client, seat));
+        let asked = stream::iter(seats.into_values()).map(|seat| ask(&client, seat, &ages));
         (asked.buffer_unordered(WINDOW).collect::<Vec<_>>().await, silent_zones)
     })?;
     members.retain(|member| member.answered || !member.stands_aside);
@@ -84,21 +122,19 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         "the members are unknown, since only {answers} of the {live_count} in this node's roster answered"
     );
 
-    // Addresses, amounts and keys are letters, digits and points, so no cell needs quoting.
-    let mut rows = vec!["address,amount,node".to_owned()];
-    for Member { key, address, answered, payout_address, .. } in &members {
-        match payout_address {
-            Some(payout) => rows.push(format!("{payout},{},{key}", args.amount)),
-            None if *answered => notice!("left out: {key} at {address} has no payout address"),
-            None => notice!("left out: {key} at {address} did not answer"),
-        }
+    let is_young = |member: &mut Member| member.age_s < args.min_age.as_secs();
+    let young = Vec::from_iter(members.extract_if(.., is_young));
+    for Member { key, address, age_s, .. } in &young {
+        notice!("left out: {key} at {address} has been known here for only {}", show_age(*age_s));
     }
+    let file = payout_file(&members, args);
     let away = |Seat { key, address, stage, .. }| {
         let state = if stage == Stage::SEATED { "joining" } else { "evicted" };
         notice!("left out: {key} at {address} is {state}, and may be a member at any moment");
         Away { key, address, state }
     };
-    let is_left_out = |seat: &Seat| members.binary_search_by_key(&seat.key, |it| it.key).is_err();
+    let lacks = |list: &[Member], key| list.binary_search_by_key(&key, |it| it.key).is_err();
+    let is_left_out = |seat: &Seat| lacks(&members, seat.key) && lacks(&young, seat.key);
     let away: Vec<_> = listing.away.into_iter().filter(is_left_out).map(away).collect();
     if long_gone > 0 {
         notice!("left out: {long_gone} older seats that were retired or evicted");
@@ -109,23 +145,46 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         );
     }
     let report = serde_json::json!({
-        "members": members, "away": away, "long_gone": long_gone, "silent_zones": silent_zones
+        "members": members, "young": young, "away": away, "long_gone": long_gone,
+        "silent_zones": silent_zones
     });
-    format.print(&report, rows.join("\n"))
+    format.print(&report, file)
 }
 
-async fn ask(client: &Client, seat: Seat) -> Member {
+fn payout_file(members: &[Member], args: &Args) -> String {
+    let payout = args.id.as_ref().map_or("payout".to_owned(), |id| format!("payout {id}"));
+    let payout = payout.replace('"', "\"\"");
+    let mut rows = vec!["address,amount,node,age_s,memo".to_owned()];
+    for Member { key, address, answered, payout_address, age_s, .. } in members {
+        match payout_address {
+            Some(deposit) => {
+                // An exchange needs its own memo. A request encodes that, so it needs no quoting.
+                let memo = match deposit.memo.is_empty() {
+                    true => format!("\"{payout} for node {}\"", &key.to_string()[..KEY_DIGITS]),
+                    false => String::new(),
+                };
+                rows.push(format!("{deposit},{},{key},{age_s},{memo}", args.amount));
+            }
+            None if *answered => notice!("left out: {key} at {address} has no payout address"),
+            None => notice!("left out: {key} at {address} did not answer"),
+        }
+    }
+    rows.join("\n")
+}
+
+async fn ask(client: &Client, seat: Seat, ages: &SeatAges) -> Member {
     let answer = match client.call(seat.peer(), Request::Payout).await {
         Ok(Reply::Payout(address)) => Some(address.map(|address| *address)),
         _ => None,
     };
     // One address for another network would stop the whole payout.
-    let is_payable = |address: &WalletAddress| address.keys_on(client.network().id()).is_ok();
+    let is_payable = |deposit: &Deposit| deposit.is_payable_on(client.network().id());
     Member {
         key: seat.key,
         address: seat.address,
         answered: answer.is_some(),
         payout_address: answer.flatten().filter(is_payable),
+        age_s: ages.of(seat.position).as_secs(),
         stands_aside: !seat.stage.is_live(),
     }
 }

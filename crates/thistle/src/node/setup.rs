@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde_json::json;
 use thistle_daemon::{Config, FOUNDERS_FILE, Founders, GatewaySettings, NodeDirectory};
-use thistle_money::WalletAddress;
+use thistle_money::Deposit;
 use thistle_program::files::read_network;
 use thistle_program::output::Format;
 
@@ -22,9 +22,9 @@ pub struct Settings {
     /// Serve Prometheus metrics here, such as 127.0.0.1:9400
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
-    /// The wallet address at which you want to be paid; anyone can ask the node for it
+    /// Where you want to be paid: an address, or an exchange's deposit request. Anyone can ask the node for it
     #[arg(long, value_name = "ADDRESS")]
-    payout_address: Option<WalletAddress>,
+    payout_address: Option<Deposit>,
     /// Offer wallets without UDP a gateway: plain WebSockets at this TCP address, such as 127.0.0.1:7480
     #[arg(long, value_name = "IP:PORT")]
     gateway: Option<SocketAddr>,
@@ -38,7 +38,7 @@ impl Settings {
         let mut config = Config::new(self.listen);
         config.advertise = self.advertise;
         config.metrics = self.metrics;
-        config.payout_address = self.payout_address;
+        config.payout_address = self.payout_address.clone();
         let gateway =
             |at| GatewaySettings { proxy: self.gateway_proxy, ..GatewaySettings::new(at) };
         config.gateway = self.gateway.map(gateway);

@@ -50,17 +50,34 @@ fn founders_launch_a_network_and_are_paid_from_its_list_of_members() {
     found(&folder, 7);
     assert_eq!(fs::metadata(folder.path("n0/node.key")).unwrap().permissions().mode() & 0o077, 0);
     let operator = folder.create_wallet("operator", NETWORK);
-    for node in ["n1", "n4", "n6"] {
-        configure(&folder, node, &format!("payout_address = \"{operator}\""));
+    let deposit = folder.run("wallet --dir operator address --memo invoice:ada");
+    for (node, to) in [("n1", &operator), ("n4", &operator), ("n6", &deposit)] {
+        configure(&folder, node, &format!("payout_address = \"{}\"", to.trim()));
     }
     let _nodes = start_all(&folder, 7);
 
-    let members = folder.output("node members --dir n0 --amount 2.5");
+    folder.refuses("node members --dir n0 --min-age 30d", "has watched the seats for only");
+    folder.refuses("node members --dir n0 --min-age 30", "such as 30d");
+    let list = || folder.output("node members --dir n0 --amount 2.5 --id 2027-03 --min-age 1s");
+    wait_until("the seats are a second old", || list().status.success());
+    let members = list();
     let left_out = String::from_utf8(members.stderr).unwrap();
     assert_eq!(left_out.matches("has no payout address").count(), 4, "{left_out}");
     folder.write("payout.csv", &String::from_utf8(members.stdout).unwrap());
     folder.run("wallet --dir launch/treasury payout payout.csv");
     assert_eq!(folder.synced_balance("operator"), 7 * TOKEN + TOKEN / 2);
+    let history = folder.run("wallet --dir operator history");
+    let key = thistle_daemon::NodeDirectory::open(folder.path("n4")).unwrap().peer().key;
+    for memo in ["invoice:ada", &format!("payout 2027-03 for node {}", &key.to_string()[..16])] {
+        assert_eq!(history.matches(&format!("{memo:?}")).count(), 1, "{history}");
+    }
+
+    // The node has not noted this seat, so to it that is new.
+    let seen = fs::read(folder.path("n0/seats-seen")).unwrap();
+    fs::write(folder.path("n0/seats-seen"), &seen[..seen.len() - 1]).unwrap();
+    let list = folder.json("node members --dir n0 --min-age 1s");
+    let count = |name| list[name].as_array().unwrap().len();
+    assert_eq!((count("members"), count("young")), (6, 1), "{list}");
 }
 
 #[test]

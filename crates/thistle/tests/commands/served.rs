@@ -66,6 +66,42 @@ fn a_webhook_trusts_the_systems_certificates_and_no_others() {
 }
 
 #[test]
+fn a_webhook_trusts_a_named_self_signed_certificate_for_its_own_host_and_dates() {
+    let scene = Scene::new();
+    let (folder, host) = (&scene.folder, format!("IP:{}", free_address().ip()));
+    let openssl = |line: &str| {
+        let mut command = Command::new("openssl");
+        command.args(line.split(' ')).current_dir(folder.path(""));
+        command
+    };
+    for (name, days, trusted, refusal) in [
+        (&host[..], 2, "shown.crt", None),
+        (&host, -1, "shown.crt", Some("xpired")),
+        (&host, 2, "first.crt", Some("must be in the file that SSL_CERT_FILE names")),
+        ("DNS:other.example", 2, "shown.crt", Some("not valid for name")),
+    ] {
+        let make = format!(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=shop -keyout key \
+             -out first.crt -addext subjectAltName={name}"
+        );
+        for line in [make, format!("x509 -in first.crt -signkey key -days {days} -out shown.crt")] {
+            assert!(openssl(&line).output().unwrap().status.success(), "{line}");
+        }
+        let at = free_address();
+        let receiver = openssl(&format!("s_server -quiet -accept {at} -cert shown.crt -key key"));
+        let mut receiver = Process::start(receiver, folder.path("receiver.log"));
+        let mut serve = folder.command(&format!("{SERVE} --webhook https://ada:word@{at}/"));
+        serve.env("SSL_CERT_FILE", trusted).env_remove("SSL_CERT_DIR");
+        let mut server = Process::start(serve, folder.path("serve.log"));
+        match refusal {
+            Some(cause) => server.wait_for_line(cause),
+            None => receiver.wait_for_line("authorization: Basic YWRhOndvcmQ="),
+        }
+        assert_eq!(receiver.log().contains("POST"), refusal.is_none());
+    }
+}
+
+#[test]
 fn a_server_that_meets_damage_in_its_books_gives_advice_that_works() {
     let scene = Scene::new();
     let folder = &scene.folder;

@@ -92,6 +92,9 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let rows: Vec<_> = sheet.rows.iter().map(row).collect();
     let leave = Leave { again: args.again, ignore_unfinished: args.ignore_unfinished };
     let payout = Payout::new(&session.wallet, &rows, args.id.as_deref(), leave, began)?;
+    let now_s = thistle_embed::local::unix_ms() / 1000;
+    let expired = sheet.rows.iter().filter(|it| it.expires.is_some_and(|end| now_s >= end));
+    let payout = payout.with_expired(expired.map(|it| it.line));
     let run = Run { session, payout, printer, args };
     match (args.dry_run, args.status) {
         (true, _) => run.rehearse(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use rayon::prelude::*;
-use thistle_money::{Amount, NetworkId, WalletAddress};
+use thistle_money::{Amount, NetworkId, PaymentUri, WalletAddress};
 use thistle_wallet::payout::Problems;
 use thistle_wallet::{Payee, Recipient};
 
@@ -32,6 +32,8 @@ pub struct Row {
     pub address: WalletAddress,
     pub amount: Amount,
     pub memo: String,
+    /// When its payment request runs out, in seconds since 1970.
+    pub expires: Option<u64>,
     /// One for each of [`Sheet::other_columns`], as far as the row goes.
     pub other_cells: Vec<String>,
 }
@@ -257,8 +259,8 @@ fn read_row(
     }
     ensure_amount_is_whole(record, layout, convention)?;
     ensure_no_stray_quote(record, layout)?;
-    let address = WalletAddress::parse(cell(record, layout.address), network);
-    let address = address.map_err(|error| error.to_string())?;
+    let request = PaymentUri::parse(cell(record, layout.address), network);
+    let request = request.map_err(|error| error.to_string())?;
     let amount = convention.read(cell(record, layout.amount))?;
     let memo = layout.memo.map_or("", |column| cell(record, column));
     if memo.contains(char::REPLACEMENT_CHARACTER) {
@@ -266,7 +268,9 @@ fn read_row(
     }
     let others = others.iter().take_while(|column| **column < record.len());
     let other_cells = others.map(|column| cell(record, *column).to_owned()).collect();
-    let row = Row { line, address, amount, memo: memo.to_owned(), other_cells };
+    let memo = request.memo_for(amount, memo).map_err(|error| error.to_string())?;
+    let PaymentUri { address, expires, .. } = request;
+    let row = Row { line, address, amount, memo, expires, other_cells };
     row.recipient().check(network).map_err(|error| error.to_string())?;
     Ok(row)
 }
@@ -372,6 +376,20 @@ mod tests {
             let error = rows(fill(text).as_bytes()).unwrap_err();
             assert!(error.contains(cause), "{text:?}: {error}");
         }
+    }
+
+    #[test]
+    fn a_deposit_request_brings_its_memo_and_is_never_paid_without_it() {
+        let address = address_of(&Seed([2; 32]), NETWORK);
+        let request = |amount| PaymentUri { address, amount, memo: "a, b".into(), expires: None };
+        let (any, two) = (request(None), request(Some(Amount(2_000_000))));
+        let text = format!("address,amount,memo\n{any},1,\n{any},1,\"a, b\"\n{two},2,\n");
+        let sheet = read(text.as_bytes(), NETWORK, None).unwrap();
+        assert_eq!(Vec::from_iter(sheet.rows.iter().map(|row| &row.memo[..])), ["a, b"; 3]);
+        assert_refused(&format!("address,amount,memo\n{any},1,March"), "a memo of its own");
+        assert_refused(&format!("address,amount\n{two},3"), "asks for 2 tokens, not 3");
+        let cut = any.to_string().replace("%20b", "");
+        assert_refused(&format!("address,amount\n{cut},3"), "row 2: the request has been cut");
     }
 
     #[track_caller]

@@ -110,6 +110,13 @@ impl<'a> Payout<'a> {
         })
     }
 
+    /// Has the run refuse these lines, unless they are booked: their payment requests have expired.
+    #[must_use]
+    pub fn with_expired(mut self, lines: impl IntoIterator<Item = u64>) -> Self {
+        self.file.expired.extend(lines);
+        self
+    }
+
     /// Whether this very file, under this very id, gives a batch this id.
     pub fn brings(&self, id: &str) -> bool {
         Digest::in_id(id) == Some(self.file.digest)

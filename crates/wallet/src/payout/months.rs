@@ -53,6 +53,15 @@ impl<'a> Month<'a> {
         self.spell((self.number + MONTHS.len() - 1) % MONTHS.len(), year)
     }
 
+    /// Without both years, only the half year before `later` counts.
+    pub fn precedes(&self, later: &Month) -> bool {
+        if self.year.is_some() && later.year.is_some() {
+            return (self.year, self.number) < (later.year, later.number);
+        }
+        let gap = (later.number + MONTHS.len() - self.number) % MONTHS.len();
+        (1..=MONTHS.len() / 2).contains(&gap)
+    }
+
     /// This name for each other month, if it has no year and so comes round again.
     pub fn rest_of_cycle(&self) -> Vec<String> {
         let others = (0..MONTHS.len()).filter(|it| *it != self.number && self.year.is_none());

@@ -96,6 +96,8 @@ pub enum Objection {
         .rows.len()
     )]
     OfAnOldFile { rows: Problems },
+    #[error("{} of its rows come too late:\n{rows}\nAsk for new requests", .rows.len())]
+    Expired { rows: Problems },
     #[error(
         "{} of its rows would be paid a second time:\n{rows}\n{}",
         .rows.len(),

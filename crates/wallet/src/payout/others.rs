@@ -70,16 +70,19 @@ impl<'a> Others<'a> {
         self.all.iter().rfind(|it| it.rows(|_| true).any(&is_wanted)).map(|it| it.name)
     }
 
-    /// The payouts whose rows one of this name pays again: last month's, and those before it. If the
-    /// name is a slip, its month is paid early, and that month's own run finds it paid.
+    /// The payouts whose rows one of this name pays again: last month's, those that began before it, and
+    /// those that are named for an earlier month. If the name is a slip, its month is paid early, and that month's own run finds it paid.
     pub fn followed_by(&self, name: &Name) -> HashSet<&'a Name> {
         let Some(month) = month_of(name) else { return HashSet::new() };
         let names: Vec<_> = month.before().into_iter().map(Name::Given).collect();
         let Some(last) = self.all.iter().find(|it| names.contains(it.name)) else {
             return HashSet::new();
         };
-        let older = self.all.iter().filter(|it| it.began < last.began);
-        older.filter(|it| !self.may_be_for(it, &month)).chain([last]).map(|it| it.name).collect()
+        let is_followed = |it: &&Other| match it.began < last.began {
+            true => !self.may_be_for(it, &month),
+            false => it.month.as_ref().is_some_and(|theirs| theirs.precedes(&month)),
+        };
+        self.all.iter().filter(is_followed).map(|it| it.name).collect()
     }
 
     /// Whether its name says that it has paid for this month, or a later one.

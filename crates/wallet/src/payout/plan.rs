@@ -23,6 +23,8 @@ pub struct File<'a> {
     pub rows: Vec<(Mark, &'a Row)>,
     pub digest: Digest,
     pub rows_per_batch: usize,
+    /// The lines whose payment requests have expired.
+    pub expired: HashSet<u64>,
     name: Name,
 }
 
@@ -32,7 +34,8 @@ impl<'a> File<'a> {
         rows.sort_by_key(|row| row.contents());
         let digest = Digest::of(id, &rows.iter().map(|row| row.contents()).collect::<Vec<_>>());
         let rows = rows.into_iter().map(|row| (Mark::of(row.contents()), row)).collect();
-        File { rows, digest, rows_per_batch: ROWS_PER_BATCH, name: Name::new(id, digest) }
+        let (expired, name) = (HashSet::new(), Name::new(id, digest));
+        File { rows, digest, rows_per_batch: ROWS_PER_BATCH, expired, name }
     }
 
     /// The batches of a payout that has no rows but these.

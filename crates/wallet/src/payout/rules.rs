@@ -33,6 +33,7 @@ pub fn check(
     let others = Others::new(file, plan, past);
     ensure_month_has_not_passed(plan, past, &others)?;
     edits::check(file, plan, past)?;
+    ensure_no_new_row_has_expired(file, plan)?;
     let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
     if !is_begun {
         ensure_no_old_payout_continues(plan, past)?;
@@ -56,6 +57,14 @@ pub fn check(
         true if past.lost_plans > 0 => Err(Objection::LostPlans),
         _ => Ok(rivals),
     }
+}
+
+/// A row that was booked in time stands, as an order does.
+fn ensure_no_new_row_has_expired(file: &File, plan: &Plan) -> Result<(), Objection> {
+    let new = plan.batches.iter().filter(|it| it.place.is_none()).flat_map(Batch::present);
+    let late = new.map(|(_, row)| row.line).filter(|line| file.expired.contains(line));
+    Problems::of(late.map(|line| (line, "its request has expired".to_owned())))
+        .refuse(|rows| Objection::Expired { rows })
 }
 
 /// The open ids of the payouts that have yet to pay one of the addresses. A takeover may correct an

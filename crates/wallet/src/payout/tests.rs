@@ -231,6 +231,47 @@ fn a_late_row_or_a_fix_of_last_month_does_not_excuse_this_one() {
 }
 
 #[test]
+fn a_late_payout_that_names_an_earlier_month_does_not_hold_up_the_next() {
+    let run = |last, late, next| {
+        let mut treasury = Treasury::default();
+        treasury.pay(last, &[(1, 10)]);
+        treasury.run(late, &[(1, 10)], AGAIN, 9).unwrap();
+        treasury.run(next, &[(1, 10), (1, 10)], Leave::default(), 9)
+    };
+    for (last, next) in [("2027-12", "2028-01"), ("pay-december", "pay-january")] {
+        for late in ["2027-12-late", "missed 11/2027", "Dec fix", "bonus-october"] {
+            assert_eq!(run(last, late, next), Ok(2), "{late}");
+        }
+        for early in ["2028-01-advance", "2028-1", "jan", "2028-03", "late"] {
+            assert!(matches!(run(last, early, next), Err(Objection::Repeats { .. })), "{early}");
+        }
+    }
+}
+
+#[test]
+fn a_takeover_that_names_its_month_does_not_hold_up_the_next() {
+    let (mut treasury, payroll) = (Treasury::default(), [(1, 10), (2, 20)]);
+    treasury.run("2027-03", &[(1, 10), (2, 200)], Leave::default(), 0).unwrap();
+    assert_eq!(treasury.run("2027-03-fix", &payroll, IGNORE, 9), Ok(2));
+    assert_eq!(treasury.pay("2027-04", &payroll), 2);
+}
+
+#[test]
+fn an_expired_request_is_paid_only_if_it_was_booked_in_time() {
+    let (mut treasury, rows) = (Treasury::default(), rows(&[(1, 10), (2, 20)]));
+    let mut file = File::new(&rows, Some("march"));
+    file.expired.insert(3);
+    let check = |past: &Past| rules::check(&file, &Plan::new(&file, past), past, BOTH);
+    let error = check(&treasury.past).unwrap_err().to_string();
+    assert!(
+        error.contains("row 3: its request has expired") && !error.contains("row 2"),
+        "{error}"
+    );
+    treasury.run("march", &[(1, 10), (2, 20)], Leave::default(), 0).unwrap();
+    check(&treasury.past).unwrap();
+}
+
+#[test]
 fn a_month_with_no_year_is_refused_when_it_comes_round_again() {
     let mut treasury = Treasury::default();
     treasury.pay("pay-march", &[(1, 10)]);

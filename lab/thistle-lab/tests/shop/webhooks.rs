@@ -187,3 +187,32 @@ fn pages_keep_the_order_and_no_id_names_two_of_them() {
     assert!(ids[0] == refused.id && ids[0] != ids[1] && events[4]["id"] == ids[2], "{ids:?}");
     assert!(events[..4].iter().all(|event| ids.iter().all(|id| event["id"] != *id)));
 }
+
+#[test]
+fn a_receiver_that_refuses_large_posts_gets_every_event_in_smaller_ones() {
+    let mut market = Market::open(None);
+    let to = address(&market.shop);
+    let mut delivered = Vec::new();
+    for (round, refusal) in (1..).zip([Some("413 Too Large"), Some("500 Broken"), None]) {
+        market.reopen_shop(None, |_| {});
+        (1..=6).for_each(|amount| _ = market.pay(&format!("{round}-{amount}"), &to, amount, ""));
+        let (events, (listener, url)) = (market.events(&market.shop.full, 6 * round), receiver());
+        market.shop.stop().unwrap();
+        let folder = market.shop_folder();
+        market.shop = Served::start_paging(&market.fleet, 1, &folder, url, 1000).unwrap();
+        while delivered.len() < events.len() {
+            let mut post = Post::take(&market, &listener);
+            match post.page["events"].as_array().unwrap().clone() {
+                small if small.len() <= 2 => {
+                    post.answer("200 OK");
+                    delivered.extend(small);
+                }
+                _ => refusal.into_iter().for_each(|status| post.answer(status)),
+            }
+        }
+        assert_eq!(delivered, events);
+        market.wait_until("its place is saved", || {
+            market.shop.full.get("/v1/status").unwrap()["webhook"]["delivered"] == 6 * round
+        });
+    }
+}

@@ -4,10 +4,12 @@
 //! has lost its memo reaches the shop and pays no invoice, so anything doubtful is refused.
 
 use std::fmt;
+use std::str::FromStr;
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use thistle_crypto::hash;
-use thistle_money::{AddressError, Amount, AmountError, NetworkId, WalletAddress};
+
+use crate::{AddressError, Amount, AmountError, MAX_MEMO_BYTES, NetworkId, WalletAddress};
 
 const SCHEME: &str = "thistle";
 /// Fields that other payment links have, and that say nothing about what to pay.
@@ -47,17 +49,36 @@ pub enum UriError {
          in quotes"
     )]
     Altered,
+    /// The payer has named another amount.
+    #[error("the request asks for {asked} tokens, not {given}")]
+    OtherAmount {
+        /// By the request.
+        asked: Amount,
+        /// By the payer.
+        given: Amount,
+    },
+    /// The payer has named another memo.
+    #[error("the request has a memo of its own, which the recipient needs; give no other")]
+    OtherMemo,
+    /// It is no [`Deposit`](crate::Deposit).
+    #[error(
+        "this request cannot be paid again and again; give one with no amount, no expiry, and a \
+         memo of at most {MAX_MEMO_BYTES} bytes"
+    )]
+    NoDeposit,
 }
 
-impl PaymentUri {
+impl FromStr for PaymentUri {
+    type Err = UriError;
+
     /// Reads a request, or a bare address. Of unknown fields, only those that begin with `x-` are ignored.
-    pub fn parse(text: &str, network: NetworkId) -> Result<PaymentUri, UriError> {
+    fn from_str(text: &str) -> Result<PaymentUri, UriError> {
         let text = match text.trim().split_once(':') {
             Some((scheme, rest)) if scheme.eq_ignore_ascii_case(SCHEME) => rest,
             _ => text.trim(),
         };
         let (address, query) = text.split_once('?').map_or((text, None), |it| (it.0, Some(it.1)));
-        let address = WalletAddress::parse(address, network)?;
+        let address = address.parse()?;
         let (mut amount, mut memo, mut expires, mut check) = (None, None, None, None);
         for field in query.into_iter().flat_map(|query| query.split('&')) {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
@@ -90,6 +111,25 @@ impl PaymentUri {
             _ => Ok(request),
         }
     }
+}
+
+impl PaymentUri {
+    /// Reads a request or a bare address, and refuses one for another network.
+    pub fn parse(text: &str, network: NetworkId) -> Result<PaymentUri, UriError> {
+        let request: PaymentUri = text.parse()?;
+        request.address.keys_on(network)?;
+        Ok(request)
+    }
+
+    /// The memo to send, if the payer's `amount` and `memo` agree with the request. An empty one does.
+    pub fn memo_for(&self, amount: Amount, memo: &str) -> Result<String, UriError> {
+        match self.amount {
+            Some(asked) if asked != amount => Err(UriError::OtherAmount { asked, given: amount }),
+            _ if self.memo.is_empty() => Ok(memo.to_owned()),
+            _ if memo.is_empty() || memo == self.memo => Ok(self.memo.clone()),
+            _ => Err(UriError::OtherMemo),
+        }
+    }
 
     /// The id to pay it under if the payer names none, so that it is paid once from any copy of a
     /// wallet. A request with no amount has none, as it is meant to be paid many times.
@@ -105,7 +145,7 @@ impl PaymentUri {
     }
 
     /// Whether it is too late to pay. An earlier attempt may still be under way, so only
-    /// [`Wallet::is_paid`](crate::Wallet::is_paid) can then say that nothing was paid.
+    /// the wallet can then say that nothing was paid.
     pub fn has_expired(&self, unix_ms: u64) -> bool {
         self.expires.is_some_and(|seconds| unix_ms / 1000 >= seconds)
     }
@@ -154,12 +194,12 @@ mod tests {
     use thistle_crypto::Hash;
 
     use super::*;
-    use crate::{Seed, address_of};
+    use crate::WalletKeys;
 
     const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 
     fn request(memo: &str) -> PaymentUri {
-        let address = address_of(&Seed([2; 32]), NETWORK);
+        let address = WalletKeys::from_seed(&[2; 32]).view().address(NETWORK);
         PaymentUri { address, amount: Some(Amount(1_500_000)), memo: memo.into(), expires: None }
     }
 
@@ -176,7 +216,7 @@ mod tests {
 
     #[test]
     fn doubtful_requests_are_refused() {
-        let address = address_of(&Seed([2; 32]), NETWORK);
+        let address = WalletKeys::from_seed(&[2; 32]).view().address(NETWORK);
         let parse = |query| PaymentUri::parse(&format!("THISTLE:{address}?{query}"), NETWORK);
         assert!(parse("label=shop").is_ok());
         for query in ["amount=1&amount=2", "amount=1,5", "amount=", "memo=%FF", "req-expiry=3"] {

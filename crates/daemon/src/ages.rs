@@ -1,0 +1,184 @@
+//! When this node first saw each seat as a member.
+//!
+//! The protocol reads no clock, and a seat's word on its own age would be worth nothing. So an age is
+//! how long this node has known the seat, which is never more than the truth.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use thistle_overlay::{Position, Roster};
+use thistle_program::files::{Readers, replace};
+
+use crate::DaemonError;
+
+/// It lies outside the store, so that it outlives a wipe.
+const FILE: &str = "seats-seen";
+/// Over a month of newcomers at full scale. Beyond it, the oldest that the roster lacks are dropped.
+const MOST_SIGHTINGS: usize = 1 << 21;
+const SIGHTING_BYTES: usize = 16;
+/// Mixed into each record's check, so that the zeros of a torn write are no record.
+const CHECK_SALT: u32 = 0x7365_656e;
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    seat: Position,
+    unix_s: u32,
+}
+
+impl Sighting {
+    fn encode(&self) -> [u8; SIGHTING_BYTES] {
+        let Sighting { seat: Position(seat), unix_s } = *self;
+        let check = seat as u32 ^ (seat >> 32) as u32 ^ unix_s ^ CHECK_SALT;
+        (u128::from(seat) << 64 | u128::from(unix_s) << 32 | u128::from(check)).to_be_bytes()
+    }
+
+    fn decode(bytes: &[u8; SIGHTING_BYTES]) -> Option<Sighting> {
+        let bits = u128::from_be_bytes(*bytes);
+        let found = Sighting { seat: Position((bits >> 64) as u64), unix_s: (bits >> 32) as u32 };
+        (found.encode() == *bytes).then_some(found)
+    }
+}
+
+/// Oldest first. A seat that the roster forgot and learnt again has several.
+fn read(path: &Path) -> io::Result<Vec<Sighting>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => Ok(bytes?.as_chunks().0.iter().filter_map(Sighting::decode).collect()),
+    }
+}
+
+fn now() -> u32 {
+    UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs().try_into().unwrap_or(u32::MAX))
+}
+
+/// How long one node has known each seat.
+pub struct SeatAges(HashMap<Position, Duration>);
+
+impl SeatAges {
+    /// As the node in `directory` has noted them.
+    pub fn read(directory: &Path) -> Result<SeatAges, DaemonError> {
+        let path = directory.join(FILE);
+        Ok(Self::at(&read(&path).map_err(DaemonError::file(&path))?, now()))
+    }
+
+    fn at(sightings: &[Sighting], unix_s: u32) -> SeatAges {
+        let age = |it: &Sighting| Duration::from_secs(unix_s.saturating_sub(it.unix_s).into());
+        SeatAges(sightings.iter().rev().map(|it| (it.seat, age(it))).collect())
+    }
+
+    /// Zero for a seat that the node has not noted.
+    pub fn of(&self, seat: Position) -> Duration {
+        self.0.get(&seat).copied().unwrap_or_default()
+    }
+
+    /// How long the node has been noting seats.
+    pub fn longest(&self) -> Duration {
+        self.0.values().copied().max().unwrap_or_default()
+    }
+}
+
+/// Adds each new seat to the file.
+pub(crate) struct Registrar {
+    path: PathBuf,
+    /// Sorted: those of the roster's seats that the file has.
+    noted: Vec<Position>,
+    roster_version: Option<u64>,
+    most: usize,
+}
+
+impl Registrar {
+    pub fn new(directory: &Path) -> Self {
+        let path = directory.join(FILE);
+        // To note a seat twice does no harm.
+        let mut noted = Vec::from_iter(read(&path).unwrap_or_default().iter().map(|it| it.seat));
+        noted.sort_unstable();
+        Self { path, noted, roster_version: None, most: MOST_SIGHTINGS }
+    }
+
+    pub fn follow(&mut self, roster: &Roster) {
+        if self.roster_version.replace(roster.version()) == Some(roster.version())
+            || roster.live().is_empty()
+        {
+            return;
+        }
+        let former = roster.idle().iter().filter(|seat| seat.stage.has_left());
+        let seats = roster.live().iter().chain(former).map(|seat| seat.position);
+        if let Err(error) = self.note(seats.collect(), now()) {
+            tracing::warn!(%error, "the ages of new seats were not saved");
+        }
+    }
+
+    fn note(&mut self, mut seats: Vec<Position>, unix_s: u32) -> io::Result<()> {
+        // This sort merges the roster's two runs in one pass.
+        seats.sort();
+        let mut noted = self.noted.iter().peekable();
+        let new = seats.iter().filter(|seat| {
+            while noted.next_if(|it| it < seat).is_some() {}
+            noted.peek() != Some(seat)
+        });
+        let bytes = Vec::from_iter(new.flat_map(|seat| Sighting { seat: *seat, unix_s }.encode()));
+        if !bytes.is_empty() {
+            // It is not synced: a seat that a crash loses is noted again, a little later.
+            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+            let whole = file.metadata()?.len() as usize / SIGHTING_BYTES;
+            file.write_all_at(&bytes, (whole * SIGHTING_BYTES) as u64)?;
+            if whole >= self.most {
+                self.thin_out(&seats)?;
+            }
+        }
+        self.noted = seats;
+        Ok(())
+    }
+
+    fn thin_out(&self, seats: &[Position]) -> io::Result<()> {
+        let mut all = read(&self.path)?;
+        let recent = all.iter().rev().take(self.most / 2).map(|it| it.seat);
+        let mut kept: HashSet<_> = recent.chain(seats.iter().copied()).collect();
+        all.retain(|it| kept.remove(&it.seat));
+        let bytes = Vec::from_iter(all.iter().flat_map(Sighting::encode));
+        replace(&self.path, &bytes, Readers::Anyone).map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ages<const N: usize>(registrar: &Registrar, seats: [u64; N]) -> [u64; N] {
+        let ages = SeatAges::at(&read(&registrar.path).unwrap(), 1000);
+        seats.map(|seat| ages.of(Position(seat)).as_secs())
+    }
+
+    fn note(registrar: &mut Registrar, seats: &[u64], unix_s: u32) {
+        registrar.note(seats.iter().copied().map(Position).collect(), unix_s).unwrap();
+    }
+
+    #[test]
+    fn a_seat_keeps_its_age_through_an_absence_a_restart_and_a_torn_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut registrar = Registrar::new(folder.path());
+        note(&mut registrar, &[5, 1], 100);
+        note(&mut registrar, &[3, 5], 200);
+        note(&mut registrar, &[1, 3, 5], 300);
+        let torn = [fs::read(&registrar.path).unwrap(), vec![0; 21]].concat();
+        fs::write(&registrar.path, torn).unwrap();
+        let mut registrar = Registrar::new(folder.path());
+        note(&mut registrar, &[0, 1, 3, 5], 400);
+        assert_eq!(ages(&registrar, [0, 1, 3, 5, 9]), [600, 900, 800, 900, 0]);
+    }
+
+    #[test]
+    fn a_full_file_forgets_only_seats_that_have_long_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut registrar = Registrar { most: 8, ..Registrar::new(folder.path()) };
+        for seat in 1..100 {
+            note(&mut registrar, &[0, seat], seat as u32);
+            assert!(read(&registrar.path).unwrap().len() <= 8);
+        }
+        assert_eq!(ages(&registrar, [0, 1, 97]), [999, 0, 903]);
+    }
+}
