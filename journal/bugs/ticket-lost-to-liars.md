@@ -78,7 +78,7 @@ A later one gets a saved draw on as little as one honest word, and cannot tell t
 ## The waiver
 
 The first of those attempts had failed because a later group could deny a saved draw. Members now [abstain](saved-spend-denied-after-a-handover.md) until they have ruled that out, under a burn too. So it was built, with
-[these rules](../../docs/tickets.md#draws-of-earlier-releases). The draw bears its form, and the ticket does not, so new joins read nothing more. Nothing is reshared.
+[these rules](../../docs/tickets.md#waivers). The draw bears its form, and the ticket does not, so new joins read nothing more. Nothing is reshared.
 
 **No second pick.** Suppose that 5 members call the first key void, and 5 save a draw there.
 
@@ -86,10 +86,10 @@ The first of those attempts had failed because a later group could deny a saved 
 - If both were in one view, they share an honest member. Had it spoken first, it would have shown its mark. Otherwise it knew a rival, and did not speak.
 - If the save was in a later view, its honest members had sealed, and so had the waiver or the burn. They did not speak.
 
-The second key follows from the first, has at most one saved spend, and has other secrets. The argument assumes that no member [forgets](ticket-lost-when-its-only-holder-returns.md) a saved draw's mark, as that for a single key does.
+The second key follows from the first, has at most one saved spend, and has other secrets. No member [forgets a mark](forgotten-draw-gives-a-second-pick.md).
 
 **No loss.** Suppose that no honest node had a mark or a burn at the first key when it was upgraded, and that 5 honest members of each of its groups answer until they are released.
-The first honest mark would have to be first-hand, which takes the joiner's escrow. The joiner gives that only for a draw that it cannot have denied, and 5 honest members always deny this one.
+The first honest mark would have to be first-hand, which takes the joiner's escrow. The joiner gives that for a fresh draw that has no rival, which is then saved and opened. Any other has no honest mark, so 5 members deny it.
 They also take the waiver, whatever liars have shown them. So the key is void, and the second key's draw is as safe as a new join's. If the second key's cell is stalled, the joiner runs the old risk of a burn.
 
 | Rejected | Why |
@@ -104,7 +104,9 @@ They also take the waiver, whatever liars have shown them. So the key is void, a
 |---|---|---|
 | Two liars forge a word for a member that then retires. That makes 3 that are not clear, so the key is in doubt for good. | `nor_by_forging_words_for_members_that_then_retire` | A former member that awaits its release has dropped nothing, so its own denial clears it. |
 | They bury that case under 14,400 others, and the leaver goes after 15 s, unasked. | `nor_by_burying_those_words_in_junk` | With thousands of cases, releases wait until a pass brings no ruling. |
-| A mark beside a rival counted as a denial. A joiner could so have a member forget its saved draw, by making that an orphan. Release 0.4.0 has the same rule. | The simulator's `forgotten-mark`, on 6 seeds of 6 | Such a mark is no word either way. |
+| They forge those words and show no record. Nobody ruled on them until the waiver made one, when the leaver had gone. | The same test, after a reviewer (a model) | A case is ruled on with or without a record. |
+| A fresh draw with one honest mark was lost if liars denied it until the waiver came, or sent no refusal. | `so_is_a_fresh_one_that_liars_deny`, likewise | A lone fresh draw is finished, and not waived. |
+| Keys that were burnt before the upgrade were never void. That missed the opened ones, and cost honest joiners their tickets. | `a_key_that_liars_burnt_before_the_upgrade_gets_a_second`, likewise | Only an admission keeps such a key from being void. Who could have had a mark lost before the upgrade had a second pick then. |
 
 **Tests.** `crates/join/tests/join/old_draws.rs` has the three that were expected to fail. They now sign as 0.4.0 did, where they had silenced the trustees of a new join. The third requires the draw to stay unsaved.
 The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second pick, and each rule against it has a mutant.
@@ -116,8 +118,7 @@ The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second
 | At the first key | Outcome | Must it be so? |
 |---|---|---|
 | A draw was saved before the upgrade, with fewer than 3 honest holders | Lost | Yes, by the checked proof. `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second` pins it. |
-| It was burnt before the upgrade | Lost, as before | On a network that ran a release with no words, the same stores can follow from a saved draw whose marks were lost in a handover. Otherwise it is only caution. `nor_does_a_key_that_was_burnt_before_the_upgrade` pins it. |
 | One of its groups has 3 members that lie or are lost unheard | Lost once the draw is stale | That group's liars can [keep its cell shut](../../docs/handover.md#stalls) for good, which costs a new join its ticket too. |
-| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost, unless the join is resumed while the draw is fresh | Not proved, and the group used to finish it. All 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
+| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost, unless the join is resumed before a holder has gone, and signed only one draw | Not proved, and the group used to finish it. All 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
 
 Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish a fresh draw, at the old risks. That has not been tried.

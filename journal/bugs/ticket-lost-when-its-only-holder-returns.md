@@ -20,8 +20,4 @@ proposed, needs a new kind of parent check, and a new form of ticket and admissi
 **Cost.** This is the one case in which a member forgets a mark. Suppose that 5 holders vanish at once, between a draw's save and its opening, and that only 3 honest members had marked it. Two liars could then keep
 the marks from the next group, and a joiner that had seen a share could draw again. No money is involved. I have not modelled this.
 
-A mark beside a rival also counted as a denial, which is [fixed](ticket-lost-to-liars.md#what-else-it-took). One more way was found by reading, and has not been shown. A holder's read gathers words for 3 s.
-A member can vouch in it, and then forget its mark on denials from before two others marked the draw. The holder would reveal a share of a draw that has only 2 honest marks left. Never forgetting a mark would end that,
-but each replacement would then need a waiver.
-
-**What is left.** If the replacement is written in the few seconds between the member's return and its forgetting, the two draws [block each other](ticket-lost-to-liars.md).
+That was [a real hole](forgotten-draw-gives-a-second-pick.md). Members now keep and copy an orphan like any record, and its joiner waives it.
