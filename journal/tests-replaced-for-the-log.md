@@ -32,7 +32,7 @@ The one who put them back (a model) wrote this section.
 | The log's own: 2 MB in 50 s and not 70, a home that dies at 1,000 ms, runs that each append, a fold that fails with no entry | Each passes in its first form, beside the later one where that differs in its scene |
 | The probes' scene | It has 8 rounds of equal amounts again, and 48 spends. Only the test of the change's place keeps the longer one, since it needs 10 payments with change |
 | Stuck merges, with `Accept`s lost | `merges_that_the_log_never_took_lower_no_balance` checks the balance after each sync. Those syncs now say `Unavailable`, and so count no merges |
-| The shops' `copies.rs` | All compare a completion's `key` again, and two a payment's `invoice`. Whole events are [expected to differ](bugs/one-event-has-two-bodies.md) |
+| The shops' `copies.rs` | All compare a completion's `key` again, and two a payment's `invoice`. Whole events are [compared after a rebuild](bugs/one-event-has-two-bodies.md) |
 | [The cold burst](bugs/cold-burst-waits-for-pages.md), [an order in an outage](bugs/order-is-proposed-into-an-outage.md), [two returning members](bugs/returning-member-waits-for-a-resend.md) | The bounds of 0.4.0 are back, in tests that are expected to fail |
 
 ## Changed, and as strict

@@ -1,11 +1,23 @@
-# One event has two bodies (open)
+# One event has two bodies (fixed, but for a limit)
 
 **Found by** the shops' tests, when events [stopped waiting for an order](../events-without-an-order.md).
 
-**How it showed.** A payment comes before its invoice is made, so its event has `"invoice":null`. Rebuilt books give the event of that id with the invoice. Dates may differ too. In 0.4.0 all copies gave equal events.
+**How it showed.** A payment comes before its invoice is made, so its event has `"invoice":null`. Rebuilt books gave the event of that id with the invoice, and its completion with another date.
 
-**Cause.** An event says what its copy knew when the payment became final there. It goes out before the log has the payment, so no other copy can learn what that was.
+**Cause.** The books took all terms first, and then the payments in the order in which this store had heard of them. A completion by late terms, and a burn, were dated by the clock of whoever copied them.
+The log had the true order and dates all along.
 
-**Why it is open.** Equal bodies need either the log's order, for which each sale would wait, or events with no date and no running total, which programs of 0.4.0 read.
+**Fix.** The fold lists terms and sales in the log's order (`trade.rs`), and gives each payment the date of its first record. The books follow that list. A payment that the log lacks is told where this
+copy will log it: after all that it has folded. If its terms are lacking, it is logged first, so that no copy can find it after them.
 
-**Test.** `they_give_them_with_the_same_dates_and_invoices`, in `lab/thistle-lab/tests/shop/copies.rs`, compares whole events, and is expected to fail.
+**The limit.** Two servers that each tell of a payment before the log has it cannot agree on its date, nor on the order of two parts. Only one record is first, and the other's event is out.
+
+| Option for that | Why not |
+|---|---|
+| Every event waits for the log, as an invoice's did in 0.4.0 | A fourth round trip for each sale, no events while two homes are stalled, and none at a watch-only server whose seed is offline |
+| The payer's date, in the note | A stranger could date a late payment before its invoice expired |
+| The members' dates | Two majorities give two medians |
+| The log's leader tells at once, and the others wait | A leader does not know that it is deposed |
+| No date and no running total | Programs of 0.4.0 read both |
+
+**Tests.** `rebuilt_books_and_a_restore_give_the_events_that_were_given_before` and `two_servers_that_heard_of_parts_at_once_rebuild_the_same_events`, in `lab/thistle-lab/tests/shop/copies.rs`, compare whole events.

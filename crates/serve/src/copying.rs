@@ -4,7 +4,7 @@
 //! older backup, it goes through the wallet from its start.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::mem;
 use std::time::Duration;
@@ -15,7 +15,8 @@ use thistle_client::Client;
 use thistle_client::sync::Notify;
 use thistle_store::StoreError;
 use thistle_wallet::{
-    Attachment, Bookmark, COMPLETED_PREFIX, Entry, Kind, Past, Terms, Wallet, WalletError,
+    Attachment, Bookmark, COMPLETED_PREFIX, Completion, Entry, Kind, Past, Terms, Trade, Wallet,
+    WalletError,
 };
 use tokio::sync::watch;
 
@@ -35,10 +36,10 @@ const UNNAMED_PREFIX: &str = "unnamed:";
 /// How much of the wallet is in the books, in this run.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Copied {
-    /// They have counted the history up to this entry.
+    /// They have counted the history up to this entry, but for the sales that the log has.
     pub last_entry: u64,
-    /// And have the attachments up to this one.
-    pub last_attachment: u64,
+    /// And those and the attachments up to this one.
+    pub last_trade: u64,
     /// Some payment's event waits for an old page.
     pub holds_back: bool,
     /// The log has all that only the books had, so any copy completes their invoices as they did.
@@ -58,7 +59,9 @@ pub(crate) struct Copier<'a> {
     clerk: &'a Clerk,
     copied: &'a watch::Sender<Copied>,
     lacks_terms: Notify,
-    /// The last entry that the history had when the last reading began. That may have failed.
+    /// The last entry whose terms were lacking.
+    last_unbilled: Cell<u64>,
+    /// What that was when the last reading began, which may have failed.
     looked_up: Cell<u64>,
     has_read: Notify,
     /// An invoice has had a payment since then.
@@ -72,8 +75,18 @@ impl<'a> Copier<'a> {
         clerk: &'a Clerk,
         copied: &'a watch::Sender<Copied>,
     ) -> Self {
-        let (lacks_terms, looked_up, has_read, has_sale) = Default::default();
-        Self { wallet, client, clerk, copied, lacks_terms, looked_up, has_read, has_sale }
+        let (lacks_terms, last_unbilled, looked_up, has_read, has_sale) = Default::default();
+        Self {
+            wallet,
+            client,
+            clerk,
+            copied,
+            lacks_terms,
+            last_unbilled,
+            looked_up,
+            has_read,
+            has_sale,
+        }
     }
 
     /// Runs until the wallet or the books fail.
@@ -114,49 +127,60 @@ impl<'a> Copier<'a> {
 
     async fn follow(&self) -> Result<Infallible> {
         let (wallet, run) = (self.wallet, self.client.random_bytes());
-        let Bookmark { last_entry, last_attachment, .. } =
+        let Bookmark { last_entry, last_trade, .. } =
             self.ask(|books| books.bookmark()).await?.shared_with(wallet.bookmark()?);
-        let mut at = Copied { last_entry, last_attachment, ..Copied::default() };
+        let mut at = Copied { last_entry, last_trade, ..Copied::default() };
         let mut first_unnamed = u64::MAX;
         let count_hidden = || Ok::<_, WalletError>(wallet.old_gaps()? + wallet.hidden_sales()?);
         let mut hidden = count_hidden()?;
-        // Payments for invoices that another copy may have made since the last reading. No other waits for them.
-        let mut unbilled = VecDeque::<Entry>::new();
+        // Payments for invoices that the log lacks.
+        let mut unlogged = Vec::<Entry>::new();
+        let mut last_mark = 0;
         loop {
-            let has_read = self.has_read.notified();
-            let attachments = wallet.attachments_after(at.last_attachment, RECORDS_PER_COPY)?;
-            at.last_attachment += attachments.len() as u64;
+            let (has_read, mark_before) = (self.has_read.notified(), last_mark);
+            // Only a payment that is on the wallet's disk counts: no inbox need have its note.
+            let mut entries = VecDeque::from(wallet.history(at.last_entry, RECORDS_PER_COPY)?);
+            let mut trades = VecDeque::from(wallet.trades_after(at.last_trade, RECORDS_PER_COPY)?);
             let mut steps = Vec::new();
-            for attachment in &attachments {
-                steps.extend(self.adoption(attachment)?);
-            }
-            // Terms come first, so that a payment's event names its invoice whenever it can.
-            if attachments.len() < RECORDS_PER_COPY {
-                let waited = unbilled.partition_point(|it| it.sequence <= self.looked_up.get());
-                let mut entries = Vec::from_iter(unbilled.drain(..waited));
-                // Only a payment that is on the wallet's disk counts: no inbox need have its note.
-                for entry in wallet.history(at.last_entry, RECORDS_PER_COPY)? {
-                    at.last_entry = entry.sequence;
-                    if matches!(entry.kind, Kind::Sent { to: None, id: None, .. }) {
-                        first_unnamed = first_unnamed.min(entry.sequence);
+            // Terms and sales go in the log's order, and all else keeps its place among the sales.
+            while !trades.is_empty() || at.last_trade == wallet.trades_made() {
+                let is_ahead =
+                    matches!(trades.front(), Some(Trade::Sale(it)) if it.sequence > at.last_entry);
+                if !is_ahead && let Some(trade) = trades.pop_front() {
+                    at.last_trade += 1;
+                    match trade {
+                        Trade::Sale(entry) => self.take_entry(*entry, &mut steps)?,
+                        Trade::Attachment(attachment) => {
+                            if attachment.name.starts_with(COMPLETED_PREFIX) {
+                                last_mark = last_mark.max(at.last_trade);
+                            }
+                            steps.extend(self.adoption(&attachment)?);
+                        }
                     }
-                    if self.is_unbilled(&entry)? {
-                        unbilled.push_back(entry);
-                        self.lacks_terms.notify_all();
-                    } else {
-                        entries.push(entry);
-                    }
+                    continue;
                 }
-                self.take_entries(entries, &mut steps)?;
+                let Some(entry) = entries.pop_front() else { break };
+                at.last_entry = entry.sequence;
+                if matches!(entry.kind, Kind::Sent { to: None, id: None, .. }) {
+                    first_unnamed = first_unnamed.min(entry.sequence);
+                }
+                if !is_for_invoice(&entry) {
+                    self.take_entry(entry, &mut steps)?;
+                } else if !wallet.is_logged(&entry.key)? {
+                    unlogged.push(entry);
+                }
             }
-            let last_entry = unbilled.front().map_or(at.last_entry, |first| first.sequence - 1);
+            if at.last_trade == wallet.trades_made() {
+                self.take_unlogged(&mut unlogged, &mut steps)?;
+            }
+            let last_entry = unlogged.first().map_or(at.last_entry, |first| first.sequence - 1);
             if !steps.is_empty() {
                 // The next run looks again at whatever an old page or a lost plan may yet tell more of.
-                let (last_entry, last_attachment) = match hidden {
-                    0 => (last_entry.min(first_unnamed - 1), at.last_attachment),
+                let (last_entry, last_trade) = match hidden {
+                    0 => (last_entry.min(first_unnamed - 1), at.last_trade),
                     _ => (0, 0),
                 };
-                let bookmark = Bookmark { run, last_entry, last_attachment };
+                let bookmark = Bookmark { run, last_entry, last_trade };
                 steps.push(Step::Mark(bookmark));
                 at.holds_back |= self.copy(steps).await?;
                 if !at.holds_back {
@@ -167,24 +191,39 @@ impl<'a> Copier<'a> {
                 .send_modify(|it| *it = Copied { last_entry, is_shared: it.is_shared, ..at });
 
             // News of an invoice's past may free events that wait, and an old page may name a payee.
-            let is_mark = |it: &Attachment| it.name.starts_with(COMPLETED_PREFIX);
-            if mem::replace(&mut hidden, count_hidden()?) > hidden {
-                (at, unbilled) = Default::default();
-            } else if at.holds_back && attachments.iter().any(is_mark) {
-                (at.last_entry, at.holds_back, unbilled) = Default::default();
+            if mem::replace(&mut hidden, count_hidden()?) > hidden
+                || (at.holds_back && last_mark > mark_before)
+            {
+                (at, unlogged) = Default::default();
             }
             tokio::select! {
                 entry = wallet.next_entries(at.last_entry, 1) => drop(entry?),
-                attached = wallet.await_attachments(at.last_attachment) => attached?,
+                traded = wallet.await_trade(at.last_trade), if trades.is_empty() => traded?,
                 () = has_read => {}
             }
         }
     }
 
-    fn is_unbilled(&self, entry: &Entry) -> Result<bool, WalletError> {
-        Ok(is_for_invoice(entry)
-            && entry.sequence > self.looked_up.get()
-            && self.wallet.attachment(&entry.memo)?.is_none())
+    /// Tells of payments as the log will have them, if this copy is the first to log them: after all that it
+    /// has now. One whose terms are lacking stays, until the log has shown which comes first or has failed to.
+    fn take_unlogged(
+        &self,
+        unlogged: &mut Vec<Entry>,
+        steps: &mut Vec<Step>,
+    ) -> Result<(), WalletError> {
+        for entry in mem::take(unlogged) {
+            if entry.sequence <= self.looked_up.get()
+                || self.wallet.attachment(&entry.memo)?.is_some()
+            {
+                self.has_sale.set(true);
+                self.take_entry(entry, steps)?;
+            } else {
+                self.last_unbilled.update(|last| last.max(entry.sequence));
+                self.lacks_terms.notify_all();
+                unlogged.push(entry);
+            }
+        }
+        Ok(())
     }
 
     /// What the books make of an invoice's terms, or of news of its past.
@@ -199,44 +238,45 @@ impl<'a> Copier<'a> {
         Ok(Some(Step::Adopt(reference.to_owned(), Terms::of(&terms)?, past)))
     }
 
-    fn take_entries(&self, entries: Vec<Entry>, steps: &mut Vec<Step>) -> Result<(), WalletError> {
-        let (wallet, mut pasts) = (self.wallet, BTreeMap::new());
-        for entry in entries {
-            if is_for_invoice(&entry) {
-                let past = match pasts.get(&entry.memo) {
-                    Some(past) => *past,
-                    None => wallet.past_of_invoice(&entry.memo)?,
-                };
-                pasts.insert(entry.memo.clone(), past);
-                self.has_sale.set(true);
-                steps.push(Step::Record(entry, past));
-                continue;
-            }
-            let was_unnamed = matches!(entry.kind, Kind::Sent { .. })
-                && wallet.attachment(&format!("{UNNAMED_PREFIX}{}", entry.key))?.is_some();
-            let name = was_unnamed.then(|| Step::Name(entry.clone()));
-            steps.push(Step::Record(entry, Past::Open));
-            steps.extend(name);
+    fn take_entry(&self, entry: Entry, steps: &mut Vec<Step>) -> Result<(), WalletError> {
+        let wallet = self.wallet;
+        let is_sale = is_for_invoice(&entry);
+        let past = if is_sale { wallet.past_of_invoice(&entry.memo)? } else { Past::Open };
+        // An earlier release may have archived these terms long after it had them.
+        if let Past::Completed(Completion::Payment(_)) = past
+            && let Some(terms) = wallet.attachment(&entry.memo)?
+        {
+            steps.extend(self.adoption(&terms)?);
         }
+        let was_unnamed = matches!(entry.kind, Kind::Sent { .. })
+            && wallet.attachment(&format!("{UNNAMED_PREFIX}{}", entry.key))?.is_some();
+        let name = was_unnamed.then(|| Step::Name(entry.clone()));
+        steps.push(Step::Record(entry, past));
+        steps.extend(name);
         Ok(())
     }
 
     /// Learns other copies' invoices and payments, whether or not anybody asks.
     async fn keep_reading(&self) -> Result<Infallible> {
         loop {
-            let (is_wanted, last_entry) =
-                (self.lacks_terms.notified(), self.wallet.last_sequence());
+            let last_unbilled = self.last_unbilled.get();
             let has_sale = self.has_sale.take();
-            self.read_log().await?;
-            // A copy whose watch has missed the note completes the invoice from the log. The reading has
-            // shown whether another has logged it already.
-            if has_sale {
+            // The reading shows whether another copy has logged those payments already.
+            if self.read_log().await? && last_unbilled > self.looked_up.get() {
+                match self.wallet.archive().await {
+                    Ok(()) | Err(WalletError::Unavailable) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            } else if has_sale {
+                // A copy whose watch has missed the note completes the invoice from the log.
                 self.wallet.hurry_archive();
             }
-            self.looked_up.set(last_entry);
+            self.looked_up.set(last_unbilled);
             self.has_read.notify_all();
             self.client.sleep(MIN_READING_GAP).await;
-            self.client.timeout(MAX_READING_GAP, is_wanted).await;
+            if self.last_unbilled.get() == last_unbilled {
+                self.client.timeout(MAX_READING_GAP, self.lacks_terms.notified()).await;
+            }
         }
     }
 

@@ -64,10 +64,10 @@ impl Shop {
 
     /// Waits until the books have the wallet's terms as it is now, and its payments up to `last_entry`.
     pub async fn has_copied(&self, last_entry: u64, patience: Duration) -> Result<bool, Failure> {
-        let last_attachment = self.wallet.ask(Wallet::attachments_made).await?;
+        let last_trade = self.wallet.ask(Wallet::trades_made).await?;
         let mut copied = self.copied.clone();
-        let level = copied
-            .wait_for(|it| it.last_entry >= last_entry && it.last_attachment >= last_attachment);
+        let level =
+            copied.wait_for(|it| it.last_entry >= last_entry && it.last_trade >= last_trade);
         Ok(matches!(tokio::time::timeout(patience, level).await, Ok(Ok(_))))
     }
 }

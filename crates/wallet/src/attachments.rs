@@ -7,16 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::short::{List, Text};
 use thistle_store::{StoreError, StoreExt, Table};
 
-use crate::books::{Books, missing};
+use crate::books::Books;
 use crate::log::Record;
+use crate::trade::Row;
 use crate::{Wallet, WalletError};
 
 /// Name to attachment.
 pub(crate) const ATTACHMENTS: Table = Table(30);
 /// The names that the log has given values. Only the fold writes it.
 const LOGGED_NAMES: Table = Table(78);
-/// Serial to name, for each time that a value came to be shown.
-const SHOWN: Table = Table(79);
 
 /// The most that a name and its value hold together.
 pub const MAX_ATTACHMENT_BYTES: usize = 1024;
@@ -53,8 +52,7 @@ impl Books {
 
     pub(crate) fn show(&mut self, attachment: &Attachment) {
         self.store.save(ATTACHMENTS, attachment.name.as_bytes(), attachment);
-        self.totals.attachments += 1;
-        self.store.save(SHOWN, &self.totals.attachments.to_be_bytes(), &attachment.name);
+        self.add_to_trade(&Row::Attachment(attachment.name.clone()));
     }
 }
 
@@ -80,32 +78,6 @@ impl Wallet {
         self.0.progress.notify_all();
         self.hurry_archive();
         Ok(true)
-    }
-
-    /// How many values have come to be shown. A crash may take back the last few, which then come again.
-    pub fn attachments_made(&self) -> u64 {
-        self.0.books.borrow().totals.attachments
-    }
-
-    /// Waits until that is more than `serial`.
-    pub async fn await_attachments(&self, serial: u64) -> Result<(), WalletError> {
-        self.until(|| Ok(self.attachments_made() > serial)).await
-    }
-
-    /// Up to `limit` of them after the first `serial`, each as it is now. A watch-only wallet's own comes
-    /// again if the log gives its name a value.
-    pub fn attachments_after(
-        &self,
-        serial: u64,
-        limit: usize,
-    ) -> Result<Vec<Attachment>, WalletError> {
-        self.read(|books| {
-            let names =
-                books.range::<String>(SHOWN, &serial.saturating_add(1).to_be_bytes(), limit)?;
-            let value =
-                |(_, name): (_, String)| books.attachment(&name)?.ok_or_else(|| missing("values"));
-            names.into_iter().map(value).collect()
-        })
     }
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.

@@ -1,4 +1,4 @@
-//! How far a reader with a store of its own has come through the history and the attachments.
+//! How far a reader with a store of its own has come through the history and the list of trade.
 //!
 //! Their numbers are each store's own, and either store may be rebuilt or come from a backup. So the reader
 //! leaves a bookmark in both, under a name that it draws for each run.
@@ -11,15 +11,15 @@ use crate::{Wallet, WalletError};
 
 const BOOKMARK: &[u8] = b"bookmark";
 
-/// A place in the history and the attachments, as one run of a reader saw them.
+/// A place in the history and the list of trade, as one run of a reader saw them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bookmark {
     /// Random, and new for each run.
     pub run: [u8; 16],
     /// An entry's sequence number.
     pub last_entry: u64,
-    /// An attachment's serial.
-    pub last_attachment: u64,
+    /// A serial in the list of trade.
+    pub last_trade: u64,
 }
 
 impl Bookmark {
@@ -29,11 +29,7 @@ impl Bookmark {
             return Self::default();
         }
         let last_entry = self.last_entry.min(other.last_entry);
-        Self {
-            last_entry,
-            last_attachment: self.last_attachment.min(other.last_attachment),
-            ..self
-        }
+        Self { last_entry, last_trade: self.last_trade.min(other.last_trade), ..self }
     }
 }
 
@@ -55,11 +51,8 @@ mod tests {
 
     #[test]
     fn two_stores_share_only_what_one_run_has_marked_in_both() {
-        let mark = |run, last_entry, last_attachment| Bookmark {
-            run: [run; 16],
-            last_entry,
-            last_attachment,
-        };
+        let mark =
+            |run, last_entry, last_trade| Bookmark { run: [run; 16], last_entry, last_trade };
         assert_eq!(mark(1, 5, 9).shared_with(mark(1, 7, 8)), mark(1, 5, 8));
         assert_eq!(mark(1, 5, 9).shared_with(mark(2, 5, 9)), Bookmark::default());
     }

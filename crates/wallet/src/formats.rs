@@ -226,7 +226,7 @@ fn the_store_keeps_its_layout() {
     books
         .record_received(Arrival::of(&coin(), "memo".into(), 14).posting(), &coin(), true)
         .unwrap();
-    books.log_income(&coin().input.key);
+    books.log_income(&coin().input.key, 14).unwrap();
     books.log_intent(&built);
     books.record_sent(&built, false).unwrap();
     books.save_receipt(&built.plan.orders[0], || built.receipt(0));
@@ -253,7 +253,7 @@ fn the_store_keeps_its_layout() {
         };
         disk.scan(Table(table), &[], &mut visit).unwrap();
     }
-    assert_eq!(digest(&rows), "784fa0893f37386f");
+    assert_eq!(digest(&rows), "19a700a96863d282");
 }
 
 #[test]

@@ -53,6 +53,7 @@ mod sync;
 mod telling;
 mod tending;
 mod terms;
+mod trade;
 mod transfer;
 mod wallet;
 
@@ -75,4 +76,5 @@ pub use proof::{PaymentProof, ProofError};
 pub use sync::SyncReport;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};
 pub use thistle_money::{PaymentUri, UriError};
+pub use trade::Trade;
 pub use wallet::{Config, Wallet};

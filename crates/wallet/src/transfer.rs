@@ -394,7 +394,7 @@ impl Wallet {
         self.change(|books| books.store.delete(OPEN, &id.0.0))?;
         // A burn does not undo what this copy saw saved before it.
         if is_burnt && !transfer.is_saved() {
-            self.write(|books| books.record_burnt(&transfer.built, self.unix_ms()))?;
+            self.write(|books| books.record_burnt(&transfer.built))?;
         } else {
             self.mark_saved(&transfer)?;
             let mut orders = 0..transfer.built.plan.orders.len();

@@ -71,7 +71,8 @@ impl Books {
         {
             return self.record_late_terms(invoice, takings.last_key);
         }
-        self.complete_if_paid(reference, past, now_unix_ms)
+        let made = Some(terms.created_unix_ms).filter(|date| *date > 0);
+        self.complete_if_paid(reference, past, made.unwrap_or(now_unix_ms))
     }
 
     /// The invoice, if it has had a payment, and no event has completed it.

@@ -8,8 +8,11 @@ use thistle_money::{Amount, OneTimeKey, TxId};
 use thistle_store::{StoreError, StoreExt, Table};
 
 use super::{Books, HEAD};
+use crate::INVOICE_PREFIX;
+use crate::history::{Direction, Posting};
 use crate::order::{Life, Stop};
 use crate::plan::{Built, Plan};
+use crate::trade::Row;
 
 /// The keys of coins that no further intent may name.
 const USED_COINS: Table = Table(70);
@@ -105,8 +108,18 @@ impl Books {
         Ok(self.store.get(BURNS, &transaction.0.0)?.is_some())
     }
 
-    pub fn log_income(&mut self, key: &OneTimeKey) {
+    /// A credited payment takes the date and the place that its first record gives it.
+    pub fn log_income(&mut self, key: &OneTimeKey, unix_ms: u64) -> Result<(), StoreError> {
+        if self.is_income_logged(key)? {
+            return Ok(());
+        }
         self.store.save(INCOMES, &key.0.0, &());
+        let Some(sequence) = self.sequence_of(Direction::In, key)? else { return Ok(()) };
+        let posting = self.posting(sequence)?;
+        if posting.memo.starts_with(INVOICE_PREFIX) {
+            self.add_to_trade(&Row::Sale(sequence));
+        }
+        if posting.unix_ms == unix_ms { Ok(()) } else { self.post(Posting { unix_ms, ..posting }) }
     }
 
     pub fn is_income_logged(&self, key: &OneTimeKey) -> Result<bool, StoreError> {

@@ -84,8 +84,8 @@ pub(crate) struct Totals {
     pub next_chore: u64,
     /// Counted addresses given out, beside the main one.
     pub fresh_addresses: u32,
-    /// The length of the list of attachments.
-    pub attachments: u64,
+    /// The length of the list in `trade.rs`.
+    pub trades: u64,
     pub restoring: bool,
     /// The books may lack an order: they may have been copied while an online wallet paid.
     pub was_online: bool,

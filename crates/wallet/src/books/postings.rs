@@ -120,8 +120,10 @@ impl Books {
     }
 
     /// Records a transaction that can never be completed, and all its inputs as lost.
-    pub fn record_burnt(&mut self, built: &Built, unix_ms: u64) -> Result<(), StoreError> {
+    pub fn record_burnt(&mut self, built: &Built) -> Result<(), StoreError> {
         self.set_fate(&built.id(), Fate::Burnt);
+        // Every copy has this date.
+        let unix_ms = built.plan.unix_ms;
         built.plan.inputs.iter().try_for_each(|input| self.record_lost(*input, unix_ms))
     }
 

@@ -6,9 +6,9 @@
 use std::rc::Rc;
 
 use thistle_log::Cursor;
-use thistle_money::{OneTimeKey, TxId};
+use thistle_money::TxId;
 
-use super::{Income, Intent, Record};
+use super::{Arrival, Income, Intent, Record};
 use crate::claim::{Claim, Collector};
 use crate::plan::{Built, Plan};
 use crate::transfer::Author;
@@ -95,16 +95,16 @@ impl Wallet {
     }
 
     pub(crate) fn fold_income(&self, income: &Income) -> Result<(), WalletError> {
-        let key = self.credit_income(income)?;
+        let arrival = self.credit_income(income)?;
+        let key = arrival.output.key;
         self.write(|books| books.forget_kept_note(&key))?;
         if income.may_be_old() && self.hidden_sales()? > 0 {
-            self.write(|books| books.log_collected(&income.arrival(self.view_keys()).posting()))?;
+            self.write(|books| books.log_collected(&arrival.posting()))?;
         }
-        self.change(|books| books.log_income(&key))
+        self.write(|books| books.log_income(&key, arrival.unix_ms))
     }
 
-    /// Returns the key that was paid.
-    pub(crate) fn credit_income(&self, income: &Income) -> Result<OneTimeKey, WalletError> {
+    pub(crate) fn credit_income(&self, income: &Income) -> Result<Arrival, WalletError> {
         let arrival = income.arrival(&self.0.keys.view);
         if !self.read(|books| books.is_credited(&arrival.output.key))? {
             let coin = income.coin(&arrival, &self.0.keys)?;
@@ -112,6 +112,6 @@ impl Wallet {
                 books.record_received(arrival.posting(), &coin, income.may_be_old())
             })?;
         }
-        Ok(arrival.output.key)
+        Ok(arrival)
     }
 }

@@ -150,10 +150,12 @@ impl Wallet {
     pub(super) fn fold_kept(&self, keepsake: Keepsake) -> Result<(), WalletError> {
         match keepsake {
             Keepsake::Received(posting) => self.write(|books| {
-                let key = posting.output.key;
-                books.log_income(&key);
-                books.index_kept_payment(posting.unix_ms, &posting);
-                if books.is_credited(&key)? { Ok(()) } else { books.post_income(posting) }
+                let (key, unix_ms) = (posting.output.key, posting.unix_ms);
+                books.index_kept_payment(unix_ms, &posting);
+                if !books.is_credited(&key)? {
+                    books.post_income(posting)?;
+                }
+                books.log_income(&key, unix_ms)
             }),
             Keepsake::Coin(coin) => self.write(|books| books.add_coin(&coin, true).map(drop)),
             Keepsake::Address(number) => self.change(|books| books.learn_address(number)),

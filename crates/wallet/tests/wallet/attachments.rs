@@ -27,9 +27,12 @@ fn two_copies_and_a_restore_agree_on_each_attachment() {
         .map(|(name, value)| Attachment { name: name.into(), value, is_archived: true });
     for holder in [&first, &second, &restored] {
         town.sync(holder);
-        let mut all = holder.wallet.attachments_after(0, 100).unwrap();
-        all.sort_by(|a, b| a.name.cmp(&b.name));
-        assert_eq!(all, expected);
+        let all = holder.wallet.trades_after(0, 100).unwrap();
+        assert_eq!(all, restored.wallet.trades_after(0, 100).unwrap());
+        assert_eq!(all.len(), expected.len());
+        assert!(
+            expected.iter().all(|it| all.contains(&thistle_wallet::Trade::Attachment(it.clone())))
+        );
     }
 }
 

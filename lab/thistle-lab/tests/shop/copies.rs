@@ -22,7 +22,7 @@ fn dated_by_id(market: &Market, api: &Api, count: u64) -> Events {
     market.events(api, count).into_iter().map(unnumbered).collect()
 }
 
-/// The same without the dates, which are each copy's own.
+/// The same without the dates, for copies that each hear of a payment before the log has it.
 fn by_id(market: &Market, api: &Api, count: u64) -> Events {
     let mut events = dated_by_id(market, api, count);
     events.values_mut().for_each(|event| assert!(event["unix_ms"].take().is_u64()));
@@ -69,16 +69,6 @@ fn a_copy_that_nobody_asks_completes_an_invoice_that_follows_its_payment() {
 
 #[test]
 fn rebuilt_books_and_a_restore_give_the_events_that_were_given_before() {
-    compare_rebuilt_events(bare_by_id);
-}
-
-#[test]
-#[should_panic(expected = "rebuilt events differ")] // Known bug: one-event-has-two-bodies
-fn they_give_them_with_the_same_dates_and_invoices() {
-    compare_rebuilt_events(dated_by_id);
-}
-
-fn compare_rebuilt_events(by_id: fn(&Market, &Api, u64) -> Events) {
     let mut market = Market::open(None);
     let (to, till) = (address(&market.shop), &market.shop.full);
     market.pay("early", &to, 7, "invoice:a");
@@ -86,16 +76,45 @@ fn compare_rebuilt_events(by_id: fn(&Market, &Api, u64) -> Events) {
     bill(till, "a", 7);
     bill(till, "b", 7);
     market.pay("in time", &to, 7, "invoice:b");
-    let events = by_id(&market, till, 4);
-    assert_eq!(completions(&events), 2);
+    market.pay("early part", &to, 3, "invoice:c");
+    market.events(till, 5);
+    bill(till, "c", 7);
+    market.pay("the rest", &to, 4, "invoice:c");
+    market.pay("too much", &to, 1, "invoice:c");
+    let events = dated_by_id(&market, till, 9);
+    assert_eq!(completions(&events), 3);
     let books = market.shop_folder().join("shop/books");
     market.reopen_shop(None, |_| std::fs::remove_dir_all(&books).unwrap());
     for copy in [&market.shop, &market.restore_shop("from the words")] {
-        market.await_balance(copy, 14);
+        market.await_balance(copy, 22);
         market
             .wait_until("it has all", || copy.full.get("/v1/status").unwrap()["complete"] == true);
-        assert_eq!(by_id(&market, &copy.full, 4), events, "rebuilt events differ");
+        assert_eq!(dated_by_id(&market, &copy.full, 9), events, "rebuilt events differ");
     }
+}
+
+#[test]
+fn two_servers_that_heard_of_parts_at_once_rebuild_the_same_events() {
+    const PARTS: u64 = 8;
+    let mut market = Market::open(None);
+    let (to, second) = (address(&market.shop), market.restore_shop("second"));
+    bill(&second.full, "a", PARTS);
+    thread::scope(|scope| {
+        for part in 0..PARTS {
+            let (market, to) = (&market, &to);
+            scope.spawn(move || market.pay(&part.to_string(), to, 1, "invoice:a"));
+        }
+    });
+    market.events(&market.shop.full, PARTS + 1);
+    let events = dated_by_id(&market, &second.full, PARTS + 1);
+    // This logs the parts, unless the other server has.
+    bill(&second.full, "b", 1);
+    bill(&market.shop.full, "b", 1);
+    let books = market.shop_folder().join("shop/books");
+    market.reopen_shop(None, |_| std::fs::remove_dir_all(&books).unwrap());
+    let rebuilt = dated_by_id(&market, &market.shop.full, PARTS + 1);
+    assert!(rebuilt.keys().eq(events.keys()));
+    assert_eq!(dated_by_id(&market, &market.restore_shop("third").full, PARTS + 1), rebuilt);
 }
 
 #[test]
