@@ -21,6 +21,7 @@ and `wrong-owner-blamed-on-disk`.
 | `woken-server-misdates-payments` | The same | The same, with three events: right | `a_wallet_that_stays_open_dates_each_payment_by_the_clock_of_that_moment` |
 | `cancel-pays-its-own-order` | A kill at an fsync that leaves coins pending in the folder, for a proposal that no node has. None does now | A kill at each of the send's 4 fsyncs, and a cancel from the folder or from a backup. Both win after the first 2, and both are truly too late after the others | `a_cancel_ends_a_stored_proposal_that_no_member_has`, `a_cancel_stops_a_proposal_that_is_being_repeated` |
 | `send-all-id-after-lost-disk` | A payment that is made before its archive page. The log has the payee first | A kill at each fsync, a restore and a repeat, with and without new income. Each paid once, with its address, memo and proof | `send_all_with_an_id_is_a_repeat_at_a_copy_that_finds_no_record_of_it` |
+| `balance-complete-with-parked-note` and `wrong-clock-hides-a-payment`, since [the payer's settle](settled-by-the-payer.md) | A note that is posted before its spend. None is now | Not run again | `old_wallets/unpaid_notes.rs` |
 
 `takeover-taken-back-pays-twice`, whose set-up [had failed before](payouts-in-the-log.md#checks), was right.
 

@@ -46,3 +46,10 @@ Other tests now post their note after its spend, lose `Settle` where they lost `
 
 The counts of 0.4.0 cannot be met. The log's `Prepare` and two heads take 49 requests, and the spend, the settle and the note 21.
 A command still exits 2 round trips after its receipt, where 0.4.0 took 1: one for `Ended`, and one for the head that says that it rests. Sending both as one head was not built. A `sync` takes 5, where 0.4.0 took 6.
+
+## Checked
+
+An independent tester (a model) compared the first five rows with the settle's design. Each follows from it. The first three need a payer that has signed twice, and the fourth and fifth a stalled parent.
+None lets a wallet deny a payment that an honest payer has reported.
+
+The watch-only page's test had come to fake its pending money in the browser, so no test had the API report any. It now has real pending change, left by a copy that died.

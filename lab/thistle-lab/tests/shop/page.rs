@@ -1,11 +1,16 @@
 //! The page, as a person uses it.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
+use futures_util::future::select;
 use serde_json::json;
 use thistle_bench::{Api, Served};
+use thistle_client::yield_now;
 use thistle_history::FaultKind;
+use thistle_money::Amount;
+use thistle_wallet::Payment;
 
 use crate::browser::Browser;
 use crate::market::{FORTUNE, Market, address};
@@ -253,14 +258,20 @@ fn a_watch_only_wallet_shows_final_money_calls_pending_money_incoming_and_offers
     let browser = Browser::open(&market);
     browser.unlock(&watcher.full);
     browser.await_text("#balance", "3 tokens");
-    // Only a stall or an earlier release leaves money pending, so the answer is altered on its way.
-    browser.evaluate(
-        "void (window.fetch = ((real) => async (url, options) => {
-            const text = await (await real(url, options)).text();
-            return new Response(text.replace('\"pending\":0', '\"pending\":3000000'));
-        })(window.fetch.bind(window)))",
-    );
-    browser.await_text("#balance-note", "3 more is on its way in, and not final yet");
+    // A copy with the seed dies as soon as the log has its payment, so the change stays pending.
+    let customer = address(&market.customer).as_str().unwrap().parse().unwrap();
+    market.run_copy(1, async |wallet| {
+        wallet.sync().await.unwrap();
+        let sending = pin!(wallet.send(Payment::to(customer, Amount(1_000_000))));
+        let logged = pin!(async {
+            while !wallet.payers().unwrap().is_empty() {
+                yield_now().await;
+            }
+        });
+        select(sending, logged).await;
+    });
+    browser.await_text("#balance-note", "2 more is on its way in, and not final yet");
+    assert_eq!(browser.text("#spendable"), "0");
     assert_eq!(browser.text("#send"), "");
 }
 
