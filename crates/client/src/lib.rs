@@ -26,6 +26,7 @@ mod links;
 mod listing;
 mod lookup;
 mod mailbox;
+pub mod names;
 mod path;
 mod queues;
 mod read;

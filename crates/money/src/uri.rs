@@ -12,6 +12,7 @@ use thistle_crypto::hash;
 use crate::{AddressError, Amount, AmountError, MAX_MEMO_BYTES, NetworkId, WalletAddress};
 
 const SCHEME: &str = "thistle";
+const OWN_FIELDS: [&str; 4] = ["check", "amount", "memo", "req-expires"];
 /// Fields that other payment links have, and that say nothing about what to pay.
 const IGNORED_FIELDS: [&str; 2] = ["label", "message"];
 
@@ -82,10 +83,16 @@ impl FromStr for PaymentUri {
         let (mut amount, mut memo, mut expires, mut check) = (None, None, None, None);
         for field in query.into_iter().flat_map(|query| query.split('&')) {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
-            let refusal = || UriError::Field(name.to_owned());
+            // What a cut leaves of a field is no reason of its own.
+            let is_checked = check.is_some() || "check".starts_with(name);
+            let is_cut = is_checked && OWN_FIELDS.iter().any(|own| own.starts_with(name));
+            let blame = |error| if is_cut { UriError::Altered } else { error };
+            let refusal = || blame(UriError::Field(name.to_owned()));
             let value = || decode(value).ok_or_else(refusal);
             let is_refused = match name {
-                "amount" => amount.replace(value()?.parse()?).is_some(),
+                "amount" => amount
+                    .replace(value()?.parse().map_err(UriError::Amount).map_err(blame)?)
+                    .is_some(),
                 "memo" => memo.replace(value()?).is_some(),
                 "req-expires" => {
                     expires.replace(value()?.parse().map_err(|_| refusal())?).is_some()
@@ -248,7 +255,7 @@ mod tests {
         let uri = PaymentUri { expires: Some(1_800_000_000), ..request("50%25 of 1017") };
         let text = uri.to_string();
         for end in text.find('?').unwrap() + 1..text.len() {
-            assert!(PaymentUri::parse(&text[..end], NETWORK).is_err(), "{}", &text[..end]);
+            assert_eq!(PaymentUri::parse(&text[..end], NETWORK), Err(UriError::Altered), "{end}");
         }
         assert_eq!(
             PaymentUri::parse(&format!("{}.", request("a")), NETWORK),

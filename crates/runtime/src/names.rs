@@ -1,31 +1,14 @@
-//! Turning named seeds into nodes.
-//!
-//! The resolver only says where to ask. The transport opens no answer but that of the seed's key, so
-//! a false address is no worse than a silent one.
+//! [Named seeds](names), with a resolver that blocks.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    net::{SocketAddr, ToSocketAddrs},
-    pin::pin,
-    thread,
-    time::Duration,
-};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::{io, thread};
 
 use futures_channel::oneshot;
-use futures_util::{
-    Stream, StreamExt,
-    future::{Either, select},
-    stream::FuturesUnordered,
-};
+use futures_util::Stream;
 use thistle_client::Client;
-use thistle_protocol::{Family, HostName, NamedSeed, Network, Peer, Reply, Request};
-
-/// How many addresses of one name are tried.
-pub(crate) const MOST_ADDRESSES: usize = 4;
-/// The least time between two rounds of questions to the resolver. A name's addresses share all of it,
-/// so that a silent seed is being asked whenever it comes back.
-pub const INTERVAL: Duration = Duration::from_secs(5);
+use thistle_client::names::{self, Lookup};
+pub use thistle_client::names::{INTERVAL, MOST_ADDRESSES, NameError, usable};
+use thistle_protocol::{HostName, NamedSeed, Network, Peer};
 
 /// Gives the addresses of a name. It may block.
 pub type Resolver = fn(&HostName) -> io::Result<Vec<SocketAddr>>;
@@ -35,101 +18,36 @@ pub fn system(name: &HostName) -> io::Result<Vec<SocketAddr>> {
     Ok((name.host.as_str(), name.port).to_socket_addrs()?.collect())
 }
 
-/// Those of a name's `addresses` that are tried in a network of `family`.
-pub fn usable(addresses: Vec<SocketAddr>, family: Family) -> impl Iterator<Item = SocketAddr> {
-    let usable = addresses.into_iter().filter(move |address| Family::of(*address) == family);
-    usable.take(MOST_ADDRESSES).map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()))
-}
-
-/// Why a named seed introduced no node.
-#[derive(Debug, thiserror::Error)]
-pub enum NameError {
-    /// The resolver failed.
-    #[error("the name does not resolve: {0}")]
-    Unresolved(#[from] io::Error),
-    /// It has only addresses that this network cannot use.
-    #[error("the name has no {0} address")]
-    Family(Family),
-    /// Its node is down, or another one has the address.
-    #[error("nobody at {0} answers with the seed's key")]
-    Silent(SocketAddr),
-}
-
-async fn introduce(
-    client: &Client,
-    seed: &NamedSeed,
-    family: Family,
-    resolver: Resolver,
-) -> Result<Peer, NameError> {
-    // Where UDP is blocked the resolver may be too, so a gateway says where the names lead.
-    let mut addresses = client.seed_addresses(&seed.key);
-    if addresses.is_empty() {
-        let ((sender, resolved), name) = (oneshot::channel(), seed.address.clone());
+fn on_a_thread(resolver: Resolver) -> impl Lookup {
+    async move |name: HostName| {
+        let (sender, resolved) = oneshot::channel();
         thread::Builder::new()
             .name("resolver".into())
             .spawn(move || sender.send(resolver(&name)))?;
-        addresses = resolved.await.map_err(io::Error::other)??;
+        resolved.await.map_err(io::Error::other)?
     }
-    let usable = Vec::from_iter(usable(addresses, family));
-    let client = client.with_patience(INTERVAL / usable.len().max(1) as u32);
-    let mut error = NameError::Family(family);
-    // One after the other, since the transport keeps one address for a key.
-    for address in usable {
-        let peer = Peer { key: seed.key, address };
-        match client.call(peer, Request::Introduce).await {
-            Ok(Reply::Introduced { other, .. }) => return Ok(other.unwrap_or(peer)),
-            _ => error = NameError::Silent(address),
-        }
-    }
-    Err(error)
 }
 
-/// What each named seed of `file` says, as the answers come.
+/// See [`names::introductions`].
 pub fn introductions<'a>(
     client: &Client,
     file: &'a Network,
     resolver: Resolver,
 ) -> impl Stream<Item = (&'a NamedSeed, Result<Peer, NameError>)> + Unpin + use<'a> {
-    let ask = |seed| {
-        let client = client.clone();
-        async move { (seed, introduce(&client, seed, file.family(), resolver).await) }
-    };
-    file.named_seeds().iter().map(ask).collect::<FuturesUnordered<_>>()
+    names::introductions(client, file, on_a_thread(resolver))
 }
 
-/// Gives `take` the [group that the named seeds make](Network::named_group), each time that it grows.
+/// See [`names::resolve`].
 pub async fn resolve(
     client: &Client,
     file: &Network,
     resolver: Resolver,
-    mut take: impl FnMut(Vec<Peer>),
+    take: impl FnMut(Vec<Peer>),
 ) {
-    let (mut answers, mut nodes) = (introductions(client, file, resolver), BTreeMap::new());
-    while let Some((seed, answer)) = answers.next().await {
-        match answer {
-            Ok(node) => {
-                nodes.insert(seed.key, node);
-                take(file.named_group(nodes.values().copied()));
-            }
-            Err(error) => tracing::info!(seed = %seed.address, %error, "a named seed is of no use"),
-        }
-    }
+    names::resolve(client, file, on_a_thread(resolver), take).await;
 }
 
-/// Resolves the named seeds whenever `client` needs them, and never while a known group answers.
+/// See [`names::follow`].
 pub async fn follow(client: Client, resolver: Resolver) {
-    loop {
-        client.needs_seeds().await;
-        let (file, start) = (client.network_file(), client.now());
-        let take = |group: Vec<Peer>| {
-            if client.network_file() == file {
-                client.set_named_group(&group);
-            }
-        };
-        let round = || async {
-            resolve(&client, &file, resolver, take).await;
-            client.sleep_until(start + INTERVAL).await;
-        };
-        while let Either::Right(_) = select(pin!(round()), client.path_changed()).await {}
-    }
+    names::follow(client, on_a_thread(resolver)).await;
 }

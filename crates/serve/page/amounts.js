@@ -18,7 +18,7 @@ export function toUnits(typed) {
   if (/^[1-9]\d{0,2},\d{3}$/.test(text)) {
     throw new Error(`${text} can be read in two ways. Write ${text.replace(",", "")} or ${text}0.`);
   }
-  const parts = /^(\d+)(?:[.,](\d{1,6}))?$/.exec(text);
+  const parts = /^(?=[.,]?\d)(\d*)(?:[.,](\d{0,6}))?$/.exec(text);
   if (!parts) throw new Error("Write an amount like 12.5, with at most 6 decimals and no grouping.");
   const units = BigInt(parts[1]) * UNITS_PER_TOKEN + BigInt((parts[2] ?? "").padEnd(6, "0"));
   if (units > MOST_UNITS) throw new Error("That is more money than can exist.");

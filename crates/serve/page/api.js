@@ -1,8 +1,9 @@
-// The public API, which is all that the page uses.
+// The public API, which is all that the page uses, whether a server or a Worker answers it.
 
 /**
  * What the page reads of the API's answers, by path.
- * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean, run: string, last_event: number, complete: boolean }} Status
+ * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean }} Wallet
+ * @typedef {Wallet & { run: string, last_event: number, complete: boolean, trouble?: string | null }} Status
  * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "named" | "lost", key: string, payment_id?: string | null, completes_invoice?: boolean }} WalletEvent
@@ -25,6 +26,21 @@
 /** @typedef {{ id: string, after_refusal?: string }} Follower A request, and the refusal that it follows. */
 /** @typedef {Error & { code?: string, refusal?: string }} Failure It has a code only if the wallet itself answered. */
 
+/**
+ * @typedef {{ isOk: boolean, json: string }} Answer
+ * @typedef {object} Host Where the wallet runs.
+ * @property {(path: string, body: string | undefined, signal: AbortSignal) => Promise<Answer>} call
+ * @property {Storage} memory Keeps the payment and the cancels whose outcomes are unknown.
+ * @property {number} quietS How long to wait for an event before looking again, while all is well.
+ * @property {string} ifClosed What closing the page does to a payment that waits.
+ */
+
+/** @type {Host} */
+export let host;
+
+/** @param {Host} chosen */
+export const setHost = (chosen) => void (host = chosen);
+
 const AMOUNT_FIELDS = new Set(["amount", "spendable", "pending", "frozen"]);
 // A server that is frozen, or a path that drops packets, never closes the connection.
 const QUESTION_MS = 10_000;
@@ -33,11 +49,27 @@ const ORDER_MS = 35_000;
 /** @type {(key: string, value: number | null, context?: { source?: string }) => bigint | number | null} */
 const exact = (key, value, context) => (AMOUNT_FIELDS.has(key) && value !== null ? BigInt(context?.source ?? value) : value);
 
+/**
+ * The API speaks to programs, of ids and fields. The form has neither.
+ * @type {[RegExp, string][]}
+ */
+const REWORDINGS = [
+  [/\. To ask again.*/, ""],
+  [/^this id was cancelled.*/, "this payment was cancelled or refused. Nothing was paid"],
+  [/^this id already paid.*/, "this was paid before, with other details. Nothing more was paid"],
+  [/ in `to`/, ""],
+  [/^a memo is at most \d+ bytes/, "the memo is too long"],
+  [/`|\.$/g, ""],
+];
+
 /** @param {string} message One of the wallet's. */
-export const sentence = (message) => `${message[0].toUpperCase()}${message.slice(1)}.`;
+export function sentence(message) {
+  const text = REWORDINGS.reduce((text, [pattern, words]) => text.replace(pattern, words), message);
+  return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+}
 
 /**
- * Forgets the token and everything on the screen.
+ * Forgets the token or the keys, and everything on the screen.
  * @param {string} reason What the unlock form then says.
  */
 export function lock(reason = "") {
@@ -46,26 +78,29 @@ export function lock(reason = "") {
   location.reload();
 }
 
+/** @returns {string} */
+export function takeLockReason() {
+  const reason = sessionStorage.lockReason ?? "";
+  delete sessionStorage.lockReason;
+  return reason;
+}
+
 /**
  * @param {string} path
  * @param {string} [body] Makes it a POST.
  */
-async function call(path, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.token}`, "Content-Type": "application/json" };
-  const signal = AbortSignal.timeout(body ? ORDER_MS : QUESTION_MS);
-  let response, result;
+export async function call(path, body) {
+  let answer, result;
   try {
-    response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal });
-    result = JSON.parse(await response.text(), exact);
+    answer = await host.call(path, body, AbortSignal.timeout(body ? ORDER_MS : QUESTION_MS));
+    result = JSON.parse(answer.json, exact);
   } catch {
     // A proxy's own error page ends up here too.
   }
-  if (response?.ok && result) return result;
+  if (answer?.isOk && result) return result;
   // A request that went astray says nothing about money.
   if (typeof result?.code !== "string" || !result.message || result.code === "no_such_path") throw new Error("The wallet cannot be reached.");
-  // What follows in a refusal is advice for programs.
-  const [message] = result.message.split(". To ask again");
-  throw Object.assign(new Error(sentence(message)), { code: result.code, refusal: result.refusal });
+  throw Object.assign(new Error(sentence(result.message)), { code: result.code, refusal: result.refusal });
 }
 
 /**

@@ -1,7 +1,7 @@
 // Cancels, which the tab keeps and repeats until the wallet has them. A reload does not lose one.
 
 import { toTokens } from "./amounts.js";
-import { cancelPayment, ends } from "./api.js";
+import { cancelPayment, ends, host } from "./api.js";
 import { failure, say } from "./elements.js";
 
 /** @typedef {import("./api.js").Follower & { units: string }} Cancel */
@@ -25,7 +25,7 @@ export const isCancelling = (id) => kept.has(id);
 /** @param {(id: string, isPaid: boolean) => void} listener */
 export const onCancelOutcome = (listener) => listeners.push(listener);
 
-const save = () => sessionStorage.setItem(storageKey, JSON.stringify([...kept.values()]));
+const save = () => host.memory.setItem(storageKey, JSON.stringify([...kept.values()]));
 
 /** @param {Cancel} asked */
 function drop(asked) {
@@ -100,5 +100,5 @@ export function followCancels({ orders, count, refused }) {
 /** @param {string} address The wallet that is unlocked. Cancels for any other wait for that one. */
 export function resumeCancels(address) {
   storageKey = `cancels/${address}`;
-  JSON.parse(sessionStorage.getItem(storageKey) ?? "[]").forEach(deliver);
+  JSON.parse(host.memory.getItem(storageKey) ?? "[]").forEach(deliver);
 }

@@ -3,12 +3,13 @@
 /**
  * @typedef {"connection" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note"} MessageId
  * @typedef {"unlock" | "receive" | "send" | "find"} FormId
- * @typedef {Record<MessageId | "wallet" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history", HTMLElement>
+ * @typedef {Record<MessageId | "wallet" | "jumps" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history", HTMLElement>
  *   & Record<FormId, HTMLFormElement>
  *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search", HTMLInputElement>
  *   & Record<"request" | "to", HTMLTextAreaElement>
  *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older", HTMLButtonElement>
- *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }} Elements
+ *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }
+ *   & import("./browser/elements.js").Elements} Elements
  */
 
 /**
@@ -26,7 +27,7 @@ export const make = (tag, className, textContent = "") =>
   Object.assign(document.createElement(tag), { className, textContent });
 
 /**
- * @param {MessageId} id
+ * @param {keyof Elements} id
  * @param {string} text
  * @param {"error" | "hint" | "done"} style
  */
@@ -37,7 +38,7 @@ export function say(id, text, style = "error") {
 }
 
 /**
- * @param {FormId} id
+ * @param {keyof Elements} id
  * @param {() => unknown} action
  */
 export function onSubmit(id, action) {

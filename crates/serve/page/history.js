@@ -69,8 +69,8 @@ async function load(target, after, before) {
   return { rows, next: before };
 }
 
-function showNote() {
-  const isEmpty = !element("history").childElementCount;
+export function showNote() {
+  const isEmpty = !element("history").childElementCount && !(view.search && element("refused").childElementCount);
   let note = "";
   if (!view.isLoaded) note = "Loading…";
   else if (!isComplete) note = "Not up to date: payments may be missing from this list.";

@@ -4,7 +4,7 @@ import { toTokens } from "./amounts.js";
 import { ends, findPayment, get, sentence } from "./api.js";
 import { cancel, onCancelOutcome } from "./cancels.js";
 import { element, failure, make } from "./elements.js";
-import { row } from "./history.js";
+import { row, showNote } from "./history.js";
 
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
 /** @typedef {import("./api.js").Follower} Follower */
@@ -12,6 +12,11 @@ import { row } from "./history.js";
 /** @type {Lists} */
 let lists = { orders: [], count: 0, refused: [] };
 let shown = "";
+/**
+ * The refused orders that the search finds, by id. Null if nothing is searched for.
+ * @type {string[] | null}
+ */
+let foundIds = null;
 /**
  * The ids that the wallet lists as under way, though the history has them as sent.
  * @type {Set<string>}
@@ -48,7 +53,8 @@ const dismissed = () => JSON.parse(localStorage.dismissed ?? "[]");
  */
 function withButton(details, note, label, action) {
   const [item, footer, button] = [make("div", "order"), make("p", "hint", note), make("button", "quiet", label)];
-  button.addEventListener("click", action);
+  // By the second click of two, another row may have moved under the pointer.
+  button.addEventListener("click", ({ detail }) => detail < 2 && action());
   footer.append(button);
   item.append(details, footer);
   return item;
@@ -103,12 +109,18 @@ export function followOrder(order) {
 /** @param {string} id */
 export const isSent = (id) => sent.has(id);
 
+async function searchRefused() {
+  const search = element("search").value.trim();
+  const found = search ? (await get("payments", { search })).refused.map(({ id }) => id) : null;
+  if (search === element("search").value.trim()) foundIds = found;
+}
+
 /**
  * The wallet's lists, without the orders that have paid. One stays open while it has more to do, as after a crash.
  * @returns {Promise<Lists>}
  */
 export async function getOrders() {
-  const all = await get("payments");
+  const [all] = await Promise.all([get("payments"), searchRefused()]);
   const { events } = all.orders.length ? await get("history") : { events: [] };
   const ids = all.orders.map(({ id }) => id);
   sent = new Set(ids.filter((id) => sent.has(id) || events.some((it) => it.type === "sent" && it.payment_id === id)));
@@ -138,15 +150,24 @@ export function showOrders(current) {
   lists = current;
   const [{ orders, count }, gone] = [lists, dismissed()];
   const lostIds = [...lost.keys()].map(({ id }) => id);
-  const refused = lists.refused.filter((order) => !gone.includes(markOf(order)) && !lostIds.includes(order.id));
+  const refused = lists.refused.filter((order) => !gone.includes(markOf(order)) && !lostIds.includes(order.id) && (foundIds?.includes(order.id) ?? true));
+  // What may still be paid is shown in any search.
+  const lostRows = [...lost].filter(([, isClosed]) => !isClosed || !foundIds);
   const listed = [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]));
-  const summary = JSON.stringify([count, listed, [...lost].map(([{ id }, isClosed]) => [id, isClosed])]);
+  const summary = JSON.stringify([count, listed, lostRows.map(([{ id }, isClosed]) => [id, isClosed])]);
   if (summary === shown) return;
   shown = summary;
   element("orders").replaceChildren(...orders.map(waitingRow));
   if (count > orders.length) element("orders").append(make("p", "hint", `${count - orders.length} more are waiting.`));
-  element("refused").replaceChildren(...[...lost].map(lostRow), ...refused.map(refusedRow));
+  element("refused").replaceChildren(...lostRows.map(lostRow), ...refused.map(refusedRow));
+  showNote();
 }
+
+element("search").addEventListener("input", async () => {
+  // The history says so if the wallet cannot be reached.
+  await searchRefused().catch(failure);
+  showOrders(lists);
+});
 
 onCancelOutcome((id, isPaid) => {
   const order = followed.get(id);

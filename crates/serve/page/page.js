@@ -1,24 +1,24 @@
-// Unlocking, the balance, and the loop that keeps the page current.
+// The balance, and the loop that keeps the page current.
 
 import { toTokens } from "./amounts.js";
-import { get, lock } from "./api.js";
+import { get, host, lock, sentence } from "./api.js";
 import { followCancels, resumeCancels } from "./cancels.js";
-import { element, failure, onSubmit, say } from "./elements.js";
+import { element, failure, say } from "./elements.js";
 import { showHistory } from "./history.js";
 import { findLostOrders, getOrders, showOrders } from "./orders.js";
 import { showRequest } from "./receive.js";
 import { followAttempt, startSending } from "./send.js";
 
-/** @typedef {import("./api.js").Status} Status */
+/** @typedef {import("./api.js").Wallet} Wallet */
 
-const RETRY_MS = 2000;
-const NOT_CURRENT = "Not up to date: the network is not answering, or the wallet is still catching up.";
+export const RETRY_MS = 2000;
+const NOT_CURRENT = "the network is not answering, or the wallet is still catching up";
 
 /** @type {import("./api.js").Balance | null} */
 let balance = null;
 
 /**
- * @param {Status} status
+ * @param {Wallet} status
  * @param {boolean} isCurrent
  */
 function showBalance({ watch_only }, isCurrent) {
@@ -35,7 +35,7 @@ function showBalance({ watch_only }, isCurrent) {
   element("balance-note").textContent = notes.filter(Boolean).join(" ");
 }
 
-/** @param {Status} status */
+/** @param {Wallet} status */
 async function refreshBalance(status) {
   balance = await get("balance");
   showBalance(status, balance.complete);
@@ -50,19 +50,19 @@ async function refreshOrders() {
   await Promise.all([followAttempt(underWay), findLostOrders(underWay)]);
 }
 
-/** @param {Status} unlocked */
+/** @param {Wallet} unlocked */
 async function refreshStatus(unlocked) {
   const status = await get("status");
   if (status.address !== unlocked.address || status.access !== unlocked.access) {
     throw Object.assign(new Error("Another wallet answers."), { code: "unauthorized" });
   }
-  say("connection", status.complete ? "" : NOT_CURRENT);
+  say("connection", status.complete ? "" : sentence(`not up to date: ${status.trouble ?? NOT_CURRENT}`));
   await showHistory(status);
   if (!element("request").value) await showRequest();
   return status;
 }
 
-/** @param {Status} unlocked */
+/** @param {Wallet} unlocked */
 async function follow(unlocked) {
   for (;;) {
     // All parts end before the next round, so that no late answer passes for a current one.
@@ -71,8 +71,8 @@ async function follow(unlocked) {
     await Promise.allSettled([status, ...parts]);
     try {
       await Promise.all(parts);
-      // The balance also changes without an event, as change comes back, so the wait is short.
-      await get("events", { after: (await status).last_event, limit: 1, wait: 1 });
+      const { last_event, complete } = await status;
+      await get("events", { after: last_event, limit: 1, wait: complete && balance?.complete ? host.quietS : 1 });
     } catch (error) {
       const { code, message } = failure(error);
       if (code === "unauthorized") return lock("The token was replaced, or another wallet is served here now.");
@@ -84,31 +84,16 @@ async function follow(unlocked) {
   }
 }
 
-async function unlock() {
-  let status;
-  try {
-    status = await get("status");
-  } catch (error) {
-    const { code, message } = failure(error);
-    return say("unlock-result", code === "unauthorized" ? "That is not one of this wallet's tokens." : message);
-  }
-  if (element("unlock").hidden) return;
-  element("unlock").reset();
-  element("unlock").hidden = true;
+/** @param {Wallet} wallet It has been unlocked. */
+export function showWallet(wallet) {
+  say("connection", "");
   element("lock").hidden = element("wallet").hidden = false;
-  element("balance").hidden = status.access !== "full";
-  element("send").hidden = status.access !== "full" || status.watch_only;
-  if (status.access === "full") resumeCancels(status.address);
-  if (!element("send").hidden) startSending(status.address);
+  element("balance").hidden = wallet.access !== "full";
+  element("send").hidden = element("jumps").hidden = wallet.access !== "full" || wallet.watch_only;
+  if (wallet.access === "full") resumeCancels(wallet.address);
+  if (!element("send").hidden) startSending(wallet.address);
   showRequest();
-  follow(status);
+  follow(wallet);
 }
 
-onSubmit("unlock", () => {
-  sessionStorage.token = element("token").value.trim();
-  unlock();
-});
 element("lock").addEventListener("click", () => lock());
-say("unlock-result", sessionStorage.lockReason ?? "");
-delete sessionStorage.lockReason;
-if (sessionStorage.token) unlock();

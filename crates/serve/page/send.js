@@ -4,7 +4,7 @@
 // tell its outcome, and to repeat it under the same id while nobody knows whether it arrived.
 
 import { toTokens, toUnits } from "./amounts.js";
-import { ends, findPayment, get, mintId, pay, sentence } from "./api.js";
+import { ends, findPayment, get, host, mintId, pay, sentence } from "./api.js";
 import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { followOrder, isSent } from "./orders.js";
@@ -20,7 +20,7 @@ const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_fund
 const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
 const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
-const WAITING = "The wallet has this payment, and sends it as soon as it can. You can close this page.";
+const WAITING = "The wallet has this payment, and sends it as soon as it can.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
 const CANCELLING = "This payment is to be cancelled. Until the wallet confirms that, it may still go through. Keep this page open.";
 
@@ -36,6 +36,8 @@ let isFilledFromRequest = false;
 let lastRefused = { id: "", refusal: "" };
 /** The order for whose sake the payment in the form was held back. */
 let twinId = "";
+/** The request in the form, if it has been said to be paid already. */
+let paidId = "";
 
 function showControls() {
   const isOpen = Boolean(attempt) && !isHandedOver;
@@ -49,8 +51,8 @@ function showControls() {
 /** @param {Attempt | null} next */
 function remember(next) {
   [attempt, isHandedOver] = [next, false];
-  if (next) sessionStorage.attempt = JSON.stringify(next);
-  else delete sessionStorage.attempt;
+  if (next) host.memory.attempt = JSON.stringify(next);
+  else delete host.memory.attempt;
 }
 
 function clearForm() {
@@ -96,6 +98,12 @@ function askAboutTwin(orders) {
   element("twice").hidden = false;
 }
 
+/** On a phone the result may be just off the screen. Whoever has scrolled elsewhere is left there. */
+function showResultIfNear() {
+  const { top, bottom } = element("pay").getBoundingClientRect();
+  if (bottom > 0 && top < innerHeight) element(element("twice").hidden ? "send-result" : "twice").scrollIntoView({ block: "nearest" });
+}
+
 /** @param {() => Promise<unknown>} work */
 async function whileBusy(work) {
   isBusy = element("twice").hidden = true;
@@ -107,15 +115,20 @@ async function whileBusy(work) {
   }
   isBusy = false;
   showControls();
+  showResultIfNear();
 }
 
-async function fillFromRequest() {
+/** @param {Event} event */
+async function fillFromRequest(event) {
   if (isFilledFromRequest) element("amount").value = element("memo").value = "";
   isFilledFromRequest = false;
   const text = element("to").value;
-  // Send says what is wrong with a text, once it is whole.
-  const request = text.includes("?") ? await get("request", { text }).catch(() => null) : null;
+  const isPasted = event instanceof InputEvent && event.inputType === "insertFromPaste";
+  const request = text.includes("?") || isPasted ? await get("request", { text }).catch(failure) : null;
   if (!request || text !== element("to").value || element("payment").disabled) return;
+  // What is being typed is not whole yet, so only Send says what is wrong with that.
+  if (request instanceof Error) return isPasted && request.code === "invalid" && say("send-result", request.message);
+  if (!text.includes("?")) return;
   element("amount").value = request.amount ? toTokens(request.amount) : "";
   element("memo").value = request.memo;
   isFilledFromRequest = true;
@@ -124,7 +137,7 @@ async function fillFromRequest() {
 /** What was said of one payment must not stand under the next. The history goes on with it. */
 function forgetLastPayment() {
   if (isHandedOver) remember(null);
-  twinId = "";
+  twinId = paidId = "";
   say("send-result", "");
   element("twice").hidden = true;
 }
@@ -135,11 +148,12 @@ function forgetLastPayment() {
  */
 async function newAttempt(isMeantTwice) {
   const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
-  const units = toUnits(amount);
   const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId()]);
   const [request, { orders, refused }, minted] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
+  // Not before, since a request that is cut short has filled in no amount.
+  const units = toUnits(amount);
   // A field drops line breaks, and the recipient needs a request's memo as it is.
   const memo = shownMemo === request.memo.replace(/[\r\n]/g, "") ? request.memo : shownMemo;
   const id = request.payment_id ?? minted.id;
@@ -155,7 +169,10 @@ async function newAttempt(isMeantTwice) {
   }
   const isRequest = Boolean(request.payment_id);
   if (isRequest && (await findPayment(id).catch(() => null))) {
-    conclude(PAID_BEFORE, "hint");
+    if (isMeantTwice && paidId === id) return { wallet, id: minted.id, to, amount, memo, isRequest: false };
+    [paidId, twinId] = [id, ""];
+    say("send-result", twin ? `${PAID_BEFORE} Another payment of it is waiting, too.` : PAID_BEFORE, "hint");
+    element("twice").hidden = false;
     return null;
   }
   twinId = isMeantTwice ? "" : (twin?.id ?? twinId);
@@ -223,7 +240,7 @@ export async function followAttempt({ orders, count, refused }) {
     followOrder({ ...waiting, after_refusal: asked.after_refusal });
     if (!isHandedOver) clearForm();
     isHandedOver = true;
-    say("send-result", waiting.waiting === "refusal" ? STOPPING : WAITING, "hint");
+    say("send-result", waiting.waiting === "refusal" ? STOPPING : `${WAITING} ${host.ifClosed}`, "hint");
   } else {
     const found = await findPayment(asked.id).catch(failure);
     if (isBusy || attempt !== asked || isCancelling(asked.id)) return;
@@ -243,10 +260,11 @@ export async function followAttempt({ orders, count, refused }) {
 export function startSending(address) {
   wallet = address;
   /** @type {Attempt | null} */
-  const earlier = JSON.parse(sessionStorage.attempt ?? "null");
+  const earlier = JSON.parse(host.memory.attempt ?? "null");
   remember(earlier?.wallet === address ? earlier : null);
   if (attempt) reopen(attempt);
   showControls();
+  if (attempt) element("send").scrollIntoView({ block: "nearest" });
 }
 
 onSubmit("send", () => null);

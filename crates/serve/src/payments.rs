@@ -70,6 +70,8 @@ pub(crate) async fn prepare(
 #[serde(deny_unknown_fields)]
 pub(crate) struct ListQuery {
     limit: Option<usize>,
+    #[serde(default)]
+    search: String,
 }
 
 pub(crate) async fn under_way(
@@ -77,5 +79,6 @@ pub(crate) async fn under_way(
     State(shop): State<Shop>,
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
-    payments::under_way(&shop.wallet, query?.limit).await.map(Json)
+    let ListQuery { limit, search } = query?.0;
+    payments::under_way(&shop.wallet, limit, &search).await.map(Json)
 }

@@ -1,12 +1,14 @@
 //! An ordered key-value store with atomic, durable group commits.
 //!
-//! Protocol code sees only [`Store`], so it runs unchanged on a [`DiskStore`] and on the simulator's
-//! [`MemoryStore`].
+//! Protocol code sees only [`Store`], so it runs unchanged on a [`DiskStore`], a browser's [`ReplayedStore`]
+//! and the simulator's [`MemoryStore`].
 
 #[cfg(unix)]
 mod disk;
 mod error;
+mod frame;
 mod memory;
+mod replayed;
 pub mod short;
 
 use std::ops::ControlFlow;
@@ -17,6 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use disk::{DiskStore, damaged, journal::syncs, origin};
 pub use error::StoreError;
 pub use memory::MemoryStore;
+pub use replayed::{PlainFile, ReplayedStore};
 
 /// A key space of its own. A node's store gives 0..32 to the node and 32..64 to membership.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

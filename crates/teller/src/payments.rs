@@ -10,6 +10,7 @@ use thistle_wallet::{
     RefusedOrder, SendError, Wallet, WalletError,
 };
 
+use crate::Search;
 use crate::failure::{Code, Failure};
 use crate::limits::{NETWORK_PATIENCE, PATIENCE, page_limit};
 
@@ -232,13 +233,26 @@ fn describe_refused(wallet: &Wallet, order: &RefusedOrder) -> Result<Value, Wall
     Ok(shown)
 }
 
-/// The orders that have yet to end, and the latest that ended unpaid.
-pub async fn under_way(wallet: &Handle, limit: Option<usize>) -> Result<Value, Failure> {
-    let limit = page_limit(limit)?;
+fn is_found(order: &RefusedOrder, search: &Search) -> bool {
+    let to = match order.first_recipient.payee {
+        Payee::Address(address) => Some(address.to_string()),
+        _ => None,
+    };
+    search.finds(order.total, &order.first_recipient.memo, Some(&order.id), to)
+}
+
+/// The orders that have yet to end, and the latest that ended unpaid and match `search`.
+pub async fn under_way(
+    wallet: &Handle,
+    limit: Option<usize>,
+    search: &str,
+) -> Result<Value, Failure> {
+    let (limit, search) = (page_limit(limit)?, Search::new(search));
     let list = move |wallet: &Wallet| {
         let (orders, refused) = (wallet.orders()?, wallet.refused_orders()?);
         let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
-        let refused = refused.iter().take(limit).map(|order| describe_refused(wallet, order));
+        let refused = refused.iter().filter(|order| is_found(order, &search));
+        let refused = refused.take(limit).map(|order| describe_refused(wallet, order));
         let refused = refused.collect::<Result<Vec<_>, WalletError>>()?;
         Ok(json!({ "orders": shown, "count": orders.len(), "refused": refused }))
     };

@@ -15,7 +15,8 @@ impl Search {
     /// A search for what was typed.
     pub fn new(typed: &str) -> Self {
         let text = typed.trim().to_lowercase();
-        let amount = text.trim_start_matches(['+', '-', '−']).replace(',', ".").parse().ok();
+        let number = text.trim_start_matches(['+', '-', '−']).replace(',', ".");
+        let amount = format!("0{number}").parse().ok().filter(|_| !number.is_empty());
         Self { text, amount }
     }
 

@@ -8,10 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::frame::Sealed;
 use super::private;
 use super::recent::Recent;
 use crate::StoreError;
+use crate::frame::Sealed;
 
 /// Padding doubles the file from the first figure up to the second, so small stores stay small.
 const LEAST_PADDING_BYTES: u64 = 16 << 10;

@@ -15,7 +15,6 @@ mod contents;
 pub mod damaged;
 mod diagnosis;
 mod files;
-mod frame;
 mod head;
 pub(crate) mod journal;
 mod key;

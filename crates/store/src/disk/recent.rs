@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::frame;
 use super::key::Key;
 use crate::Table;
+use crate::frame;
 
 /// A key's newest write: its value, or `None` if it was deleted.
 pub type Write<'a> = Option<&'a [u8]>;

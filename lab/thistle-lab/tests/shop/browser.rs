@@ -47,11 +47,17 @@ fn start_driver() -> (Guard, String) {
 
 impl Browser {
     pub fn open(market: &Market) -> Self {
+        Self::with_flags(market, &[])
+    }
+
+    pub fn with_flags(market: &Market, more: &[&str]) -> Self {
         let (driver, port) = start_driver();
         let mut session = Api::new(format!("http://127.0.0.1:{port}/session"), String::new());
         // Chromium's sandbox refuses to start as root.
         let is_root = market.shop_folder().metadata().unwrap().uid() == 0;
-        let flags = Vec::from_iter(FLAGS.into_iter().chain(is_root.then_some("--no-sandbox")));
+        let flags = Vec::from_iter(
+            [&FLAGS, more].concat().into_iter().chain(is_root.then_some("--no-sandbox")),
+        );
         let wanted = json!({ "capabilities": { "alwaysMatch": { "goog:chromeOptions": { "args": flags } } } });
         let started = session.post("", &wanted).unwrap();
         session.url =
@@ -84,7 +90,33 @@ impl Browser {
         self.order(&format!("{element}/value"), &json!({ "text": text }));
     }
 
+    /// Replaces a field's text in one step, as the clipboard does.
+    pub fn paste(&self, selector: &str, text: &str) {
+        let script = "Object.assign(document.querySelector(arguments[0]), { value: arguments[1] })
+            .dispatchEvent(new InputEvent('input', { bubbles: true, inputType: 'insertFromPaste' }))";
+        self.order("/execute/sync", &json!({ "script": script, "args": [selector, text] }));
+    }
+
+    /// Brings an element to the middle of the screen, and gives its centre.
+    fn find_place(&self, selector: &str) -> Value {
+        let script = "const it = document.querySelector(arguments[0]); it.scrollIntoView({ block: 'center' });
+            const { x, y, width, height } = it.getBoundingClientRect(); return [x + width / 2, y + height / 2]";
+        self.order("/execute/sync", &json!({ "script": script, "args": [selector] }))
+    }
+
+    /// Two clicks at one place, whatever is there by the second.
+    pub fn double_click(&self, selector: &str) {
+        let place = self.find_place(selector);
+        for (count, kind) in
+            [1, 2].into_iter().flat_map(|it| [(it, "mousePressed"), (it, "mouseReleased")])
+        {
+            let event = json!({ "type": kind, "x": place[0], "y": place[1], "button": "left", "clickCount": count });
+            self.devtools("Input.dispatchMouseEvent", &event);
+        }
+    }
+
     pub fn click(&self, selector: &str) {
+        self.find_place(selector);
         self.order(&format!("{}/click", self.element(selector)), &json!({}));
     }
 
@@ -132,13 +164,18 @@ impl Browser {
             let screen =
                 json!({ "width": width, "height": 1700, "deviceScaleFactor": 1, "mobile": false });
             self.devtools("Emulation.setDeviceMetricsOverride", &screen);
-            let path = format!("{}/{name}-{width}.png", env!("CARGO_TARGET_TMPDIR"));
-            std::fs::write(path, self.picture("")).unwrap();
-            let overflowing = "[...document.querySelectorAll('.card *')].filter((it) => it.checkVisibility() && \
-                it.getBoundingClientRect().right > it.closest('.card').getBoundingClientRect().right).length";
-            assert_eq!(self.evaluate(overflowing), 0, "{name} at {width} px");
-            assert!(self.evaluate("document.documentElement.scrollWidth").as_u64() <= Some(width));
+            self.look_as_it_is(&format!("{name}-{width}"));
         }
+    }
+
+    pub fn look_as_it_is(&self, name: &str) {
+        let path = format!("{}/{name}.png", env!("CARGO_TARGET_TMPDIR"));
+        std::fs::write(path, self.picture("")).unwrap();
+        let overflowing = "[...document.querySelectorAll('.card *')].filter((it) => it.checkVisibility() && \
+            it.getBoundingClientRect().right > it.closest('.card').getBoundingClientRect().right).length";
+        assert_eq!(self.evaluate(overflowing), 0, "{name}");
+        let fits = "document.documentElement.scrollWidth <= document.documentElement.clientWidth";
+        assert_eq!(self.evaluate(fits), true, "{name}");
     }
 
     pub fn await_text(&self, selector: &str, wanted: &str) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use thistle_bench::{Api, Served};
+use thistle_daemon::NodeDirectory;
 use thistle_embed::local::unix_ms;
 use thistle_fleet::{Fleet, Plan, Side};
 use thistle_history::FaultKind;
@@ -32,10 +33,21 @@ impl Market {
     }
 
     pub fn with_nodes(nodes: usize, webhook: Option<String>) -> Self {
+        Self::arranged(nodes, webhook, |_| {})
+    }
+
+    /// `arrange` sees the nodes' folders before they start.
+    pub fn arranged(
+        nodes: usize,
+        webhook: Option<String>,
+        arrange: impl FnOnce(&[NodeDirectory]),
+    ) -> Self {
         let program = env!("CARGO_BIN_EXE_thistle-lab").into();
-        let fleet = Fleet::start(Plan {
-            program,
-            ..Plan::new(nodes, Served::genesis_outputs(&[Amount(FORTUNE)]))
+        let plan =
+            Plan { program, ..Plan::new(nodes, Served::genesis_outputs(&[Amount(FORTUNE)])) };
+        let fleet = Fleet::start_with(plan, |_, nodes| {
+            arrange(nodes);
+            Ok(())
         })
         .unwrap();
         let folder = tempfile::tempdir().unwrap();

@@ -1,0 +1,53 @@
+// The page of `thistle wallet serve`: the wallet is behind HTTP, and a token unlocks it.
+
+import { get, lock, setHost, takeLockReason } from "./api.js";
+import { element, failure, onSubmit, say } from "./elements.js";
+import { RETRY_MS, showWallet } from "./page.js";
+
+/** @type {string} */
+let token = sessionStorage.token ?? "";
+
+setHost({
+  async call(path, body, signal) {
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    const response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal });
+    return { isOk: response.ok, json: await response.text() };
+  },
+  memory: sessionStorage,
+  // The balance also changes without an event, as change comes back.
+  quietS: 1,
+  ifClosed: "You can close this page.",
+});
+
+async function unlock() {
+  token = element("token").value.trim();
+  try {
+    const status = await get("status");
+    if (element("unlock").hidden) return;
+    sessionStorage.token = token;
+    element("unlock").reset();
+    element("unlock").hidden = true;
+    showWallet(status);
+  } catch (error) {
+    const { code, message } = failure(error);
+    say("unlock-result", code === "unauthorized" ? "That is not one of this wallet's tokens." : message);
+  }
+}
+
+/** The tab was unlocked before its reload, so it asks for no token, however long the wallet takes. */
+async function resume() {
+  say("connection", "Opening the wallet…", "hint");
+  for (;;) {
+    const status = await get("status").catch(failure);
+    if (!(status instanceof Error)) return showWallet(status);
+    if (status.code === "unauthorized") return lock("The token was replaced, or another wallet is served here now.");
+    say("connection", `${status.message} Trying again…`);
+    element("lock").hidden = false;
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+onSubmit("unlock", unlock);
+say("unlock-result", takeLockReason());
+if (token) resume();
+else element("unlock").hidden = false;

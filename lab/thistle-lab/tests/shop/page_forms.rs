@@ -1,0 +1,86 @@
+//! The page's small things: what its fields take, what it says, and where a click lands.
+
+use serde_json::json;
+use thistle_history::FaultKind;
+
+use crate::market::{Market, address};
+use crate::page::send;
+use crate::page_outcomes::till;
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn unsent_payments_are_searched_and_a_double_click_dismisses_one() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    for memo in ["yacht", "castle", "island"] {
+        let payment = json!({ "id": memo, "to": address(&market.customer), "amount": 90_000_000, "memo": memo });
+        assert_eq!(market.shop.full.call("/v1/payments", Some(&payment)).unwrap().0, 422);
+    }
+    for (search, unsent, found) in [("", 3, 1), ("float", 0, 1), ("Castle", 1, 0), ("90", 3, 0)] {
+        browser.fill("#search", search);
+        market.wait_until(search, || {
+            browser.count("#refused > *") == unsent && browser.count("#history > *") == found
+        });
+        assert!(!browser.text("#history-note").contains("No payment"));
+    }
+    browser.double_click("#refused button");
+    assert_eq!(browser.count("#refused > *"), 2);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn an_outage_brings_no_unlock_form_and_a_cancel_no_talk_of_ids() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    market.strike_three(FaultKind::Pause);
+    send(&browser, &market.customer, "3");
+    browser.await_text("#orders", "Waiting");
+    browser.order("/refresh", &json!({}));
+    market.wait_until("the wallet is shown", || {
+        assert_eq!(browser.text("#unlock"), "");
+        browser.text("#orders").contains("Waiting")
+    });
+    browser.click("#orders button");
+    browser.await_text("#orders", "record that it is refused");
+    market.strike_three(FaultKind::Resume);
+    browser
+        .await_text("#refused", "This payment was cancelled or refused. Nothing was paid. Dismiss");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn the_send_form_takes_a_bare_fraction_names_a_cut_request_and_pays_one_twice_if_asked() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    send(&browser, &market.customer, ".5");
+    browser.await_text("#send-result", "Sent 0.5 tokens");
+    let request = market.customer.full.get("/v1/address?amount=2500000&memo=rent").unwrap();
+    let request = request["uri"].as_str().unwrap();
+    for end in ["?che", "amount=2.", "&mem"] {
+        browser.paste("#to", &request[..request.find(end).unwrap() + end.len()]);
+        browser.await_text("#send-result", "cut short");
+    }
+    browser.fill("#to", &request[..request.len() - 1]);
+    browser.click("#pay");
+    browser.await_text("#send-result", "cut short");
+
+    let paste = || {
+        browser.paste("#to", request);
+        browser.await_value("amount", "2.5");
+    };
+    paste();
+    browser.fill("#amount", "3");
+    browser.click("#pay");
+    browser.await_text("#send-result", "The request asks for 2.5 tokens, not 3");
+    for outcome in ["Sent 2.5 tokens", "paid before"] {
+        paste();
+        browser.click("#pay");
+        browser.await_text("#send-result", outcome);
+    }
+    market.await_balance(&market.shop, 47_000_000);
+    browser.double_click("#twice");
+    browser.await_text("#send-result", "Sent 2.5 tokens");
+    market.await_balance(&market.shop, 44_500_000);
+    browser.fill("#search", ".5");
+    market.wait_until("one is found", || browser.count("#history > *") == 1);
+}
