@@ -7,7 +7,8 @@
 //! | `requests` | Checks signatures in batches, and lets only a sealed member answer |
 //! | `spends` | Parent checks, marks and burns, by the rules of `thistle-rules` |
 //! | `slots`, `inboxes`, `toll` | What wallets keep in the overlay, and its price |
-//! | `draws` | Checks and opens the draws of tickets |
+//! | `dealer`, `draws` | Deals and opens the draws of tickets; which of them may be marked |
+//! | `shared` | What the parts work on. It knows none of them |
 //! | `records` | What is on the disk, and the log of changes to it |
 //! | `replication` | Copying from neighbours, and dropping what was released |
 //! | `duties`, `courtesy` | Joins the roster, the handover and the copying |
@@ -16,9 +17,13 @@
 mod backlog;
 mod company;
 mod config;
+mod counters;
 mod courtesy;
+mod dealer;
 mod draws;
 mod duties;
+mod escrows;
+mod flows;
 mod holdings;
 mod holes;
 mod inboxes;
@@ -43,6 +48,7 @@ mod strain;
 mod toll;
 
 pub use config::{Config, Setup};
+pub use counters::Counters;
 pub use holdings::STANDBY_SLACK;
 pub use node::{Node, found};
 pub use records::{
@@ -50,10 +56,9 @@ pub use records::{
     plant_sorted, stored_item, stored_row,
 };
 pub use replication::{NEXT_IN_LINE_HASTE, planned_copy_time};
-pub use status::{Counters, Crowding, Phase, Stall, Status};
+pub use status::{Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
 pub use thistle_membership::{
     Config as MembershipConfig, LevelStatus, Muster, Reach, Wait, Whereabouts,
 };
-
-type Result<T = ()> = std::result::Result<T, thistle_store::StoreError>;
+use thistle_store::Result;

@@ -16,8 +16,9 @@ use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Versio
 use thistle_protocol::{Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, Time};
 use thistle_store::{Store, StoreError};
 
-use crate::draws::{Escrows, Openings};
+use crate::dealer::Openings;
 use crate::duties::{Duties, save_handover};
+use crate::escrows::Escrows;
 use crate::holes::HoleList;
 use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};

@@ -19,7 +19,7 @@ use crate::pacer::Pacer;
 use crate::roster_check::RosterCheck;
 use crate::shared::Shared;
 use crate::spends::{self, Spends, Writer};
-use crate::{Result, draws, scan, slots};
+use crate::{Result, dealer, scan, slots};
 
 /// The most parent checks that one turn takes ahead of the backlog.
 const MAX_ARRIVED: usize = 8192;
@@ -195,7 +195,7 @@ impl Requests {
             Request::RosterSum => Reply::RosterSum(shared.membership.roster_sum()),
             Request::HasSeat(key) => Reply::HasSeat(shared.roster().get(key).is_some()),
             Request::Draw(request) if self.charge_member(shared, asker, address) => {
-                draws::answer(shared, spends, address, request)?
+                dealer::answer(shared, spends, address, request)?
             }
             Request::Draw(_)
             | Request::Scan { .. }
@@ -207,7 +207,7 @@ impl Requests {
             }
             Request::Draw(request) => {
                 self.strangers.charge(shared.now, DRAW_COST_ITEMS);
-                draws::answer(shared, spends, address, request)?
+                dealer::answer(shared, spends, address, request)?
             }
             Request::Scan { prefix, after, is_brief } => {
                 let (reply, read) = scan::page(shared, *prefix, *after, *is_brief)?;

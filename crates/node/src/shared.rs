@@ -12,11 +12,11 @@ use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
 use thistle_protocol::replication::Word;
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Sender, Time, position_of};
 
-use crate::draws::Escrows;
+use crate::escrows::Escrows;
+use crate::flows::Flows;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
-use crate::replication::Flows;
 use crate::reply_shares::ReplyShares;
 use crate::strain::Strain;
 use crate::{Config, Counters, Result};

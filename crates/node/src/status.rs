@@ -9,6 +9,7 @@ use thistle_membership::{LevelStatus, Muster, Whereabouts};
 use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
 use thistle_protocol::holes::Holes;
 
+use crate::counters::Counters;
 use crate::duties::Duties;
 use crate::shared::Shared;
 
@@ -72,23 +73,6 @@ impl Crowding {
         };
         crowded.into_iter().map(describe).collect()
     }
-}
-
-/// Totals since the node started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counters {
-    /// Acknowledgements signed.
-    pub acknowledged: u64,
-    /// Spends marked saved.
-    pub saved: u64,
-    /// Records changed by a burn.
-    pub burnt: u64,
-    /// Requests refused.
-    pub refused: u64,
-    /// Items copied from neighbours.
-    pub copied: u64,
-    /// Cells sealed.
-    pub seals: u64,
 }
 
 /// A node's state at one moment.

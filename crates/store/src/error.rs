@@ -53,3 +53,6 @@ impl From<io::Error> for StoreError {
         Self::Disk { kind: error.kind(), message: error.to_string() }
     }
 }
+
+/// The outcome of work that only the store can fail.
+pub type Result<T = (), E = StoreError> = std::result::Result<T, E>;

@@ -11,7 +11,7 @@ use thistle_ticket::Draw;
 use crate::Result;
 use crate::shared::Shared;
 
-pub(super) fn is_live(shared: &Shared, key: &PublicKey) -> bool {
+pub(crate) fn is_live(shared: &Shared, key: &PublicKey) -> bool {
     shared.roster().get(key).is_some_and(|seat| seat.stage.is_live())
 }
 

@@ -14,7 +14,7 @@ use thistle_ticket::Admission;
 use super::{Records, misfiled};
 use crate::Result;
 
-/// The addresses of tickets that [`crate::draws`] has not finished with.
+/// The addresses of tickets that [`crate::dealer`] has not finished with.
 const UNOPENED: Table = Table(9);
 
 /// What the copying and the opening of draws have to tell each other.

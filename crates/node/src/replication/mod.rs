@@ -9,7 +9,6 @@ mod arrears;
 mod doubts;
 mod errand;
 mod feeds;
-mod flows;
 mod haul;
 mod hauls;
 mod inquest;
@@ -40,7 +39,6 @@ use thistle_store::decode;
 
 use self::arrears::{Arrears, Rounds};
 use self::doubts::Doubts;
-pub(crate) use self::flows::Flows;
 use self::hauls::Hauls;
 pub use self::hauls::NEXT_IN_LINE_HASTE;
 use self::link::Link;

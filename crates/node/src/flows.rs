@@ -61,7 +61,7 @@ impl Flow {
 pub(crate) struct Flows(BTreeMap<PublicKey, Flow>);
 
 impl Flows {
-    pub(super) fn asked(&mut self, now: Time, peer: PublicKey, id: u64) {
+    pub fn asked(&mut self, now: Time, peer: PublicKey, id: u64) {
         let flow = self.0.entry(peer).or_default();
         let (answered_at, unheeded) = Default::default();
         let new = Question { first_sent_at: now, sent_at: now, answered_at, unheeded };
@@ -72,33 +72,26 @@ impl Flows {
         (question.sent_at, flow.used_at) = (now, now);
     }
 
-    pub(super) fn heard(&mut self, now: Time, peer: &PublicKey) {
+    pub fn heard(&mut self, now: Time, peer: &PublicKey) {
         if let Some(flow) = self.0.get_mut(peer) {
             flow.heard_at = now;
         }
     }
 
     /// Whether `peer` has lately asked or answered anything.
-    pub(super) fn is_heard(&self, now: Time, peer: &PublicKey) -> bool {
+    pub fn is_heard(&self, now: Time, peer: &PublicKey) -> bool {
         self.0.get(peer).is_some_and(|flow| now - flow.heard_at < LONGEST_LAG)
     }
 
     /// The least pause before question `id` is repeated. A neighbour that is heard probably answers
     /// each repeat, into a full link. One that is dead or cut off costs nothing, so it is asked as often as before.
-    pub(super) fn least_pause(&self, peer: &PublicKey, id: u64) -> Duration {
+    pub fn least_pause(&self, peer: &PublicKey, id: u64) -> Duration {
         let question = self.0.get(peer).and_then(|flow| flow.questions.get(&id));
         question.map_or(Duration::ZERO, |question| question.unheeded.min(LONGEST_PAUSE))
     }
 
     /// Takes any answer, awaited or not. `is_page` says that it is of a kind that scans ask for.
-    pub(super) fn answered(
-        &mut self,
-        now: Time,
-        peer: &PublicKey,
-        id: u64,
-        bytes: usize,
-        is_page: bool,
-    ) {
+    pub fn answered(&mut self, now: Time, peer: &PublicKey, id: u64, bytes: usize, is_page: bool) {
         let Some(flow) = self.0.get_mut(peer) else { return };
         let Some(question) = flow.questions.get_mut(&id) else { return };
         let (waited, earlier) = (now - question.first_sent_at, question.answered_at.replace(now));
@@ -127,28 +120,28 @@ impl Flows {
     }
 
     /// How many scans of `peer` may have a page under way.
-    pub(super) fn pages(&self, peer: &PublicKey) -> usize {
+    pub fn pages(&self, peer: &PublicKey) -> usize {
         self.0.get(peer).and_then(|flow| flow.pages).unwrap_or(1)
     }
 
     /// The longest that a large answer of `peer` takes without having stood in a queue.
-    pub(super) fn promptly(&self, peer: &PublicKey) -> Duration {
+    pub fn promptly(&self, peer: &PublicKey) -> Duration {
         self.0.get(peer).map_or(Duration::MAX, |flow| flow.quickest.saturating_add(SLOW))
     }
 
     /// How long to wait for an answer to a question that has been sent `tries` times before.
-    pub(super) fn resend_after(&self, now: Time, peer: &PublicKey, tries: u32) -> Duration {
+    pub fn resend_after(&self, now: Time, peer: &PublicKey, tries: u32) -> Duration {
         let lag = self.0.get(peer).map_or(Duration::ZERO, |flow| flow.lag(now));
         back_off(FIRST_RESEND, tries, LAST_RESEND).max(lag * 2)
     }
 
     /// The same, for a question whose answer may be a whole page or chunk.
-    pub(super) fn resend_page_after(&self, now: Time, peer: &PublicKey, tries: u32) -> Duration {
+    pub fn resend_page_after(&self, now: Time, peer: &PublicKey, tries: u32) -> Duration {
         let is_known = self.0.get(peer).is_some_and(|flow| flow.pages.is_some());
         self.resend_after(now, peer, if is_known { tries } else { tries.max(FIRST_PAGE_TRIES) })
     }
 
-    pub(super) fn forget_old(&mut self, now: Time) {
+    pub fn forget_old(&mut self, now: Time) {
         self.0.retain(|_, flow| {
             flow.questions.retain(|_, question| now - question.sent_at < MEMORY);
             now - flow.used_at < MEMORY

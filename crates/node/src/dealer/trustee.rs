@@ -3,18 +3,17 @@
 //! A joiner that lives writes its draw at once, and nothing here sends anything. Otherwise the
 //! trustees pool their shares, and write the draw for it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use thistle_crypto::Hash;
 use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::pace::Retry;
-use thistle_protocol::{Message, Request, Time};
-use thistle_ticket::escrow::{Escrow, Shares, Stamp};
+use thistle_protocol::{Message, Request};
+use thistle_ticket::escrow::{Escrow, Shares};
 use thistle_ticket::{DrawRequest, payment};
 
 use crate::Result;
+use crate::escrows::Held;
 use crate::shared::Shared;
 use crate::spends::Spends;
 
@@ -25,39 +24,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PER_KEY: usize = 8;
 /// Each draw key has cost the price of a ticket.
 const MAX_HELD: usize = 16 * MAX_PER_KEY;
-
-struct Held {
-    escrow: Escrow,
-    /// True ones, with this node's own among them unless there are enough without it.
-    shares: Shares,
-    request_id: u64,
-    retry: Retry,
-    expires: Time,
-}
-
-pub(crate) struct Escrows {
-    run: u64,
-    held: BTreeMap<(Address, Hash), Held>,
-}
-
-impl Escrows {
-    /// `run` tells this run of the process from every other.
-    pub fn new(run: u64) -> Self {
-        Self { run, held: BTreeMap::new() }
-    }
-
-    pub fn stamp(&self, now: Time) -> Stamp {
-        Stamp { run: self.run, milliseconds: (now - Time(0)).as_millis() as u64 }
-    }
-
-    pub fn holds(&self, address: &Address) -> bool {
-        self.held.keys().any(|(at, _)| at == address)
-    }
-
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.held.values().map(|held| held.retry.due).min()
-    }
-}
 
 /// Returns whether this node now sees to it that the draw is written.
 pub(super) fn take(
@@ -116,7 +82,7 @@ pub(super) fn advance(shared: &mut Shared) -> Result {
     for place in Vec::from_iter(due.map(|(place, _)| *place)) {
         let Some(mut held) = shared.escrows.held.remove(&place) else { continue };
         let is_kept = match shared.records.spend_version(&place.0)? {
-            None => held.push(shared),
+            None => push(shared, &held),
             // A recorded draw spreads by itself, but an earlier release's is marked only beside an escrow.
             Some(own) => !own.is_marked() && !own.is_burnt && now < held.expires,
         };
@@ -128,27 +94,25 @@ pub(super) fn advance(shared: &mut Shared) -> Result {
     Ok(())
 }
 
-impl Held {
-    /// Writes the draw, or shows the escrow to the other trustees. Returns whether it has time left.
-    fn push(&self, shared: &mut Shared) -> bool {
-        if self.expires + LONGEST_PAUSE < shared.now {
-            return false;
-        }
-        if self.shares.len() < shared.network.quorum().witnesses() {
-            let relay = DrawRequest::Entrust(self.escrow.clone().into(), self.shares.clone());
-            let body = Request::Draw(relay.into());
-            let own = shared.key;
-            for key in self.escrow.trustees().filter(|key| *key != own) {
-                let Some(peer) = shared.roster().get(&key).map(|seat| seat.peer()) else {
-                    continue;
-                };
-                let message = Message::request(self.request_id, GroupId::NONE, body.clone());
-                shared.outbox.send_now(peer, message);
-            }
-        } else if let Some(spend) = self.escrow.open(&self.shares) {
-            // An id names one request, and the relays have had this one.
-            shared.pass_on(self.request_id.wrapping_add(1), &Request::write(Box::new(spend)));
-        }
-        true
+/// Writes the draw, or shows the escrow to the other trustees. Returns whether it has time left.
+fn push(shared: &mut Shared, held: &Held) -> bool {
+    if held.expires + LONGEST_PAUSE < shared.now {
+        return false;
     }
+    if held.shares.len() < shared.network.quorum().witnesses() {
+        let relay = DrawRequest::Entrust(held.escrow.clone().into(), held.shares.clone());
+        let body = Request::Draw(relay.into());
+        let own = shared.key;
+        for key in held.escrow.trustees().filter(|key| *key != own) {
+            let Some(peer) = shared.roster().get(&key).map(|seat| seat.peer()) else {
+                continue;
+            };
+            let message = Message::request(held.request_id, GroupId::NONE, body.clone());
+            shared.outbox.send_now(peer, message);
+        }
+    } else if let Some(spend) = held.escrow.open(&held.shares) {
+        // An id names one request, and the relays have had this one.
+        shared.pass_on(held.request_id.wrapping_add(1), &Request::write(Box::new(spend)));
+    }
+    true
 }

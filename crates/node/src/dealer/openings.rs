@@ -15,9 +15,9 @@ use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
-use super::orphans::is_live;
-use super::{escrows, ticket_in, with_witness};
+use super::trustee;
 use crate::Result;
+use crate::draws::{is_live, ticket_in, with_witness};
 use crate::shared::Shared;
 
 /// Long enough for the other holders to have marked the draw too.
@@ -62,7 +62,7 @@ impl Openings {
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
-        escrows::advance(shared)?;
+        trustee::advance(shared)?;
         for address in shared.records.take_new_tickets() {
             if !self.follow(shared, address)? {
                 self.finish(shared, &address);

@@ -1,0 +1,45 @@
+//! A member's part in tickets: it deals, holds escrows, and opens a draw once it is saved.
+//!
+//! Shares stay with the members of one moment, so nothing that needs them is left to the joiner,
+//! who may be away for years. The admission that they yield is copied like any other record.
+
+mod openings;
+mod trustee;
+
+use thistle_money::Address;
+use thistle_protocol::{Reply, position_of};
+use thistle_ticket::{DrawRefusal, DrawReply, DrawRequest, Member};
+
+pub(crate) use self::openings::Openings;
+use crate::Result;
+use crate::shared::Shared;
+use crate::spends::Spends;
+
+/// A former member still reveals its shares, so no seal is needed.
+pub(crate) fn answer(
+    shared: &mut Shared,
+    spends: &mut Spends,
+    address: &Address,
+    request: &DrawRequest,
+) -> Result<Reply> {
+    if let DrawRequest::Entrust(escrow, shares) = request {
+        return Ok(Reply::Draw(Box::new(match trustee::take(shared, spends, escrow, shares)? {
+            true => DrawReply::Entrusted,
+            false => DrawReply::Refused(DrawRefusal::NotEntrusted),
+        })));
+    }
+    let (network, group) = (shared.network.id(), shared.roster().group(position_of(address)));
+    let keys: Vec<_> = group.members().iter().map(|seat| seat.key).collect();
+    let mut saved = None;
+    if let DrawRequest::Reveal(ticket) = request
+        && let Ok(tx) = ticket.transaction(network).id(network)
+    {
+        if let Some(admission) = shared.records.admission(address, tx)? {
+            return Ok(Reply::Draw(Box::new(DrawReply::Opened(*admission))));
+        }
+        saved = spends.saved_ticket(shared, *address, tx)?;
+    }
+    let (quorum, now) = (shared.network.quorum(), shared.escrows.stamp(shared.now));
+    let member = Member { secret: &shared.secret, network, quorum, group: &keys, saved, now };
+    Ok(Reply::Draw(Box::new(thistle_ticket::answer(request, &member))))
+}
