@@ -2,14 +2,41 @@
 
 use std::ops::ControlFlow;
 
-use thistle_store::Store;
+use thistle_money::Address;
+use thistle_protocol::inbox::NoteId;
+use thistle_protocol::replication::{Key, Kind};
+use thistle_store::{Store, StoreError, StoreExt, decode};
 
-use super::DOUBTS;
+use super::{CLEARED, DOUBTS, ITEMS, META, Records, encode, row, unbacked_bytes};
 use crate::Result;
+
+/// The layout of all of a node's tables.
+const FORMAT: u32 = 5;
+/// Present once the totals include clearances. Releases up to 0.2.0 left them out.
+pub(super) const CLEARANCES_COUNTED: &[u8] = b"clearances-counted";
+
+/// Whether release 0.4.0 or an earlier one can still open the store. A node on it must not get a turn
+/// before its [vigil](crate::Node::vigil) is over.
+pub fn is_of_earlier_release(store: &dyn Store) -> Result<bool> {
+    Ok(matches!(store.load::<u32>(META, b"format")?, Some(1..=4)))
+}
+
+/// Brings a store to this release's format, which earlier ones refuse. It precedes every other write.
+pub(super) fn take_format(store: &mut dyn Store) -> Result {
+    match store.load::<u32>(META, b"format")? {
+        Some(FORMAT) => return Ok(()),
+        Some(1) => name_doubts_by_spend(store)?,
+        // The rows of formats 2 to 4 are read as they are.
+        None | Some(2..=4) => {}
+        Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
+    }
+    store.save(META, b"format", &FORMAT);
+    Ok(())
+}
 
 /// In format 1 a doubt was named by its speaker and its address. Now its transaction follows, of
 /// which the doubt itself begins with the id.
-pub(super) fn name_doubts_by_spend(store: &mut dyn Store) -> Result {
+fn name_doubts_by_spend(store: &mut dyn Store) -> Result {
     let mut rows = Vec::new();
     store.scan(DOUBTS, &[], &mut |name, doubt| {
         rows.push((name.to_vec(), doubt.to_vec()));
@@ -21,4 +48,41 @@ pub(super) fn name_doubts_by_spend(store: &mut dyn Store) -> Result {
         store.put(DOUBTS, &name, doubt);
     }
     Ok(())
+}
+
+impl Records {
+    /// Adds an older store's clearances to its totals, once. It visits only the cleared inboxes.
+    pub(super) fn count_old_clearances(&mut self) -> Result {
+        if self.store.get(META, CLEARANCES_COUNTED)?.is_some() {
+            return Ok(());
+        }
+        let mut from = Vec::new();
+        while let Some(inbox) = self.first_cleared_inbox(&from)? {
+            let first = Key { address: inbox, kind: Kind::Clearance(NoteId([0; 16])) };
+            let mut bytes: Result<u64> = Ok(0);
+            self.store.scan(ITEMS, &encode(&first), &mut |key, value| {
+                if !key.starts_with(&inbox.0.0) {
+                    return ControlFlow::Break(());
+                }
+                bytes = bytes
+                    .clone()
+                    .and_then(|sum| Ok(sum + unbacked_bytes(&row::read(self.network, value)?)));
+                ControlFlow::Continue(())
+            })?;
+            self.totals.unbacked_bytes += bytes?;
+            from = [&inbox.0.0[..], &[u8::MAX]].concat();
+        }
+        self.store.put(META, CLEARANCES_COUNTED, Vec::new());
+        self.store.save(META, b"totals", &self.totals);
+        Ok(())
+    }
+
+    fn first_cleared_inbox(&self, from: &[u8]) -> Result<Option<Address>> {
+        let mut found = None;
+        self.store.scan(CLEARED, from, &mut |key, _| {
+            found = Some(decode::<Key>(CLEARED, key));
+            ControlFlow::Break(())
+        })?;
+        Ok(found.transpose()?.map(|key| key.address))
+    }
 }

@@ -35,12 +35,11 @@ pub use self::foreign::{holds_foreign_spends, is_anothers};
 pub(crate) use self::hearsay::{Case, MAX_QUESTIONED, SpendName};
 use self::log::Log;
 use self::memo::Memo;
+pub use self::migration::is_of_earlier_release;
+use self::migration::take_format;
 pub use self::row::{read as stored_item, write as stored_row};
 use self::witnesses::Witnesses;
 use crate::Result;
-
-/// The layout of all of a node's tables.
-const FORMAT: u32 = 5;
 
 pub(crate) const META: Table = Table(0);
 /// The table that holds the records.
@@ -98,25 +97,6 @@ pub(crate) struct Records {
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
-}
-
-/// Whether release 0.4.0 or an earlier one can still open the store. A node on it must not get a turn
-/// before its [vigil](crate::Node::vigil) is over.
-pub fn is_of_earlier_release(store: &dyn Store) -> Result<bool> {
-    Ok(matches!(store.load::<u32>(META, b"format")?, Some(1..=4)))
-}
-
-/// Brings a store to this release's format, which earlier ones refuse. It precedes every other write.
-fn take_format(store: &mut dyn Store) -> Result {
-    match store.load::<u32>(META, b"format")? {
-        Some(FORMAT) => return Ok(()),
-        Some(1) => migration::name_doubts_by_spend(store)?,
-        // The rows of formats 2 to 4 are read as they are.
-        None | Some(2..=4) => {}
-        Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
-    }
-    store.save(META, b"format", &FORMAT);
-    Ok(())
 }
 
 impl Records {

@@ -9,11 +9,8 @@ use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_store::{StoreExt, decode};
 
 use super::memo::MAX_INBOX_IDS;
-use super::{CLEARED, INBOX_SIZES, ITEMS, META, Records, encode, misfiled, row, unbacked_bytes};
+use super::{CLEARED, INBOX_SIZES, ITEMS, Records, encode, misfiled};
 use crate::Result;
-
-/// Present once the totals include clearances. Releases up to 0.2.0 left them out.
-const CLEARANCES_COUNTED: &[u8] = b"clearances-counted";
 
 fn key(inbox: &Address, id: NoteId) -> Key {
     Key { address: *inbox, kind: Kind::Note(id) }
@@ -118,41 +115,6 @@ impl Records {
         self.put(key, &Item::Clearance(clearance));
         if removed == 0 { Ok(()) } else { self.resize_inbox(inbox, -removed) }
     }
-
-    /// Adds an older store's clearances to its totals, once. It visits only the cleared inboxes.
-    pub(super) fn count_old_clearances(&mut self) -> Result {
-        if self.store.get(META, CLEARANCES_COUNTED)?.is_some() {
-            return Ok(());
-        }
-        let mut from = Vec::new();
-        while let Some(inbox) = self.first_cleared_inbox(&from)? {
-            let first = Key { address: inbox, kind: Kind::Clearance(NoteId([0; 16])) };
-            let mut bytes: Result<u64> = Ok(0);
-            self.store.scan(ITEMS, &encode(&first), &mut |key, value| {
-                if !key.starts_with(&inbox.0.0) {
-                    return ControlFlow::Break(());
-                }
-                bytes = bytes
-                    .clone()
-                    .and_then(|sum| Ok(sum + unbacked_bytes(&row::read(self.network, value)?)));
-                ControlFlow::Continue(())
-            })?;
-            self.totals.unbacked_bytes += bytes?;
-            from = [&inbox.0.0[..], &[u8::MAX]].concat();
-        }
-        self.store.put(META, CLEARANCES_COUNTED, Vec::new());
-        self.store.save(META, b"totals", &self.totals);
-        Ok(())
-    }
-
-    fn first_cleared_inbox(&self, from: &[u8]) -> Result<Option<Address>> {
-        let mut found = None;
-        self.store.scan(CLEARED, from, &mut |key, _| {
-            found = Some(decode::<Key>(CLEARED, key));
-            ControlFlow::Break(())
-        })?;
-        Ok(found.transpose()?.map(|key| key.address))
-    }
 }
 
 #[cfg(test)]
@@ -163,6 +125,8 @@ mod tests {
     use thistle_store::MemoryStore;
 
     use super::*;
+    use crate::records::META;
+    use crate::records::migration::CLEARANCES_COUNTED;
 
     const NETWORK: thistle_money::NetworkId =
         thistle_money::NetworkId(thistle_crypto::Hash([1; 32]));

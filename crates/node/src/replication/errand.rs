@@ -10,8 +10,8 @@ use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion}
 use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
 use thistle_rules::backs;
 
+use super::costs::{ITEM_COST, SMALL_QUERY};
 use super::doubts::{self, Testimony};
-use super::serve::SMALL_QUERY;
 use super::{Common, adopt, send};
 use crate::Result;
 use crate::shared::Shared;
@@ -21,9 +21,6 @@ pub(super) const MAX_ENTRIES: usize = 128;
 /// How long witnesses are waited for once the items are here. A mark that is still short of
 /// words by then becomes a doubt.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(300);
-/// What verifying and storing one item costs, in listed entries. Were it set too low, each turn
-/// would earn more work for the next than it did itself, and payments would wait ever longer.
-pub(super) const ITEM_COST: usize = 24;
 
 pub(super) struct Errand {
     pub id: u64,

@@ -6,6 +6,7 @@
 
 mod adopt;
 mod arrears;
+mod costs;
 mod doubts;
 mod errand;
 mod feeds;

@@ -9,8 +9,8 @@ use thistle_protocol::replication::{Cursor, Entry, Kind, Version};
 
 use super::Common;
 use super::arrears::is_in;
+use super::costs::ANSWER_BYTES;
 use super::errand::{self, Errand};
-use super::serve::ANSWER_BYTES;
 use crate::Result;
 use crate::shared::Shared;
 

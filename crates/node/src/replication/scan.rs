@@ -5,8 +5,8 @@ use thistle_overlay::Cell;
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
 use thistle_protocol::replication::{Chunk, Entry, Key, Query};
 
+use super::costs::LISTING_COST;
 use super::hauls::Hauls;
-use super::serve::LISTING_COST;
 use crate::Result;
 use crate::shared::Shared;
 

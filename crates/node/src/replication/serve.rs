@@ -8,6 +8,7 @@ use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{self, Answer, Cursor, Item, Key, Kind, Query};
 use thistle_protocol::{Held, Message, Time};
 
+use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY};
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
 use super::{recollection, strays};
@@ -17,14 +18,8 @@ use crate::shared::Shared;
 /// A node may list a zone if it lies within this many bits of it. Farther ones have no use for
 /// it, and must not be able to list its inboxes.
 const LISTING_BITS: u8 = 5;
-/// An answer ends with the item that passes this size.
-pub(super) const ANSWER_BYTES: usize = 48 * 1024;
-/// A question about this few items is part of a seal, and skips the queue of repairs.
-pub(super) const SMALL_QUERY: usize = 16;
 /// Reading and hashing this much takes about a microsecond, and so does sending it.
 const BYTES_READ_PER_UNIT: usize = 96;
-/// What listing an entry costs.
-pub(super) const LISTING_COST: usize = 2;
 const MAX_QUEUED_PER_PEER: usize = 160;
 const MAX_QUEUED: usize = 512;
 

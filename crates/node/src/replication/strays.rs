@@ -16,8 +16,7 @@ use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion,
 use thistle_protocol::{Mark, Record, ShortId, position_of};
 use thistle_store::{StoreExt, decode};
 
-use super::errand::ITEM_COST;
-use super::serve::ANSWER_BYTES;
+use super::costs::{ANSWER_BYTES, ITEM_COST};
 use super::{adopt, send};
 use crate::Result;
 use crate::records::{Records, STRAYS};
