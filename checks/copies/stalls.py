@@ -2,10 +2,12 @@
 
 import itertools
 import shutil
+import threading
 import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 
 from copies.firm import Copy, Sheet, Town
@@ -115,19 +117,28 @@ class _Round:
 
     def work(self, may_stick: bool = False) -> None:
         """Before a cell is listed a payment may meet it with a coin or a note. Nothing else has an excuse."""
-        copies, sheet = self._copies, self._sheet
+        copies, sheet, folder = self._copies, self._sheet, threading.Lock()
+
+        def turn_at(copy: Copy) -> AbstractContextManager[object]:
+            """A command that sticks holds its folder, so the next must not start its clock meanwhile."""
+            return folder if may_stick and not copy.till else nullcontext()
 
         def trade(number: int) -> None:
             name, copy, other = f"{self._name}-{number}", copies[number], copies[number - 1]
-            copy.cancel(f"{name}-regret", must_work=True)
-            other.pay(f"{name}-regret", 5, must_answer=True)
-            if copy.till:
-                copy.bill(name, 30, must_work=True)
-            else:
-                copy.pay_out(sheet, sheet.name, must_work=not may_stick)
-            if copy.pay(name, 7, must_work=not may_stick)["code"] == 0:
-                other.pay(name, 7, must_work=not may_stick)
-                other.cancel(name, must_answer=True)
+            with turn_at(copy):
+                copy.cancel(f"{name}-regret", must_work=True)
+            with turn_at(other):
+                other.pay(f"{name}-regret", 5, must_answer=True)
+            with turn_at(copy):
+                if copy.till:
+                    copy.bill(name, 30, must_work=True)
+                else:
+                    copy.pay_out(sheet, sheet.name, must_work=not may_stick)
+                is_paid = copy.pay(name, 7, must_work=not may_stick)["code"] == 0
+            if is_paid:
+                with turn_at(other):
+                    other.pay(name, 7, must_work=not may_stick)
+                    other.cancel(name, must_answer=True)
 
         with ThreadPoolExecutor(len(copies)) as pool:
             list(pool.map(trade, range(len(copies))))
