@@ -62,6 +62,11 @@ impl Scene {
         Self::play_paying(seed, forger, ROUNDS, 0)
     }
 
+    /// Plays it for longer. Each wallet pays one address the same amount again and again.
+    pub fn play_long() -> Scene {
+        Self::play_paying(1, Box::new(|_, _| None), 20, 0)
+    }
+
     /// Plays it for longer, with a unit more in each round. A coin that fits a payment exactly leaves no change.
     pub fn play_with_change() -> Scene {
         Self::play_paying(1, Box::new(|_, _| None), 12, 1)

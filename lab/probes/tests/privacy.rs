@@ -98,14 +98,14 @@ fn no_message_or_stored_record_holds_a_wallets_keys_address_memo_or_payment_id()
 
 #[test]
 fn no_one_time_key_repeats_and_no_note_points_to_a_spend_or_to_another_note() {
-    let scene = Scene::play_with_change();
+    let scene = Scene::play_long();
     let transactions = transactions(&scene);
     let outputs = transactions
         .values()
         .flat_map(|transaction| transaction.outputs())
         .chain(scene.world.genesis().outputs());
     let keys: Vec<OneTimeKey> = outputs.map(|output| output.key).collect();
-    assert!(keys.len() > 60, "{}", keys.len());
+    assert!(keys.len() > 70, "{}", keys.len());
     assert_eq!(keys.iter().collect::<BTreeSet<_>>().len(), keys.len());
 
     let notes = scene.messages.iter().filter_map(|envelope| match &envelope.message {
