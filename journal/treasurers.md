@@ -2,6 +2,34 @@
 
 Testers (models) who ran a payroll and an exchange from the manual found each of these.
 
+## Daily limits
+
+| Where the count is kept | Verdict |
+|---|---|
+| Worked out from the history | It does not say which token ordered a payment. |
+| The shop's books, or the wallet's store | Both are rebuilt when lost, the store unasked, and that would refill every token. |
+| The wallet's log | Would hold across copies. But the fold would have to refuse by dates that each copy's clock gives, and old and new copies to agree on every limit. |
+| **A store of its own at each server** | Chosen. It costs a limited payment one shared fsync before its order. Copies' limits add up. |
+
+A calendar day lets twice the limit through around midnight, so the window slides. Dating a payment by its request has the same flaw: orders that an outage
+holds for three days would leave together. So a payment counts until 24 hours after it is paid. An id counts with the highest amount that any request has named, and is
+freed only when no request can still order it. Paid ids fold into one sum a minute, since the wallet knows their repeats.
+
+The check is a gate in the library's handle, and not in each route. A payout passes it with its batches' ids before it books anything, so a repeat, a longer file and
+a takeover cost exactly their unpaid rows.
+
+## Payouts by request
+
+The command asks past every cancel that its copy knew of when it began. A request has no such moment: a client's retry loop would pay a payout that somebody
+had just cancelled. So it heeds all but those that it names. One name for the whole state would change as batches are paid, and break the request's own repeats. Each stop has a tag of its own.
+
+The command syncs before it books, and a sync waits until no order is under way. A served wallet only looks, and syncs if that leaves a doubt.
+No payout answers 422, which tells a client that nothing was paid or will be.
+
+Of 61 variants of a file, as people and spreadsheets save it, the API read 44 alike and refused 17. Of 24 of a JSON body it read 14 and refused 10. It misread none.
+
+A fresh address takes a label, since a wallet has 1,000 and a retry would otherwise use one up.
+
 ## A seat's age
 
 A seat bought a minute before payday got a month's pay. The protocol reads no clock, so nothing held an age.

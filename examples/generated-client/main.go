@@ -1,4 +1,4 @@
-// Bills an order, pays it and checks the proof, through a client that openapi-generator has made.
+// Bills an order, pays it, checks the proof and pays many, through a client that openapi-generator has made.
 //
 // Usage: ./run SHOP_URL SHOP_TOKEN PAYER_URL PAYER_TOKEN
 package main
@@ -9,6 +9,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"strings"
 
 	"example/thistle"
 )
@@ -56,4 +57,15 @@ func main() {
 
 	proof := must(payer.GetProof(ctx, receipt.Keys[0]).Execute())
 	fmt.Println("final:", must(shop.CheckProof(ctx).Proof(*proof).Execute()).Final)
+
+	to := must(shop.CreateAddress(ctx).AddressTerms(*thistle.NewAddressTerms("wages")).Execute()).Address
+	rows := []thistle.Recipient{{To: to, Amount: 1}, {To: to, Amount: 2}}
+	batch := must(payer.SendBatch(ctx).BatchTerms(*thistle.NewBatchTerms("tips", rows)).Execute())
+	payout := must(payer.RunPayout(ctx).PayoutTerms(*thistle.NewPayoutTerms("2027-03", rows)).Execute())
+	file := payer.RunPayoutFile(ctx).Id("2027-03").Body("address,amount\n" + to + ",0.000002\n")
+	status := must(file.Mode(thistle.STATUS).Execute())
+	sent := strings.Count(must(payer.ExportHistory(ctx).Execute()), ",sent,")
+	fmt.Println("many:", len(batch.Keys), payout.GetPaid(), status.GetCollected(), sent)
+	isHealthy := strings.Contains(must(payer.GetMetrics(ctx).Execute()), "thistle_wallet_healthy 1\n")
+	fmt.Println("health:", must(payer.GetHealth(ctx).Execute()).Status, isHealthy)
 }

@@ -3,11 +3,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use futures_util::future::{Either, select};
 use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_money::{OneTimeKey, WalletAddress};
-use thistle_wallet::{Balance, Entry, Finality, OpenOrder, SyncReport, Wallet, finality};
+use thistle_wallet::{
+    Balance, Entry, Finality, OpenOrder, SyncReport, Wallet, WalletError, finality,
+};
 
 use crate::{Error, Handle, Reply};
 
@@ -15,16 +18,21 @@ use crate::{Error, Handle, Reply};
 const BALANCE_PATIENCE: Duration = Duration::from_secs(2);
 /// How often a long sync asks whether the network is still there.
 const PROBE_GAP: Duration = Duration::from_secs(1);
+const MAX_LABEL_BYTES: usize = 128;
 
 impl Handle {
     /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds.
     pub fn balance(&self) -> Reply<Balance> {
-        let patience = self.patience.min(BALANCE_PATIENCE);
+        let patience = self.brief_patience();
         self.call(async move |wallet, _| {
             let balance = wallet.checked_balance(patience).await;
             wallet.durable().await?;
             Ok(balance)
         })
+    }
+
+    pub(crate) fn brief_patience(&self) -> Duration {
+        self.patience.min(BALANCE_PATIENCE)
     }
 
     /// Catches up with the network now. An open wallet does so by itself; this waits for it.
@@ -46,6 +54,30 @@ impl Handle {
         })
     }
 
+    /// The [fresh address](Self::fresh_address) that has this `label`, of 1 to 128 bytes. The first call
+    /// makes it, and each later one gives the same, at any copy of the wallet that has the seed.
+    pub fn address_for(&self, label: &str) -> Reply<WalletAddress> {
+        if !(1..=MAX_LABEL_BYTES).contains(&label.len()) {
+            return Reply::new(async {
+                Err(anyhow!("a label is 1 to {MAX_LABEL_BYTES} bytes").into())
+            });
+        }
+        let (name, patience) = (format!("address:{label}"), self.patience);
+        let turns = self.turns.clone();
+        self.call(async move |wallet, client| {
+            let agreed = async {
+                if wallet.attachment(&name)?.is_none() {
+                    // Repeats that overlap would each use up an address.
+                    let _turn = turns.take(name.clone()).await;
+                    attach_address(&wallet, &name).await?;
+                }
+                let value = wallet.attachment(&name)?.ok_or(WalletError::Unavailable)?.value;
+                borsh::from_slice(&value).map_err(|_| WalletError::NewerFormat)
+            };
+            Ok(client.timeout(patience, agreed).await.ok_or(Error::Unavailable)??)
+        })
+    }
+
     /// Up to `limit` payments, in and out, whose [numbers](Entry::sequence) come after `after`.
     pub fn history(&self, after: u64, limit: usize) -> Reply<Vec<Entry>> {
         self.call(async move |wallet, _| Ok(wallet.history(after, limit)?))
@@ -55,6 +87,20 @@ impl Handle {
     pub fn orders(&self) -> Reply<Vec<OpenOrder>> {
         self.call(async |wallet, _| Ok(wallet.orders()?))
     }
+}
+
+/// The first value in the log is the name's for good, whichever copy offered it.
+async fn attach_address(wallet: &Wallet, name: &str) -> Result<(), WalletError> {
+    match wallet.read_archive().await {
+        Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => {}
+        Err(error) => return Err(error),
+    }
+    if wallet.attachment(name)?.is_some() {
+        return Ok(());
+    }
+    let address = borsh::to_vec(&wallet.fresh_address().await?).expect("memory takes it");
+    wallet.attach(name.to_owned(), address)?;
+    wallet.await_archived(name).await
 }
 
 pub(crate) async fn sync(

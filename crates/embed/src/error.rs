@@ -2,7 +2,11 @@
 
 use std::path::PathBuf;
 
-use thistle_wallet::{SendError, Waiting, WalletError};
+use thistle_sheets::Report;
+use thistle_wallet::payout::{Failure, Objection, PayoutError};
+use thistle_wallet::{ProofError, SendError, Waiting, WalletError};
+
+use crate::payouts::for_programs;
 
 /// Why a call failed. None of these loses money. After a payment, ask [`Error::is_refusal`].
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +72,30 @@ pub enum Error {
         .0.map(|why| format!(" ({why})")).unwrap_or_default()
     )]
     Unfinished(Option<Waiting>),
+    /// The handle's [gate](crate::local::Gate) kept this call from ordering anything.
+    #[error("{0}")]
+    Barred(String),
+    /// This run of a payout began no payment. Earlier ones may have.
+    #[error("this run began no payment: {}", for_programs(.objection))]
+    PayoutRefused {
+        /// Why, and what to do.
+        objection: Box<Objection>,
+        /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it was cancelled.
+        refusal: Option<String>,
+    },
+    /// A payout has ended with some rows not known to be paid.
+    #[error("{} of {} rows are known to be paid, and {}", .report.rows - .report.unpaid, .report.rows, for_programs(.cause))]
+    PayoutUnfinished {
+        /// Why.
+        cause: Box<Failure>,
+        /// What became of each row.
+        report: Box<Report>,
+        /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if some were refused.
+        refusal: Option<String>,
+    },
+    /// A proof of payment does not hold.
+    #[error(transparent)]
+    Proof(ProofError),
     /// A cancel has stopped its id, but came too late for a payout that has the id for its name.
     #[error(
         "no payment with this id has been made, and it is stopped. But a payout of this name had paid \
@@ -130,6 +158,21 @@ impl From<SendError> for Error {
             }
             _ => Self::Send(error),
         }
+    }
+}
+
+impl From<PayoutError> for Error {
+    fn from(error: PayoutError) -> Self {
+        match error {
+            PayoutError::Refused(it) => Self::PayoutRefused { objection: it.into(), refusal: None },
+            PayoutError::Wallet(error) => error.into(),
+        }
+    }
+}
+
+impl From<ProofError> for Error {
+    fn from(error: ProofError) -> Self {
+        if error == ProofError::Unavailable { Self::Unavailable } else { Self::Proof(error) }
     }
 }
 

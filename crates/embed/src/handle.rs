@@ -12,6 +12,8 @@ use thistle_wallet::{Wallet, WalletError};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::gate::{Gate, Open};
+use crate::turns::Turns;
 use crate::{Error, Reply};
 
 /// Calls that may wait for the wallet's thread.
@@ -33,6 +35,8 @@ pub struct Handle {
     /// Its sender goes with the desk.
     desk_is_gone: watch::Receiver<()>,
     pub(crate) patience: Duration,
+    pub(crate) gate: Arc<dyn Gate>,
+    pub(crate) turns: Turns,
 }
 
 struct Shared {
@@ -62,8 +66,14 @@ impl Desk {
         });
         let ((jobs, queue), (_presence, desk_is_gone)) =
             (mpsc::channel(QUEUED_JOBS), watch::channel(()));
-        let handle =
-            Handle { jobs, shared: Arc::clone(&shared), desk_is_gone, patience: DEFAULT_PATIENCE };
+        let handle = Handle {
+            jobs,
+            shared: Arc::clone(&shared),
+            desk_is_gone,
+            patience: DEFAULT_PATIENCE,
+            gate: Arc::new(Open),
+            turns: Turns::default(),
+        };
         (handle, Desk { jobs: queue, shared, _presence })
     }
 

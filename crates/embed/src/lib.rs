@@ -39,10 +39,14 @@ mod clock;
 #[cfg(unix)]
 mod directory;
 mod error;
+mod export;
+mod gate;
 mod handle;
+mod inquiries;
 #[cfg(unix)]
 mod opening;
 mod pay;
+mod payouts;
 mod receipts;
 mod reply;
 mod secret;
@@ -52,19 +56,25 @@ mod seeds;
 mod session;
 #[cfg(unix)]
 mod stops;
+mod turns;
 mod vault;
 
 pub use error::Error;
+pub use export::Export;
 pub use handle::Handle;
+pub use inquiries::Outcome;
 #[cfg(unix)]
 pub use opening::SeedWords;
 pub use pay::Pay;
+pub use payouts::Payout;
 pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
 pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
+pub use thistle_sheets::{Collection, DecimalMark, Line, Report, RowResult, Sheet};
+pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{
-    Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient,
-    SendError, SyncReport, Waiting, Wallet, WalletError,
+    Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
+    ProofError, Receipt, Recipient, SendError, SyncReport, Waiting, Wallet, WalletError,
 };
 
 /// A wallet on the calling thread, as the command line runs it. A [`Handle`]'s thread does the same.
@@ -72,7 +82,9 @@ pub mod local {
     pub use crate::clock::unix_ms;
     #[cfg(unix)]
     pub use crate::directory::Directory;
+    pub use crate::gate::{Gate, Pass};
     pub use crate::handle::Desk;
+    pub use crate::payouts::for_programs;
     pub use crate::secret::{Secret, new_seed, seed_words};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};

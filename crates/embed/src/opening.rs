@@ -32,6 +32,11 @@ impl SeedWords {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// The key with which [`Handle::watch`] sees this wallet's payments.
+    pub fn view_key(&self) -> Result<String, Error> {
+        Ok(Secret::from_words(&self.0)?.view_key()?.to_string())
+    }
 }
 
 impl fmt::Debug for SeedWords {

@@ -1,11 +1,14 @@
 //! Paying. Every payment has an id, so that any call can be repeated.
 
+use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_money::{Amount, NetworkId};
+use thistle_sheets::Line;
 use thistle_wallet::{
-    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
-    Recipient, SendError, Wallet, WalletError,
+    Cancelled, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee, Payment,
+    PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
 };
 
 use crate::clock::unix_ms;
@@ -14,13 +17,11 @@ use crate::{Error, Handle, Reply};
 /// The longest that [`Handle::await_archive`] waits.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A payment to one recipient.
+/// A payment to one recipient, or to [several](Pay::and).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pay {
     id: String,
-    to: String,
-    amount: Amount,
-    memo: String,
+    lines: Vec<Line>,
     after_refusal: Option<String>,
 }
 
@@ -31,13 +32,21 @@ impl Pay {
     /// `to` is an address or a `thistle:` payment request. A request must ask for `amount` or for none,
     /// so that a stranger cannot choose it.
     pub fn new(id: impl Into<String>, to: impl ToString, amount: Amount) -> Pay {
-        Pay { id: id.into(), to: to.to_string(), amount, memo: String::new(), after_refusal: None }
+        Pay { id: id.into(), lines: Vec::new(), after_refusal: None }.and(to, amount)
     }
 
-    /// Adds a few words for the recipient, up to 80 bytes.
+    /// Adds a recipient, of up to 1,000. One transaction pays all of them, or none.
     #[must_use]
-    pub fn memo(self, memo: impl Into<String>) -> Pay {
-        Pay { memo: memo.into(), ..self }
+    pub fn and(mut self, to: impl ToString, amount: Amount) -> Pay {
+        self.lines.push(Line { to: to.to_string(), amount, memo: None });
+        self
+    }
+
+    /// Adds a few words for the last recipient, up to 80 bytes.
+    #[must_use]
+    pub fn memo(mut self, memo: impl Into<String>) -> Pay {
+        self.lines.last_mut().expect("it is made with a recipient").memo = Some(memo.into());
+        self
     }
 
     /// Asks again for an id that was refused, by naming [that refusal](Handle::last_refusal). Without
@@ -49,21 +58,28 @@ impl Pay {
 
     /// The payment, and whether its request has expired.
     fn check(self, network: NetworkId) -> Result<(Payment, bool), Error> {
-        let Pay { id, to, amount, memo, .. } = self;
-        let request = PaymentUri::parse(&to, network)
-            .map_err(|error| Error::InvalidRequest(error.to_string()))?;
-        if let Some(asked) = request.amount.filter(|asked| *asked != amount) {
-            let reason = format!("the request in `to` asks for {asked} tokens, not {amount}");
-            return Err(Error::InvalidRequest(reason));
+        let Pay { id, lines, .. } = self;
+        if lines.len() > MAX_RECIPIENTS {
+            return Err(SendError::Invalid(InvalidPayment::Size).into());
         }
-        if !request.memo.is_empty() && !memo.is_empty() && memo != request.memo {
-            let reason = "the request in `to` has a memo of its own, which the recipient needs";
-            return Err(Error::InvalidRequest(reason.into()));
+        let (mut recipients, mut has_expired) = (Vec::new(), false);
+        for (number, Line { to, amount, memo }) in (1..).zip(&lines) {
+            let invalid = |reason: &dyn Display| match lines.len() {
+                1 => Error::InvalidRequest(reason.to_string()),
+                _ => Error::InvalidRequest(format!("recipient {number}: {reason}")),
+            };
+            let request = PaymentUri::parse(to, network).map_err(|it| invalid(&it))?;
+            let memo = request.memo_for(*amount, memo.as_deref().unwrap_or_default());
+            let (payee, memo) = (Payee::Address(request.address), memo.map_err(|it| invalid(&it))?);
+            let recipient = Recipient { payee, amount: *amount, memo };
+            recipient.check(network).map_err(|reason| match lines.len() {
+                1 => SendError::Invalid(reason).into(),
+                _ => invalid(&reason),
+            })?;
+            has_expired |= request.has_expired(unix_ms());
+            recipients.push(recipient);
         }
-        let has_expired = request.has_expired(unix_ms());
-        let memo = if memo.is_empty() { request.memo } else { memo };
-        let recipient = Recipient { payee: Payee::Address(request.address), amount, memo };
-        Ok((Payment { id: Some(id), recipients: vec![recipient] }, has_expired))
+        Ok((Payment { id: Some(id), recipients }, has_expired))
     }
 }
 
@@ -81,7 +97,7 @@ impl Handle {
         }
     }
 
-    /// Like [`Handle::pay`], for up to 1,000 recipients who are all paid or none. It must have an id.
+    /// Like [`Handle::pay`], for recipients that are parsed already. It must have an id.
     pub fn send(&self, payment: Payment) -> Reply<Receipt> {
         self.send_after(payment, None)
     }
@@ -154,10 +170,13 @@ impl Handle {
         refusal: Option<String>,
         has_expired: bool,
     ) -> Reply<Receipt> {
-        let patience = self.patience;
+        let (patience, gate) = (self.patience, Arc::clone(&self.gate));
         self.call(async move |wallet, client| {
             let id = payment.id.as_deref().unwrap_or_default();
             check_id(id)?;
+            let total = Amount::checked_sum(payment.recipients.iter().map(|it| it.amount));
+            let total = total.ok_or(SendError::Invalid(InvalidPayment::Overflow))?;
+            let _pass = gate.admit(&wallet, vec![(id.to_owned(), total)]).await?;
             let pay = async {
                 // An order that was placed in time stands, and a repeat of it must learn its outcome.
                 if has_expired

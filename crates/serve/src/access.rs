@@ -1,20 +1,26 @@
-//! The two tokens and the webhook secret, and what each token may do.
+//! The tokens and the webhook secret, and what each token may do.
 
 use std::io::ErrorKind;
 use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use subtle::ConstantTimeEq;
+use thistle_embed::Handle;
+use thistle_money::Amount;
 use thistle_program::files::{Readers, replace};
 
+use crate::allowance::Allowance;
 use crate::failure::{Code, Failure};
 use crate::shop::Shop;
 
 /// An operator may replace a secret with one of their own, but not with one that can be guessed.
 const LEAST_SECRET_CHARACTERS: usize = 32;
+const MAX_NAME_BYTES: usize = 32;
 
 /// The secret in the file `name`, which is made from `fresh` if it is missing.
 pub(crate) fn secret(folder: &Path, name: &str, fresh: &str) -> Result<String> {
@@ -34,21 +40,97 @@ pub(crate) fn secret(folder: &Path, name: &str, fresh: &str) -> Result<String> {
     Ok(text.trim().to_owned())
 }
 
-pub(crate) struct Tokens {
-    pub full: String,
-    pub receive: String,
+/// A token that can pay only so much in any 24 hours. Its text is `NAME=TOKENS`.
+#[derive(Clone, Debug)]
+pub struct DailyLimit {
+    pub(crate) name: String,
+    pub(crate) amount: Amount,
+}
+
+impl FromStr for DailyLimit {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, amount) = text.split_once('=').context("write it as in `refunds=250`")?;
+        let is_plain = |it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        ensure!(
+            (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_plain),
+            "a token's name is 1 to {MAX_NAME_BYTES} small letters, digits, hyphens and underscores"
+        );
+        let is_taken =
+            [Access::Receive, Access::Read, Access::Full].iter().any(|it| it.kind() == name);
+        ensure!(!is_taken, "{name}.token can have no limit; choose another name");
+        Ok(Self { name: name.to_owned(), amount: amount.parse()? })
+    }
+}
+
+/// Each with what it allows. The lesser come first, in case two files hold one token.
+pub(crate) struct Tokens(Vec<(String, Access)>);
+
+impl Tokens {
+    /// Reads each from its file, which is made from `fresh` if it is missing.
+    pub fn load(folder: &Path, limited: &[Allowance], fresh: impl Fn() -> String) -> Result<Self> {
+        let limited = limited.iter().cloned().map(Access::Limited);
+        let all = [Access::Receive, Access::Read].into_iter().chain(limited).chain([Access::Full]);
+        let load = |access: Access| {
+            let name = match &access {
+                Access::Limited(allowance) => allowance.name(),
+                access => access.kind(),
+            };
+            Ok((secret(folder, &format!("{name}.token"), &fresh())?, access))
+        };
+        all.map(load).collect::<Result<_>>().map(Self)
+    }
 }
 
 /// What the request's token allows.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub(crate) enum Access {
     /// Addresses, invoices and incoming payments.
     Receive,
+    /// To see everything, and change nothing.
+    Read,
+    Limited(Allowance),
     Full,
 }
 
-/// Shows that the request has the full token.
-pub(crate) struct Owner;
+impl Access {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Receive => "receive",
+            Self::Read => "read",
+            Self::Limited(_) => "limited",
+            Self::Full => "full",
+        }
+    }
+
+    pub fn sees_only_income(&self) -> bool {
+        matches!(self, Self::Receive)
+    }
+
+    fn refusal(&self) -> Failure {
+        Code::Forbidden.because(format!("this token can only {}; use the full token", self.kind()))
+    }
+}
+
+/// Shows that the request may see the balance and outgoing payments.
+pub(crate) struct Reader;
+
+/// Shows that the request may make invoices and addresses.
+pub(crate) struct Biller;
+
+/// The wallet as the request may spend from it. No handler pays through any other handle.
+pub(crate) struct Payer(pub Handle);
+
+impl Payer {
+    pub fn of(access: Access, shop: &Shop) -> Result<Self, Failure> {
+        match access {
+            Access::Full => Ok(Self(shop.wallet.clone())),
+            Access::Limited(allowance) => Ok(Self(shop.wallet.behind(Arc::new(allowance)))),
+            Access::Receive | Access::Read => Err(access.refusal()),
+        }
+    }
+}
 
 impl FromRequestParts<Shop> for Access {
     type Rejection = Failure;
@@ -59,31 +141,43 @@ impl FromRequestParts<Shop> for Access {
         let given = credentials
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
             .map(|(_, token)| token);
-        let is = |token: &str| {
+        let is_given = |(token, _): &&(String, _)| {
             given.is_some_and(|given| given.as_bytes().ct_eq(token.as_bytes()).into())
         };
-        // The lesser first, in case both files hold one token.
-        if is(&shop.tokens.receive) {
-            Ok(Self::Receive)
-        } else if is(&shop.tokens.full) {
-            Ok(Self::Full)
-        } else {
-            Err(Code::Unauthorized.because(
+        shop.tokens.0.iter().find(is_given).map(|(_, access)| access.clone()).ok_or_else(|| {
+            Code::Unauthorized.because(
                 "send `Authorization: Bearer TOKEN`, with a token from the wallet's shop folder",
-            ))
-        }
+            )
+        })
     }
 }
 
-impl FromRequestParts<Shop> for Owner {
+impl FromRequestParts<Shop> for Reader {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
         match Access::from_request_parts(parts, shop).await? {
-            Access::Full => Ok(Self),
-            Access::Receive => {
-                Err(Code::Forbidden.because("this token can only receive; use the full token"))
-            }
+            access @ Access::Receive => Err(access.refusal()),
+            _ => Ok(Self),
         }
+    }
+}
+
+impl FromRequestParts<Shop> for Biller {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
+        match Access::from_request_parts(parts, shop).await? {
+            access @ Access::Read => Err(access.refusal()),
+            _ => Ok(Self),
+        }
+    }
+}
+
+impl FromRequestParts<Shop> for Payer {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
+        Self::of(Access::from_request_parts(parts, shop).await?, shop)
     }
 }

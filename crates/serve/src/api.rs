@@ -7,20 +7,27 @@ use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
 use thistle_wallet::Wallet;
 
-use crate::access::{Access, Owner};
+use crate::access::{Access, Reader};
 use crate::failure::{Code, Failure};
 use crate::shop::Shop;
-use crate::{events, invoices, page, payments, proofs, requests};
+use crate::{events, invoices, monitoring, page, payments, payouts, proofs, requests};
 
 const MAX_BODY_BYTES: usize = 16 * 1024;
+/// A kilobyte for each recipient.
+const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Half the notes that an inbox takes at the base toll.
 const SYNC_DUE_PAYMENTS: u64 = 2048;
 
 pub(crate) fn router(shop: Shop) -> Router {
+    let batches = post(payments::send_batch).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES));
+    let payout_limit = DefaultBodyLimit::max(payouts::MAX_BODY_BYTES);
     page::routes()
+        .route("/health", get(monitoring::health))
+        .route("/metrics", get(monitoring::metrics))
         .route("/v1/status", get(status))
         .route("/v1/balance", get(balance))
         .route("/v1/address", get(requests::make))
+        .route("/v1/addresses", post(requests::fresh))
         .route("/v1/request", get(requests::read))
         .route("/v1/invoices", post(invoices::create).get(invoices::list))
         .route("/v1/invoices/{reference}", get(invoices::find))
@@ -33,10 +40,14 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payments/{id}/cancel", post(payments::cancel))
         .route("/v1/payments/{id}/prepare", post(payments::prepare))
         .route("/v1/payment-ids", post(payments::mint))
+        .route("/v1/batch-payments", batches)
+        .route("/v1/payouts", post(payouts::of_rows).layer(payout_limit))
+        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit))
         .route("/v1/proofs", post(proofs::check))
         .route("/v1/proofs/{key}", get(proofs::make))
         .route("/v1/events", get(events::list))
         .route("/v1/history", get(events::history))
+        .route("/v1/history.csv", get(events::export))
         .fallback(async || {
             Code::NoSuchPath.because(
                 "there is no such path; /openapi.json lists them. Behind a proxy, give an id or a \
@@ -50,6 +61,7 @@ pub(crate) fn router(shop: Shop) -> Router {
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response(page::harden))
+        .layer(middleware::map_response_with_state(shop.clone(), monitoring::count))
         .with_state(shop)
 }
 
@@ -63,7 +75,7 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
     let mut status = json!({
         "network": shop.network,
         "address": shop.address,
-        "access": if access == Access::Full { "full" } else { "receive" },
+        "access": access.kind(),
         "watch_only": shop.is_watch_only,
         "run": hex::encode(shop.nonce),
         "last_event": cursors.last_event,
@@ -76,9 +88,13 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
         status["unlogged_payments"] = unlogged.into();
         status["needs_sync"] = (unlogged >= SYNC_DUE_PAYMENTS).into();
     }
+    if let Access::Limited(allowance) = access {
+        status["daily_limit"] = json!(allowance.limit());
+        status["daily_left"] = json!(shop.wallet.ask(move |wallet| allowance.left(wallet)).await??);
+    }
     Ok(Json(status))
 }
 
-async fn balance(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
+async fn balance(_: Reader, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
     thistle_teller::balance(&shop.wallet).await.map(Json)
 }

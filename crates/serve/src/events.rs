@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream::try_unfold;
 use serde::Deserialize;
 use thistle_teller::limits::MAX_WAIT_S;
 
-use crate::access::Access;
+use crate::access::{Access, Reader};
 use crate::books::{History, Page};
 use crate::failure::{Code, Failure};
 use crate::shop::{Shop, page_limit};
@@ -42,7 +45,7 @@ pub(crate) async fn list(
     }
     // Time running out only means an empty page.
     let _ = tokio::time::timeout(Duration::from_secs(wait), clerk.await_event(after)).await;
-    Ok(Json(clerk.read(move |books| books.page(after, limit, access == Access::Receive)).await?))
+    Ok(Json(clerk.read(move |books| books.page(after, limit, access.sees_only_income())).await?))
 }
 
 #[derive(Deserialize)]
@@ -65,6 +68,29 @@ pub(crate) async fn history(
     let (between, limit) = ((after, before.unwrap_or(u64::MAX)), page_limit(limit)?);
     let found = shop
         .clerk
-        .ask(move |books| books.history(between, limit, &search, access == Access::Receive));
+        .ask(move |books| books.history(between, limit, &search, access.sees_only_income()));
     Ok(Json(found.await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ExportQuery {
+    after: Option<u64>,
+}
+
+/// A failure on the way breaks the connection, so that no part passes for the whole.
+pub(crate) async fn export(
+    _: Reader,
+    State(shop): State<Shop>,
+    query: Result<Query<ExportQuery>, QueryRejection>,
+) -> Result<Response, Failure> {
+    let export = shop.wallet.export(query?.after).await?;
+    let headers = [
+        ("content-type", "text/csv; charset=utf-8"),
+        ("thistle-complete", if export.is_complete() { "true" } else { "false" }),
+    ];
+    let parts = try_unfold(export, async |mut export| {
+        export.read().await.map(|part| part.map(|part| (part, export)))
+    });
+    Ok((headers, Body::from_stream(parts)).into_response())
 }

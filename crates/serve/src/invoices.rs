@@ -17,7 +17,7 @@ use thistle_wallet::{
 };
 use tokio::sync::Mutex;
 
-use crate::access::Access;
+use crate::access::{Access, Biller};
 use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, Status, memo_of};
 use crate::names::{Name, Subject};
@@ -198,7 +198,7 @@ fn missing(archive: &Result<(), WalletError>) -> Failure {
 }
 
 pub(crate) async fn create(
-    _: Access,
+    _: Biller,
     State(shop): State<Shop>,
     body: Result<Json<NewInvoice>, JsonRejection>,
 ) -> Result<(StatusCode, Json<Bill>), Failure> {

@@ -5,6 +5,7 @@
 //! (`api` and `webhook`). `openapi.json` describes the API.
 
 mod access;
+mod allowance;
 mod api;
 mod books;
 mod clerk;
@@ -13,9 +14,11 @@ mod events;
 mod invoice;
 mod invoices;
 mod listener;
+mod monitoring;
 mod names;
 mod page;
 mod payments;
+mod payouts;
 mod proofs;
 mod requests;
 mod server;
@@ -24,6 +27,7 @@ mod webhook;
 
 use std::net::SocketAddr;
 
+pub use access::DailyLimit;
 pub use server::Server;
 use thistle_teller::failure;
 
@@ -44,4 +48,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_name = "N", requires = "webhook",
           value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub webhook_events: u16,
+    /// Also take shop/NAME.token, which can pay at most this much in any 24 hours. May be repeated
+    #[arg(long, value_name = "NAME=TOKENS")]
+    pub daily_limit: Vec<DailyLimit>,
 }

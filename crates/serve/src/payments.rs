@@ -6,11 +6,12 @@ use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde_json::Value;
+use thistle_embed::{Line, Pay};
 pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, check_id};
 
-use crate::access::Owner;
-use crate::failure::Failure;
+use crate::access::{Payer, Reader};
+use crate::failure::{Code, Failure};
 use crate::names::{Name, Subject};
 use crate::shop::Shop;
 
@@ -27,18 +28,44 @@ impl FromRequestParts<Shop> for Id {
 }
 
 pub(crate) async fn send(
-    _: Owner,
+    Payer(wallet): Payer,
     State(shop): State<Shop>,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
     let Json(payment) = body?;
     check_id(&payment.id)?;
     shop.doubles.note(Subject::Payment, &payment.id).await;
-    payments::send(&shop.wallet, payment).await.map(Json)
+    payments::send(&wallet, payment).await.map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewBatch {
+    id: String,
+    recipients: Vec<Line>,
+    after_refusal: Option<String>,
+}
+
+pub(crate) async fn send_batch(
+    Payer(wallet): Payer,
+    State(shop): State<Shop>,
+    body: Result<Json<NewBatch>, JsonRejection>,
+) -> Result<Json<Value>, Failure> {
+    let Json(NewBatch { id, recipients, after_refusal }) = body?;
+    check_id(&id)?;
+    shop.doubles.note(Subject::Payment, &id).await;
+    let pay = recipients.into_iter().fold(None, |pay: Option<Pay>, Line { to, amount, memo }| {
+        let pay = pay.map_or_else(|| Pay::new(&id, &to, amount), |pay| pay.and(&to, amount));
+        Some(pay.memo(memo.unwrap_or_default()))
+    });
+    let pay = pay.ok_or_else(|| Code::Invalid.because("`recipients` is empty"))?;
+    // Checking 1,000 addresses takes a tenth of a second.
+    let start = || wallet.with_patience(PATIENCE).pay(pay.after_refusal(after_refusal));
+    payments::answer(&wallet, id, tokio::task::block_in_place(start)).await.map(Json)
 }
 
 pub(crate) async fn find(
-    _: Owner,
+    _: Reader,
     State(shop): State<Shop>,
     Id(name): Id,
 ) -> Result<Json<Value>, Failure> {
@@ -46,24 +73,20 @@ pub(crate) async fn find(
 }
 
 pub(crate) async fn cancel(
-    _: Owner,
+    Payer(wallet): Payer,
     State(shop): State<Shop>,
     Id(name): Id,
 ) -> Result<Json<Value>, Failure> {
     name.ensure_meant(&shop).await?;
-    payments::cancel(&shop.wallet, name.text).await.map(Json)
+    payments::cancel(&wallet, name.text).await.map(Json)
 }
 
-pub(crate) async fn mint(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
-    payments::mint(&shop.wallet).await.map(Json)
+pub(crate) async fn mint(Payer(wallet): Payer) -> Result<Json<Value>, Failure> {
+    payments::mint(&wallet).await.map(Json)
 }
 
-pub(crate) async fn prepare(
-    _: Owner,
-    State(shop): State<Shop>,
-    Id(name): Id,
-) -> Result<Json<Value>, Failure> {
-    payments::prepare(&shop.wallet, name.text).await.map(Json)
+pub(crate) async fn prepare(Payer(wallet): Payer, Id(name): Id) -> Result<Json<Value>, Failure> {
+    payments::prepare(&wallet, name.text).await.map(Json)
 }
 
 #[derive(Deserialize)]
@@ -75,7 +98,7 @@ pub(crate) struct ListQuery {
 }
 
 pub(crate) async fn under_way(
-    _: Owner,
+    _: Reader,
     State(shop): State<Shop>,
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {

@@ -5,32 +5,25 @@ use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use thistle_embed::Error;
 use thistle_money::{OneTimeKey, WalletAddress};
-use thistle_wallet::{PaymentProof, ProofError, WalletError};
+use thistle_wallet::{PaymentProof, ProofError};
 
-use crate::access::{Access, Owner};
+use crate::access::{Access, Reader};
 use crate::failure::{Code, Failure};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop};
 
 pub(crate) async fn make(
-    _: Owner,
+    _: Reader,
     State(shop): State<Shop>,
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Value>, Failure> {
     let key: OneTimeKey = key?.parse().map_err(|error| Code::Invalid.because(error))?;
-    let proof = shop.wallet.run(async move |wallet, client| {
-        if wallet.prove(&key)?.is_none() {
-            let read = client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await;
-            if wallet.prove(&key)?.is_none() {
-                read.unwrap_or(Err(WalletError::Unavailable))?;
-            }
-        }
-        wallet.prove(&key)
-    });
+    let proof = shop.wallet.with_patience(NETWORK_PATIENCE).prove(key);
     let unknown = "this wallet knows of no payment to an address with this key. If a copy that is \
                    lost made it, repeat that payment's request, which pays nothing, and ask again";
-    let proof = proof.await??.ok_or_else(|| Code::NotFound.because(unknown))?;
+    let proof = proof.await?.ok_or_else(|| Code::NotFound.because(unknown))?;
     Ok(Json(json!({ "proof": proof.to_string() })))
 }
 
@@ -48,11 +41,7 @@ pub(crate) async fn check(
 ) -> Result<Json<Value>, Failure> {
     let Json(Shown { proof, address }) = body?;
     let proof: PaymentProof = proof.trim().parse().map_err(|error| Code::Invalid.because(error))?;
-    let shown = proof.clone();
-    let checked = shop.wallet.run(async move |_, client| {
-        client.timeout(PATIENCE, shown.check_for(&client, address)).await
-    });
-    match checked.await?.unwrap_or(Err(ProofError::Unavailable)) {
+    match shop.wallet.with_patience(PATIENCE).check_proof(proof.clone(), address).await {
         Ok(is_final) => Ok(Json(json!({
             "address": proof.to,
             "amount": proof.amount(),
@@ -60,10 +49,10 @@ pub(crate) async fn check(
             "memo": proof.memo,
             "final": is_final,
         }))),
-        Err(error @ ProofError::Unavailable) => Err(Code::Unavailable.because(error)),
-        Err(error @ ProofError::NeedsAddress) => {
+        Err(Error::Unavailable) => Err(Code::Unavailable.because(ProofError::Unavailable)),
+        Err(Error::Proof(error @ ProofError::NeedsAddress)) => {
             Err(Code::Invalid.because(format!("{error} as `address`")))
         }
-        Err(error) => Err(Code::Invalid.because(error)),
+        Err(error) => Err(error.into()),
     }
 }

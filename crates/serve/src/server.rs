@@ -18,16 +18,17 @@ use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::Wallet;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::access::{Tokens, secret};
+use crate::allowance::Allowances;
 use crate::books::Books;
 use crate::clerk::Clerk;
 use crate::copying::{Copied, Copier};
 use crate::names::Doubles;
 use crate::shop::Shop;
 use crate::webhook::{self, Webhook};
-use crate::{Args, api, listener};
+use crate::{Args, api, listener, payouts};
 
 const BOOKS_FOLDER: &str = "books";
 const HTTP_THREADS: usize = 2;
@@ -46,6 +47,7 @@ pub struct Server {
     clerk: Clerk,
     copied: watch::Sender<Copied>,
     clerk_thread: JoinHandle<Result<(), StoreError>>,
+    allowances: Allowances,
     runtime: Runtime,
 }
 
@@ -65,15 +67,17 @@ impl Server {
         // Whatever the modes of the files within, also in a folder of an earlier release or from a backup.
         fs::set_permissions(&folder, Permissions::from_mode(OWNER_ONLY))
             .with_context(|| format!("cannot make {} a private folder", folder.display()))?;
-        let token = |name| secret(&folder, name, &hex::encode(client.random_bytes::<32>()));
-        let tokens =
-            Arc::new(Tokens { full: token("full.token")?, receive: token("receive.token")? });
+        let allowances = Allowances::open(&folder, &args.daily_limit)?;
+        let fresh_token = || hex::encode(client.random_bytes::<32>());
+        let tokens = Arc::new(Tokens::load(&folder, &allowances.all, fresh_token)?);
         let webhook_secret =
             secret(&folder, "webhook.secret", &webhook::new_secret(client.random_bytes()))?;
         let webhook =
             args.webhook.as_ref().map(|url| Webhook::new(url, &webhook_secret)).transpose()?;
         let books = folder.join(BOOKS_FOLDER);
-        let open = || Books::open(Box::new(DiskStore::open(&books)?), wallet.address());
+        let (network, view) = (client.network().id(), wallet.view_keys().clone());
+        let address_at = move |index| view.receiver(index).address(network);
+        let open = || Books::open(Box::new(DiskStore::open(&books)?), address_at);
         let (clerk, clerk_thread) = Clerk::start(open().map_err(|it| books_failed(it, &books))?);
 
         let runtime = runtime::Builder::new_multi_thread()
@@ -90,13 +94,15 @@ impl Server {
             error
         });
         let ((handle, desk), address) = (Desk::new(&wallet, &client), socket.local_addr()?);
-        let network = client.network().id();
         let copied = watch::Sender::default();
         let shop = Shop {
             network,
             address: wallet.address(),
             is_watch_only: wallet.is_watch_only(),
             tokens,
+            allowances: Arc::clone(&allowances.all),
+            payout_places: Arc::new(Semaphore::new(payouts::MAX_AT_ONCE)),
+            monitor: Arc::default(),
             wallet: handle,
             clerk: clerk.clone(),
             copied: copied.subscribe(),
@@ -106,7 +112,18 @@ impl Server {
             webhook_error,
         };
         runtime.spawn(listener::serve(socket, connections, api::router(shop)));
-        Ok(Self { address, folder, wallet, client, desk, clerk, copied, clerk_thread, runtime })
+        Ok(Self {
+            address,
+            folder,
+            wallet,
+            client,
+            desk,
+            clerk,
+            copied,
+            clerk_thread,
+            allowances,
+            runtime,
+        })
     }
 
     /// Where the page is. The API is under it.
@@ -122,8 +139,9 @@ impl Server {
     /// What to tell the operator. It holds no secret, as it often ends up in a log.
     pub fn greeting(&self) -> String {
         let (url, folder) = (self.url(), self.folder.display());
-        let mut text =
-            format!("Serving on {url}\nTokens: {folder}/full.token and {folder}/receive.token");
+        let mut text = format!(
+            "Serving on {url}\nTokens: {folder}/full.token, {folder}/read.token and {folder}/receive.token"
+        );
         if !self.address.ip().is_loopback() {
             text += "\nWARNING: this address is not loopback, and tokens cross the network unencrypted.";
         }
@@ -144,11 +162,13 @@ impl Server {
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
         let Self { folder, wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } =
             self;
+        let allowances = self.allowances;
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),
+            () = allowances.run(&wallet, &client) => Ok(()),
             served = desk.serve(&wallet, &client) => {
                 Err(served.map_or_else(Into::into, |()| anyhow!("the HTTP server has stopped")))
             }
@@ -164,7 +184,7 @@ impl Server {
             .join()
             .map_err(|_| anyhow!("the thread that keeps the shop's books panicked"))?;
         kept.map_err(|error| books_failed(error.into(), &folder.join(BOOKS_FOLDER)))?;
-        ended
+        allowances.close().and(ended)
     }
 }
 

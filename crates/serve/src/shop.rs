@@ -9,12 +9,14 @@ pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
 pub(crate) use thistle_teller::limits::{NETWORK_PATIENCE, page_limit};
 use thistle_wallet::Wallet;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::access::Tokens;
+use crate::allowance::Allowance;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::Failure;
+use crate::monitoring::Monitor;
 use crate::names::Doubles;
 
 #[derive(Clone)]
@@ -23,6 +25,9 @@ pub(crate) struct Shop {
     pub address: WalletAddress,
     pub is_watch_only: bool,
     pub tokens: Arc<Tokens>,
+    pub allowances: Arc<[Allowance]>,
+    pub payout_places: Arc<Semaphore>,
+    pub monitor: Arc<Monitor>,
     pub wallet: Handle,
     pub clerk: Clerk,
     pub copied: watch::Receiver<Copied>,

@@ -1,6 +1,7 @@
 //! Errors as the API reports them: a code for programs and a message for people.
 
 use serde::Serialize;
+use thistle_embed::Error;
 use thistle_wallet::WalletError;
 
 /// What went wrong, for programs.
@@ -13,12 +14,18 @@ pub enum Code {
     Unauthorized,
     /// The token or the wallet may not do this.
     Forbidden,
+    /// The token has too little left of its daily limit.
+    OverLimit,
     /// The wallet has looked, and has no such payment or invoice.
     NotFound,
     /// It is no 404, which says that an id has not paid.
     NoSuchPath,
     /// The name is in use, for something else.
     Conflict,
+    /// Rows of a payout were cancelled, refused or taken over. Others may be paid.
+    PayoutStopped,
+    /// The wallet cannot pay a payout's unpaid rows. Others may be paid.
+    PayoutUnfunded,
     /// The wallet cannot spend so much.
     InsufficientFunds,
     /// Other software signed twice with a coin of this payment.
@@ -33,7 +40,7 @@ pub enum Code {
     Busy,
     /// The answer depends on the network, which did not give it in time.
     Unavailable,
-    /// The only code after which money may have moved.
+    /// The only code after which a single payment may have been made.
     OutcomeUnknown,
 }
 
@@ -78,6 +85,14 @@ impl Failure {
         Self { message, refusal: Some(refusal), ..self }
     }
 
+    /// The same for a payout, which must keep its id.
+    pub fn naming_payout_refusal(mut self, refusal: Option<String>) -> Self {
+        if refusal.is_some() {
+            self.message += ". For that, give this `refusal` as `after_refusal`";
+        }
+        Self { refusal, ..self }
+    }
+
     /// The wallet did not take the request.
     pub fn busy() -> Self {
         Code::Busy.because("the server is overloaded or stopping; repeat the same request shortly")
@@ -90,9 +105,17 @@ impl From<WalletError> for Failure {
     }
 }
 
-/// A call that moves no money fails only when the wallet is overloaded or stopping.
-impl From<thistle_embed::Error> for Failure {
-    fn from(_: thistle_embed::Error) -> Self {
-        Self::busy()
+/// The failure of a call that has moved no money.
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let code = match error {
+            Error::Barred(_) => Code::OverLimit,
+            Error::Proof(_) | Error::InvalidRequest(_) | Error::Other(_) => Code::Invalid,
+            Error::Wallet(WalletError::WatchOnly) => Code::Forbidden,
+            Error::Wallet(WalletError::TooManyAddresses) => Code::Conflict,
+            Error::Wallet(_) | Error::Unavailable => Code::Unavailable,
+            _ => return Self::busy(),
+        };
+        code.because(error)
     }
 }

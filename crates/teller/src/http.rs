@@ -1,7 +1,7 @@
 //! Failures over HTTP: their statuses, and the requests that do not parse.
 
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::rejection::{BytesRejection, JsonRejection, PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 
@@ -13,9 +13,9 @@ impl Code {
         match self {
             Self::Invalid | Self::NoSuchPath => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::Forbidden | Self::OverLimit => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::Conflict => StatusCode::CONFLICT,
+            Self::Conflict | Self::PayoutStopped | Self::PayoutUnfunded => StatusCode::CONFLICT,
             Self::InsufficientFunds
             | Self::Burnt
             | Self::Expired
@@ -37,7 +37,7 @@ impl IntoResponse for Failure {
 
 /// What a numeric field takes. A parser would speak of floating point and of Rust's types.
 fn rule_of(field: &str) -> Option<String> {
-    let rule = match field {
+    let rule = match field.rsplit('.').next()? {
         "amount" => {
             format!("a whole number of base units, from 1 to {}; a token is 1000000", u64::MAX)
         }
@@ -67,4 +67,4 @@ macro_rules! invalid_when {
     )*};
 }
 
-invalid_when!(JsonRejection, PathRejection, QueryRejection);
+invalid_when!(BytesRejection, JsonRejection, PathRejection, QueryRejection);

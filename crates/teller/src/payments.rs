@@ -2,12 +2,11 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_client::Client;
-use thistle_embed::{Error, Handle, Pay};
+use thistle_embed::{Error, Handle, Outcome, Pay, Reply};
 use thistle_money::Amount;
 use thistle_wallet::{
-    IdPeek, InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, Recipient,
-    RefusedOrder, SendError, Wallet, WalletError,
+    InvalidPayment, MAX_ID_BYTES, OpenOrder, Payee, Receipt, Recipient, RefusedOrder, SendError,
+    Wallet, WalletError,
 };
 
 use crate::Search;
@@ -78,7 +77,7 @@ fn failure(error: Error) -> Failure {
         Error::InvalidRequest(_) => Code::Invalid.because(error),
         Error::Expired => Code::Expired.because(error),
         Error::PayoutPaid { .. } | Error::MayBeOldPayout => Code::Conflict.because(error),
-        Error::Busy => Failure::busy(),
+        Error::Busy | Error::Barred(_) => error.into(),
         _ => Code::OutcomeUnknown.because(
             "the payment is not finished, and may still complete; repeat this request, with the same id",
         ),
@@ -104,68 +103,43 @@ pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure
         wallet.ask(Wallet::check_before_paying).await?;
     }
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
-    let receipt = match wallet.with_patience(PATIENCE).pay(pay).await {
-        Ok(receipt) => receipt,
-        Err(error) => return Err(failure_of_order(wallet, id, error).await),
-    };
-    Ok(describe(&id, &receipt))
+    answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay)).await
 }
 
-/// This copy's word on an id is certain only if it is paid or under way here. The rest is for the log.
-async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Value, Failure> {
-    let logged = match wallet.order(id)? {
-        OrderState::Paid(_)
-        | OrderState::UnderWay(_)
-        | OrderState::Refused(SendError::IdClosed) => None,
-        _ => client.timeout(NETWORK_PATIENCE, wallet.peek_id(id)).await.and_then(Result::ok),
-    };
-    if logged == Some(IdPeek::MayBePaid) {
-        client.timeout(NETWORK_PATIENCE, wallet.finish_payment(id)).await.transpose()?;
-        if wallet.receipt(id)?.is_none()
-            && let Some(Ok(Some(receipt))) =
-                client.timeout(NETWORK_PATIENCE, wallet.find_receipt(id)).await
-        {
-            return Ok(describe(id, &receipt));
-        }
-    }
-    let unknown = |why: &str| {
-        Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
-    };
-    match (wallet.order(id)?, logged) {
-        (OrderState::Paid(receipt), _) => Ok(describe(id, &receipt)),
-        (OrderState::UnderWay(order), _) => {
-            Err(unknown(&format!("the payment is under way, and {}", order.waiting)))
-        }
-        (OrderState::Refused(SendError::IdClosed), _) | (_, Some(IdPeek::Closed)) => {
-            if wallet.is_cancelling_name(id)? {
-                return Err(Code::OutcomeUnknown.because(
-                    "a payment with this id is stopped, but its cancel has yet to stop any payout of \
-                     this name; ask again",
-                ));
-            }
-            Err(SendError::IdClosed.into())
-        }
-        (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Err(error.into()),
-        (_, Some(IdPeek::MayBePaid)) => {
-            Err(unknown("another copy of the wallet has begun to pay this id"))
-        }
-        // It may have been asked for again since, and an order on another copy's disk leaves no trace.
-        (OrderState::Refused(error), Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(format!(
-            "this id has not paid, and this server refused its last request: {}. If it was asked for \
-             again at another copy of the wallet, cancel the id to be sure",
-            reason_of(&error)
-        ))),
-        (OrderState::Unknown, Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(
-            "there is no finished payment with this id, and this server has none under way. \
-             Another copy of the wallet may have: cancel the id to be sure",
-        )),
-        (_, None) => Err(unknown("the network did not say whether this id has paid")),
+/// Waits for the payment with this id, and words its outcome.
+pub async fn answer(wallet: &Handle, id: String, paid: Reply<Receipt>) -> Result<Value, Failure> {
+    match paid.await {
+        Ok(receipt) => Ok(describe(&id, &receipt)),
+        Err(error) => Err(failure_of_order(wallet, id, error).await),
     }
 }
 
 /// The receipt of the payment with this id, or why there is none.
 pub async fn find(wallet: &Handle, id: String) -> Result<Value, Failure> {
-    wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
+    let unknown = |why: &str| {
+        Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
+    };
+    Err(match wallet.with_patience(NETWORK_PATIENCE).outcome(&id).await {
+        Ok(Outcome::Paid(receipt)) => return Ok(describe(&id, &receipt)),
+        Ok(Outcome::UnderWay(waiting)) => unknown(&format!("the payment is under way, and {waiting}")),
+        Ok(Outcome::BegunElsewhere) => unknown("another copy of the wallet has begun to pay this id"),
+        Ok(Outcome::BeingCancelled) => Code::OutcomeUnknown.because(
+            "a payment with this id is stopped, but its cancel has yet to stop any payout of this \
+             name; ask again",
+        ),
+        Ok(Outcome::Never(error)) => error.into(),
+        Ok(Outcome::NotYet { refusal: Some(error) }) => Code::NotFound.because(format!(
+            "this id has not paid, and this server refused its last request: {}. If it was asked for \
+             again at another copy of the wallet, cancel the id to be sure",
+            reason_of(&error)
+        )),
+        Ok(Outcome::NotYet { refusal: None }) => Code::NotFound.because(
+            "there is no finished payment with this id, and this server has none under way. \
+             Another copy of the wallet may have: cancel the id to be sure",
+        ),
+        Err(Error::Unavailable) => unknown("the network did not say whether this id has paid"),
+        Err(error) => error.into(),
+    })
 }
 
 /// Stops the id, and says whether it had paid.
@@ -199,7 +173,6 @@ pub async fn prepare(wallet: &Handle, id: String) -> Result<Value, Failure> {
     prepared.await?
 }
 
-/// Only an order that the command line left behind has more than one recipient.
 fn describe_terms(
     id: &str,
     unix_ms: u64,

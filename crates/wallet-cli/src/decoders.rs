@@ -5,7 +5,7 @@ use thistle_money::NetworkId;
 
 /// A payout file.
 pub fn sheet(bytes: &[u8], network: NetworkId) -> bool {
-    crate::payout::sheet::read(bytes, network, None).is_ok()
+    thistle_sheets::Sheet::read(bytes, network, None).is_ok()
 }
 
 /// Seed words, or a view key.

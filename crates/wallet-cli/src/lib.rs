@@ -1,7 +1,6 @@
 //! The `thistle wallet` commands: a [`Wallet`](thistle_wallet::Wallet) with a folder and a socket.
 
 mod cancel;
-mod cells;
 pub mod decoders;
 mod meanwhile;
 mod passphrase;

@@ -4,15 +4,13 @@ use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::Result;
-use jiff::Timestamp;
-use serde::Serialize;
 use serde_json::{Value, json};
-use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
+use thistle_money::Amount;
 use thistle_program::output::{Format, notice};
-use thistle_wallet::{Balance, Entry, Kind, OpenOrder, Payee, Recipient, Waiting};
+use thistle_sheets::history::{CSV_HEADER, Reader, Row, csv};
+use thistle_wallet::Balance;
 
 use crate::Session;
-use crate::cells::{inert, plain};
 
 pub const ENTRIES_PER_READ: usize = 1024;
 const INCOMPLETE: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
@@ -75,146 +73,45 @@ pub fn balance(session: &mut Session, args: &BalanceArgs, format: Format) -> Res
     format.print(&balance_json(balance), describe(balance))
 }
 
-#[derive(Serialize)]
-struct Row {
-    /// An order that is under way has no number, and no key.
-    sequence: Option<u64>,
-    time: String,
-    kind: &'static str,
-    amount: Amount,
-    /// The recipient: one of our own addresses, if the payment came in.
-    address: Option<WalletAddress>,
-    memo: String,
-    id: Option<String>,
-    key: Option<OneTimeKey>,
-    transaction: Option<TxId>,
-    /// The `--id` of the payout that this was a row of.
-    payout: Option<String>,
-    #[serde(skip)]
-    is_being_cancelled: bool,
+fn line(row: &Row) -> String {
+    let number = row.sequence.map(|it| it.to_string()).unwrap_or_default();
+    let mut line = format!("{:>4}  {}  {:<8} {:>14}", number, row.time, row.kind, row.amount);
+    if let Some(address) = row.address.filter(|_| row.kind != "received") {
+        line += &format!("  to {address}");
+    }
+    // Quoted and escaped, so that a memo cannot pass for another line or move the cursor.
+    if !row.memo.is_empty() {
+        line += &format!("  memo {:?}", row.memo);
+    }
+    if let Some(payout) = &row.payout {
+        line += &format!("  payout {payout:?}");
+    }
+    if let Some(id) = &row.id
+        && (row.payout.is_none() || row.sequence.is_none())
+    {
+        line += &format!("  id {id:?}");
+    }
+    // No order has run in this command, so only a stored cancel leads there.
+    if row.is_being_refused {
+        line += "  (it is being cancelled: `cancel ID` or `sync` finds out if that was in time)";
+    } else if row.sequence.is_none() && row.id.is_none() {
+        line += "  (unfinished: `sync` goes on with it)";
+    } else if row.sequence.is_none() {
+        line += "  (unfinished: `sync` goes on with it, and `cancel ID` tries to stop it)";
+    }
+    line
 }
 
-fn time_of(unix_ms: u64) -> String {
-    let seconds = i64::try_from(unix_ms / 1000).unwrap_or(i64::MAX);
-    Timestamp::from_second(seconds).unwrap_or(Timestamp::MAX).to_string()
-}
-
-impl Row {
-    fn new(entry: Entry, session: &Session) -> Result<Row> {
-        let (kind, address, id, transaction) = match entry.kind {
-            Kind::Received { address_index } => {
-                ("received", session.wallet.address_at(address_index)?, None, None)
-            }
-            Kind::Sent { transaction, to, id } => ("sent", to, id, Some(transaction)),
-            Kind::Lost => ("lost", None, None, None),
-        };
-        let Entry { sequence, unix_ms, amount, key, memo, .. } = entry;
-        let (sequence, time, key) = (Some(sequence), time_of(unix_ms), Some(key));
-        Ok(Row {
-            sequence,
-            time,
-            kind,
-            amount,
-            address,
-            memo,
-            id,
-            key,
-            transaction,
-            payout: None,
-            is_being_cancelled: false,
-        })
-    }
-
-    fn waiting(order: &OpenOrder, recipient: &Recipient) -> Row {
-        Row {
-            sequence: None,
-            time: time_of(order.unix_ms),
-            kind: "waiting",
-            amount: recipient.amount,
-            address: match recipient.payee {
-                Payee::Address(address) => Some(address),
-                Payee::Key(_) => None,
-            },
-            memo: recipient.memo.clone(),
-            id: Some(order.id.clone()).filter(|id| !id.is_empty()),
-            key: None,
-            transaction: None,
-            payout: None,
-            // No order has run in this command, so only a stored cancel leads there.
-            is_being_cancelled: order.waiting == Waiting::Refusal,
-        }
-    }
-
-    fn number(&self) -> String {
-        self.sequence.map(|sequence| sequence.to_string()).unwrap_or_default()
-    }
-
-    fn cells(&self) -> [String; 10] {
-        let shown = |value: Option<String>| value.unwrap_or_default();
-        [
-            self.number(),
-            self.time.clone(),
-            self.kind.to_owned(),
-            self.amount.to_string(),
-            shown(self.address.map(|address| address.to_string())),
-            inert(&self.memo),
-            shown(self.id.as_deref().map(inert)),
-            shown(self.key.map(|key| key.to_string())),
-            shown(self.transaction.map(|id| id.to_string())),
-            shown(self.payout.as_deref().map(inert)),
-        ]
-    }
-
-    fn line(&self) -> String {
-        let mut line =
-            format!("{:>4}  {}  {:<8} {:>14}", self.number(), self.time, self.kind, self.amount);
-        if let Some(address) = self.address.filter(|_| self.kind != "received") {
-            line += &format!("  to {address}");
-        }
-        // Quoted and escaped, so that a memo cannot pass for another line or move the cursor.
-        if !self.memo.is_empty() {
-            line += &format!("  memo {:?}", self.memo);
-        }
-        if let Some(payout) = &self.payout {
-            line += &format!("  payout {payout:?}");
-        }
-        if let Some(id) = &self.id
-            && (self.payout.is_none() || self.sequence.is_none())
-        {
-            line += &format!("  id {id:?}");
-        }
-        if self.is_being_cancelled {
-            line +=
-                "  (it is being cancelled: `cancel ID` or `sync` finds out if that was in time)";
-        } else if self.sequence.is_none() && self.id.is_none() {
-            line += "  (unfinished: `sync` goes on with it)";
-        } else if self.sequence.is_none() {
-            line += "  (unfinished: `sync` goes on with it, and `cancel ID` tries to stop it)";
-        }
-        line
-    }
-}
-
-fn each_row(
+fn each_page(
     session: &Session,
     after: Option<u64>,
-    mut visit: impl FnMut(Row) -> Result<()>,
+    mut visit: impl FnMut(&[Row]) -> io::Result<()>,
 ) -> Result<()> {
-    let payouts = session.wallet.payout_names()?;
-    let mut visit = |row: Row| {
-        visit(Row { payout: row.id.as_ref().and_then(|id| payouts.get(id)).cloned(), ..row })
-    };
-    let orders = if after.is_none() { session.waiting()? } else { Vec::new() };
-    let mut after = after.unwrap_or(0);
-    loop {
-        let entries = session.wallet.history(after, ENTRIES_PER_READ)?;
-        let Some(last) = entries.last() else { break };
-        after = last.sequence;
-        entries.into_iter().try_for_each(|entry| visit(Row::new(entry, session)?))?;
+    let mut reader = Reader::new(&session.wallet, after)?;
+    while let rows @ [_, ..] = &reader.read(&session.wallet)?[..] {
+        visit(rows)?;
     }
-    orders.iter().try_for_each(|order| {
-        order.recipients.iter().try_for_each(|recipient| visit(Row::waiting(order, recipient)))
-    })
+    Ok(())
 }
 
 pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<()> {
@@ -226,37 +123,22 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
     }
     let mut out = BufWriter::new(io::stdout().lock());
     if args.csv {
-        let mut writer = csv::Writer::from_writer(&mut out);
-        let header = [
-            "sequence",
-            "time",
-            "kind",
-            "amount",
-            "address",
-            "memo",
-            "id",
-            "key",
-            "transaction",
-            "payout",
-        ];
-        writer.write_record(header)?;
-        each_row(session, args.after, |row| {
-            Ok(writer.write_record(row.cells()).map_err(plain)?)
-        })?;
-        writer.flush()?;
+        write!(out, "{CSV_HEADER}")?;
+        each_page(session, args.after, |rows| write!(out, "{}", csv(rows)))?;
     } else if format.json {
         let mut separator = "";
         write!(out, "[")?;
-        each_row(session, args.after, |row| {
+        let mut print = |row: &Row| {
             let before = std::mem::replace(&mut separator, ",");
-            Ok(write!(out, "{before}{}", serde_json::to_string(&row)?)?)
-        })?;
+            write!(out, "{before}{}", serde_json::to_string(row)?)
+        };
+        each_page(session, args.after, |rows| rows.iter().try_for_each(&mut print))?;
         writeln!(out, "]")?;
     } else {
         let mut is_empty = true;
-        each_row(session, args.after, |row| {
+        each_page(session, args.after, |rows| {
             is_empty = false;
-            Ok(writeln!(out, "{}", row.line())?)
+            rows.iter().try_for_each(|row| writeln!(out, "{}", line(row)))
         })?;
         if is_empty && !is_partial {
             writeln!(out, "No payments. `sync` collects any that are waiting.")?;

@@ -232,8 +232,17 @@ impl Wallet {
 
     /// The entry of the outgoing payment to this key.
     pub fn sent_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
+        self.entry(Direction::Out, key)
+    }
+
+    /// The entry of the incoming payment to this key. It may not be [durable](Wallet::durable) yet.
+    pub fn received_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
+        self.entry(Direction::In, key)
+    }
+
+    fn entry(&self, direction: Direction, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
         self.read(|books| {
-            let Some(sequence) = books.sequence_of(Direction::Out, key)? else { return Ok(None) };
+            let Some(sequence) = books.sequence_of(direction, key)? else { return Ok(None) };
             Ok(Some(books.posting(sequence)?.entry(sequence, self.0.keys.network)))
         })
     }

@@ -1,6 +1,6 @@
 //! A wallet with a real disk behind its HTTP API, and a client of that API.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -26,11 +26,17 @@ pub struct Served {
     pub full: Api,
     /// With the receive-only token.
     pub receive: Api,
+    folder: PathBuf,
     running: Option<(oneshot::Sender<()>, JoinHandle<Result<()>>)>,
 }
 
 fn on_loopback() -> Args {
-    Args { listen: ([127, 0, 0, 1], 0).into(), webhook: None, webhook_events: 1 }
+    Args {
+        listen: ([127, 0, 0, 1], 0).into(),
+        webhook: None,
+        webhook_events: 1,
+        daily_limit: Vec::new(),
+    }
 }
 
 impl Served {
@@ -75,6 +81,19 @@ impl Served {
         })
     }
 
+    /// The same, with a token that has a daily `limit`, such as `refunds=2.5`.
+    pub fn start_limited(fleet: &Fleet, wallet: u8, folder: &Path, limit: &str) -> Result<Self> {
+        let args = Args { daily_limit: vec![limit.parse()?], ..on_loopback() };
+        Self::serve(fleet, folder, args, move |fleet, client, folder| {
+            open(fleet, client, wallet, folder)
+        })
+    }
+
+    /// With the token of this name.
+    pub fn api(&self, name: &str) -> Result<Api> {
+        Api::of(&self.full.url, &self.folder, name)
+    }
+
     /// Serves a watch-only copy of one.
     pub fn watch(fleet: &Fleet, wallet: u8, folder: &Path) -> Result<Self> {
         Self::serve(fleet, folder, on_loopback(), move |_, client, folder| {
@@ -111,15 +130,10 @@ impl Served {
         let Ok(url) = url.recv() else {
             return Err(join(thread).err().context("the server ended at once")?);
         };
-        let api = |name: &str| {
-            anyhow::Ok(Api::new(
-                url.clone(),
-                std::fs::read_to_string(folder.join("shop").join(name))?.trim().to_owned(),
-            ))
-        };
         Ok(Self {
-            full: api("full.token")?,
-            receive: api("receive.token")?,
+            full: Api::of(&url, folder, "full")?,
+            receive: Api::of(&url, folder, "receive")?,
+            folder: folder.to_owned(),
             running: Some((stop, thread)),
         })
     }
@@ -190,8 +204,19 @@ impl Api {
         Self { url, token, agent: config.build().into() }
     }
 
+    fn of(url: &str, folder: &Path, name: &str) -> Result<Self> {
+        let token = std::fs::read_to_string(folder.join(format!("shop/{name}.token")))?;
+        Ok(Self::new(url.to_owned(), token.trim().to_owned()))
+    }
+
     /// The status and the body. It is a POST if there is a `body`, and otherwise a GET.
     pub fn call(&self, path: &str, body: Option<&Value>) -> Result<(u16, Value)> {
+        let (status, text) = self.call_raw(path, body.map(Value::to_string))?;
+        Ok((status, serde_json::from_str(&text)?))
+    }
+
+    /// The same for any text.
+    pub fn call_raw(&self, path: &str, body: Option<String>) -> Result<(u16, String)> {
         let (url, bearer) = (format!("{}{path}", self.url), format!("Bearer {}", self.token));
         let mut response = match body {
             None => self.agent.get(url).header("authorization", bearer).call()?,
@@ -200,12 +225,9 @@ impl Api {
                 .post(url)
                 .header("authorization", bearer)
                 .content_type("application/json")
-                .send(body.to_string())?,
+                .send(body)?,
         };
-        Ok((
-            response.status().as_u16(),
-            serde_json::from_slice(&response.body_mut().read_to_vec()?)?,
-        ))
+        Ok((response.status().as_u16(), response.body_mut().read_to_string()?))
     }
 
     /// The body of a GET that must succeed.

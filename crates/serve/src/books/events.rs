@@ -36,6 +36,9 @@ enum EventKind {
     Received {
         invoice: Option<Progress>,
         completes_invoice: bool,
+        /// Only a fresh address is named.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        to: Option<WalletAddress>,
     },
     /// An invoice is covered, or its terms came after payments with its memo. It moves no money.
     Matched {
@@ -163,6 +166,10 @@ impl Books {
         let Entry { unix_ms, amount, memo, kind, .. } = entry;
         let is_received = matches!(kind, Kind::Received { .. });
         let reference = reference_in(&memo).filter(|_| is_received).map(str::to_owned);
+        let to = match kind {
+            Kind::Received { address_index: fresh @ 1.. } => Some((self.address_at)(fresh)),
+            _ => None,
+        };
         let kind = match (kind, &reference) {
             (_, Some(reference)) => {
                 if !is_counted {
@@ -174,10 +181,10 @@ impl Books {
                 }
                 let is_old_completion = past == Past::Completed(Completion::Payment(key));
                 let (invoice, completes_invoice) = self.tell(reference, is_old_completion)?;
-                EventKind::Received { invoice: invoice.map(Progress::from), completes_invoice }
+                EventKind::Received { invoice: invoice.map(Progress::from), completes_invoice, to }
             }
             (Kind::Received { .. }, None) => {
-                EventKind::Received { invoice: None, completes_invoice: false }
+                EventKind::Received { invoice: None, completes_invoice: false, to }
             }
             (Kind::Sent { transaction, to, id }, None) => {
                 EventKind::Sent { payment_id: id, to, transaction }

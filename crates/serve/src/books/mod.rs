@@ -52,13 +52,18 @@ pub(crate) struct Cursors {
 pub(crate) struct Books {
     store: Box<dyn Store + Send>,
     owner: String,
+    address_at: Box<dyn Fn(u32) -> WalletAddress + Send>,
     pub cursors: Cursors,
 }
 
 impl Books {
-    /// The books of the wallet at `address`. They are made if `store` is empty.
-    pub fn open(store: Box<dyn Store + Send>, address: WalletAddress) -> anyhow::Result<Self> {
-        let mut books = Self { store, owner: address.to_string(), cursors: Cursors::default() };
+    /// The books of the wallet that has these addresses. They are made if `store` is empty.
+    pub fn open(
+        store: Box<dyn Store + Send>,
+        address_at: impl Fn(u32) -> WalletAddress + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        let (owner, address_at) = (address_at(0).to_string(), Box::new(address_at));
+        let mut books = Self { store, owner, address_at, cursors: Cursors::default() };
         let mut version = 1_u8;
         if let Some(head) = books.store.get(HEAD, b"head")? {
             anyhow::ensure!(

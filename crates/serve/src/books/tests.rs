@@ -12,7 +12,7 @@ fn address(seed: u8) -> WalletAddress {
 }
 
 fn open(folder: &tempfile::TempDir, seed: u8) -> anyhow::Result<Books> {
-    Books::open(Box::new(DiskStore::open(folder.path())?), address(seed))
+    Books::open(Box::new(DiskStore::open(folder.path())?), move |_| address(seed))
 }
 
 fn terms(amount: u64) -> Terms {

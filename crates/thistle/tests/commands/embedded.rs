@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use thistle_embed::{Amount, Cursor, Error, Handle, Incoming, Pay, SendError};
+use thistle_embed::{
+    Amount, Cursor, Error, Handle, Incoming, Outcome, Pay, Payout, ProofError, SendError, Sheet,
+};
 
 use crate::support::{Folder, Process, TOKEN, wait_until};
 
@@ -405,4 +407,57 @@ fn under_load_and_faults_each_id_pays_once_and_a_killed_follower_sees_each_payme
     assert_eq!(lines().len() as u64, IDS);
     assert_eq!(spendable(&scene.open("bob").unwrap()), (1..=IDS).sum::<u64>());
     folder.run(&format!("audit --network {NETWORK}"));
+}
+
+#[test]
+fn the_library_and_the_command_share_a_payout_and_give_one_export() {
+    let scene = Scene::new(7);
+    let ((alice, _), (bob, _)) = (scene.funded("alice"), scene.create("bob"));
+    let first = format!("address,amount,memo\n{},1,=A1\n", bob.address());
+    let sheet = Sheet::read(first.as_bytes(), alice.network(), None).unwrap();
+    assert_eq!(alice.payout(Payout::new("2027-03", sheet)).wait().unwrap().paid, 1);
+    let export = alice.export(None).wait().unwrap().collect::<Result<String, _>>().unwrap();
+    alice.close().wait().unwrap();
+    assert_eq!(export, scene.folder.run("wallet --dir alice history --csv"));
+    assert!(export.contains(",'=A1,") && export.ends_with(",2027-03\n"), "{export}");
+
+    let late = bob.address_for("late").wait().unwrap();
+    scene.folder.write("all.csv", &format!("{first}{late},2,\n"));
+    let report = scene.folder.json("wallet --dir alice payout all.csv --id 2027-03");
+    assert_eq!([&report["paid"], &report["already_paid"]], [1, 1]);
+}
+
+#[test]
+fn payer_watcher_and_stranger_can_each_tell_a_payment_and_none_denies_one_in_an_outage() {
+    let scene = Scene::new(7);
+    let ((alice, _), network) = (scene.funded("alice"), scene.folder.path(NETWORK));
+    let (bob, words) = Handle::create(scene.folder.path("bob"), &network, "").wait().unwrap();
+    bob.close().wait().unwrap();
+    let watch = Handle::watch(scene.folder.path("eye"), network, &words.view_key().unwrap(), "");
+    let watcher = watch.wait().unwrap();
+    let pay = Pay::new("both", bob.address(), Amount(5)).memo("a").and(alice.address(), Amount(6));
+    let receipt = alice.pay(pay).wait().unwrap();
+    let [paid, other] = [0, 1].map(|index| receipt.outputs[index].key);
+    let seen = watcher.received(paid).wait().unwrap().unwrap();
+    assert_eq!((seen.amount, &seen.memo[..]), (Amount(5), "a"));
+    assert_eq!(watcher.received(other).wait().unwrap(), None);
+    assert!(matches!(alice.outcome("both").wait(), Ok(Outcome::Paid(_))));
+    assert_eq!(alice.outcome("new").wait().unwrap(), Outcome::NotYet { refusal: None });
+    let proof = alice.prove(paid).wait().unwrap().unwrap();
+    assert!(watcher.check_proof(proof.clone(), Some(bob.address())).wait().unwrap());
+    let mut forged = proof.clone();
+    forged.memo = Some("b".into());
+    assert!(matches!(
+        watcher.check_proof(forged, None).wait(),
+        Err(Error::Proof(ProofError::False))
+    ));
+
+    scene.nodes.iter().for_each(|node| kill_process(*node, Signal::STOP).unwrap());
+    let [alice, watcher] = [alice, watcher].map(|it| it.with_patience(Duration::from_secs(1)));
+    let (known, unknown) = (watcher.received(paid).wait(), watcher.received(other).wait());
+    let (outcome, checked) = (alice.outcome("new"), watcher.check_proof(proof, None));
+    let errors = [unknown.err(), outcome.wait().err(), checked.wait().err()];
+    scene.nodes.iter().for_each(|node| kill_process(*node, Signal::CONT).unwrap());
+    assert_eq!(known.unwrap(), Some(seen));
+    assert!(errors.iter().all(|it| matches!(it, Some(Error::Unavailable))), "{errors:?}");
 }

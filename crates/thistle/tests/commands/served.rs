@@ -9,7 +9,7 @@ use thistle_store::{DiskStore, Table};
 
 use crate::holder::Scene;
 use crate::operator::http;
-use crate::support::{Process, free_address, wait_until};
+use crate::support::{Process, TOKEN, free_address, wait_until};
 
 const SERVE: &str = "--supervised wallet --dir alice serve --listen 127.0.0.1:0";
 
@@ -138,4 +138,48 @@ fn a_server_that_meets_damage_in_its_books_gives_advice_that_works() {
     fs::rename(books, folder.path("damaged-books")).unwrap();
     let (_server, address) = serve();
     wait_until("the events are back", || http(&address, request.as_bytes()).contains("received-"));
+}
+
+#[test]
+fn no_kill_lets_a_token_pay_more_than_its_limit_or_costs_it_any() {
+    const LIMIT: usize = 40;
+    let scene = Scene::new();
+    let (folder, at) = (&scene.folder, free_address());
+    let serve = format!("wallet --dir alice serve --listen {at} --daily-limit");
+    for (limit, cause) in [
+        ("5", "as in `refunds=250`"),
+        ("full=5", "choose another name"),
+        ("../a=5", "small letters"),
+        ("a=1 --daily-limit a=2", "twice"),
+    ] {
+        folder.refuses(&format!("{serve} {limit}"), cause);
+    }
+    let start = || {
+        let mut server = folder.start(&format!("{serve} clerk={LIMIT}"), "serve.log");
+        server.wait_for_line("Tokens:");
+        server
+    };
+    let order = |id: usize| {
+        let body = serde_json::json!({ "id": id.to_string(), "to": scene.bob, "amount": TOKEN });
+        let (body, token) = (body.to_string(), folder.read("alice/shop/clerk.token"));
+        let request = format!(
+            "POST /v1/payments HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
+             Content-Type: application/json\r\n\r\n{body}",
+            token.trim(),
+            body.len()
+        );
+        let mut connection = TcpStream::connect(at).unwrap();
+        connection.write_all(request.as_bytes()).map(|()| connection).unwrap()
+    };
+    for round in 0..8 {
+        let _killed = start();
+        let _waiting = Vec::from_iter((8 * round..8 * round + 8).map(order));
+        std::thread::sleep(std::time::Duration::from_millis(1 << round));
+    }
+    let server = start();
+    let answers = (0..64).map(|id| std::io::read_to_string(order(id)).unwrap());
+    let (paid, refused): (Vec<_>, Vec<_>) = answers.partition(|it| it.contains("200 OK"));
+    assert!(refused.iter().all(|it| it.contains("over_limit")), "{refused:?}");
+    drop(server);
+    assert_eq!((paid.len(), folder.synced_balance("bob")), (LIMIT, LIMIT as u64 * TOKEN));
 }

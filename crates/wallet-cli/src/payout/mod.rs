@@ -1,25 +1,22 @@
 //! `payout`: reads a file, has the wallet pay each of its rows once, and prints the results.
 
-mod form;
-mod numbers;
 mod results;
-pub mod sheet;
 
 use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
-use thistle_embed::local::Directory;
-use thistle_money::{Amount, NetworkId};
+use thistle_embed::local::{Directory, unix_ms};
+use thistle_money::NetworkId;
 use thistle_program::output::{Format, notice};
-use thistle_wallet::payout::{Booked, Digest, Leave, Payout, PayoutError, Row, TakenOver};
+use thistle_sheets::{DecimalMark, Sheet};
+use thistle_wallet::payout::{Booked, Digest, Leave, Payout, PayoutError, TakenOver};
 use thistle_wallet::{OpenOrder, OrderState, SendError};
 
-use self::numbers::DecimalMark;
 use self::results::Printer;
-use self::sheet::Sheet;
 use crate::Session;
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
@@ -43,8 +40,8 @@ pub struct Args {
     /// A name for this payout, such as the month
     #[arg(long, value_name = "KEY")]
     id: Option<String>,
-    /// What comes before the decimals, where the file leaves that open
-    #[arg(long, value_name = "MARK")]
+    /// What comes before the decimals, where the file leaves that open: 1,234.5 or 1.234,5
+    #[arg(long, value_name = "MARK", value_parser = decimal_mark())]
     decimal: Option<DecimalMark>,
     /// Write each row's result to this CSV file, not to the screen
     #[arg(long, value_name = "FILE")]
@@ -62,6 +59,11 @@ pub struct Args {
     patience: Patience,
 }
 
+fn decimal_mark() -> impl TypedValueParser<Value = DecimalMark> {
+    let mark = |name| if name == "point" { DecimalMark::Point } else { DecimalMark::Comma };
+    PossibleValuesParser::new(["point", "comma"]).map(mark)
+}
+
 fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
     let mut bytes = Vec::new();
     std::fs::File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
@@ -70,10 +72,7 @@ fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Res
         "it is over {} MiB; split it",
         MAX_FILE_BYTES >> 20
     );
-    let sheet = sheet::read(&bytes, network, mark)?;
-    Amount::checked_sum(sheet.rows.iter().map(|row| row.amount))
-        .context("the amounts add up to more money than can exist")?;
-    Ok(sheet)
+    Sheet::read(&bytes, network, mark)
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
@@ -83,18 +82,10 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let printer = Printer::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
         .context("nothing was paid")?;
     let session = Session::open_in(args.patience.bound(directory))?;
-    let row = |it: &sheet::Row| Row {
-        line: it.line,
-        address: it.address,
-        amount: it.amount,
-        memo: it.memo.clone(),
-    };
-    let rows: Vec<_> = sheet.rows.iter().map(row).collect();
+    let rows = sheet.payments();
     let leave = Leave { again: args.again, ignore_unfinished: args.ignore_unfinished };
     let payout = Payout::new(&session.wallet, &rows, args.id.as_deref(), leave, began)?;
-    let now_s = thistle_embed::local::unix_ms() / 1000;
-    let expired = sheet.rows.iter().filter(|it| it.expires.is_some_and(|end| now_s >= end));
-    let payout = payout.with_expired(expired.map(|it| it.line));
+    let payout = payout.with_expired(sheet.expired(unix_ms()));
     let run = Run { session, payout, printer, args };
     match (args.dry_run, args.status) {
         (true, _) => run.rehearse(),

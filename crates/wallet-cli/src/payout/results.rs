@@ -7,57 +7,29 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 use thistle_embed::local::Directory;
-use thistle_money::{Amount, OneTimeKey, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::Format;
+use thistle_sheets::{Collection, Report, Row, RowResult, Sheet, inert};
 use thistle_wallet::Balance;
-use thistle_wallet::payout::{Rehearsal, Results, Status};
-
-use super::sheet::Sheet;
-use crate::cells::inert;
+use thistle_wallet::payout::{Rehearsal, Results};
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
 
+/// A report whose rows have the sheet's other cells too.
 #[derive(Serialize)]
-struct RowResult<'a> {
-    row: u64,
-    address: WalletAddress,
-    amount: Amount,
-    memo: &'a str,
-    #[serde(serialize_with = "status_name")]
-    status: Status,
-    key: Option<OneTimeKey>,
-    /// The sheet's other cells.
-    columns: BTreeMap<&'a str, &'a str>,
-}
-
-fn status_name<S: Serializer>(status: &Status, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(status.name())
+struct Widened<'a, T> {
+    #[serde(flatten)]
+    totals: T,
+    results: Vec<WideRow<'a>>,
 }
 
 #[derive(Serialize)]
-struct Report<'a> {
-    dry_run: bool,
-    rows: usize,
-    total: Amount,
-    paid: usize,
-    already_paid: usize,
-    unpaid: usize,
-    unpaid_total: Amount,
-    spendable: Amount,
-    results: Vec<RowResult<'a>>,
-}
-
-#[derive(Serialize)]
-struct Collection<'a> {
-    rows: usize,
-    collected: usize,
-    uncollected: usize,
-    unpaid: usize,
-    unknown: usize,
-    results: &'a [RowResult<'a>],
+struct WideRow<'a> {
+    #[serde(flatten)]
+    result: &'a RowResult,
+    columns: BTreeMap<&'a String, &'a String>,
 }
 
 /// Where the results go, and in what form.
@@ -86,7 +58,7 @@ impl<'s> Printer<'s> {
                 names.find(|name| taken.insert(name.to_lowercase())).expect("numbers never end")
             }
         };
-        let columns = sheet.other_columns.iter().map(distinct).collect();
+        let columns = sheet.other_columns().iter().map(distinct).collect();
         let usable = |path: &Path| {
             usable(path, payout_file, directory)
                 .with_context(|| format!("cannot write the results to {}", path.display()))
@@ -95,79 +67,51 @@ impl<'s> Printer<'s> {
     }
 
     pub fn report(&self, results: &Results, balance: Balance) -> Result<()> {
-        let report = self.tally(results, balance);
-        self.print(&report, &report.results, summary(&report))
+        let mut report = self.sheet.report(results, balance.spendable, false);
+        let rows = std::mem::take(&mut report.results);
+        self.print(&report, &rows, &summary(&report), self.path.as_deref())
     }
 
     /// A payout that could not go on has its rows listed too, but replaces no file.
     pub fn rehearsal(&self, rehearsal: &Rehearsal, balance: Balance) -> Result<()> {
-        let report = Report { dry_run: true, ..self.tally(&rehearsal.results, balance) };
+        let mut report = self.sheet.report(&rehearsal.results, balance.spendable, true);
+        let rows = std::mem::take(&mut report.results);
         let verdict = if rehearsal.is_covered { "" } else { ", which is NOT enough" };
         let summary =
             format!("{}{verdict}\nThis was a dry run: nothing was paid.", summary(&report));
-        if rehearsal.is_covered && rehearsal.obstacle.is_none() {
-            return self.print(&report, &report.results, summary);
-        }
-        self.format.print(&report, self.listing(&report.results)? + &summary)
+        let could_go_on = rehearsal.is_covered && rehearsal.obstacle.is_none();
+        self.print(&report, &rows, &summary, self.path.as_deref().filter(|_| could_go_on))
     }
 
     /// Reports which rows are final.
     pub fn collection(&self, results: &Results) -> Result<()> {
-        let results = self.rows(results);
-        let [collected, uncollected, unpaid, unknown] =
-            [Status::Collected, Status::Uncollected, Status::Unpaid, Status::Unknown]
-                .map(|status| count(&results, status));
-        let rows = results.len();
+        let mut report = self.sheet.collection(results);
+        let results = std::mem::take(&mut report.results);
+        let Collection { rows, collected, uncollected, unpaid, unknown, .. } = report;
         let summary = format!(
             "{rows} rows: {collected} collected, {uncollected} paid but not collected, \
              {unpaid} unpaid, {unknown} unknown."
         );
-        let report =
-            Collection { rows, collected, uncollected, unpaid, unknown, results: &results };
-        self.print(&report, &results, summary)?;
+        self.print(&report, &results, &summary, self.path.as_deref())?;
         ensure!(unknown == 0, "the state of {unknown} rows cannot be known now; try again later");
         Ok(())
     }
 
-    fn rows(&self, results: &Results) -> Vec<RowResult<'_>> {
-        assert!(self.sheet.rows.iter().map(|it| it.line).eq(results.rows.iter().map(|it| it.line)));
-        let rows = self.sheet.rows.iter().zip(&results.rows);
-        rows.map(|(row, result)| {
-            let cells = self.columns.iter().zip(&row.other_cells);
-            RowResult {
-                row: row.line,
-                address: row.address,
-                amount: row.amount,
-                memo: &row.memo,
-                status: result.status,
-                key: result.key,
-                columns: cells.map(|(name, cell)| (&name[..], &cell[..])).collect(),
-            }
-        })
-        .collect()
-    }
-
-    fn tally(&self, results: &Results, balance: Balance) -> Report<'_> {
-        let results = self.rows(results);
-        let (rows, paid) = (results.len(), count(&results, Status::Paid));
-        let already_paid = count(&results, Status::AlreadyPaid);
-        Report {
-            dry_run: false,
-            rows,
-            total: total(results.iter()),
-            paid,
-            already_paid,
-            unpaid: rows - paid - already_paid,
-            unpaid_total: total(results.iter().filter(|it| !it.status.is_paid())),
-            spendable: balance.spendable,
-            results,
-        }
-    }
-
-    fn print(&self, report: &impl Serialize, rows: &[RowResult], summary: String) -> Result<()> {
-        let saved = self.path.as_ref().map_or(Ok(()), |path| self.save(rows, path));
-        let listed = if self.path.is_none() { rows } else { &[] };
-        self.format.print(report, self.listing(listed)? + &summary)?;
+    fn print(
+        &self,
+        totals: impl Serialize,
+        rows: &[RowResult],
+        summary: &str,
+        path: Option<&Path>,
+    ) -> Result<()> {
+        let saved = path.map_or(Ok(()), |path| self.save(rows, path));
+        let listed = if path.is_none() { rows } else { &[] };
+        let widen = |(result, row): (_, &'s Row)| WideRow {
+            result,
+            columns: self.columns.iter().zip(&row.other_cells).collect(),
+        };
+        let results = rows.iter().zip(self.sheet.rows()).map(widen).collect();
+        self.format.print(&Widened { totals, results }, self.listing(listed)? + summary)?;
         saved.context("cannot write the results; the same command writes them again")
     }
 
@@ -185,13 +129,13 @@ impl<'s> Printer<'s> {
         let mut writer = csv::Writer::from_writer(Vec::new());
         let others = self.columns.iter().map(|name| inert(name));
         writer.write_record(COLUMNS.map(str::to_owned).into_iter().chain(others))?;
-        for it in rows {
+        for (it, Row { other_cells, .. }) in rows.iter().zip(self.sheet.rows()) {
             let key = it.key.map(|key| key.to_string()).unwrap_or_default();
             let (row, address, amount) =
                 (it.row.to_string(), it.address.to_string(), it.amount.to_string());
-            let ours = [row, address, amount, inert(it.memo), it.status.name().to_owned(), key];
-            let others =
-                self.columns.iter().map(|name| inert(it.columns.get(&name[..]).unwrap_or(&"")));
+            let ours = [row, address, amount, inert(&it.memo), it.status.name().to_owned(), key];
+            let others = other_cells.iter().map(|cell| inert(cell));
+            let others = others.chain(std::iter::repeat(String::new())).take(self.columns.len());
             writer.write_record(ours.into_iter().chain(others))?;
         }
         let bytes = writer.into_inner()?;
@@ -200,14 +144,6 @@ impl<'s> Printer<'s> {
         }
         Ok(replace(path, &bytes, Readers::Owner)?)
     }
-}
-
-fn total<'a>(results: impl Iterator<Item = &'a RowResult<'a>>) -> Amount {
-    Amount::checked_sum(results.map(|it| it.amount)).expect("the whole file's sum was checked")
-}
-
-fn count(results: &[RowResult], status: Status) -> usize {
-    results.iter().filter(|result| result.status == status).count()
 }
 
 fn summary(report: &Report) -> String {

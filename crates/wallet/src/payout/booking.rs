@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use thistle_money::Amount;
 
 use super::objection::Objection;
 use super::past::Past;
@@ -42,6 +43,8 @@ pub struct Payout<'a> {
     /// The ids whose old slots it has asked, each with whether they gave no answer.
     consulted: HashMap<String, bool>,
     waives: bool,
+    /// The stops that its request has [named](Payout::after_refusal).
+    pub(super) followed: HashSet<String>,
 }
 
 /// A plan that is in the log.
@@ -107,6 +110,7 @@ impl<'a> Payout<'a> {
             own_refusals: HashMap::new(),
             consulted: HashMap::new(),
             waives: false,
+            followed: HashSet::new(),
         })
     }
 
@@ -164,7 +168,16 @@ impl<'a> Payout<'a> {
     /// Makes a plan that is safe and affordable, and has it in the log. It waits while the network is
     /// unavailable. If it is dropped, the plan may be booked all the same.
     pub async fn book(&mut self) -> Result<Booked<'a>, PayoutError> {
-        let wallet = self.wallet.clone();
+        self.book_if(async |_| Ok(())).await
+    }
+
+    /// The same, if `admit` agrees to the id and the total of each batch that is still to be paid. It is
+    /// asked before anything is booked, and last of all about the plan that is returned.
+    pub async fn book_if<E: From<PayoutError> + From<WalletError>>(
+        &mut self,
+        mut admit: impl AsyncFnMut(Vec<(String, Amount)>) -> Result<(), E>,
+    ) -> Result<Booked<'a>, E> {
+        let (wallet, refuse) = (self.wallet.clone(), |it| E::from(PayoutError::Refused(it)));
         wallet.0.keys.spending()?;
         wallet.await_import().await?;
         self.consult().await?;
@@ -180,7 +193,7 @@ impl<'a> Payout<'a> {
             let rivals = self.check(&plan, &past)?;
             let (needed, funds) = (total(plan.unpaid()), wallet.funds());
             if needed > funds {
-                return Err(Objection::Insufficient { needed, funds }.into());
+                return Err(refuse(Objection::Insufficient { needed, funds }));
             }
             let seen = wallet.read(|books| books.seen_by(&plan.payout))?;
             let at_hand = wallet.await_change(needed).await?;
@@ -189,8 +202,10 @@ impl<'a> Payout<'a> {
                 if total(Plan::new(&self.file, &self.past()?).unpaid()) < needed {
                     continue;
                 }
-                return Err(Objection::ChangeIsOut { needed, at_hand }.into());
+                return Err(refuse(Objection::ChangeIsOut { needed, at_hand }));
             }
+            let dues = plan.unpaid().map(|it| (it.booking.id.clone(), total([it].into_iter())));
+            admit(dues.collect()).await?;
             let Some(book) = plan.entry(&past, &rivals, seen) else {
                 return Ok(Booked { plan, taken_over });
             };
@@ -228,8 +243,9 @@ impl<'a> Payout<'a> {
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>, PayoutError> {
         let rivals = rules::check(&self.file, plan, past, self.leave)?;
-        let heard = self.wallet.read(|books| books.standing(&plan.payout))?.heard;
-        if heard > Some(self.began) && plan.unpaid().next().is_some() {
+        let standing = self.wallet.read(|books| books.standing(&plan.payout))?;
+        let is_followed = self.follows(&(&plan.payout, standing.cancels));
+        if standing.heard > Some(self.began) && !is_followed && plan.unpaid().next().is_some() {
             return Err(Objection::Cancelled(plan.payout.clone()).into());
         }
         Ok(rivals)
@@ -315,7 +331,10 @@ impl<'a> Payout<'a> {
     pub(super) fn followed_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
         match self.own_refusals.get(id) {
             Some(refusal) => Ok(refusal.clone()),
-            None => self.wallet.last_refusal_before(id, self.began),
+            None => match self.wallet.last_refusal(id)? {
+                Some(refusal) if self.follows(&refusal) => Ok(Some(refusal)),
+                _ => self.wallet.last_refusal_before(id, self.began),
+            },
         }
     }
 }

@@ -14,8 +14,10 @@
 //! paying    its batches
 //! results   what became of each row
 //! cancel    stopping a payout by its name
+//! again     asking for it again, in a request
 //! ```
 
+mod again;
 mod booking;
 mod cancel;
 mod edits;
@@ -53,6 +55,16 @@ pub use rules::Leave;
 use crate::{Wallet, WalletError};
 
 impl Wallet {
+    /// Whether the log has given this id its one transaction, as far as this copy has read.
+    pub fn is_id_taken(&self, id: &str) -> Result<bool, WalletError> {
+        self.read(|books| books.is_taken(id))
+    }
+
+    /// Whether this is the id of a batch whose payout is cancelled or taken over.
+    pub fn is_batch_stopped(&self, id: &str) -> Result<bool, WalletError> {
+        Ok(self.read(|books| books.payout_bar(id))?.is_some())
+    }
+
     /// The `--id` of the payout that each payment's id belongs to, as far as this copy has read.
     pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError> {
         let booked = self.read(|books| books.booked_ids())?.into_iter();

@@ -4,37 +4,49 @@ use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
 use serde_json::{Value, json};
-use thistle_bench::Api;
+use thistle_bench::{Api, Served};
 use thistle_history::FaultKind;
 
 use crate::market::{FORTUNE, Market, address, assert_fails};
 
 #[test]
 fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists() {
-    let market = Market::open(None);
+    let mut market = Market::open(None);
+    market.shop.stop().unwrap();
+    market.shop =
+        Served::start_limited(&market.fleet, 1, &market.shop_folder(), "limited=1").unwrap();
+    market.await_balance(&market.shop, 0);
     let shop = &market.shop;
     let stranger = |token: &str| Api::new(shop.full.url.clone(), token.to_owned());
     let description = stranger("").get("/openapi.json").unwrap();
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 19);
+    assert_eq!(paths.len(), 26);
     for (path, methods) in paths {
         let path = &path.replace(['{', '}'], "");
         for (method, operation) in methods.as_object().unwrap() {
             let body = (method == "post").then(|| json!({}));
+            let security = operation.get("security").unwrap_or(&description["security"]);
+            if *security == json!([]) {
+                assert_eq!((&path[..], stranger("").call(path, None).unwrap().0), ("/health", 200));
+                continue;
+            }
             for token in ["", &shop.full.token[1..], &market.customer.full.token] {
                 assert_fails(&stranger(token), path, body.clone(), 401, "Bearer");
             }
-            let (status, answer) = shop.full.call(path, body.as_ref()).unwrap();
+            let call = |api: &Api| api.call_raw(path, body.as_ref().map(Value::to_string)).unwrap();
+            let (status, answer) = call(&shop.full);
             assert!(
-                matches!(status, 200 | 400 | 404) && !answer.to_string().contains("no such path"),
+                matches!(status, 200 | 400 | 404) && !answer.contains("no such path"),
                 "{path}: {answer}"
             );
-            let expected =
-                if operation["security"] == json!([{ "full": [] }]) { 403 } else { status };
-            assert_eq!(shop.receive.call(path, body.as_ref()).unwrap().0, expected, "{path}");
+            for name in ["limited", "read", "receive"] {
+                let is_listed = security.as_array().unwrap().contains(&json!({ name: [] }));
+                let expected = if is_listed { status } else { 403 };
+                assert_eq!(call(&shop.api(name).unwrap()).0, expected, "{name} at {path}");
+            }
         }
     }
-    for name in ["full.token", "receive.token", "webhook.secret"] {
+    for name in ["full.token", "limited.token", "read.token", "receive.token", "webhook.secret"] {
         let mode =
             market.shop_folder().join("shop").join(name).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");

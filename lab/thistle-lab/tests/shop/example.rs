@@ -48,9 +48,9 @@ fn a_generated_client_bills_pays_and_checks_the_proof() {
     let output = run.output().unwrap();
     assert_eq!(
         String::from_utf8_lossy(&output.stdout),
-        "completes: true 5000000000\npaid: order 17\nfinal: true\n",
+        "completes: true 5000000000\npaid: order 17\nfinal: true\nmany: 2 2 1 5\nhealth: ok true\n",
         "{}",
         String::from_utf8_lossy(&output.stderr)
     );
-    market.await_balance(&market.shop, 5_000_000_000);
+    market.await_balance(&market.shop, 5_000_000_006);
 }

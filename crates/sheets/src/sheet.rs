@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use rayon::prelude::*;
 use thistle_money::{Amount, NetworkId, PaymentUri, WalletAddress};
-use thistle_wallet::payout::Problems;
+use thistle_wallet::payout::{self, Problems};
 use thistle_wallet::{Payee, Recipient};
 
-use super::form;
-use super::numbers::{Convention, DecimalMark};
+use crate::form;
+use crate::numbers::{Convention, DecimalMark};
 
 /// Titles and notes may stand above the header, but not without end.
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
@@ -19,18 +19,36 @@ const MAX_OTHER_COLUMNS: usize = 256;
 /// An address is over twice as long, and no word of a title comes near.
 const ADDRESS_LIKE_LETTERS: usize = 48;
 
+/// The checked rows of a payout. There is at least one, and their sum is an amount.
+#[derive(Clone, Debug)]
 pub struct Sheet {
-    pub rows: Vec<Row>,
-    /// The names of the columns that mean nothing to us.
-    pub other_columns: Vec<String>,
+    rows: Vec<Row>,
+    other_columns: Vec<String>,
+}
+
+/// A row that a program gives.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Line {
+    /// An address, or a payment request that `amount` and `memo` do not contradict.
+    pub to: String,
+    /// What it is paid.
+    pub amount: Amount,
+    /// Words for the recipient.
+    pub memo: Option<String>,
 }
 
 /// One payment of the file.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct Row {
     /// The line on which it starts, from 1.
     pub line: u64,
+    /// Who is paid.
     pub address: WalletAddress,
+    /// What they get.
     pub amount: Amount,
+    /// Its own, or its payment request's.
     pub memo: String,
     /// When its payment request runs out, in seconds since 1970.
     pub expires: Option<u64>,
@@ -39,12 +57,81 @@ pub struct Row {
 }
 
 impl Row {
-    fn recipient(&self) -> Recipient {
-        Recipient {
-            payee: Payee::Address(self.address),
-            amount: self.amount,
-            memo: self.memo.clone(),
+    fn new(
+        line: u64,
+        request: PaymentUri,
+        amount: Amount,
+        memo: &str,
+        network: NetworkId,
+    ) -> Result<Row, String> {
+        let memo = request.memo_for(amount, memo).map_err(|error| error.to_string())?;
+        let PaymentUri { address, expires, .. } = request;
+        let recipient = Recipient { payee: Payee::Address(address), amount, memo };
+        recipient.check(network).map_err(|error| error.to_string())?;
+        Ok(Row { line, address, amount, memo: recipient.memo, expires, other_cells: Vec::new() })
+    }
+}
+
+impl Sheet {
+    /// Every payment in a CSV file, or an error that names the bad rows. `mark` is needed only if the
+    /// file leaves it open.
+    ///
+    /// Checking an address takes two curve multiplications, so async code reads a long file on a thread
+    /// that may block.
+    pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
+        read(bytes, network, mark)
+    }
+
+    /// Like [`Sheet::read`], for rows that are in no file. They count from 1.
+    pub fn of(lines: &[Line], network: NetworkId) -> Result<Sheet> {
+        ensure!(!lines.is_empty(), "it has no rows");
+        let check = |(index, Line { to, amount, memo }): (usize, &Line)| {
+            let (line, memo) = (index as u64 + 1, memo.as_deref().unwrap_or_default());
+            let request = PaymentUri::parse(to, network).map_err(|error| error.to_string());
+            (line, request.and_then(|request| Row::new(line, request, *amount, memo, network)))
+        };
+        Self::gather(lines.par_iter().enumerate().map(check).collect(), Vec::new())
+    }
+
+    fn gather(read: Vec<(u64, Result<Row, String>)>, other_columns: Vec<String>) -> Result<Sheet> {
+        let (all, mut rows, mut problems) = (read.len(), Vec::new(), Vec::new());
+        for (line, result) in read {
+            match result {
+                Ok(row) => rows.push(row),
+                Err(problem) => problems.push((line, problem)),
+            }
         }
+        if let count @ 1.. = problems.len() {
+            bail!("{count} of its {all} rows cannot be paid:\n{}", Problems::of(problems));
+        }
+        Amount::checked_sum(rows.iter().map(|row| row.amount))
+            .context("the amounts add up to more money than can exist")?;
+        Ok(Sheet { rows, other_columns })
+    }
+
+    /// In the order of their lines.
+    pub fn rows(&self) -> &[Row] {
+        &self.rows
+    }
+
+    /// The names of the columns that mean nothing to a payout.
+    pub fn other_columns(&self) -> &[String] {
+        &self.other_columns
+    }
+
+    /// The rows as a wallet takes them.
+    pub fn payments(&self) -> Vec<payout::Row> {
+        let payment = |row: &Row| {
+            let Row { line, address, amount, .. } = *row;
+            payout::Row { line, address, amount, memo: row.memo.clone() }
+        };
+        self.rows.iter().map(payment).collect()
+    }
+
+    /// The lines whose payment requests have run out.
+    pub fn expired(&self, unix_ms: u64) -> impl Iterator<Item = u64> {
+        let has_expired = move |row: &&Row| row.expires.is_some_and(|end| unix_ms / 1000 >= end);
+        self.rows.iter().filter(has_expired).map(|row| row.line)
     }
 }
 
@@ -62,8 +149,7 @@ struct Layout {
     unnamed_after_amount: Option<usize>,
 }
 
-/// Every payment in the file, or an error that names the bad rows.
-pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
+fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
     // The CSV reader counts only line feeds, and before it has passed the one of a CR LF.
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
@@ -86,27 +172,15 @@ pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Resu
     // Where commas separate cells, a point is what the spreadsheet uses for decimals.
     let usual = (layout.delimiter == b',').then_some(DecimalMark::Point);
     let convention = Convention::of(mark, amounts, usual);
-    let mut rows = Vec::with_capacity(records.len());
-    let mut problems = Vec::new();
-    // Checking an address takes two curve multiplications.
-    let read =
-        |(line, record): &(u64, _)| read_row(*line, record, &layout, &others, &convention, network);
-    let results: Vec<_> = records.par_iter().map(read).collect();
-    for ((line, _), result) in records.iter().zip(results) {
-        match result {
-            Ok(row) => rows.push(row),
-            Err(problem) => problems.push((*line, problem)),
-        }
-    }
-    if !problems.is_empty() {
-        let count = problems.len();
-        bail!("{count} of its {} rows cannot be paid:\n{}", records.len(), Problems::of(problems));
-    }
+    let read = |(line, record): &(u64, _)| {
+        (*line, read_row(*line, record, &layout, &others, &convention, network))
+    };
+    let rows = records.par_iter().map(read).collect();
     let name = |column: usize| match cell(&layout.header, column) {
         "" => format!("column {}", column + 1),
         name => name.to_owned(),
     };
-    Ok(Sheet { rows, other_columns: others.into_iter().map(name).collect() })
+    Sheet::gather(rows, others.into_iter().map(name).collect())
 }
 
 fn is_blank(record: &StringRecord) -> bool {
@@ -268,11 +342,7 @@ fn read_row(
     }
     let others = others.iter().take_while(|column| **column < record.len());
     let other_cells = others.map(|column| cell(record, *column).to_owned()).collect();
-    let memo = request.memo_for(amount, memo).map_err(|error| error.to_string())?;
-    let PaymentUri { address, expires, .. } = request;
-    let row = Row { line, address, amount, memo, expires, other_cells };
-    row.recipient().check(network).map_err(|error| error.to_string())?;
-    Ok(row)
+    Ok(Row { other_cells, ..Row::new(line, request, amount, memo, network)? })
 }
 
 /// A typist leaves out empty cells, so the rest of `1,500` can land in a named column. It would also

@@ -4,7 +4,8 @@
 use thistle_money::Amount;
 
 /// The character before the decimals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum DecimalMark {
     /// 1,234.5
     Point,

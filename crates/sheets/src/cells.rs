@@ -1,17 +1,7 @@
 //! Writing CSV. A memo comes from a stranger, and stays text wherever it is shown.
 
-use std::io;
-
 /// What a formula begins with. East Asian spreadsheets also take the full-width forms.
 const FORMULA_SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-
-/// The error as the operating system gave it, so that a reader who has gone is recognised.
-pub fn plain(error: csv::Error) -> io::Error {
-    match error.kind() {
-        csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
-        _ => error.into(),
-    }
-}
 
 /// `text` for a CSV cell, with an apostrophe before every sign that could begin a formula.
 ///

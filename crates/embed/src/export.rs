@@ -1,0 +1,64 @@
+//! The history as CSV, a part at a time.
+
+use thistle_sheets::history::{CSV_HEADER, Reader, csv};
+
+use crate::reply::block_on;
+use crate::{Error, Handle, Reply};
+
+/// The text of `thistle wallet history --csv`, in parts. Async code calls [`read`](Self::read), and on
+/// a plain thread it is an iterator that blocks.
+pub struct Export {
+    handle: Handle,
+    /// It goes to the wallet's thread for each read, and does not come back from one that fails.
+    reader: Option<Reader>,
+    header: &'static str,
+    has_ended: bool,
+    is_complete: bool,
+}
+
+impl Handle {
+    /// The payments whose numbers come `after` this one, or else all, and then those that are under way.
+    pub fn export(&self, after: Option<u64>) -> Reply<Export> {
+        let (handle, patience) = (self.clone(), self.brief_patience());
+        let started = self.call(async move |wallet, _| {
+            let is_complete = wallet.checked_balance(patience).await.complete;
+            let reader = Reader::new(&wallet, after)?;
+            wallet.durable().await?;
+            Ok((Some(reader), is_complete))
+        });
+        Reply::new(async move {
+            let (reader, is_complete) = started.await?;
+            Ok(Export { handle, reader, header: CSV_HEADER, has_ended: false, is_complete })
+        })
+    }
+}
+
+impl Export {
+    /// Whether the network has confirmed that the wallet was up to date. If not, payments may be missing.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// The next whole lines, or `None` at the end. Once a read has failed or was dropped, all later ones fail.
+    pub async fn read(&mut self) -> Result<Option<String>, Error> {
+        let mut reader = self.reader.take().ok_or(Error::Busy)?;
+        let read = self.handle.call(async move |wallet, _| Ok((reader.read(&wallet)?, reader)));
+        let (rows, reader) = read.await?;
+        self.reader = Some(reader);
+        let text = std::mem::take(&mut self.header).to_owned() + &csv(&rows);
+        Ok(Some(text).filter(|text| !text.is_empty()))
+    }
+}
+
+impl Iterator for Export {
+    type Item = Result<String, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.has_ended {
+            return None;
+        }
+        let next = block_on(self.read(), None)?.transpose();
+        self.has_ended = !matches!(next, Some(Ok(_)));
+        next
+    }
+}

@@ -1,0 +1,45 @@
+//! A say in each payment that a handle orders.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use futures_util::future::LocalBoxFuture;
+use thistle_money::Amount;
+use thistle_wallet::Wallet;
+
+use crate::{Error, Handle};
+
+/// It is dropped on the wallet's thread, once the call that got it can order nothing more.
+pub type Pass = Box<dyn Any>;
+
+/// Decides which payments a [handle](Handle::behind) may order.
+pub trait Gate: Send + Sync {
+    /// Agrees to each of these ids paying up to its amount, or to none. It runs on the wallet's thread.
+    fn admit<'a>(
+        &'a self,
+        wallet: &'a Wallet,
+        dues: Vec<(String, Amount)>,
+    ) -> LocalBoxFuture<'a, Result<Pass, Error>>;
+}
+
+impl Handle {
+    /// A clone whose payments and payouts must each pass `gate`. [`Handle::run`] need not.
+    #[must_use]
+    pub fn behind(&self, gate: Arc<dyn Gate>) -> Handle {
+        let mut handle = self.clone();
+        handle.gate = gate;
+        handle
+    }
+}
+
+pub(crate) struct Open;
+
+impl Gate for Open {
+    fn admit<'a>(
+        &'a self,
+        _: &'a Wallet,
+        _: Vec<(String, Amount)>,
+    ) -> LocalBoxFuture<'a, Result<Pass, Error>> {
+        Box::pin(async { Ok(Box::new(()) as Pass) })
+    }
+}

@@ -1,0 +1,206 @@
+//! Daily limits. A token is charged for an id, on disk, before the wallet may order it.
+//!
+//! Tallies change only on the wallet's thread, so no order begins or ends between a look at the wallet
+//! and what follows from it. They have a store of their own, since the others are rebuilt when lost.
+
+mod scribe;
+mod tally;
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::LocalBoxFuture;
+use thistle_client::Client;
+use thistle_embed::Error;
+use thistle_embed::local::{Gate, Pass, unix_ms};
+use thistle_money::Amount;
+use thistle_wallet::{OrderState, Wallet, WalletError};
+use tokio::sync::oneshot;
+
+use self::scribe::{Scribe, ScribeThread};
+use self::tally::{Fate, Minute, Tally};
+use crate::DailyLimit;
+
+const FOLDER: &str = "limits";
+const MAX_TOKENS: usize = 64;
+/// The unfinished payments of one token.
+const MAX_CHARGES: usize = 4096;
+/// How late a payment is dated that ends after its request.
+const SETTLING_GAP: Duration = Duration::from_secs(5);
+
+/// All the limited tokens of a server.
+pub(crate) struct Allowances {
+    pub all: Arc<[Allowance]>,
+    folder: PathBuf,
+    thread: Option<ScribeThread>,
+}
+
+impl Allowances {
+    pub fn open(shop_folder: &Path, limits: &[DailyLimit]) -> Result<Self> {
+        ensure!(limits.len() <= MAX_TOKENS, "a server has at most {MAX_TOKENS} daily limits");
+        for (at, DailyLimit { name, .. }) in limits.iter().enumerate() {
+            let is_first = limits[..at].iter().all(|it| it.name != *name);
+            ensure!(is_first, "--daily-limit names the token `{name}` twice");
+        }
+        let folder = shop_folder.join(FOLDER);
+        if limits.is_empty() {
+            return Ok(Self { all: Arc::default(), folder, thread: None });
+        }
+        let (thread, mut found) = ScribeThread::start(&folder).with_context(|| advice(&folder))?;
+        let load = |limit: &DailyLimit| {
+            let mut tally = Tally::default();
+            found.extract_if(.., |it| it.0 == limit.name).for_each(|(_, it)| tally.load(it));
+            let (limit, tally) = (limit.clone(), tally.into());
+            Allowance(Arc::new(Account { limit, tally, scribe: thread.scribe() }))
+        };
+        Ok(Self { all: limits.iter().map(load).collect(), folder, thread: Some(thread) })
+    }
+
+    /// Follows the payments that outlast their requests, until the disk fails.
+    pub async fn run(&self, wallet: &Wallet, client: &Client) {
+        let Some(thread) = &self.thread else { return std::future::pending().await };
+        let settle = async || -> Infallible {
+            loop {
+                // The desk hears of a wallet that has stopped.
+                self.all.iter().for_each(|allowance| _ = allowance.left(wallet));
+                client.sleep(SETTLING_GAP).await;
+            }
+        };
+        tokio::select! {
+            () = thread.failed() => {}
+            never = settle() => match never {},
+        }
+    }
+
+    pub fn close(self) -> Result<()> {
+        self.thread.map_or(Ok(()), ScribeThread::stop).with_context(|| advice(&self.folder))
+    }
+}
+
+fn advice(folder: &Path) -> String {
+    format!(
+        "the money is safe, but the count of the daily limits in {} cannot be used. If it is \
+         damaged, move it away, which gives each token its whole limit anew",
+        folder.display()
+    )
+}
+
+/// One token's limit, and what it has used.
+#[derive(Clone)]
+pub(crate) struct Allowance(Arc<Account>);
+
+struct Account {
+    limit: DailyLimit,
+    tally: Mutex<Tally>,
+    scribe: Scribe,
+}
+
+impl Allowance {
+    pub fn name(&self) -> &str {
+        &self.0.limit.name
+    }
+
+    pub fn limit(&self) -> Amount {
+        self.0.limit.amount
+    }
+
+    /// What the token could order now.
+    pub fn left(&self, wallet: &Wallet) -> Result<Amount, WalletError> {
+        let ids = self.tally().charged_ids();
+        self.settle(wallet, &ids)?;
+        Ok(Amount(self.tally().left_of(self.limit().0, now())))
+    }
+
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.0.tally.lock().expect("a panic on the wallet's thread ends the server")
+    }
+
+    fn settle(&self, wallet: &Wallet, ids: &[String]) -> Result<(), WalletError> {
+        let (mut tally, now) = (self.tally(), now());
+        ids.iter().try_for_each(|id| tally.settle(id, now, || fate_of(wallet, id)))?;
+        if !tally.unsaved.is_empty() {
+            // If a crash loses these, the next run settles them again.
+            drop(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)));
+        }
+        Ok(())
+    }
+
+    /// Charges all of `dues` or none, and gives word of when that is durable.
+    fn charge(&self, dues: &[(String, Amount)]) -> Result<oneshot::Receiver<()>, Error> {
+        let (mut tally, limit, now) = (self.tally(), self.limit(), now());
+        let left = Amount(tally.left_of(limit.0, now));
+        let costs = dues.iter().map(|(id, amount)| tally.cost_of(id, amount.0));
+        let cost = Amount(costs.fold(0, u64::saturating_add));
+        if cost > left {
+            return Err(Error::Barred(format!(
+                "this request needs {cost} tokens, but only {left} are left of the {limit} that its \
+                 bearer token may pay in 24 hours. It has ordered nothing"
+            )));
+        } else if cost > Amount::ZERO && tally.count_charges() >= MAX_CHARGES {
+            return Err(Error::Busy);
+        }
+        dues.iter().for_each(|(id, amount)| tally.charge(id, amount.0, now));
+        Ok(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)))
+    }
+}
+
+impl Gate for Allowance {
+    fn admit<'a>(
+        &'a self,
+        wallet: &'a Wallet,
+        dues: Vec<(String, Amount)>,
+    ) -> LocalBoxFuture<'a, Result<Pass, Error>> {
+        Box::pin(async move {
+            let mut open = Vec::new();
+            for (id, amount) in dues {
+                // No request can change what such an id pays, so its repeats are free for ever.
+                if !wallet.is_id_taken(&id)? && wallet.receipt(&id)?.is_none() {
+                    open.push((id, amount));
+                }
+            }
+            let saved = self.charge(&open).or_else(|_| {
+                // A cancel may have freed enough.
+                self.left(wallet)?;
+                self.charge(&open)
+            })?;
+            let ids = open.into_iter().map(|(id, _)| id).collect();
+            let caller = Caller { allowance: self.clone(), wallet: wallet.clone(), ids };
+            saved.await.map_err(|_| Error::Busy)?;
+            Ok(Box::new(caller) as Pass)
+        })
+    }
+}
+
+/// A call that may order these ids.
+struct Caller {
+    allowance: Allowance,
+    wallet: Wallet,
+    ids: Vec<String>,
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.ids.iter().for_each(|id| self.allowance.tally().leave(id));
+        // A wallet that has stopped leaves them charged.
+        let _ = self.allowance.settle(&self.wallet, &self.ids);
+    }
+}
+
+fn fate_of(wallet: &Wallet, id: &str) -> Result<Fate, WalletError> {
+    Ok(match wallet.order(id)? {
+        OrderState::Paid(receipt) => Fate::Paid(receipt.outputs.iter().map(|it| it.amount.0).sum()),
+        OrderState::UnderWay(_) => Fate::UnderWay,
+        _ if wallet.is_id_taken(id)? => Fate::Paid(u64::MAX),
+        OrderState::Refused(_) => Fate::Stopped,
+        OrderState::Unknown if wallet.is_restoring() => Fate::UnderWay,
+        OrderState::Unknown if wallet.is_batch_stopped(id)? => Fate::Stopped,
+        OrderState::Unknown => Fate::Unheard,
+    })
+}
+
+fn now() -> Minute {
+    unix_ms() / 60_000
+}

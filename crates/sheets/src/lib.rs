@@ -1,0 +1,14 @@
+//! What a treasurer keeps in spreadsheets: payout files, their results, and a wallet's history.
+//! The command line, the HTTP API and the library all read and write them here.
+
+mod cells;
+mod form;
+pub mod history;
+mod numbers;
+mod results;
+mod sheet;
+
+pub use cells::inert;
+pub use numbers::DecimalMark;
+pub use results::{Collection, Report, RowResult};
+pub use sheet::{Line, Row, Sheet};
