@@ -22,8 +22,6 @@ use crate::votes::Votes;
 pub const GRACE_TICKS: u32 = 9;
 /// While facts crowd, evictions are spread over this many ticks, since each costs its cells a hearing.
 const CROWD_TICKS: u32 = 3;
-/// The node of a lost machine waits its turn until this tick at most.
-const LAST_TURN_TICKS: u32 = 3 * GRACE_TICKS;
 /// A neighbour that has said nothing in this many whole ticks is pinged at each further one.
 const PING_AFTER_TICKS: u32 = 2;
 /// A juror pings even a neighbour that talks all the time this often.
@@ -172,6 +170,8 @@ impl Watch {
         // A large loss is evicted within one tick, before any juror has seen its facts crowd.
         let is_crowded = is_crowded
             || !context.is_small_fleet() && census.as_ref().is_some_and(|it| it.missing() > 0);
+        let silent = self.watched.iter().filter(|it| it.silent_since(context.now).is_some());
+        let silent = Vec::from_iter(silent.map(|watched| watched.seat));
         let mut suspect = None;
         for watched in &mut self.watched {
             watched.ticks = watched.ticks.saturating_add(1);
@@ -193,12 +193,20 @@ impl Watch {
                 continue;
             }
             let grace = GRACE_TICKS + if is_crowded { position.0 as u32 % CROWD_TICKS } else { 0 };
-            let must_wait = watched.ticks < LAST_TURN_TICKS
-                && watched.machine.holds_back(context, &watched.seat);
+            if matches!(watched.machine, LostMachine::Unasked) {
+                watched.machine = LostMachine::ask(context, &watched.seat, watched.ticks);
+            } else if watched.machine.holds_back(context.now + context.tick, &silent)
+                && census.as_ref().is_none_or(|census| census.reached(1, 2))
+            {
+                // Only the last census before its turn would count.
+                continue;
+            }
+            let must_wait = watched.machine.holds_back(context.now, &silent);
             match &census {
                 // It is this node that is cut off, so the silence says nothing about the other.
                 Some(census) if !census.reached(1, 2) => {
                     (watched.ticks, watched.ticks_since_echo) = (GRACE_TICKS / 2 + 1, 0);
+                    watched.machine = LostMachine::Unasked;
                 }
                 // Two sides of a partition cannot both reach two thirds.
                 Some(census) if census.reached(2, 3) && watched.ticks > grace && !must_wait => {

@@ -412,7 +412,7 @@ impl Membership {
     }
 
     /// Asks for a new incarnation, unless this life has a live one or has asked already.
-    /// After news of many departures that waits for up to 30 s.
+    /// After news of many departures that waits for its [turn](crate::stagger).
     pub fn announce(&mut self, now: Time) {
         self.context.now = now;
         if !self.stagger.holds_back(&mut self.context) {

@@ -58,7 +58,7 @@ impl Membership {
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
             self.petitions.adopted(context, *before, fact);
             if fact.is_departure() {
-                self.stagger.note_departure(context);
+                self.stagger.note_departure(context, &fact.seat);
             }
             // News goes only to those whom its sender already knows as members.
             if fact.seat.key == context.key {

@@ -40,11 +40,15 @@ fn founding_at(address: Addresses, count: usize, faults: u8, seed: u64) -> (Netw
         address: address(number),
     };
     let seats: Vec<Seat> = (0..count).map(seat).collect();
-    let rules = Rules::new(Quorum::new(faults).unwrap(), PRICE, &seats);
+    (network_of(&seats, faults), seats)
+}
+
+fn network_of(seats: &[Seat], faults: u8) -> Network {
+    let rules = Rules::new(Quorum::new(faults).unwrap(), PRICE, seats);
     let genesis =
         Genesis { charter: rules.charter(), root: Hash([0; 32]), supply: Amount(1 << 40) };
     let seeds = seats.iter().take(rules.quorum.size()).map(Seat::peer).collect();
-    (Network::new(genesis, rules, seeds).unwrap(), seats)
+    Network::new(genesis, rules, seeds).unwrap()
 }
 
 pub fn departed(shelf: &MemoryStore, resident_seats: usize) -> Departed {
@@ -114,6 +118,14 @@ impl Fleet {
     /// One whose founders are not at the usual private addresses.
     pub fn found_at(address: Addresses, count: usize, faults: u8, seed: u64) -> Self {
         Self::found_on(Config::default(), founding_at(address, count, faults, seed), count, seed)
+    }
+
+    /// The same, with the founders evenly apart in the order of their numbers.
+    pub fn found_spread(address: Addresses, count: usize, seed: u64) -> Self {
+        let mut seats = founding_at(address, count, 2, seed).1;
+        let step = u64::MAX / count.next_power_of_two() as u64 + 1;
+        seats.iter_mut().zip(0..).for_each(|(seat, at)| seat.position = Position(at * step));
+        Self::found_on(Config::default(), (network_of(&seats, 2), seats), count, seed)
     }
 
     fn found_on(config: Config, founding: (Network, Vec<Seat>), running: usize, seed: u64) -> Self {

@@ -15,6 +15,7 @@ mod joining;
 mod levels;
 mod liars;
 mod lookout;
+mod lost_machine;
 mod provenance;
 mod random;
 mod reach;

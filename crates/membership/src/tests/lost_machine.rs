@@ -1,0 +1,80 @@
+//! The pace at which the nodes of a lost machine go and come back.
+
+use std::net::SocketAddr;
+
+use super::fleet::Fleet;
+use super::wire::seconds;
+
+const NODES: usize = 320;
+const MACHINES: usize = 8;
+
+fn address(number: usize) -> SocketAddr {
+    SocketAddr::from(([10, 0, (number % MACHINES) as u8, 1], 1000 + number as u16))
+}
+
+/// A fleet that has just lost its last machine, which has 40 nodes and no seed.
+fn struck(seed: u64) -> (Fleet, Vec<usize>) {
+    let mut fleet = Fleet::found_spread(address, NODES, seed);
+    fleet.run_for(seconds(3));
+    let lost = Vec::from_iter((MACHINES - 1..NODES).step_by(MACHINES));
+    lost.iter().for_each(|node| fleet.kill(*node));
+    (fleet, lost)
+}
+
+/// The second in which each of `nodes` comes to be a member or none, in order.
+fn changes(fleet: &mut Fleet, nodes: &[usize], is_live: bool) -> Vec<u64> {
+    let jurors = Vec::from_iter(nodes.iter().map(|node| (fleet.jury(*node)[0], *node)));
+    let mut times = Vec::new();
+    for second in 1..=300 {
+        fleet.run_for(seconds(1));
+        let done = jurors.iter().filter(|it| fleet.stage_at(it.0, it.1).is_live() == is_live);
+        times.resize(done.count(), second);
+        if times.len() == nodes.len() {
+            return times;
+        }
+    }
+    panic!("only {} of {} changed: {times:?}", times.len(), nodes.len());
+}
+
+fn most_in_ten_seconds(times: &[u64]) -> usize {
+    let from = |start: &u64| times.iter().filter(|it| (*start..start + 10).contains(it)).count();
+    times.iter().map(from).max().unwrap()
+}
+
+#[test]
+fn a_machine_is_evicted_at_a_steady_pace_and_returns_at_the_same() {
+    let (mut fleet, lost) = struck(1);
+    let times = changes(&mut fleet, &lost, false);
+    assert!(times[0] <= 60 && (150..=175).contains(&times[39]), "{times:?}");
+    assert!(most_in_ten_seconds(&times) <= 6, "{times:?}");
+
+    lost.iter().for_each(|node| fleet.start(*node));
+    let times = changes(&mut fleet, &lost, true);
+    assert!((90..=135).contains(&times[39]), "{times:?}");
+    assert!(most_in_ten_seconds(&times) <= 9, "{times:?}");
+}
+
+#[test]
+fn a_node_whose_group_loses_a_second_member_skips_the_queue() {
+    let (mut fleet, lost) = struck(2);
+    let last = *lost.iter().max_by_key(|node| fleet.nodes[**node].peer.key).unwrap();
+    let jury = fleet.jury(last);
+    fleet.run_for(seconds(20));
+    fleet.kill(jury[0]);
+    fleet.run_until(seconds(45), |fleet| !fleet.stage_at(jury[1], last).is_live());
+}
+
+#[test]
+fn a_machine_that_starts_its_nodes_one_by_one_in_mid_eviction_keeps_those_that_are_still_in() {
+    let (mut fleet, mut lost) = struck(3);
+    lost.sort_by_key(|node| fleet.nodes[*node].peer.key);
+    fleet.run_for(seconds(60));
+    for node in &lost {
+        fleet.start(*node);
+        fleet.run_for(seconds(1) / 2);
+    }
+    fleet.run_for(seconds(10));
+    let evicted =
+        lost.iter().filter(|it| fleet.seat(**it).stage != thistle_overlay::Stage::FOUNDER);
+    assert!((1..=7).contains(&evicted.count()));
+}
