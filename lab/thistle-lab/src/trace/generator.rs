@@ -1,6 +1,6 @@
 //! The pieces that workloads are made of.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,18 +63,42 @@ impl Generator {
     /// most, and 15% comes from a few busy payers. Of the payments to people, 5% find them offline,
     /// and `cold_share` find them without caches.
     pub fn market(&mut self, per_second: f64, from_ms: u64, until_ms: u64, cold_share: f64) {
-        let mut clock_ms = from_ms as f64;
+        self.stream(per_second, from_ms..until_ms, cold_share, |it| {
+            match it.random.random_range(0..100) {
+                0..55 => (it.person(), it.skewed(it.shops)),
+                55..70 => (it.shops + it.skewed(it.busy_payers), it.person()),
+                70..72 => (it.skewed(it.shops), it.person()),
+                _ => (it.person(), it.person()),
+            }
+        });
+    }
+
+    /// The same during a sale: the first shop takes 30% of all payments, and the first busy payer makes 5%.
+    pub fn sale(&mut self, per_second: f64, span_ms: Range<u64>, cold_share: f64) {
+        let first_of = |count: u32| 2_f64.log(f64::from(count + 1));
+        let (shop, payer) = (0.55 * first_of(self.shops), 0.15 * first_of(self.busy_payers));
+        let rest = (0.65 / (1.0 - shop - payer)).min(0.70 / (1.0 - shop));
+        let to_shop = 0.30 - rest * shop;
+        let from_payer = (0.05 - rest * payer).max(0.0);
+        self.market(per_second * rest, span_ms.start, span_ms.end, cold_share);
+        self.stream(per_second * to_shop, span_ms.clone(), cold_share, |it| (it.person(), 0));
+        self.stream(per_second * from_payer, span_ms, cold_share, |it| (it.shops, it.person()));
+    }
+
+    fn stream(
+        &mut self,
+        per_second: f64,
+        span_ms: Range<u64>,
+        cold_share: f64,
+        parties: impl Fn(&mut Self) -> (u32, u32),
+    ) {
+        let mut clock_ms = span_ms.start as f64;
         loop {
             clock_ms -= (1.0 - self.random.random::<f64>()).ln() * 1000.0 / per_second;
-            if clock_ms >= until_ms as f64 {
+            if clock_ms >= span_ms.end as f64 {
                 return;
             }
-            let (from, to) = match self.random.random_range(0..100) {
-                0..55 => (self.person(), self.skewed(self.shops)),
-                55..70 => (self.shops + self.skewed(self.busy_payers), self.person()),
-                70..72 => (self.skewed(self.shops), self.person()),
-                _ => (self.person(), self.person()),
-            };
+            let (from, to) = parties(self);
             let amount = self.amount();
             let to_person = to >= self.first_person();
             let offline_ms = (to_person && self.random.random_bool(0.05))
@@ -86,11 +110,18 @@ impl Generator {
 
     /// A busy payer pays `width` people at once, every `period_ms`.
     pub fn payouts(&mut self, width: usize, period_ms: u64) {
-        for at_ms in self.every(period_ms) {
-            let to = (0..width).map(|_| (self.person(), self.amount())).collect();
-            let from = self.shops + self.skewed(self.busy_payers);
-            self.pay(at_ms, from, to, None, None, false);
-        }
+        self.every(period_ms).for_each(|at_ms| self.payout(at_ms, width, None));
+    }
+
+    /// The least busy of the busy payers pays `width` people at once.
+    pub fn payday(&mut self, at_ms: u64, width: usize) {
+        self.payout(at_ms, width, Some(self.busy_payers - 1));
+    }
+
+    fn payout(&mut self, at_ms: u64, width: usize, payer: Option<u32>) {
+        let to = (0..width).map(|_| (self.person(), self.amount())).collect();
+        let from = self.shops + payer.unwrap_or_else(|| self.skewed(self.busy_payers));
+        self.pay(at_ms, from, to, None, None, false);
     }
 
     /// One sum goes round a ring of otherwise empty wallets, so that each payment spends the last.
@@ -157,7 +188,12 @@ impl Generator {
 
     /// Destroys one machine, `percent` of the way through the load.
     pub fn destroy_machine(&mut self, percent: u64) {
-        self.strike(self.length_ms * percent / 100, FaultKind::Leave, None, Some(1));
+        self.destroy_machine_at(self.length_ms * percent / 100);
+    }
+
+    /// Destroys one machine at a given time.
+    pub fn destroy_machine_at(&mut self, at_ms: u64) {
+        self.strike(at_ms, FaultKind::Leave, None, Some(1));
     }
 
     fn strike(

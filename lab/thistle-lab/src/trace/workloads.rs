@@ -33,7 +33,7 @@ pub struct Args {
     /// How long the load lasts, instead of the workload's own length. Faults keep their share of it.
     #[arg(long, value_parser = value_parser!(u64).range(1..=3600))]
     seconds: Option<u64>,
-    /// Wallets in genesis. [default: 10000, or 3000000 for collective]
+    /// Wallets in genesis. [default: 10000, or 3000000 for collective and target]
     #[arg(long, value_parser = value_parser!(u32).range(i64::from(MIN_WALLETS)..=3_000_000))]
     wallets: Option<u32>,
 }
@@ -90,6 +90,9 @@ enum Workload {
     /// The full size: 6,000 spends a second for 10 minutes with churn, liars and a machine lost, then
     /// steps to 6,000 payments a second and beyond. Needs --site.
     Collective,
+    /// The goal: 6,000 payments a second for 10 minutes, 30% of them to one shop, with churn, liars and
+    /// a machine destroyed, then twice as many for a minute. Needs --site or --machines.
+    Target,
 }
 
 impl Workload {
@@ -100,6 +103,7 @@ impl Workload {
             Self::Peak | Self::Shops => (1000, 60),
             Self::Machines => (200, 300),
             Self::Collective => (3000, 600),
+            Self::Target => (6000, 600),
             Self::Breathe => (100, 240),
             Self::Storm => (200, 90),
             Self::Flood => (200, 60),
@@ -113,6 +117,7 @@ impl Workload {
         match self {
             Self::Chain => return trace.chain(rate * length_ms / 1000),
             Self::Collective => return collective(trace, rate),
+            Self::Target => return target(trace, rate),
             Self::Shops => {
                 // People are the recipients of 45% of the payments.
                 let cold_share = 0.05 / 0.45;
@@ -148,7 +153,7 @@ impl Workload {
             | Self::Payouts
             | Self::Chain
             | Self::Surge => {}
-            Self::Collective => trace.fault(0, Lie, 0.01),
+            Self::Collective | Self::Target => trace.fault(0, Lie, 0.01),
             Self::Crashes => {
                 trace.outage([15, 45], Kill, TWO_OF_SEVEN);
                 trace.outage([60, 90], Pause, TWO_OF_SEVEN);
@@ -258,10 +263,36 @@ fn collective(trace: &mut Generator, rate: u64) {
     trace.double_spends(500);
 }
 
+/// The trace's length is that of the calm and the loss together.
+fn target(trace: &mut Generator, rate: u64) {
+    let (part_ms, mut at_ms) = (trace.length_ms / 30, 0);
+    for (name, percent, parts) in [
+        ("ramp", 50, 1),
+        ("calm", 100, 15),
+        ("loss", 100, 15),
+        ("burst", 200, 3),
+        ("after", 100, 3),
+    ] {
+        let (per_second, until_ms) =
+            (rate as f64 * f64::from(percent) / 100.0, at_ms + part_ms * parts);
+        trace.stage(at_ms, name.to_owned());
+        trace.sale(per_second, at_ms..until_ms, 0.01);
+        at_ms = until_ms;
+    }
+    // Churn stops before the burst, or the run would end with a wait for an eviction.
+    trace.length_ms = part_ms * 31;
+    trace.churn(0.03 / 120.0, 30_000);
+    trace.length_ms = at_ms;
+    trace.payday(part_ms * 8, (rate as usize * 20 / 3).min(40_000));
+    trace.destroy_machine_at(part_ms * 16);
+    trace.chain(at_ms / 2000);
+    trace.double_spends(500);
+}
+
 /// Prints the workload as a trace.
 pub fn run(args: &Args, output: impl Write) -> Result<()> {
     let (rate, seconds) = args.name.size();
-    let is_collective = matches!(args.name, Workload::Collective);
+    let is_collective = matches!(args.name, Workload::Collective | Workload::Target);
     let wallets = args.wallets.unwrap_or(if is_collective { 3_000_000 } else { 10_000 });
     let towns = if is_collective { wallets.div_ceil(WALLETS_PER_TOWN) } else { 1 };
     let mut trace = Generator::new(args.seed, wallets, towns, args.seconds.unwrap_or(seconds));
@@ -299,6 +330,23 @@ mod tests {
             assert!(text == print(name, 1), "{name:?}");
         }
         assert!(print(Workload::Market, 1) != print(Workload::Market, 2));
+    }
+
+    #[test]
+    fn the_target_has_its_skew_in_a_crowd_of_any_size() {
+        for (wallets, towns) in [(1000, 1), (3_000_000, 100)] {
+            let mut trace = Generator::new(1, wallets, towns, 10);
+            trace.sale(2000.0, 0..10_000, 0.0);
+            let parties = Vec::from_iter(trace.finish().filter_map(|line| match line {
+                crate::trace::Line::Pay { from, to, .. } => Some((from, to[0].0)),
+                _ => None,
+            }));
+            let to_shop = parties.iter().filter(|(_, to)| *to == 0).count();
+            let from_payer = parties.iter().filter(|(from, _)| *from == 10 * towns).count();
+            assert!((19_500..20_500).contains(&parties.len()), "{}", parties.len());
+            assert!((5800..6200).contains(&to_shop), "{to_shop}");
+            assert!((900..1100).contains(&from_payer), "{from_payer}");
+        }
     }
 
     #[test]
