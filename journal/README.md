@@ -9,7 +9,7 @@ are under [`experiments/`](../experiments).
 | The goal | [The main job, its target and its baseline](main-job.md), [prior art](prior-art.md), [earlier figures and their targets](earlier-figures.md), [the cost of the fixes](cost-of-the-fixes.md), [of the log](cost-of-the-log.md) and [of the settle](cost-of-the-settle.md) |
 | A payment | [What "final" means](finality.md), [four and a half round trips](finality-path.md), [three](no-votes.md), [ids and lookups](ids-and-lookups.md), [note version 2](note-version-2.md), [naming an input's source](naming-the-source.md), [making conflicts meet](conflicts.md), [what it sends](fewer-datagrams.md) |
 | Wallets | [The payer settles](settled-by-the-payer.md), [one log](one-log.md), [new seeds](new-seeds.md), [importing old wallets](importing-old-wallets.md), [coins beside a stall](coins-beside-a-stall.md), [intents](intents.md), [ready coins](ready-coins.md), [an order's fate](orders.md), [receiving](receiving.md), [payouts](payouts.md), [payouts in the log](payouts-in-the-log.md), [what treasurers lacked](treasurers.md), [stalled cells](stalled-cells.md), [unread pages](unread-pages.md), [guards](guards.md), [what they leave behind](leftovers.md), [the client](client.md), [the handle](the-handle.md), [the shop's API](shop-api.md), [events without an order](events-without-an-order.md), [invoices](invoices.md) |
-| Membership | [Roster facts](facts.md) and [their order](bugs/laggard-believes-in-three-liars.md), [eviction and old disks](eviction.md), [quick eviction](quick-eviction.md), [rolling upgrades](rolling-upgrades.md), [the draw](draw.md) and [its escrow](draw-escrow.md), [reachability](reachability.md), [machines](machines.md), [the ticket price](ticket-price.md), [seats that outlive machines](keyring.md), [old networks](old-networks.md), [finding the network](finding.md) |
+| Membership | [Roster facts](facts.md) and [their order](bugs/laggard-believes-in-three-liars.md), [eviction and old disks](eviction.md), [quick eviction](quick-eviction.md), [rolling upgrades](rolling-upgrades.md), [the draw](draw.md) and [its escrow](draw-escrow.md), [reachability](reachability.md), [machines](machines.md), [many nodes under one command](many-nodes.md), [the ticket price](ticket-price.md), [seats that outlive machines](keyring.md), [old networks](old-networks.md), [finding the network](finding.md) |
 | Handover | [The rule](handover.md), [many cells](handover-cells.md), [copying](copying.md), [long cells](long-cells.md), [standbys](standbys.md), [the tail](the-tail.md), [another disk](another-disk.md), [copied stores](copied-stores.md) |
 | Foundations | [The log's protocol](one-log-protocol.md), [waits for a turn](waits-for-a-turn.md), [the transport](transport.md), [gateways](gateways.md), [the store](store.md), [overload and floods](overload.md), [folders](folders.md), [a spend's CPU](cpu.md), [a turn](a-turn.md), [a shared disk](a-shared-disk.md), [upkeep](upkeep.md), [full links](congestion.md), [one way to call](one-way-to-call.md) |
 | Checking | [The simulator](simulator.md), [testing the log](testing-the-log.md), [testing the upgrade](testing-the-upgrade.md), [old scripts after it](scripts-after-the-log.md), [testing seats](testing-seats.md), [attacking marks](attacking-marks.md), [an exact oracle](exact-oracle.md), [loosened tests](loosened-tests.md), [the wallet's replaced tests](replaced-wallet-tests.md), [their review](tests-replaced-for-the-log.md), [the wallet's tests on settles](tests-replaced-for-the-settle-wallet.md), [the lab's](tests-replaced-for-the-settle-lab.md), [the settle's review](review-of-the-settle.md), [checking wallets](user-checks.md), [their blind spots](blind-spots.md), [testers' programs](adapted-scripts.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [real wallets](real-wallets.md), [the full size](full-size.md), [walking the graph](walking-the-graph.md) |
@@ -21,11 +21,11 @@ open are the README's [known issues](../README.md#known-issues). Most belong to 
 
 | Family | Start from |
 |---|---|
-| Old, empty and foreign disks | [A founder's first store](bugs/founder-first-disk.md), [a late juror](bugs/late-juror-never-asked.md), [a late first stamp](bugs/first-stamp-saved-late.md), [another node's store](bugs/store-of-another-node-serves.md), [retiring on a stand-in](bugs/retire-on-empty-store.md) |
+| Old, empty and foreign disks | [A wrong owner](bugs/wrong-owner-blamed-on-disk.md), [a founder's first store](bugs/founder-first-disk.md), [a late juror](bugs/late-juror-never-asked.md), [a late first stamp](bugs/first-stamp-saved-late.md), [another node's store](bugs/store-of-another-node-serves.md), [retiring on a stand-in](bugs/retire-on-empty-store.md) |
 | Handover | [A cell that stayed shut](bugs/cell-stays-shut-with-five-disks-back.md), [a farewell](bugs/farewell-excused-wrongly.md), [empty joiners](bugs/joiners-enter-empty-after-a-cut.md) |
 | Reads, burns and proofs | [A weakened mark](bugs/liar-weakens-a-mark.md), [too few denials](bugs/final-proof-denied-beside-liars.md), [a child after a burn](bugs/child-saved-after-parent-read-burnt.md), [a returning member's resend](bugs/returning-member-waits-for-a-resend.md), [an overtaken answer](bugs/overtaken-answer-waits-for-a-timer.md), [a farewell that hid a group](bugs/farewell-hides-a-missed-group.md), [leavers that took a ruling along](bugs/leavers-take-the-ruling-along.md), [a missed view](bugs/missed-view-leaves-a-spend-undecided.md), [a lossy retirement](bugs/lossy-retirement-leaves-spends-undecided.md), [newcomers that abstained](bugs/newcomers-abstain-for-good.md), [two hasty losses](bugs/oracle-forgives-before-a-ruling.md), [a loss before a mark](bugs/oracle-misses-an-earlier-loss.md), [a dropped half](bugs/double-spend-answered-but-never-burns.md), [false origins](bugs/liar-blocks-a-settle.md), [a voided proof](bugs/recipient-voids-a-final-proof.md), [a false proof](bugs/proof-of-a-payment-nobody-made.md) |
 | Stalled cells | [A restart](bugs/restart-unlists-dead-cell.md), [a leaver](bugs/retire-hides-the-stall.md), [five down](bugs/five-down-never-listed.md), [a swallowed send](bugs/listed-cell-swallowed-a-send.md), [listed late](bugs/stall-listed-late.md), [a skipped check](bugs/strained-node-skips-a-check.md), [a woken server](bugs/woken-server-reports-an-old-stall.md), [an upgraded node](bugs/upgraded-node-says-it-serves.md), [late answers](bugs/late-answers-keep-a-cell-listed.md), [private movers](bugs/five-private-movers-stall.md), [a hidden address](bugs/new-payments-never-reach-hidden-address.md) |
-| Tickets and joins | [A second wallet for a join of 0.1.0](bugs/first-release-join-pays-twice.md), [a listed cell](bugs/join-pays-into-listed-cell.md), [a draw that liars kept](bugs/ticket-lost-to-liars.md), [an orphaned draw](bugs/ticket-lost-when-its-only-holder-returns.md), [members refused as strangers](bugs/members-refused-their-shares.md) |
+| Tickets and joins | [Two copies](bugs/unseated-copies-both-run.md), [a dead name](bugs/dead-name-holds-up-other-seeds.md), [a second wallet for a join of 0.1.0](bugs/first-release-join-pays-twice.md), [a listed cell](bugs/join-pays-into-listed-cell.md), [a draw that liars kept](bugs/ticket-lost-to-liars.md), [an orphaned draw](bugs/ticket-lost-when-its-only-holder-returns.md), [members refused as strangers](bugs/members-refused-their-shares.md) |
 | Cancels and repeats | [Paid after a cancel](bugs/paid-after-cancel.md), [paid by a cancel](bugs/cancel-pays-the-other-order.md), [a repeat that paid again](bugs/send-all-repeat-pays-again.md), [a dropped correction](bugs/corrected-send-is-dropped.md) |
 | Notes and balances | [A copied note](bugs/note-copied-to-other-inbox-destroys-payment.md), [the view key](bugs/view-key-deletes-payments.md), [a parked note](bugs/balance-complete-with-parked-note.md), [the end of guards](bugs/stuck-beside-a-hole.md) |
 | Payouts | [Takeovers](bugs/takeover-of-paused-run-pays-twice.md), [a refused run](bugs/refused-run-pays-the-wrong-row.md), [months](bugs/late-row-disarms-repeat-guard.md), [a stray quote](bugs/stray-quote-swallows-a-row.md), [a synced copy](bugs/synced-copy-disarms-takeover.md), [a stalled half](bugs/half-stall-refuses-every-id.md), [a claim with no booking](bugs/claim-without-booking-skips-rows.md) |

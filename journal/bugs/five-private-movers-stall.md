@@ -1,4 +1,4 @@
-# Five of seven nodes that moved to private addresses stayed stalled
+# Five of seven nodes that moved to private addresses stayed stalled (a limit for six)
 
 **Found by** an independent tester (a model) of fixes, on real processes.
 
@@ -13,3 +13,4 @@
 **Cost.** The wire has a new message, `Withdrawn`.
 
 **What is left.** With one member left at a public address, its word and the mover's are just what two liars could send. No rule can follow them and [keep strangers out](stranger-reaches-loopback-through-node.md).
+`so_do_six_through_the_one_that_stays` is expected to fail.

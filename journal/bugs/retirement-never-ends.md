@@ -4,7 +4,7 @@
 
 **How it shows.** With `f = 1`, 8 members were left, in two groups. Each group had a liar that answered pings and said for ever that it was starting.
 Three members of one group were still `Retiring` after 600 s. They gave notice four times a second, never asked their jury, and served all their cells.
-`status` and `retire` do not say what such a node waits for.
+`status` and `retire` did not say what such a node waits for. They now name those members (`held_by`).
 
 **Cause.** Any of the three, by going, would have drawn the other group's liar into its own. A leaver
 [waits without limit](retire-beside-empty-disks.md) while its going would make a group with `f+1` members that are silent or say that they do no work.
@@ -19,4 +19,4 @@ The silent are evicted, and empty disks step out or take over. These liars do ne
 The simulator's `stuck` is unchanged, so it still fails on such a seed.
 
 **Tests.** In `crates/node/tests/node/held_leavers.rs`, `liars_that_say_they_are_starting_keep_nobody_from_retiring` is expected to fail.
-`a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_one_is_evicted` shows the group that its going would make, and that nothing else holds it.
+`a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_one_is_evicted` shows the group that its going would make, that it names just those liars, and that nothing else holds it.

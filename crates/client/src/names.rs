@@ -3,20 +3,20 @@
 //! The resolver only says where to ask. The transport opens no answer but that of the seed's key, so
 //! a false address is no worse than a silent one.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, pin::pin, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, io, net::SocketAddr, pin::pin, time::Duration};
 
 use futures_util::{
     Stream, StreamExt,
-    future::{Either, select},
+    future::{Either, join_all, select},
     stream::FuturesUnordered,
 };
-use thistle_protocol::{Family, HostName, NamedSeed, Network, Peer, Reply, Request};
+use thistle_protocol::{Family, HostName, NamedSeed, Network, Peer, Reply, Request, Time};
 
 use crate::Client;
 
 /// How many addresses of one name are tried.
 pub const MOST_ADDRESSES: usize = 4;
-/// The least time between two rounds of questions to the resolver. A name's addresses share all of it,
+/// The least time between two questions to the resolver about one name. Its addresses share all of it,
 /// so that a silent seed is being asked whenever it comes back.
 pub const INTERVAL: Duration = Duration::from_secs(5);
 
@@ -83,39 +83,73 @@ pub fn introductions<'a, L: Lookup>(
     file.named_seeds().iter().map(ask).collect::<FuturesUnordered<_>>()
 }
 
-/// Gives `take` the [group that the named seeds make](Network::named_group), each time that it grows.
-pub async fn resolve(
+/// The [group that the named seeds make](Network::named_group), as soon as enough of them have answered.
+pub async fn resolve(client: &Client, file: &Network, resolver: impl Lookup) -> Vec<Peer> {
+    let (mut answers, mut nodes) = (introductions(client, file, resolver), BTreeMap::new());
+    let (quorum, end) = (file.quorum(), client.now() + INTERVAL);
+    while nodes.len() < quorum.majority() {
+        let next = match nodes.len() < quorum.witnesses() {
+            true => answers.next().await,
+            false => client.timeout(end - client.now(), answers.next()).await.flatten(),
+        };
+        let Some((seed, answer)) = next else { break };
+        nodes.extend(usable_answer(seed, answer).map(|node| (seed.key, node)));
+    }
+    file.named_group(nodes.into_values())
+}
+
+fn usable_answer(seed: &NamedSeed, answer: Result<Peer, NameError>) -> Option<Peer> {
+    let log = |error: &_| tracing::info!(seed = %seed.address, %error, "a named seed is of no use");
+    answer.inspect_err(log).ok()
+}
+
+/// Asks each named seed now, and then for as long as it is told to go `again`. Gives `take` their group
+/// at each answer. Each name keeps its own pace, so one that hangs holds up no other.
+pub async fn pursue(
     client: &Client,
     file: &Network,
     resolver: impl Lookup,
-    mut take: impl FnMut(Vec<Peer>),
+    again: impl AsyncFn() -> bool,
+    take: impl Fn(Vec<Peer>),
 ) {
-    let (mut answers, mut nodes) = (introductions(client, file, resolver), BTreeMap::new());
-    while let Some((seed, answer)) = answers.next().await {
-        match answer {
-            Ok(node) => {
-                nodes.insert(seed.key, node);
-                take(file.named_group(nodes.values().copied()));
-            }
-            Err(error) => tracing::info!(seed = %seed.address, %error, "a named seed is of no use"),
+    let nodes = RefCell::new(BTreeMap::new());
+    let round = async |seed: &NamedSeed, start: Time| {
+        let answer = usable_answer(seed, introduce(client, seed, file.family(), resolver).await);
+        nodes.borrow_mut().insert(seed.key, answer);
+        if answer.is_some() {
+            take(file.named_group(nodes.borrow().values().flatten().copied()));
         }
-    }
+        client.sleep_until(start + INTERVAL).await;
+    };
+    let ask = async |seed| loop {
+        let start = client.now();
+        while let Either::Right(_) = select(pin!(round(seed, start)), client.path_changed()).await {
+        }
+        if !again().await {
+            return;
+        }
+    };
+    join_all(file.named_seeds().iter().map(ask)).await;
 }
 
 /// Resolves the named seeds whenever `client` needs them, and never while a known group answers.
 pub async fn follow(client: Client, resolver: impl Lookup) {
+    client.needs_seeds().await;
     loop {
-        client.needs_seeds().await;
-        let (file, start) = (client.network_file(), client.now());
+        let file = client.network_file();
+        let again = async || {
+            client.needs_seeds().await;
+            client.network_file() == file
+        };
         let take = |group: Vec<Peer>| {
             if client.network_file() == file {
                 client.set_named_group(&group);
             }
         };
-        let round = || async {
-            resolve(&client, &file, resolver, take).await;
-            client.sleep_until(start + INTERVAL).await;
-        };
-        while let Either::Right(_) = select(pin!(round()), client.path_changed()).await {}
+        let replaced = pin!(async { while again().await {} });
+        let asking = pin!(pursue(&client, &file, resolver, again, take));
+        if let Either::Right(((), replaced)) = select(replaced, asking).await {
+            replaced.await;
+        }
     }
 }

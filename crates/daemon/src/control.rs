@@ -18,6 +18,7 @@ use thistle_node::Node;
 
 use crate::files::Version;
 use crate::listener::{Listener, PATIENCE, read_request};
+use crate::metrics::{Sample, samples};
 use crate::status::Reporter;
 use crate::{DaemonError, Status};
 
@@ -43,6 +44,7 @@ enum Command {
     Members,
     Probe,
     GiveUpStore,
+    Metrics,
 }
 
 /// How the node in `directory` is doing.
@@ -83,6 +85,11 @@ pub fn leave(directory: &Path) -> Result<Status, DaemonError> {
 /// Tells a node on an empty or old store that the one before it will not come back.
 pub fn give_up_store(directory: &Path) -> Result<(), DaemonError> {
     ask(directory, Command::GiveUpStore)
+}
+
+/// The node's metrics, which any release can read.
+pub fn metrics(directory: &Path) -> Result<Vec<Sample>, DaemonError> {
+    ask(directory, Command::Metrics)
 }
 
 /// Who has a seat, by the node's roster.
@@ -132,6 +139,7 @@ fn answer(socket: &UnixStream, reporter: &Reporter) -> io::Result<()> {
     })?;
     match request.command {
         Command::Status => send(socket, &reporter.status()?),
+        Command::Metrics => send(socket, &samples(&reporter.status()?)),
         Command::Retire | Command::Leave => {
             let go =
                 if matches!(request.command, Command::Leave) { Node::leave } else { Node::retire };

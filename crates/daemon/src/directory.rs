@@ -141,6 +141,23 @@ impl NodeDirectory {
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
     }
 
+    /// Whether `path` holds a node in any state.
+    pub fn is_at(path: &Path) -> Result<bool, DaemonError> {
+        Ok(files::exists(&path.join(CONFIG_FILE))? || files::exists(&path.join(NODE_KEY_FILE))?)
+    }
+
+    /// Whether `path` is known to hold no more than [`Self::prepare`] makes.
+    pub fn is_only_prepared(path: &Path) -> bool {
+        let lacks = |name| files::exists(&path.join(name)).is_ok_and(|exists| !exists);
+        files::exists(path).is_ok() && [NODE_KEY_FILE, NETWORK_FILE].into_iter().all(lacks)
+    }
+
+    /// The public key of the node in `path`, even if it has gone.
+    pub fn key_at(path: &Path) -> Option<PublicKey> {
+        let retired = || fs::read_to_string(path.join(RETIRED_FILE)).ok()?.parse().ok();
+        Self::open_left(path).map(|node| node.peer().key).ok().or_else(retired)
+    }
+
     /// Reads the key and the settings. The node may be running.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DaemonError> {
         refuse_gone(path.as_ref())?;

@@ -53,7 +53,7 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn start(
+    pub(crate) fn start(
         name: &'static str,
         mut serve_one: impl FnMut() -> io::Result<()> + Send + 'static,
         knock: impl Fn() -> bool + 'static,

@@ -1,8 +1,10 @@
 //! `GET /metrics`, in the Prometheus text format.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
+use serde::{Deserialize, Serialize};
 use thistle_node::{Phase, Reach};
 use thistle_protocol::Level;
 
@@ -12,18 +14,71 @@ use crate::{DaemonError, Status};
 
 const MOST_HEADERS: usize = 64;
 
-pub fn listen(address: SocketAddr, reporter: Reporter) -> Result<Listener, DaemonError> {
+/// One value of one node.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    name: String,
+    help: String,
+    labels: Vec<String>,
+    value: u64,
+}
+
+impl Sample {
+    fn of((name, help, value): (&str, &str, u64)) -> Self {
+        Self { name: name.into(), help: help.into(), labels: Vec::new(), value }
+    }
+}
+
+fn label(name: &str, value: &str) -> String {
+    let value = value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+    format!("{name}=\"{value}\"")
+}
+
+/// The page for several nodes, each with its name, and its samples if it answered.
+pub fn render_many(nodes: impl Iterator<Item = (String, Option<Vec<Sample>>)>) -> String {
+    render(nodes.flat_map(|(name, samples)| {
+        let up = Sample::of(("up", "1 if the node answers.", samples.is_some().into()));
+        samples.into_iter().flatten().chain([up]).map(move |mut sample| {
+            sample.labels.insert(0, label("node", &name));
+            sample
+        })
+    }))
+}
+
+/// The format wants all samples of one name together.
+fn render(samples: impl IntoIterator<Item = Sample>) -> String {
+    let mut families = BTreeMap::new();
+    for Sample { name, help, labels, value } in samples {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let head = || format!("# HELP thistle_{name} {help}\n# TYPE thistle_{name} {kind}\n");
+        let labels =
+            if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
+        *families.entry(name.clone()).or_insert_with(head) +=
+            &format!("thistle_{name}{labels} {value}\n");
+    }
+    families.into_values().collect()
+}
+
+pub(crate) fn of_node(address: SocketAddr, reporter: Reporter) -> Result<Listener, DaemonError> {
+    listen(address, move || Some(render(samples(&reporter.status().ok()?))))
+}
+
+/// Serves what `page` gives, until the listener is dropped.
+pub fn listen(
+    address: SocketAddr,
+    page: impl Fn() -> Option<String> + Send + 'static,
+) -> Result<Listener, DaemonError> {
     let start = || {
         let listener = TcpListener::bind(address)?;
         let bound = listener.local_addr()?;
         tracing::info!(address = %bound, "serving metrics");
         let knock = move || TcpStream::connect_timeout(&bound, PATIENCE).is_ok();
-        Listener::start("metrics", move || answer(&listener.accept()?.0, &reporter), knock)
+        Listener::start("metrics", move || answer(&listener.accept()?.0, &page), knock)
     };
     start().map_err(|cause| DaemonError::Metrics { address, cause })
 }
 
-fn answer(mut socket: &TcpStream, reporter: &Reporter) -> io::Result<()> {
+fn answer(mut socket: &TcpStream, page: impl Fn() -> Option<String>) -> io::Result<()> {
     socket.set_read_timeout(Some(PATIENCE))?;
     socket.set_write_timeout(Some(PATIENCE))?;
     let asks_for_metrics = read_request(socket, |bytes| {
@@ -33,9 +88,9 @@ fn answer(mut socket: &TcpStream, reporter: &Reporter) -> io::Result<()> {
         Ok(is_complete.then_some((request.method, request.path) == (Some("GET"), Some("/metrics"))))
     });
     let (code, body) = match asks_for_metrics {
-        Ok(true) => match reporter.status() {
-            Ok(status) => ("200 OK", render(&status)),
-            Err(_) => ("503 Service Unavailable", "the node does not answer\n".into()),
+        Ok(true) => match page() {
+            Some(page) => ("200 OK", page),
+            None => ("503 Service Unavailable", "the node does not answer\n".into()),
         },
         Ok(false) => ("404 Not Found", "only GET /metrics is served\n".into()),
         Err(_) => ("400 Bad Request", "this is not a short HTTP request\n".into()),
@@ -48,7 +103,7 @@ fn answer(mut socket: &TcpStream, reporter: &Reporter) -> io::Result<()> {
     socket.write_all(response.as_bytes())
 }
 
-fn render(status: &Status) -> String {
+pub(crate) fn samples(status: &Status) -> Vec<Sample> {
     let (node, counters) = (&status.node, &status.node.counters);
     let (whereabouts, traffic) = (&node.whereabouts, &status.traffic);
     let metrics: &[(&str, &str, u64)] = &[
@@ -119,18 +174,16 @@ fn render(status: &Status) -> String {
     ];
     let upgrades = upgrades(node);
     let gateway = status.gateway.iter().flat_map(thistle_gateway::Status::metrics);
-    let lines = metrics.iter().copied().chain(upgrades).chain(gateway).map(|(name, help, value)| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        format!(
-            "# HELP thistle_{name} {help}\n# TYPE thistle_{name} {kind}\nthistle_{name} {value}\n"
-        )
-    });
-    let release = format!(
-        "# HELP thistle_build_info The running release.\n# TYPE thistle_build_info gauge\n\
-         thistle_build_info{{version=\"{}\"}} 1\n",
-        status.release
-    );
-    lines.chain([release]).collect()
+    let mut release = Sample::of(("build_info", "The running release.", 1));
+    release.labels.push(label("version", &status.release));
+    metrics
+        .iter()
+        .copied()
+        .chain(upgrades)
+        .chain(gateway)
+        .map(Sample::of)
+        .chain([release])
+        .collect()
 }
 
 fn upgrades(node: &thistle_node::Status) -> Vec<(&'static str, &'static str, u64)> {

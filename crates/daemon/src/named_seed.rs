@@ -53,6 +53,7 @@ impl NodeDirectory {
         let seed = NamedSeed { key: key.public, address: address.clone() };
         let file = SeedFile { address: address.clone(), key };
         files::write_toml(&self.seed_path(), &file, Readers::Owner)?;
+        files::hand_back(&self.seed_path())?;
         Ok(seed)
     }
 }

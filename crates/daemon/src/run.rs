@@ -169,7 +169,7 @@ fn serve<H: Hooks>(
     let reporter =
         Reporter { remote, directory: directory.clone(), network: network.id(), started, gauge };
     let _control = control::listen(directory.path(), reporter.clone())?;
-    let _metrics = config.metrics.map(|address| metrics::listen(address, reporter)).transpose()?;
+    let _metrics = config.metrics.map(|address| metrics::of_node(address, reporter)).transpose()?;
     // Moved, to be dropped before the listeners: none then waits for a job that will never run.
     let pending_jobs = jobs;
     tracing::info!(key = %peer.key, address = %peer.address, network = %network.id(), "started");

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,8 +27,8 @@ pub struct Seeds {
     due: Instant,
     renewal_due: Instant,
     resolution_due: Instant,
-    /// Brings the group that the named seeds make, while they are being asked.
-    resolution: Option<Receiver<Vec<Peer>>>,
+    /// Brings the group that the named seeds make, and they are asked until this is dropped.
+    resolution: Option<(Receiver<Vec<Peer>>, Arc<()>)>,
     /// When to say what to do, if the node still needs its seeds then.
     notice_due: Option<Instant>,
     has_told: bool,
@@ -52,7 +53,7 @@ impl Seeds {
     }
 
     pub fn advance(&mut self, node: &mut Node) {
-        while let Some(answer) = self.resolution.as_ref().map(Receiver::try_recv) {
+        while let Some(answer) = self.resolution.as_ref().map(|(groups, _)| groups.try_recv()) {
             match answer {
                 Ok(group) => node.set_seeds(&self.file.seeds, &group),
                 Err(TryRecvError::Empty) => break,
@@ -68,7 +69,7 @@ impl Seeds {
             self.was_worn = false;
             return self.find_network(node, now);
         }
-        (self.notice_due, self.has_told) = (None, false);
+        (self.resolution, self.notice_due, self.has_told) = (None, None, false);
         let is_worn = self.is_worn(node) && knows_members(&node.status());
         if std::mem::replace(&mut self.was_worn, is_worn)
             && is_worn
@@ -86,9 +87,12 @@ impl Seeds {
         let has_names = !self.file.named_seeds().is_empty();
         if has_names && self.resolution.is_none() && now >= self.resolution_due {
             let ((sender, receiver), file) = (channel(), self.file.clone());
-            (self.resolution, self.resolution_due) = (Some(receiver), now + names::INTERVAL);
+            let need = Arc::new(());
+            let needed = Arc::downgrade(&need);
+            (self.resolution, self.resolution_due) =
+                (Some((receiver, need)), now + names::INTERVAL);
             let log = |error: &dyn std::error::Error| tracing::warn!(%error, "cannot ask the named seeds");
-            let work = move || resolve(&file, &sender).inspect_err(|error| log(error));
+            let work = move || resolve(&file, &sender, &needed).inspect_err(|error| log(error));
             let _ = thread::Builder::new()
                 .name("seeds".into())
                 .spawn(work)
@@ -143,9 +147,14 @@ fn knows_members(status: &Status) -> bool {
     status.is_serving() || status.phase == Phase::Aside
 }
 
-fn resolve(file: &Network, groups: &Sender<Vec<Peer>>) -> Result<(), RuntimeError> {
+fn resolve(
+    file: &Network,
+    groups: &Sender<Vec<Peer>>,
+    need: &Weak<()>,
+) -> Result<(), RuntimeError> {
     let (mut driver, mut host) = Driver::host(file)?;
     let client = host.client();
     let take = |group| drop(groups.send(group));
-    driver.block_on(&mut host, names::resolve(&client, file, names::system, take))
+    let again = async || need.strong_count() > 0;
+    driver.block_on(&mut host, names::pursue(&client, file, names::system, again, take))
 }

@@ -36,13 +36,19 @@ pub fn check(context: &mut Context, peer: Peer, nonce: u64) {
     context.send_aside(peer, Message::Knock { address: peer.address, reason });
 }
 
-/// Takes [`Message::Ask`].
-pub fn oblige(context: &mut Context, from: Peer, run: u64, address: SocketAddr) {
+/// Takes [`Message::Ask`]. An asker with no seat yet has been reached at the `claimed` addresses.
+pub fn oblige(
+    context: &mut Context,
+    from: Peer,
+    run: u64,
+    address: SocketAddr,
+    claimed: Vec<SocketAddr>,
+) {
     context.send_aside(from, Message::Seen { run, address: from.address });
     // The asker may not know that a copy has moved its seat, and no other message of its gets past that copy's.
     let seat = context.book.roster().get(&from.key).filter(|seat| seat.stage.is_live());
-    let elsewhere =
-        seat.map(|seat| seat.address).filter(|it| ![address, from.address].contains(it));
+    let known = claimed.into_iter().chain(seat.map(|seat| seat.address));
+    let elsewhere = known.filter(|it| ![address, from.address].contains(it));
     for address in may_name(from, address).then_some(address).into_iter().chain(elsewhere) {
         let reason = Reason::Asked { run, asker: from.address };
         context.send_aside(Peer { address, ..from }, Message::Knock { address, reason });

@@ -1,6 +1,7 @@
 //! A juror's checks on what a node asks for its own seat: to join, move, return or leave.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -33,6 +34,8 @@ struct Case {
     awaits_echo: bool,
     awaited_ticket: Option<Admitted>,
     opened: Time,
+    /// Where its key was reached for an earlier petition, if elsewhere.
+    rival: Option<SocketAddr>,
 }
 
 #[derive(Default)]
@@ -157,13 +160,20 @@ impl Petitions {
     }
 
     fn open(&mut self, context: &mut Context, fact: Fact, awaited_ticket: Option<Admitted>) {
+        let rival = self.addresses_of(fact.seat.key).find(|it| *it != fact.seat.address);
         self.cases.retain(|case| case.fact.seat.key != fact.seat.key);
         if self.cases.len() == MAX_CASES {
             self.cases.remove(0);
         }
         let (token, opened) = (context.random.random(), context.now);
         let awaits_echo = self.reached.iter().all(|(peer, _)| *peer != fact.seat.peer());
-        self.cases.push(Case { fact, token, awaits_echo, awaited_ticket, opened });
+        self.cases.push(Case { fact, token, awaits_echo, awaited_ticket, opened, rival });
+    }
+
+    /// Where a node whose petition waits has answered knocks.
+    pub fn addresses_of(&self, key: PublicKey) -> impl Iterator<Item = SocketAddr> {
+        let cases = self.cases.iter().filter(move |case| case.fact.seat.key == key);
+        cases.flat_map(|it| [(!it.awaits_echo).then_some(it.fact.seat.address), it.rival]).flatten()
     }
 
     /// `from` has answered a knock.

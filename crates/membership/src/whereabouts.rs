@@ -69,6 +69,8 @@ pub struct Locator {
     displaced_by: Option<SocketAddr>,
     /// Whether this disk has, or has asked for, an incarnation. One that has none stops none that has.
     is_incarnate: bool,
+    /// The address in whose name it has told a copy to stop, while its key had no seat.
+    unseated_claim: Option<SocketAddr>,
 }
 
 /// What the process that `fact` names says to the process `run`, if that is not itself.
@@ -100,6 +102,7 @@ impl Locator {
             copy_at: None,
             displaced_by: None,
             is_incarnate: false,
+            unseated_claim: None,
         }
     }
 
@@ -184,7 +187,9 @@ impl Locator {
         self.copies.retain(|_, (_, ticks)| is_fresh(ticks));
         self.copy_at.take_if(|_| self.copies.is_empty());
         self.may_doubt = true;
-        if is_unanswered || !self.is_knocked_at(context, context.address) {
+        // Only a survey finds a copy that started at the same time, and that has no seat to move.
+        let is_unseated = self.seated_at == Some(None);
+        if is_unanswered || is_unseated || !self.is_knocked_at(context, context.address) {
             self.doubt(context);
         }
     }
@@ -289,7 +294,8 @@ impl Locator {
     }
 
     /// Another process asked for this knock. Only the one that is reached at the seat's address
-    /// objects, so a liar that carries messages between two copies cannot stop both.
+    /// objects, so a liar that carries messages between two copies cannot stop both. While there is
+    /// no seat both may, and [`Self::taken`] decides.
     fn meet_copy(
         &mut self,
         context: &mut Context,
@@ -298,11 +304,15 @@ impl Locator {
         run: u64,
         asker: SocketAddr,
     ) {
-        let is_here = self.seated_at == Some(Some(address)) && context.address == address;
+        let is_here = self.seated_at.is_some_and(|it| it.is_none_or(|it| it == address))
+            && context.address == address;
         let juror = context.book.roster().get(&from).map(|seat| seat.peer());
         let Some(juror) = juror.filter(|_| is_here && self.reach == Reach::Reached) else { return };
-        let Some(own) = context.book.get(&context.key) else { return };
-        let proof = occupancy(context, run, own.rank(), self.is_incarnate);
+        let rank = match context.book.get(&context.key) {
+            Some(own) => own.rank(),
+            None => (Stage::ABSENT, 0, *self.unseated_claim.get_or_insert(address)),
+        };
+        let proof = occupancy(context, run, rank, self.is_incarnate);
         context.send_aside(juror, Message::Occupied { asker, proof });
         if self.is_asked(context, &from) {
             self.copies.insert(from, (asker, 0));
@@ -317,14 +327,18 @@ impl Locator {
     /// Takes [`Message::Taken`], and returns whether this process must stop. It does if the other is
     /// at the seat's address, by this one's roster or by a later fact. But a disk with an incarnation
     /// takes the seat back from one with none, whose groups may be waiting for it.
+    ///
+    /// With no seat, the one that objects first stays. If both did, the lower address does.
     pub fn taken(&mut self, context: &Context, proof: Occupancy) -> bool {
-        let (.., address) = proof.fact;
-        let is_later = context.book.get(&context.key).is_some_and(|own| proof.fact > own.rank());
+        let (stage, _, address) = proof.fact;
+        let is_later = match context.book.get(&context.key) {
+            Some(own) => proof.fact > own.rank(),
+            None => stage == Stage::ABSENT && self.unseated_claim.is_none_or(|own| address < own),
+        };
+        let is_at_seat = stage != Stage::ABSENT && self.seated_at == Some(Some(address));
         let is_from =
             |is_incarnate| proof == occupancy(context, context.run, proof.fact, is_incarnate);
-        if (is_later || self.seated_at == Some(Some(address)))
-            && (is_from(true) || !self.is_incarnate && is_from(false))
-        {
+        if (is_later || is_at_seat) && (is_from(true) || !self.is_incarnate && is_from(false)) {
             self.displaced_by.get_or_insert(address);
         }
         self.is_displaced()

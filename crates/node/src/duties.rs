@@ -75,6 +75,11 @@ impl Duties {
         self.siblings.preferred()
     }
 
+    /// See [`crate::Status::held_by`].
+    pub fn held_by(&self, shared: &Shared) -> Vec<Peer> {
+        self.standbys.as_ref().map(|standbys| standbys.held_by(shared)).unwrap_or_default()
+    }
+
     pub fn take_stirred(&mut self) -> Stirred {
         std::mem::take(&mut self.stirred)
     }

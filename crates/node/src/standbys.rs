@@ -99,10 +99,15 @@ impl Standbys {
             }
         }
         let waited = now - self.since;
-        // Liars must not keep an operator from retiring. Standing aside can always wait.
-        let is_overdue = shared.records.is_retiring() && waited >= STALL_PATIENCE;
         (waited >= PATIENCE || self.awaited.values().all(|until| *until <= now))
-            && !self.would_stall(shared, is_overdue)
+            && self.idlers(shared).is_empty()
+    }
+
+    /// The members that keep it from going, once they have had time to answer its notice.
+    pub fn held_by(&self, shared: &Shared) -> Vec<Peer> {
+        Vec::from_iter(
+            self.idlers(shared).into_iter().filter(|_| shared.now - self.since >= WORD_LASTS),
+        )
     }
 
     /// Whether this node need not stay for the sake of `leavers`. An honest one has gone after
@@ -111,18 +116,22 @@ impl Standbys {
         leavers.leave_room(shared) || shared.now - self.since >= 2 * PATIENCE
     }
 
-    /// Whether its going could draw a silent node into a group that has `f` already. That happens
+    /// The silent nodes of which its going could bring over `f` into one group. That happens
     /// between the loss of a machine and its eviction, and the group would never seal again.
-    /// Once it `is_overdue`, only its own going counts, and only nodes that do no work at all.
-    fn would_stall(&self, shared: &Shared, is_overdue: bool) -> bool {
+    /// Once it is overdue, only its own going counts, and only nodes that do no work at all.
+    fn idlers(&self, shared: &Shared) -> BTreeSet<Peer> {
         let (now, faults) = (shared.now, shared.network.quorum().faults());
+        // Liars must not keep an operator from retiring. Standing aside can always wait.
+        let is_overdue = shared.records.is_retiring() && now - self.since >= STALL_PATIENCE;
         let is_silent = |peer: &&Peer| {
             self.heard[&peer.key] <= now
                 && (!is_overdue || shared.membership.is_missing(now, &peer.key))
         };
-        let is_short = |members: &Vec<Peer>| members.iter().filter(is_silent).count() > faults;
-        self.successions.iter().any(|(standby, group)| is_silent(&standby) && is_short(group))
-            || !is_overdue && self.clusters.iter().any(is_short)
+        let is_short = |members: &&Vec<Peer>| members.iter().filter(is_silent).count() > faults;
+        let worsened = self.successions.iter().filter(|(standby, _)| is_silent(&standby));
+        let clusters = self.clusters.iter().filter(|_| !is_overdue);
+        let short = worsened.map(|(_, group)| group).chain(clusters).filter(is_short);
+        short.flatten().filter(is_silent).copied().collect()
     }
 
     pub fn next_deadline(&self) -> Time {

@@ -114,6 +114,9 @@ pub struct Status {
     /// The members on its machine for which it stands aside, or is about to.
     #[serde(default)]
     pub gives_way_to: Vec<Peer>,
+    /// It wants to go, but that could bring too many of these idle or silent members into one group.
+    #[serde(default)]
+    pub held_by: Vec<Peer>,
     /// Cells still being compared, counted once for each neighbour.
     pub repair_backlog: usize,
     /// Keys with a write in progress.
@@ -183,6 +186,7 @@ impl Status {
             unreleased: count(CellState::Releasing),
             crowded: Crowding::of(shared, &cells),
             gives_way_to: gives_way_to.to_vec(),
+            held_by: duties.held_by(shared),
             repair_backlog: duties.repair_backlog(),
             writes_in_flight,
             counters: shared.counters,

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use thistle_protocol::Network;
@@ -122,6 +122,10 @@ pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileEr
     let write = || -> io::Result<()> {
         let permissions = Permissions::from_mode(readers as u32);
         let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
+        // Root must not take a file from the user whose program needs it. Not every file system can help that.
+        if let Some(old) = path.metadata().ok().filter(|_| rustix::process::geteuid().is_root()) {
+            _ = fchown(draft.as_file(), Some(old.uid()), Some(old.gid()));
+        }
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;

@@ -38,13 +38,19 @@ pub fn introductions<'a>(
 }
 
 /// See [`names::resolve`].
-pub async fn resolve(
+pub async fn resolve(client: &Client, file: &Network, resolver: Resolver) -> Vec<Peer> {
+    names::resolve(client, file, on_a_thread(resolver)).await
+}
+
+/// See [`names::pursue`].
+pub async fn pursue(
     client: &Client,
     file: &Network,
     resolver: Resolver,
-    take: impl FnMut(Vec<Peer>),
+    again: impl AsyncFn() -> bool,
+    take: impl Fn(Vec<Peer>),
 ) {
-    names::resolve(client, file, on_a_thread(resolver), take).await;
+    names::pursue(client, file, on_a_thread(resolver), again, take).await;
 }
 
 /// See [`names::follow`].

@@ -2,15 +2,16 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     thread,
     time::Duration,
 };
 
+use thistle_client::Host;
 use thistle_crypto::{Hash, SecretKey};
 use thistle_money::{Address, Amount, Genesis};
 use thistle_overlay::{GroupId, Position, Quorum, Roster, Seat, Stage};
@@ -74,35 +75,44 @@ impl Machine for Guide {
     }
 }
 
-#[test]
-fn a_false_address_is_only_silence_and_the_names_are_resolved_again_until_they_are_not_needed() {
+/// A network whose only seeds are so many names.
+fn named(count: u8) -> Network {
     let rules = Rules::new(Quorum::new(1).unwrap(), Amount(1), &[]);
     let genesis = Genesis { charter: rules.charter(), root: Hash([0; 32]), supply: Amount(1) };
-    let named = [1, 2].map(|number| NamedSeed {
+    let named = (1..=count).map(|number| NamedSeed {
         key: secret(number).public(),
         address: format!("seed.test:{number}").parse().unwrap(),
     });
-    let network = Network::with_names(genesis, rules, Vec::new(), named.to_vec()).unwrap();
-    let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
-    static IS_OVER: AtomicBool = AtomicBool::new(false);
-    let serve = |key, first| {
-        let mut driver = Driver::bind(any_port, secret(key), network.id()).unwrap();
-        let (address, mut guide) = (driver.local_address(), Guide { first, replies: Vec::new() });
-        thread::spawn(move || {
-            while !IS_OVER.load(Ordering::Relaxed) {
-                driver.turn(&mut guide, Duration::from_millis(50)).unwrap();
-            }
-        });
-        address
-    };
-    let (true_ones, impostors) = ([serve(1, 10), serve(2, 10)], [serve(3, 20), serve(4, 20)]);
+    Network::with_names(genesis, rules, Vec::new(), named.collect()).unwrap()
+}
 
-    // Not `Driver::host`, which would ask the system's resolver.
-    let mut driver = Driver::client(any_port, secret(9), network.id()).unwrap();
-    let mut host = thistle_client::Host::new(&network, driver.key(), [0; 32], driver.now());
-    let (waker, client) = (driver.waker(), host.client());
+const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// Runs a [`Guide`] until the tests end.
+fn serve(network: &Network, key: u8, first: u8) -> SocketAddr {
+    let mut driver = Driver::bind(ANY_PORT, secret(key), network.id()).unwrap();
+    let (address, mut guide) = (driver.local_address(), Guide { first, replies: Vec::new() });
+    thread::spawn(move || while driver.turn(&mut guide, Duration::from_millis(50)).is_ok() {});
+    address
+}
+
+/// Not `Driver::host`, which would ask the system's resolver.
+fn client_with(network: &Network, resolver: names::Resolver) -> (Driver, Host) {
+    let driver = Driver::client(ANY_PORT, secret(9), network.id()).unwrap();
+    let host = Host::new(network, driver.key(), [0; 32], driver.now());
+    let waker = driver.waker();
     host.set_waker(move || waker.wake());
-    drop(client.spawn(names::follow(client.clone(), resolver)));
+    drop(host.client().spawn(names::follow(host.client(), resolver)));
+    (driver, host)
+}
+
+#[test]
+fn a_false_address_is_only_silence_and_the_names_are_resolved_again_until_they_are_not_needed() {
+    let network = named(2);
+    let true_ones = [1, 2].map(|key| serve(&network, key, 10));
+    let impostors = [3, 4].map(|key| serve(&network, key, 20));
+    let (mut driver, mut host) = client_with(&network, resolver);
+    let client = host.client();
     let mut locate = |patience| {
         let client = client.with_patience(Duration::from_secs(patience));
         let located = driver.block_on(&mut host, client.locate(Address(Hash([0; 32])))).unwrap();
@@ -117,5 +127,28 @@ fn a_false_address_is_only_silence_and_the_names_are_resolved_again_until_they_a
     let questions = QUESTIONS.load(Ordering::Relaxed);
     driver.block_on(&mut host, client.sleep(names::INTERVAL + Duration::from_secs(1))).unwrap();
     assert_eq!(QUESTIONS.load(Ordering::Relaxed), questions);
-    IS_OVER.store(true, Ordering::Relaxed);
+}
+
+#[test]
+fn a_name_that_hangs_holds_up_neither_another_try_of_the_rest_nor_their_result() {
+    static GUIDES: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+    static ASKED: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
+    fn resolver(name: &HostName) -> io::Result<Vec<SocketAddr>> {
+        let index = usize::from(name.port) - 1;
+        match (index, ASKED[index].fetch_add(1, Ordering::Relaxed)) {
+            (3, _) => loop {
+                thread::park();
+            },
+            (_, 0) => Err(io::ErrorKind::NotFound.into()),
+            _ => Ok(vec![GUIDES.lock().unwrap()[index]]),
+        }
+    }
+    let network = named(4);
+    *GUIDES.lock().unwrap() = [1, 2, 3].map(|key| serve(&network, key, 10)).to_vec();
+    let (mut driver, mut host) = client_with(&network, resolver);
+    let client = host.client().with_patience(Duration::from_secs(60));
+    driver.block_on(&mut host, client.locate(Address(Hash([0; 32])))).unwrap().unwrap();
+    assert_eq!(ASKED[3].load(Ordering::Relaxed), 1);
+    let group = driver.block_on(&mut host, names::resolve(&client, &network, resolver)).unwrap();
+    assert_eq!(group.len(), 3);
 }

@@ -1,6 +1,7 @@
 //! Why a store cannot go on.
 
 use std::io;
+use std::path::PathBuf;
 
 /// Why a store cannot go on. Only [`Damaged`](StoreError::Damaged) means that data is lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,12 +10,24 @@ pub enum StoreError {
     #[error("the store is damaged: {0}")]
     Damaged(String),
     /// The operating system refused a read or a write.
-    #[error("the disk failed: {message}; free space or repair the disk, then start again")]
+    #[error("{}", explain(*kind, message))]
     Disk {
         /// The kind of failure, such as [`io::ErrorKind::StorageFull`].
         kind: io::ErrorKind,
         /// The operating system's words.
         message: String,
+    },
+    /// A file of the store is another user's.
+    #[error(
+        "{} belongs to another user ({owner}); run this as the store's owner, or give the whole \
+         folder to one user with `chown -R`",
+        path.display()
+    )]
+    Owner {
+        /// The file.
+        path: PathBuf,
+        /// That user's number.
+        owner: u32,
     },
     /// Another process has the store open.
     #[error("another process is using the store; stop it or wait for it")]
@@ -46,6 +59,17 @@ pub enum StoreError {
         /// Its highest.
         highest: u16,
     },
+}
+
+fn explain(kind: io::ErrorKind, message: &str) -> String {
+    match kind {
+        io::ErrorKind::PermissionDenied => {
+            format!(
+                "the store was refused a file: {message}; check the owner and mode of its files"
+            )
+        }
+        _ => format!("the disk failed: {message}; free space or repair the disk, then start again"),
+    }
 }
 
 impl From<io::Error> for StoreError {

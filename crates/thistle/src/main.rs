@@ -45,6 +45,8 @@ enum Command {
     Audit(thistle_audit::Args),
     /// Join, run, inspect and retire a node
     Node(Box<node::Args>),
+    /// Add, run, list, upgrade and retire all the nodes of a machine together
+    Nodes(node::many::Args),
     /// Write a network file whose seeds are members now
     Network(network::Args),
     /// Make a new network from its founders' public keys
@@ -68,6 +70,7 @@ fn main() -> ExitCode {
         Command::Wallet(args) => thistle_wallet_cli::run(args),
         Command::Audit(args) => thistle_audit::run(args),
         Command::Node(args) => node::run(*args),
+        Command::Nodes(args) => node::many::run(args),
         Command::Network(args) => network::run(&args),
         Command::Genesis(args) => genesis::run(&args),
         Command::Completions { shell } => {

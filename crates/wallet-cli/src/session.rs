@@ -47,7 +47,7 @@ impl Session {
     }
 
     /// Refuses a `command` that would sync and is not meant to pay.
-    pub(crate) fn ensure_nothing_waits(&self, command: &str) -> Result<()> {
+    pub fn ensure_nothing_waits(&self, command: &str) -> Result<()> {
         ensure!(
             self.waiting()?.is_empty(),
             "`{command}` needs a sync, which would go on with the payments that `history` shows as \

@@ -49,6 +49,8 @@ pub enum Role {
     Retiring,
     /// With the seeds of all the liars' keys.
     Lying(Vec<[u8; 32]>),
+    /// It lies no longer.
+    Reformed,
 }
 
 /// A line of a node's standard input. Each replaces the last.
@@ -157,6 +159,7 @@ impl Hooks for Lab {
         for role in self.roles.try_iter() {
             match role {
                 Role::Honest => {}
+                Role::Reformed => machine.set_plot(None),
                 Role::Retiring => Self::node(machine).retire(),
                 Role::Lying(seeds) => machine.set_plot(Some(Plot::new(
                     PLOT_SEED,

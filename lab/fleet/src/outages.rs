@@ -19,12 +19,10 @@ const MAX_BROKEN_ROSTERS: usize = 16;
 
 impl State {
     fn is_stalled(&self, roster: &Roster, position: Position) -> bool {
-        let is_down = |number: &Number| {
-            self.is_faulty(*number)
-                && matches!(
-                    self.condition(*number),
-                    Condition::Gone | Condition::Killed | Condition::Paused
-                )
+        let is_down = |number: &Number| match self.condition(*number) {
+            Condition::Gone | Condition::Killed | Condition::Paused => self.is_faulty(*number),
+            Condition::Lying => self.destroyed > 0 && !self.have_lies_ended,
+            _ => false,
         };
         let (group, quorum) = (roster.group(position), roster.quorum());
         let down =
@@ -59,6 +57,18 @@ impl Fleet {
             );
             cells.iter().any(|(cell, _)| state.is_stalled(roster, cell.first()))
         })
+    }
+
+    /// Has the liars work again if a machine was destroyed, and returns whether there were any. Beside its
+    /// nodes they can keep a group shut for good, and nothing there could then be checked.
+    pub fn end_lies(&self) -> Result<bool> {
+        let liars = {
+            let mut state = self.state();
+            state.have_lies_ended = state.destroyed > 0;
+            if state.have_lies_ended { state.liars().0 } else { Vec::new() }
+        };
+        self.order(&Order::Cast(Role::Reformed), &liars)?;
+        Ok(!liars.is_empty())
     }
 
     /// Forgets the groups that faults broke, if none is broken now and every member has sealed. Nothing is
@@ -133,13 +143,14 @@ impl Fleet {
         let among_up = |condition| {
             Vec::from_iter(those(&[condition]).into_iter().filter(|node| up.contains(node)))
         };
-        let (conditions, liars) = {
+        let (conditions, role) = {
             let state = self.state();
-            (state.conditions.clone(), state.liars().1)
+            let lying = || Role::Lying(state.liars().1);
+            (state.conditions.clone(), if state.have_lies_ended { Role::Reformed } else { lying() })
         };
         self.order(&Order::SetConditions(conditions), nodes)?;
         self.order(&Order::Kill, &down)?;
-        self.order(&Order::Cast(Role::Lying(liars)), &among_up(Condition::Lying))?;
+        self.order(&Order::Cast(role), &among_up(Condition::Lying))?;
         self.order(&Order::Cast(Role::Retiring), &among_up(Condition::Retiring))?;
         self.order(&Order::Resume, &up)?;
         self.order(&Order::Start, &up)?;

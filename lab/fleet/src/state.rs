@@ -102,6 +102,8 @@ pub struct State {
     pub doomed: Vec<usize>,
     /// So many of those have been destroyed.
     pub destroyed: usize,
+    /// The liars work again. They still count as faulty.
+    pub have_lies_ended: bool,
     pub members: Vec<Member>,
     pub numbers: HashMap<PublicKey, Number>,
     /// The union of what the nodes say of their neighbourhoods.
@@ -119,6 +121,7 @@ impl State {
             sites,
             doomed,
             destroyed: 0,
+            have_lies_ended: false,
             members: Vec::new(),
             numbers: HashMap::new(),
             roster: Arc::new(roster),

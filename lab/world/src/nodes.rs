@@ -253,8 +253,9 @@ impl World {
         let id = self.add_node(self.secret(original).clone());
         self.trace(format_args!("copy {original:?} as {id:?}, same settings: {keeps_settings}"));
         let (disk, address) = (self.snapshot(original), self.peer(original).address);
+        let admission = self.directory_mut(original).admission.clone();
         let directory = self.directory_mut(id);
-        (directory.disk, directory.is_copy) = (disk, true);
+        (directory.disk, directory.admission, directory.is_copy) = (disk, admission, true);
         directory.advertised = keeps_settings.then_some(address);
         self.restart(id);
         id

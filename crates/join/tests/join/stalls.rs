@@ -96,16 +96,22 @@ fn a_join_that_has_paid_goes_on_although_the_slot_of_its_payer_has_stalled() {
 
 /// A joiner is copied before its ticket is accepted, and a stall of its drawing group keeps that from happening.
 #[test]
-#[should_panic(expected = "both run")] // Known bug: unseated-copies-both-run
 fn one_of_two_copies_of_a_joiner_stops_although_it_has_no_seat() {
-    let mut operator = Operator::new(Plan { nodes: 9, ..Plan::default() });
-    let (admission, _) = operator.join();
-    let (group, world) = (operator.group(), &mut operator.world);
-    group[..3].iter().for_each(|member| world.crash(*member));
-    world.start_with(operator.node, admission);
-    world.run_for(Duration::from_secs(5));
-    let copy = world.start_copy(operator.node, false);
-    world.run_for(Duration::from_secs(60));
-    assert!(world.roster().get(&operator.secret.public()).is_none(), "it has a seat");
-    assert!(!(world.is_running(operator.node) && world.is_running(copy)), "both run");
+    for (seed, gap_ms) in [(0, 5000), (1, 0), (2, 0), (3, 1), (4, 300)] {
+        let mut operator = Operator::new(Plan { seed, nodes: 9, ..Plan::default() });
+        let (admission, _) = operator.join();
+        let (group, world) = (operator.group(), &mut operator.world);
+        group[..3].iter().for_each(|member| world.crash(*member));
+        world.start_with(operator.node, admission);
+        world.run_for(Duration::from_millis(gap_ms));
+        let copy = world.start_copy(operator.node, false);
+        world.run_for(Duration::from_secs(60));
+        let key = operator.secret.public();
+        assert!(world.roster().get(&key).is_none(), "it has a seat");
+        assert_ne!(world.is_running(operator.node), world.is_running(copy), "seed {seed}");
+
+        group[..3].iter().for_each(|member| world.restart(*member));
+        world.run_for(Duration::from_secs(60));
+        assert!(world.roster().get(&key).is_some_and(|seat| seat.stage.is_live()), "seed {seed}");
+    }
 }

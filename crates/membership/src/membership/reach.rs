@@ -37,13 +37,16 @@ impl Membership {
         }
         self.heard_from(&from);
         let is_absent = self.is_absent();
+        let claimed =
+            Vec::from_iter(self.petitions.addresses_of(from.key).filter(|_| seat.is_none()));
+        let is_known = seat.is_some() || !claimed.is_empty();
         let (context, locator) = (&mut self.context, &mut self.locator);
         match message {
             Message::Ask { run, address } => {
-                if seat.is_some() {
+                if is_known {
                     self.askers.note(from);
                 }
-                knocks::oblige(context, from, run, address)
+                knocks::oblige(context, from, run, address, claimed)
             }
             Message::Seen { run, address } => locator.seen(context, from.key, run, address),
             Message::Knock { address, reason } => {
@@ -63,7 +66,7 @@ impl Membership {
                 }
                 self.is_unsettled |= locator.knocked(context, from.key, address, reason);
             }
-            Message::Occupied { asker, proof } if seat.is_some() => {
+            Message::Occupied { asker, proof } if is_known => {
                 let copy = Peer { address: asker, ..from };
                 if knocks::may_name(from, asker) || self.askers.contains(&copy) {
                     context.send_aside(copy, Message::Taken { proof });

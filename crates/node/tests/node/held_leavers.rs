@@ -102,6 +102,8 @@ fn a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_
     let (mut world, liars, leaver) = retire_between_idle_liars();
     let (mut without, status) = (world.roster(), world.node(leaver).unwrap().status());
     assert!(status.sealed > 0 && status.unsealed == 0, "{status:?}");
+    let named = liars.map(|liar| status.held_by.contains(&world.peer(liar)));
+    assert_eq!((named, status.held_by.len()), ([true; 2], 2), "{status:?}");
     let seat = *without.get(&world.peer(leaver).key).unwrap();
     assert!(without.merge(Seat { stage: seat.stage.left(), ..seat }));
     let group = without.group(Position(4 << 61));

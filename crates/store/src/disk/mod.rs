@@ -19,6 +19,7 @@ mod head;
 pub(crate) mod journal;
 mod key;
 pub mod origin;
+mod owner;
 mod private;
 mod recent;
 mod scan;
@@ -86,8 +87,13 @@ impl DiskStore {
     }
 
     fn open_as(path: &Path, is_small: bool) -> Result<Self, StoreError> {
+        Self::open_files(path, is_small).map_err(|error| owner::blame(path, error))
+    }
+
+    fn open_files(path: &Path, is_small: bool) -> Result<Self, StoreError> {
         fs::create_dir_all(path)?;
         let lock = Lock::take(path)?;
+        owner::keep_root_out(path)?;
         if damaged::is_half_moved(path)? {
             return Err(StoreError::Damaged("it was being set aside".into()));
         }

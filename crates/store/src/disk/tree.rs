@@ -26,7 +26,7 @@ use super::trickle::Folder;
 use super::{private, strays};
 use crate::{StoreError, Table, decode};
 
-const NAME: &str = "tree";
+pub const NAME: &str = "tree";
 const BLOCK_BYTES: u32 = 8 << 10;
 const FILE_BYTES: u64 = 16 << 20;
 const OPEN_FILES: usize = 256;

@@ -60,15 +60,22 @@ const LEAVE: Way = Way {
 };
 
 pub fn retire(directory: &Path, args: &RetireArgs, format: Format) -> Result<()> {
+    retire_seat(directory, || args.confirm(1))?;
+    format.print(
+        &json!({"retired": true}),
+        "The node has retired. Others hold all its records.\n\
+         Delete its directory and every backup of it: a thief could mislead wallets with the key.",
+    )
+}
+
+pub fn retire_seat(directory: &Path, confirm: impl FnOnce() -> Result<()>) -> Result<()> {
     match NodeDirectory::open(directory) {
         Err(DaemonError::Retired(_)) => {}
         node => {
             let node = node?;
             let status = control::status(node.path())?;
             check(&node, &status, &RETIRE)?;
-            if !args.yes {
-                confirm()?;
-            }
+            confirm()?;
             if !RETIRE.phases.contains(&status.node.phase) {
                 renounce(&node)?;
             }
@@ -83,11 +90,7 @@ pub fn retire(directory: &Path, args: &RetireArgs, format: Format) -> Result<()>
              deletes it"
         );
     }
-    format.print(
-        &json!({"retired": true}),
-        "The node has retired. Others hold all its records.\n\
-         Delete its directory and every backup of it: a thief could mislead wallets with the key.",
-    )
+    Ok(())
 }
 
 /// The network hears first. An order that only the node's disk knew of could end a later node on this seat.
@@ -112,7 +115,7 @@ fn forget_seat(directory: &Path) -> Result<(), DaemonError> {
     Lease::read(directory)?.map_or(Ok(()), |lease| lease.keyring().remove(&lease.key))
 }
 
-pub fn leave(directory: &Path, args: &LeaveArgs, format: Format) -> Result<()> {
+pub fn leave_seat(directory: &Path, args: &LeaveArgs) -> Result<Lease> {
     let node = match NodeDirectory::open(directory) {
         Err(DaemonError::Left(_)) => NodeDirectory::open_left(directory)?,
         node => node?,
@@ -147,13 +150,18 @@ pub fn leave(directory: &Path, args: &LeaveArgs, format: Format) -> Result<()> {
     if let Some(doubt) = doubt {
         bail!("the node has left, but {doubt}. Restore that keyring from a backup");
     }
+    Ok(lease)
+}
+
+pub fn leave(directory: &Path, args: &LeaveArgs, format: Format) -> Result<()> {
+    let lease = leave_seat(directory, args)?;
     format.print(
         &json!({"left": true, "key": lease.key}),
         format_args!(
             "The node has left. Others hold all its records.\n\
              Its seat waits for your next `thistle node join`, in the keyring {}.\n\
              Keep that keyring, and delete the node's directory.",
-            keyring.path().display()
+            lease.keyring().path().display()
         ),
     )
 }
@@ -203,14 +211,32 @@ fn check_level(phase: Phase, level: Option<LevelStatus>, way: &Way) -> Result<()
     Ok(())
 }
 
-fn confirm() -> Result<()> {
-    let warning = "The seat is lost for good, and its ticket is not refunded.";
-    ensure!(stdin().is_terminal(), "nothing was changed. {warning} Add --yes to go on");
-    eprint!("{warning} Type `retire` to go on: ");
-    let mut answer = String::new();
-    stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == "retire", "nothing was changed");
-    Ok(())
+impl RetireArgs {
+    pub fn confirm(&self, seats: usize) -> Result<()> {
+        let warning = match seats {
+            _ if self.yes => return Ok(()),
+            1 => "The seat is lost for good, and its ticket is not refunded.".into(),
+            _ => format!("{seats} seats are lost for good, and their tickets are not refunded."),
+        };
+        ensure!(stdin().is_terminal(), "nothing was changed. {warning} Add --yes to go on");
+        eprint!("{warning} Type `retire` to go on: ");
+        let mut answer = String::new();
+        stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == "retire", "nothing was changed");
+        Ok(())
+    }
+}
+
+/// Why a member that wants to go has not, if its neighbours are the cause.
+pub fn hold(status: &thistle_node::Status) -> Option<String> {
+    let idle = Vec::from_iter(status.held_by.iter().map(|peer| peer.address.to_string()));
+    (!idle.is_empty()).then(|| {
+        format!(
+            "Keep the node running: its going could stall a cell, since these members are silent \
+             or say that they do no work: {}. It goes once they work or are evicted.",
+            idle.join(", ")
+        )
+    })
 }
 
 /// Starts the departure, and reports on it until the node has ended.
@@ -247,7 +273,8 @@ fn progress(status: &Status, Way { phases, doing, .. }: &Way) -> String {
         return format!("the node is not {doing} yet: it is finding out whether it can be spared");
     }
     let left = node.sealed + node.unsealed + node.unreleased;
-    format!("{doing}: {left} cells left to hand over, {} stalled", node.stalled.len())
+    let hold = hold(node).map(|why| format!("\n{why}")).unwrap_or_default();
+    format!("{doing}: {left} cells left to hand over, {} stalled{hold}", node.stalled.len())
 }
 
 #[cfg(test)]

@@ -41,23 +41,38 @@ Example:
 It takes an idle seat from the wallet's keyring, and buys a ticket only if there is none.
 If it is interrupted, run it again, however much later: it does not pay twice.")]
 pub struct Args {
+    #[command(flatten)]
+    purchase: Purchase,
+    /// Take this seat of the keyring, whose node is gone although the network cannot tell
+    #[arg(long, value_name = "KEY", conflicts_with = "new_seat")]
+    seat: Option<PublicKey>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// Where a seat comes from.
+#[derive(clap::Args)]
+pub struct Purchase {
     /// The wallet that keeps the seat, and pays for its ticket
     #[arg(long, value_name = "DIR")]
     wallet: PathBuf,
     /// The network file, for newer seeds than the wallet has [default: the wallet's]
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
-    /// Take this seat of the keyring, whose node is gone although the network cannot tell
-    #[arg(long, value_name = "KEY")]
-    seat: Option<PublicKey>,
     /// Buy a ticket even if the keyring has an idle seat
-    #[arg(long, conflicts_with = "seat")]
+    #[arg(long)]
     new_seat: bool,
     /// Confirm that no other wallet was used for this join, which an earlier release began
     #[arg(long)]
     same_wallet: bool,
-    #[command(flatten)]
-    settings: Settings,
+}
+
+impl Purchase {
+    pub fn open_wallet(&self) -> Result<Session> {
+        let session = Session::open(&self.wallet)?;
+        session.ensure_can_pay()?;
+        Ok(session)
+    }
 }
 
 pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
@@ -75,12 +90,15 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         }
         Some(node) if node.has_seat()? && !node.is_joining()? => {
             // After a long pause, the seeds that the join began with may all have gone.
-            if let Some(file) = &args.network {
+            if let Some(file) = &args.purchase.network {
                 node.renew_seeds(&read_network(file)?)?;
             }
             (node, None)
         }
-        node => get_seat(directory, node, &config, args)?,
+        node => {
+            let session = &mut args.purchase.open_wallet()?;
+            get_seat(session, directory, node, &config, &args.purchase, args.seat)?
+        }
     };
     let position = inherited.map_or_else(|| seated_position(&node), Ok)?;
     format.print(
@@ -109,14 +127,14 @@ fn seated_position(node: &NodeDirectory) -> Result<Position> {
 }
 
 /// Gives the node, and its position if its seat was idle until now.
-fn get_seat(
+pub fn get_seat(
+    session: &mut Session,
     directory: &Path,
     node: Option<NodeDirectory>,
     config: &Config,
-    args: &Args,
+    args: &Purchase,
+    seat: Option<PublicKey>,
 ) -> Result<(NodeDirectory, Option<Position>)> {
-    let mut session = Session::open(&args.wallet)?;
-    session.ensure_can_pay()?;
     let (wallet, client) = (session.wallet.clone(), session.client());
     let given = node.as_ref().filter(|node| node.has_seat().is_ok_and(|it| it));
     let network = match (&args.network, given) {
@@ -126,8 +144,7 @@ fn get_seat(
     let network = network.unwrap_or_else(|| client.network().clone());
     ensure!(network.id() == client.network().id(), "the wallet is for another network");
     if network != *client.network() {
-        let mut named = Vec::new();
-        session.block_on(names::resolve(&client, &network, names::system, |it| named = it))?;
+        let named = session.block_on(names::resolve(&client, &network, names::system))?;
         [&network.seeds, &named].into_iter().for_each(|peers| client.add_contacts(peers));
     }
 
@@ -142,7 +159,7 @@ fn get_seat(
         None => {
             // Before a seat is taken, which would then wait for a node that cannot be made.
             NodeDirectory::prepare(directory, config)?;
-            let idle = match &args.seat {
+            let idle = match &seat {
                 Some(key) => Some(session.block_on(take_named(&client, &keyring, &home, key))??),
                 None if args.new_seat => None,
                 None => session.block_on(take_idle(&client, &keyring, &home))??,
@@ -158,7 +175,7 @@ fn get_seat(
             notice!("taking seat {} from the keyring, for free", node.peer().key);
             seat
         }
-        None => buy_ticket(&mut session, &node, args)?,
+        None => buy_ticket(session, &node, args)?,
     };
     let tenant = session.block_on(thistle_join::register(&client, node.secret(), &home))??;
     keyring.add(&seat)?;
@@ -173,7 +190,7 @@ fn get_seat(
     Ok((node, inherited))
 }
 
-fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Args) -> Result<KeptSeat> {
+fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Purchase) -> Result<KeptSeat> {
     let (wallet, client) = (session.wallet.clone(), session.client());
     let is_marked = node.mark_join()? || args.same_wallet;
     let mut progress = open_progress(&node.ticket_path())?;

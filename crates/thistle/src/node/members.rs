@@ -160,7 +160,7 @@ fn payout_file(members: &[Member], args: &Args) -> String {
             Some(deposit) => {
                 // An exchange needs its own memo. A request encodes that, so it needs no quoting.
                 let memo = match deposit.memo.is_empty() {
-                    true => format!("\"{payout} for node {}\"", &key.to_string()[..KEY_DIGITS]),
+                    true => format!("\"{payout} for node {}\"", short_key(key)),
                     false => String::new(),
                 };
                 rows.push(format!("{deposit},{},{key},{age_s},{memo}", args.amount));
@@ -187,4 +187,14 @@ async fn ask(client: &Client, seat: Seat, ages: &SeatAges) -> Member {
         age_s: ages.of(seat.position).as_secs(),
         stands_aside: !seat.stage.is_live(),
     }
+}
+
+/// What a memo calls the node with this `key`.
+pub fn short_key(key: &PublicKey) -> String {
+    key.to_string()[..KEY_DIGITS].to_owned()
+}
+
+/// The [`short_key`] in the memo of a row.
+pub fn paid_node(memo: &str) -> Option<&str> {
+    Some(memo.strip_prefix("payout")?.rsplit_once(" for node ")?.1)
 }

@@ -6,6 +6,7 @@ mod gateway;
 mod give_up;
 mod join;
 mod levels;
+pub mod many;
 mod members;
 mod moved;
 mod reach;
@@ -47,7 +48,7 @@ enum Command {
     /// Make a node, and give it an idle seat from a wallet's keyring, or buy it one
     Join(join::Args),
     /// Run the node, until SIGINT or SIGTERM
-    Run(serve::Args),
+    Run(serve::Logs),
     /// Ask the running node how it is, and what to do next
     ///
     /// Exits with 1 if the node does not answer.

@@ -7,21 +7,28 @@ use thistle_daemon::{DaemonError, NodeDirectory};
 use thistle_program::output::Format;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Logs {
     /// The least important events to log: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "THISTLE_LOG", default_value = "info")]
-    log: tracing::Level,
+    pub log: tracing::Level,
 }
 
-pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
-    // A log on a full disk must not take the node down with it.
-    let logs = tracing_subscriber::fmt().log_internal_errors(false).with_writer(std::io::stderr);
-    let logs = logs.with_max_level(args.log).with_target(false);
-    if format.json {
-        logs.json().flatten_event(true).init();
-    } else {
-        logs.init();
+impl Logs {
+    pub fn start(&self, format: Format) {
+        // A log on a full disk must not take the node down with it.
+        let logs =
+            tracing_subscriber::fmt().log_internal_errors(false).with_writer(std::io::stderr);
+        let logs = logs.with_max_level(self.log).with_target(false);
+        if format.json {
+            logs.json().flatten_event(true).init();
+        } else {
+            logs.init();
+        }
     }
+}
+
+pub fn run(directory: &Path, logs: &Logs, format: Format) -> Result<()> {
+    logs.start(format);
     match NodeDirectory::open(directory) {
         // Not a failure, or a service manager would keep starting it.
         Err(retired @ DaemonError::Retired(_)) => {

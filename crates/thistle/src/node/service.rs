@@ -1,6 +1,8 @@
-//! `thistle node service`: a systemd unit.
+//! `thistle node service` and `thistle nodes service`: a systemd unit.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -23,7 +25,29 @@ pub struct Args {
 pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     NodeDirectory::open(directory)?;
     let (program, directory) = (std::env::current_exe()?, directory.canonicalize()?);
-    let unit = unit(&program, &directory, &linked_folders(&directory)?, &args.user)?;
+    let unit =
+        unit(&program, &directory, &linked_folders(&directory)?, &args.user, ["node run", ""])?;
+    format.print(&json!({"unit": unit}), &unit)
+}
+
+/// The unit for `thistle nodes run`, as the owner of its `folder`.
+pub fn for_many(
+    folder: &Path,
+    nodes: &[PathBuf],
+    metrics: Option<SocketAddr>,
+    format: Format,
+) -> Result<()> {
+    let (program, folder) = (std::env::current_exe()?, folder.canonicalize()?);
+    let mut linked = linked_folders(&folder)?;
+    for node in nodes {
+        linked.extend(linked_folders(node)?);
+    }
+    let command = metrics.map_or("nodes run".into(), |at| format!("nodes run --metrics {at}"));
+    ensure!(!command.contains('%'), "systemd would misread an address with a scope");
+    // By default a service ends when any of its processes runs out of memory, and has few threads.
+    let settings = "OOMPolicy=continue\nTasksMax=infinity\nKillMode=mixed\n";
+    let user = folder.metadata()?.uid().to_string();
+    let unit = unit(&program, &folder, &linked, &user, [&command, settings])?;
     format.print(&json!({"unit": unit}), &unit)
 }
 
@@ -49,6 +73,7 @@ fn unit(
     directory: &Path,
     linked: &BTreeSet<PathBuf>,
     user: &str,
+    [command, settings]: [&str; 2],
 ) -> Result<String> {
     let is_name = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
     ensure!(!user.is_empty() && user.chars().all(is_name), "{user:?} is not an account's name");
@@ -65,10 +90,10 @@ StartLimitIntervalSec=0
 
 [Service]
 User={user}
-ExecStart={program} node run --json --dir {directory}
+ExecStart={program} {command} --json --dir {directory}
 Restart=on-failure
 RestartSec=1
-NoNewPrivileges=true
+{settings}NoNewPrivileges=true
 ProtectSystem=strict
 ProtectHome=read-only
 ReadWritePaths={directory}{linked}
@@ -96,7 +121,13 @@ mod tests {
     #[test]
     fn paths_and_names_stay_text() {
         let unit = |directory, user| {
-            unit(Path::new("/bin/thistle"), Path::new(directory), &BTreeSet::new(), user)
+            unit(
+                Path::new("/bin/thistle"),
+                Path::new(directory),
+                &BTreeSet::new(),
+                user,
+                ["node run", ""],
+            )
         };
         assert!(unit("/srv/my node", "me").unwrap().contains("--dir \"/srv/my node\"\n"));
         assert!(unit("/srv/a\nUser=root", "me").is_err());

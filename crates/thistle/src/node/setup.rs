@@ -10,21 +10,28 @@ use thistle_money::Deposit;
 use thistle_program::files::read_network;
 use thistle_program::output::Format;
 
-/// What goes into `node.toml`.
+/// Where a node is, and where it is paid.
 #[derive(clap::Args)]
-pub struct Settings {
+pub struct Place {
     /// The UDP address to listen on, such as 192.0.2.1:7400
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     /// Where others reach the node, if that differs, as it does behind NAT
     #[arg(long, value_name = "IP:PORT")]
     advertise: Option<SocketAddr>,
-    /// Serve Prometheus metrics here, such as 127.0.0.1:9400
-    #[arg(long, value_name = "IP:PORT")]
-    metrics: Option<SocketAddr>,
     /// Where you want to be paid: an address, or an exchange's deposit request. Anyone can ask the node for it
     #[arg(long, value_name = "ADDRESS")]
     payout_address: Option<Deposit>,
+}
+
+/// What goes into `node.toml`.
+#[derive(clap::Args)]
+pub struct Settings {
+    #[command(flatten)]
+    place: Place,
+    /// Serve Prometheus metrics here, such as 127.0.0.1:9400
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     /// Offer wallets without UDP a gateway: plain WebSockets at this TCP address, such as 127.0.0.1:7480
     #[arg(long, value_name = "IP:PORT")]
     gateway: Option<SocketAddr>,
@@ -33,12 +40,19 @@ pub struct Settings {
     gateway_proxy: Option<IpAddr>,
 }
 
-impl Settings {
+impl Place {
     pub fn config(&self) -> Config {
         let mut config = Config::new(self.listen);
         config.advertise = self.advertise;
-        config.metrics = self.metrics;
         config.payout_address = self.payout_address.clone();
+        config
+    }
+}
+
+impl Settings {
+    pub fn config(&self) -> Config {
+        let mut config = self.place.config();
+        config.metrics = self.metrics;
         let gateway =
             |at| GatewaySettings { proxy: self.gateway_proxy, ..GatewaySettings::new(at) };
         config.gateway = self.gateway.map(gateway);

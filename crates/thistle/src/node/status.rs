@@ -54,7 +54,7 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
     format.print(&report, render(&report)?)
 }
 
-fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
+pub fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     let mut advice = Vec::from_iter(super::levels::advice(&status.node));
     if super::levels::is_held_up(&status.node) {
         return advice;
@@ -92,12 +92,14 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
         Phase::Retiring | Phase::Leaving if !status.node.stalled.is_empty() => {
             advice.push(super::depart::HELD_BY_A_STALL.into());
         }
+        Phase::Retiring | Phase::Leaving if !status.node.held_by.is_empty() => {}
         Phase::Retiring | Phase::Leaving => advice.push("Keep the node running: it exits when it is done.".into()),
         Phase::Member if status.node.unsealed > 0 && status.node.stalled.is_empty() => {
             advice.push("Wait: the node is catching up with its neighbours.".into());
         }
         Phase::Member | Phase::Aside | Phase::Retired | Phase::Left => {}
     }
+    advice.extend(super::depart::hold(&status.node));
     advice.extend(super::crowding::advice(&status.node, quorum));
     for stall in &status.node.stalled {
         let silent: Vec<_> = stall.silent.iter().map(|peer| peer.address.to_string()).collect();

@@ -28,6 +28,7 @@ mod late_sends;
 mod links;
 #[cfg(target_os = "linux")]
 mod machines;
+mod many;
 mod old_files;
 mod old_shops;
 mod operator;
@@ -35,6 +36,7 @@ mod orders;
 #[cfg(target_os = "linux")]
 mod other_versions;
 #[cfg(target_os = "linux")]
+mod owners;
 mod reach;
 mod refusals;
 mod reused_volumes;

@@ -65,6 +65,8 @@ pub struct Report {
     /// The wrong answer or the failure that ended the rounds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub violation: Option<String>,
+    /// The rounds ended at a request that kept failing while groups were beyond the premise.
+    pub is_stalled: bool,
     rounds: usize,
     /// The commands' waits are less the median unlock.
     ms: BTreeMap<Row, Waits>,
@@ -123,8 +125,20 @@ pub fn run(stage: &Stage, goes_on: impl Fn() -> bool) -> Result<Report> {
         }
         expect_balance(FUNDS.0 - people.paid, || people.payer.run(&["sync"]))
     };
-    let violation = play().err().map(|error| format!("{error:#}"));
-    Ok(rounds.report(count, violation, &people.requests))
+    let mut error = play().err();
+    let is_stalled =
+        error.take_if(|it| it.is::<GaveUp>() && stage.fleet.has_stalled_groups()).is_some();
+    let violation = error.map(|error| format!("{error:#}"));
+    Ok(Report { is_stalled, ..rounds.report(count, violation, &people.requests) })
+}
+
+#[derive(Debug)]
+struct GaveUp;
+
+impl std::fmt::Display for GaveUp {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "it still failed after {PATIENCE:?}")
+    }
 }
 
 /// Repeats what the docs call safe to repeat, until it succeeds.
@@ -135,7 +149,7 @@ fn persist<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
             Err(error) if Instant::now() < deadline => {
                 eprintln!("a real wallet repeats: {error:#}")
             }
-            outcome => return outcome,
+            outcome => return outcome.map_err(|error| error.context(GaveUp)),
         }
         thread::sleep(RETRY_PAUSE);
     }
@@ -296,6 +310,7 @@ impl Rounds<'_> {
             sums.into_iter().filter(|(_, sum)| *sum > 0).map(mean).collect()
         });
         Report {
+            is_stalled: false,
             violation,
             rounds,
             ms: waits.into_iter().map(figures).collect(),

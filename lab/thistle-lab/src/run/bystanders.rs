@@ -107,7 +107,7 @@ impl Floods {
 }
 
 /// A payment waits for the groups of the payer's inputs and of their parents.
-fn ancestors(coins: Vec<PublicKey>, parents: &Parents) -> Vec<PublicKey> {
+pub fn ancestors(coins: Vec<PublicKey>, parents: &Parents) -> Vec<PublicKey> {
     let above = |keys: &[PublicKey]| -> Vec<PublicKey> {
         keys.iter().filter_map(|key| parents.get(key)).flatten().copied().collect()
     };

@@ -13,6 +13,9 @@ use super::{
     stalls::Stall,
 };
 
+/// No payment within the premise should wait this long.
+const SLOW: Duration = Duration::from_secs(5);
+
 /// The counts at one moment.
 #[derive(Clone, Copy)]
 pub struct Tally {
@@ -59,6 +62,10 @@ struct Stage {
     name: String,
     #[serde(flatten)]
     flow: Flow,
+    slow_beyond_premise: usize,
+    slow_elsewhere: usize,
+    /// Without the former.
+    final_ms_within_premise: Option<Percentiles>,
     per_payment: Price,
 }
 
@@ -122,15 +129,21 @@ impl Course {
             let begun = &trace.stages[..last - 1];
             offered.partition_point(|it| begun.get(stage).is_none_or(|(at, _)| it.at < *at))
         };
+        let breaches = game.breaches.lock().expect("no holder panics");
         let stage = |mark: usize| {
             let payments = first_payment(mark - 1)..first_payment(mark);
-            let waits = payments.map(|index| score.final_wait(trace, index).unwrap_or(never));
+            let wait = |index| score.final_wait(trace, index).unwrap_or(never);
+            let is_within = |it: &usize| wait(*it) <= SLOW || !breaches.touch(game, &score, *it);
+            let within = Vec::from_iter(payments.clone().filter(is_within).map(wait));
             Stage {
+                slow_beyond_premise: payments.len() - within.len(),
+                slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
+                final_ms_within_premise: Percentiles::of(within),
                 name: trace.stages[mark - 1].1.clone(),
                 flow: marks[mark + 1].tally.flow_since(
                     &marks[mark].tally,
                     game.start,
-                    waits.collect(),
+                    payments.map(wait).collect(),
                 ),
                 per_payment: price(mark, mark + 1),
             }

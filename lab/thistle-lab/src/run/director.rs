@@ -90,6 +90,11 @@ impl<'a> Director<'a> {
         if self.beyond_premise || game.is_cut_short() {
             self.undo(|_| true)?;
         }
+        if game.fleet.end_lies()? {
+            game.note(
+                "a machine was destroyed, so the liars worked from the trace's end on".to_owned(),
+            );
+        }
         let (ended, limit) = (now(), STALL_LIMIT.min(game.patience));
         self.wait_while(|| {
             let score = game.score();
@@ -159,6 +164,7 @@ impl<'a> Director<'a> {
             "{seconds:6.1} s  {kind:?}{place}: {count} nodes, {groups_beyond_premise} groups beyond the premise"
         );
         self.blows.push(Blow { at_s: seconds, kind, is_site, nodes: count, groups_beyond_premise });
+        game.breaches.lock().expect("no holder panics").add(game.fleet.roster(), &broken_groups);
         if count < wanted {
             game.note(format!(
                 "{kind:?} at {seconds:.1} s struck {count} nodes, not {wanted}: no more qualified"

@@ -15,7 +15,12 @@ use thistle_money::WalletAddress;
 use thistle_protocol::Time;
 
 use super::{
-    cast::Cast, saved::Saved, score::Score, stalls::Stall, troupe::Troupe, witness::Errand,
+    cast::Cast,
+    saved::Saved,
+    score::Score,
+    stalls::{Breaches, Stall},
+    troupe::Troupe,
+    witness::Errand,
 };
 use crate::wallets::Cue;
 use thistle_lab::trace::Trace;
@@ -45,6 +50,7 @@ pub struct Game {
     /// What all threads of wallets had used at each mark.
     pub wallet_usage: Mutex<Vec<Usage>>,
     pub stalls: Mutex<Vec<Stall>>,
+    pub breaches: Mutex<Breaches>,
     /// When the network last healed. None while it has not.
     pub healed: Mutex<Option<Time>>,
     /// No more faults will be undone, so a stalled group stays so.

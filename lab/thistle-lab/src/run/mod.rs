@@ -205,7 +205,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let scratch = tempfile::tempdir_in(&plan.directory)
         .with_context(|| format!("cannot write in {}", plan.directory.display()))?;
     let history = &args.history.clone().unwrap_or_else(|| scratch.path().join("history"));
-    let scribe = Scribe::start(history, !trace.floods.is_empty())?;
+    let scribe = Scribe::start(history, !trace.floods.is_empty() || machines > 0)?;
     plan.history = Some(scribe.events.clone());
     let fleet = Fleet::start(plan)?;
     fleet.stop_on_signal()?;
@@ -271,6 +271,7 @@ fn play(
         is_cut_short: false.into(),
         wallet_usage: Mutex::default(),
         stalls: Mutex::default(),
+        breaches: Mutex::default(),
         healed: Mutex::new(Some(now())),
         is_ending: false.into(),
         notes: Mutex::default(),

@@ -17,8 +17,8 @@ use super::{cast::Cast, troupe::Troupe};
 use crate::wallets::{Cue, Tidings};
 use thistle_lab::trace::Trace;
 
-/// Keeps each cue far below the limit on a line.
-const WALLETS_PER_CUE: usize = 10_000;
+/// Keeps each cue far below the limit on a line, and shows progress about twice a minute.
+const WALLETS_PER_CUE: usize = 4096;
 /// Long enough for the nodes to have copied the last spends to each other.
 const REST: Duration = Duration::from_secs(3);
 
@@ -46,9 +46,15 @@ pub fn give_parents(
             awaited += 1;
         }
     }
+    let cues = awaited;
     while awaited > 0 {
         match tidings.recv().context("the wallets have gone")? {
-            Tidings::PaidThemselves => awaited -= 1,
+            Tidings::PaidThemselves => {
+                awaited -= 1;
+                if awaited % shares.len() == 0 {
+                    eprintln!("the prologue is {}% done", 100 * (cues - awaited) / cues);
+                }
+            }
             Tidings::Ended(Err(cause)) => bail!(cause),
             _ => {}
         }

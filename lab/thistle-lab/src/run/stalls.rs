@@ -3,16 +3,20 @@
 //! Each read goes to the history, so one that lacks its spend is a violation. Here it only counts how
 //! many had to wait, and for how long.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use serde::Serialize;
 use thistle_client::Client;
-use thistle_money::OneTimeKey;
-use thistle_overlay::Position;
+use thistle_money::{Address, OneTimeKey};
+use thistle_overlay::{GroupId, Position, Roster};
 use thistle_protocol::{Time, position_of};
 
-use super::game::Game;
+use super::{bystanders::ancestors, game::Game, score::Score};
 
 const SPENDS_PER_GROUP: usize = 2;
 const MAX_GROUPS: usize = 128;
@@ -31,6 +35,30 @@ pub struct Stall {
     spends_resumed: usize,
     /// From the fault until the last of those answers.
     stall_s_max: f64,
+}
+
+/// The groups that faults pushed beyond the premise, with the rosters that had them.
+#[derive(Default)]
+pub struct Breaches(Vec<(Arc<Roster>, BTreeSet<GroupId>)>);
+
+impl Breaches {
+    pub fn add(&mut self, roster: Arc<Roster>, addresses: &[Position]) {
+        let mut groups = BTreeSet::from_iter(addresses.iter().map(|at| roster.group(*at).id()));
+        groups.retain(|group| self.0.iter().all(|(_, known)| !known.contains(group)));
+        self.0.extend((!groups.is_empty()).then_some((roster, groups)));
+    }
+
+    /// Whether one of them has an inbox of that payment, an input or an input's parent.
+    pub fn touch(&self, game: &Game, score: &Score, payment: usize) -> bool {
+        let inboxes =
+            game.trace.payments[payment].to.iter().map(|to| game.address(to.0).inbox_key());
+        let coins = score.payments[payment].coins.iter().map(|key| key.0).collect();
+        let coins = ancestors(coins, &game.saved.parents());
+        inboxes
+            .chain(coins)
+            .map(|key| position_of(&Address::of(&key)))
+            .any(|at| self.0.iter().any(|(roster, groups)| groups.contains(&roster.group(at).id())))
+    }
 }
 
 /// Reads the newest spends of the groups at `addresses` until each is answered.

@@ -1,0 +1,144 @@
+//! A folder of nodes, and the few files by which its commands reach `run`.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `NAME/` | a node's directory, or a link to one |
+//! | `COMMAND.lock` | nothing; it is locked while that command runs |
+//! | `run.json` | what `run` has started |
+//! | `restart` | the name of the node that `run` is to restart |
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use thistle_daemon::NodeDirectory;
+use thistle_program::files::{Readers, replace};
+
+/// Each is a process with a port, and takes `run` a thread and two open files.
+pub const MOST_NODES: u16 = 1000;
+/// How many nodes are asked at once. One that hangs takes 5 s.
+const ASKED_AT_ONCE: usize = 128;
+const RUN_FILE: &str = "run.json";
+
+#[derive(Clone)]
+pub struct Folder(pub PathBuf);
+
+/// What `run` has started. Later releases must go on reading it, since `run` outlasts upgrades.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// What it starts nodes with.
+    pub program: PathBuf,
+    pub nodes: BTreeMap<String, Launch>,
+}
+
+/// One node's latest start.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    /// Counts from 1.
+    pub number: u64,
+    pub program: Option<Build>,
+    /// Why it has ended, if it failed.
+    pub failure: Option<String>,
+}
+
+/// Tells a program's file from the one that replaces it, even within one release.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Build(u64, u64, i64, i64);
+
+impl Build {
+    pub fn of(program: &Path) -> Result<Self> {
+        let file = fs::metadata(program);
+        let file = file.with_context(|| format!("cannot find {}", program.display()))?;
+        Ok(Self(file.dev(), file.ino(), file.mtime(), file.mtime_nsec()))
+    }
+}
+
+impl Folder {
+    pub fn node(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    /// Its nodes, with numbers in their order. One that cannot be looked into counts, so that it is missed.
+    pub fn names(&self) -> Result<Vec<String>> {
+        let shown = self.0.display();
+        ensure!(
+            !NodeDirectory::is_at(&self.0).is_ok_and(|it| it),
+            "{shown} is one node's directory; use `thistle node`, or name the folder above it"
+        );
+        let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let entries = entries.with_context(|| format!("cannot list the nodes in {shown}"))?;
+        let mut names = Vec::new();
+        for entry in entries {
+            let path = entry.path();
+            let is_unmounted = path.is_symlink() && !path.exists();
+            if is_unmounted || path.is_dir() && NodeDirectory::is_at(&path).unwrap_or(true) {
+                let name = entry.file_name().into_string().ok();
+                names.push(name.with_context(|| format!("rename {path:?}, which is not text"))?);
+            }
+        }
+        names.retain(|name| name != "lost+found");
+        ensure!(names.len() <= MOST_NODES.into(), "{shown} has over {MOST_NODES} nodes");
+        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        Ok(names)
+    }
+
+    /// Asks each of `names` something, many at once.
+    pub fn ask<T: Send>(&self, names: &[String], ask: impl Fn(&Path) -> T + Sync) -> Vec<T> {
+        let ask = &|name: &String| ask(&self.node(name));
+        let ask_all = |names: &[String]| {
+            thread::scope(|scope| {
+                let start = |name| thread::Builder::new().spawn_scoped(scope, move || ask(name));
+                let threads = Vec::from_iter(names.iter().map(start));
+                Vec::from_iter(threads.into_iter().zip(names).map(|(thread, name)| match thread {
+                    Ok(thread) => thread.join().expect("asking does not panic"),
+                    Err(_) => ask(name),
+                }))
+            })
+        };
+        names.chunks(ASKED_AT_ONCE).flat_map(ask_all).collect()
+    }
+
+    /// Keeps a second `command` out for as long as the file is open.
+    pub fn lock(&self, command: &str) -> Result<File> {
+        let busy = || format!("another `thistle nodes {command}` is using {}", self.0.display());
+        self.try_lock(command)?.with_context(busy)
+    }
+
+    /// `None` if that command is running.
+    pub fn try_lock(&self, command: &str) -> Result<Option<File>> {
+        self.names()?;
+        let owner = self.0.metadata()?.uid();
+        ensure!(
+            owner == rustix::process::geteuid().as_raw(),
+            "{} belongs to another user ({owner}), whose nodes could not use what this command \
+             writes; run it as that user",
+            self.0.display()
+        );
+        let path = self.0.join(command).with_extension("lock");
+        let failure = || format!("cannot lock {}", path.display());
+        let file = File::options().create(true).append(true).open(&path).with_context(failure)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error).with_context(failure),
+        }
+    }
+
+    pub fn restart_file(&self) -> PathBuf {
+        self.0.join("restart")
+    }
+
+    pub fn read_run(&self) -> Result<Run> {
+        let path = self.0.join(RUN_FILE);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn write_run(&self, run: &Run) -> Result<()> {
+        Ok(replace(&self.0.join(RUN_FILE), &serde_json::to_vec(run)?, Readers::Anyone)?)
+    }
+}

@@ -1,0 +1,205 @@
+//! `thistle nodes run`: a process for each node, so that each fails and is upgraded by itself.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use thistle_daemon::{DaemonError, NodeDirectory, control, metrics};
+use thistle_program::open_files;
+use thistle_program::output::{Format, notice};
+
+use super::folder::{Build, Folder, Launch, MOST_NODES, Run};
+use crate::node::serve;
+
+const POLL: Duration = Duration::from_millis(250);
+/// How often the folder is searched for new nodes.
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// The wait before a node that failed is started again. It doubles, unless the node ran for the longest.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A node that takes longer to stop is killed, which loses nothing.
+const STOP_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    metrics: Metrics,
+    #[command(flatten)]
+    logs: serve::Logs,
+}
+
+#[derive(clap::Args)]
+pub struct Metrics {
+    /// Serve all nodes' Prometheus metrics here, such as 127.0.0.1:9400
+    #[arg(long, value_name = "IP:PORT")]
+    pub metrics: Option<SocketAddr>,
+}
+
+struct Process {
+    child: Child,
+    /// Passes its log on, and gives the last line.
+    log: JoinHandle<String>,
+    since: Instant,
+    stopping_since: Option<Instant>,
+}
+
+impl Process {
+    fn start(mut command: Command, name: &str) -> Result<Self> {
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = command.spawn().context("cannot start the program")?;
+        let log = BufReader::new(child.stderr.take().expect("it is piped"));
+        let name = name.to_owned();
+        let pass_on = move |_, line: Vec<u8>| {
+            let line = String::from_utf8_lossy(&line).into_owned();
+            notice!("{}", labelled(&name, &line));
+            line
+        };
+        let work = move || log.split(b'\n').map_while(Result::ok).fold(String::new(), pass_on);
+        let log = thread::Builder::new().spawn(work).inspect_err(|_| _ = child.wait())?;
+        Ok(Self { child, log, since: Instant::now(), stopping_since: None })
+    }
+
+    fn stop(&mut self) {
+        if self.stopping_since.is_none() {
+            self.stopping_since = Some(Instant::now());
+            // It fails only if the node has ended already.
+            _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
+        }
+    }
+}
+
+fn labelled(name: &str, line: &str) -> String {
+    match line.strip_prefix("{\"") {
+        Some(fields) => format!("{{\"node\":{},\"{fields}", serde_json::Value::from(name)),
+        None => format!("{name}: {line}"),
+    }
+}
+
+#[derive(Default)]
+struct Slot {
+    process: Option<Process>,
+    launch: Launch,
+    /// When it last failed, and the wait after that.
+    pause: Option<(Instant, Duration)>,
+}
+
+impl Slot {
+    fn start(&mut self, command: Command, name: &str) {
+        let program = Build::of(command.get_program().as_ref()).ok();
+        self.launch = Launch { number: self.launch.number + 1, program, failure: None };
+        match Process::start(command, name) {
+            Ok(process) => self.process = Some(process),
+            Err(error) => self.fail(name, format!("{error:#}")),
+        }
+    }
+
+    fn fail(&mut self, name: &str, cause: String) {
+        let pause = self.pause.map_or(FIRST_PAUSE, |(_, last)| LONGEST_PAUSE.min(last * 2));
+        tracing::error!(node = name, cause, "a node failed, and is started again in {pause:?}");
+        (self.pause, self.launch.failure) = (Some((Instant::now(), pause)), Some(cause));
+    }
+
+    fn reap(&mut self, name: &str) {
+        let Some(process) = &mut self.process else { return };
+        if process.stopping_since.is_some_and(|since| since.elapsed() > STOP_PATIENCE) {
+            _ = process.child.kill();
+        }
+        let Ok(Some(end)) = process.child.try_wait() else { return };
+        let Some(Process { log, since, stopping_since, .. }) = self.process.take() else { return };
+        self.pause.take_if(|_| since.elapsed() > LONGEST_PAUSE);
+        let last_line = log.join().unwrap_or_default();
+        if !end.success() && stopping_since.is_none() {
+            let said = last_line.strip_prefix("error: ").map(str::to_owned);
+            self.fail(name, said.unwrap_or_else(|| format!("it ended with {end}")));
+        }
+    }
+
+    fn is_due(&self) -> bool {
+        self.process.is_none() && self.pause.is_none_or(|(since, pause)| since.elapsed() >= pause)
+    }
+}
+
+pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
+    let _lock = folder.lock("run")?;
+    args.logs.start(format);
+    open_files::raise_limit(4 * u64::from(MOST_NODES))?;
+    let (stop, program, scraped) = (thistle_daemon::stop_signal()?, own_path()?, folder.clone());
+    let serve = |address| metrics::listen(address, move || scrape(&scraped));
+    let _metrics = args.metrics.metrics.map(serve).transpose()?;
+    let command = |name: &str| {
+        let mut command = Command::new(&program);
+        command.args(["--supervised", "node", "run", "--log", args.logs.log.as_str()]);
+        command.args(format.json.then_some("--json")).arg("--dir").arg(folder.node(name));
+        command
+    };
+    let (mut slots, mut written) = (BTreeMap::<String, Slot>::new(), Run::default());
+    let mut next_scan = Instant::now();
+    loop {
+        slots.iter_mut().for_each(|(name, slot)| slot.reap(name));
+        if stop.load(Ordering::Relaxed) {
+            slots.retain(|_, slot| slot.process.as_mut().map(Process::stop).is_some());
+            if slots.is_empty() {
+                _ = folder.write_run(&Run { program, ..Run::default() });
+                return Ok(());
+            }
+        } else {
+            if Instant::now() >= next_scan {
+                next_scan = Instant::now() + SCAN_INTERVAL;
+                let names = folder.names().inspect_err(|error| tracing::error!("{error:#}"));
+                names.into_iter().flatten().for_each(|name| _ = slots.entry(name).or_default());
+            }
+            slots.retain(|name, slot| !slot.is_due() || should_run(&folder.node(name)));
+            for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
+                slot.start(command(name), name);
+            }
+            if let Ok(name) = fs::read_to_string(folder.restart_file())
+                && fs::remove_file(folder.restart_file()).is_ok()
+                && let Some(slot) = slots.get_mut(&name)
+            {
+                slot.pause = None;
+                slot.process.iter_mut().for_each(Process::stop);
+            }
+            let nodes = slots.iter().map(|(name, slot)| (name.clone(), slot.launch.clone()));
+            let run = Run { program: program.clone(), nodes: nodes.collect() };
+            // A full disk must not end the nodes that are on others.
+            if run != written && folder.write_run(&run).is_ok() {
+                written = run;
+            }
+        }
+        thread::sleep(POLL);
+    }
+}
+
+/// A node with any other trouble is started, and says itself what is wrong.
+fn should_run(node: &Path) -> bool {
+    match NodeDirectory::open(node) {
+        Ok(node) => node.has_seat().unwrap_or(true),
+        Err(DaemonError::Retired(_) | DaemonError::Left(_)) => false,
+        Err(_) => !NodeDirectory::is_only_prepared(node),
+    }
+}
+
+/// This program by the path that it was called by, since an upgrade may point a link elsewhere.
+fn own_path() -> Result<PathBuf> {
+    let (real, called) = (env::current_exe()?, env::args_os().next().unwrap_or_default());
+    let folders = env::var_os("PATH").unwrap_or_default();
+    let guesses = env::split_paths(&folders).map(|folder| folder.join(&called));
+    let mut guesses = [PathBuf::from(&called)].into_iter().chain(guesses);
+    let path = guesses.find(|guess| guess.canonicalize().is_ok_and(|end| end == real));
+    Ok(std::path::absolute(path.unwrap_or(real))?)
+}
+
+fn scrape(folder: &Folder) -> Option<String> {
+    let mut names = folder.names().ok()?;
+    names.retain(|name| should_run(&folder.node(name)));
+    let answers = folder.ask(&names, |node| control::metrics(node).ok());
+    Some(metrics::render_many(names.into_iter().zip(answers)))
+}

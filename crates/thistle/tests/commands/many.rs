@@ -1,0 +1,145 @@
+//! `thistle nodes`: a folder of nodes, under one command.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use thistle_daemon::control;
+
+use crate::operator::{NETWORK, found, http, start_all};
+use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
+
+const WALLET: &str = "launch/treasury";
+
+/// Puts a fresh copy of the program in place, as an upgrade does.
+fn install(folder: &Folder) {
+    let mut install = Command::new("install");
+    install.arg(env!("CARGO_BIN_EXE_thistle")).arg(folder.path("thistle"));
+    assert!(install.status().unwrap().success());
+}
+
+fn installed(folder: &Folder, line: &str) -> Command {
+    let mut command = Command::new(folder.path("thistle"));
+    command.args(line.split(' ')).current_dir(folder.path(""));
+    command
+}
+
+fn supervise(folder: &Folder, options: &str) -> Process {
+    install(folder);
+    let command = installed(folder, &format!("--supervised nodes run {options}"));
+    Process::start(command, folder.path("nodes.log"))
+}
+
+/// Gives its report, and its complaint if it failed.
+fn upgrade(folder: &Folder) -> (Value, Option<String>) {
+    let output = installed(folder, "nodes upgrade --json").output().unwrap();
+    let complaint = (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap());
+    (serde_json::from_slice(&output.stdout).unwrap_or_default(), complaint)
+}
+
+fn column(rows: &Value, name: &str) -> Value {
+    rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
+}
+
+#[test]
+fn nodes_are_added_watched_paid_and_ended_together_and_no_seat_is_bought_twice() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _founders = start_all(&folder, 7);
+    let (operator, funds) = (folder.create_wallet("mine", NETWORK), folder.synced_balance(WALLET));
+    let at = |port| SocketAddr::new(free_address().ip(), port);
+    let _stranger = UdpSocket::bind(at(4001)).unwrap();
+    let add = |total: u8| {
+        let place = format!("--listen {} --payout-address {operator}", at(4000));
+        format!("nodes add --total {total} --wallet {WALLET} {place}")
+    };
+    let mut interrupted = folder.start(&add(3), "add.log");
+    interrupted.wait_for_line("node 4002:\na ticket costs");
+    interrupted.kill();
+    let mut run = supervise(&folder, &format!("--json --metrics {}", at(4000)));
+    assert_eq!(folder.json(&add(3))["total"], 3);
+    assert_eq!(folder.json(&add(3)), json!({"added": [], "total": 3}));
+    let names = ["4000", "4002", "4003"];
+    names.iter().for_each(|name| folder.wait_until_sealed(&format!("nodes/{name}")));
+    assert_eq!(folder.synced_balance(WALLET), funds - 3 * 100 * TOKEN);
+    folder.refuses("nodes run", "another `thistle nodes run`");
+    folder.refuses("nodes list --dir n0", "is one node's directory");
+    let event: Value = run.log().lines().next_back().unwrap().parse().unwrap();
+    assert!(names.contains(&event["node"].as_str().unwrap()), "{event}");
+
+    let page = http(&at(4000).to_string(), b"GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n");
+    let members = names.map(|name| format!("thistle_member{{node=\"{name}\"}} 1\n")).concat();
+    assert!(page.contains(&format!("# TYPE thistle_member gauge\n{members}#")), "{page}");
+    assert!(page.contains("thistle_build_info{node=\"4003\",version=\""), "{page}");
+
+    folder.write("pay.csv", &folder.run("node members --dir nodes/4000 --amount 2"));
+    folder.run(&format!("wallet --dir {WALLET} payout pay.csv --id march"));
+    folder.run(&format!("wallet --dir {WALLET} send {operator} 50"));
+    folder.refuses("nodes leave 4000 4001", "has no node \"4001\"");
+    folder.refuses("nodes retire --all", "3 seats are lost for good");
+    assert_eq!(folder.json("nodes retire 4002 --yes"), json!({"retired": ["4002"], "failed": []}));
+    let list = folder.json("nodes list --wallet mine");
+    assert_eq!(column(&list["nodes"], "phase"), json!(["member", "retired", "member"]));
+    assert_eq!(column(&list["nodes"], "earned"), json!(vec![2 * TOKEN; 3]));
+    assert_eq!(list["earned"], 6 * TOKEN);
+
+    assert_eq!(folder.json("nodes leave --all")["left"], json!(["4000", "4003"]));
+    let added = &folder.json(&add(2))["added"];
+    assert_eq!(
+        (column(added, "name"), column(added, "reused")),
+        (json!(["4004", "4005"]), json!([true, true]))
+    );
+    folder.wait_until_sealed("nodes/4005");
+    run.signal(Signal::TERM);
+    assert!(run.end().success());
+    folder.refuses("nodes list", "2 of the 5 nodes do not answer");
+}
+
+#[test]
+fn an_upgrade_restarts_each_node_once_stalls_no_cell_and_ends_at_the_first_failure() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut others = start_all(&folder, 7);
+    others.drain(..4);
+    fs::create_dir(folder.path("nodes")).unwrap();
+    let names = ["n0", "n1", "n2", "n3"];
+    for name in names {
+        std::os::unix::fs::symlink(folder.path(name), folder.path("nodes").join(name)).unwrap();
+    }
+    folder.refuses("nodes upgrade", "is not running");
+    let unit = folder.run("nodes service");
+    assert!(unit.contains(" nodes run ") && unit.contains("/n3\"\n"), "{unit}");
+    let _run = supervise(&folder, "--log info");
+    let all_serve = || (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    all_serve();
+    folder.refuses("nodes upgrade", "install this program there");
+    assert_eq!(upgrade(&folder), (json!({"restarted": [], "passed_over": []}), None));
+
+    install(&folder);
+    let blocker = TcpListener::bind(free_address()).unwrap();
+    let setting = format!("metrics = \"{}\"", blocker.local_addr().unwrap());
+    crate::operator::configure(&folder, "n1", &setting);
+    let complaint = upgrade(&folder).1.unwrap();
+    assert!(
+        complaint.contains("node n1 has not come back") && complaint.contains("metrics"),
+        "{complaint}"
+    );
+    assert!(!complaint.contains("node n2"), "{complaint}");
+    wait_until("the list says why", || {
+        String::from_utf8_lossy(&folder.output("nodes list").stdout).contains("n1: It has failed")
+    });
+    drop(blocker);
+    all_serve();
+    assert_eq!(upgrade(&folder), (json!({"restarted": ["n2", "n3"], "passed_over": []}), None));
+
+    install(&folder);
+    others.truncate(1);
+    let (report, complaint) = upgrade(&folder);
+    assert_eq!(report, json!({"restarted": [], "passed_over": names}));
+    assert!(complaint.unwrap().contains("would stall"));
+    assert!(
+        names.iter().all(|name| control::status(&folder.path(name)).unwrap().node.is_serving())
+    );
+}
