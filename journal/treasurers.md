@@ -30,6 +30,17 @@ Of 61 variants of a file, as people and spreadsheets save it, the API read 44 al
 
 A fresh address takes a label, since a wallet has 1,000 and a retry would otherwise use one up.
 
+## Paying for a chunk
+
+| The storage node checks | Verdict |
+|---|---|
+| A proof | It reads the transaction and its settles for each chunk, and does not show that the operator's inbox has the note. It is kept for disputes. |
+| A payment's key, against a list of used ones | The list must reach the disk with the chunk, and be shared by the operator's nodes. |
+| **That its own watch-only wallet has the payment, with the chunk's hash as its memo** | Chosen. It sends nothing more, and keeps no state. Nodes that share an address would each store that chunk for one payment, so give each its own. |
+
+At 1,000 chunks a second, on 7 cores shared with 7 nodes and other work, three runs of 30 s reached 996, 996 and 994, and one of 20 s under a higher load 833. A chunk cost the uploader's wallet thread 0.54
+to 0.61 ms in the first three, the node's 0.41 ms, and all network nodes together 1.3 ms. So the uploader's thread should be the limit, at under 2,000 a second unless batches grow. That was not run.
+
 ## A seat's age
 
 A seat bought a minute before payday got a month's pay. The protocol reads no clock, so nothing held an age.

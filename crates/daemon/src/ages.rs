@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -123,7 +123,12 @@ impl Registrar {
         let bytes = Vec::from_iter(new.flat_map(|seat| Sighting { seat: *seat, unix_s }.encode()));
         if !bytes.is_empty() {
             // It is not synced: a seat that a crash loses is noted again, a little later.
-            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+            let file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(&self.path)?;
             let whole = file.metadata()?.len() as usize / SIGHTING_BYTES;
             file.write_all_at(&bytes, (whole * SIGHTING_BYTES) as u64)?;
             if whole >= self.most {
@@ -140,7 +145,7 @@ impl Registrar {
         let mut kept: HashSet<_> = recent.chain(seats.iter().copied()).collect();
         all.retain(|it| kept.remove(&it.seat));
         let bytes = Vec::from_iter(all.iter().flat_map(Sighting::encode));
-        replace(&self.path, &bytes, Readers::Anyone).map_err(io::Error::other)
+        replace(&self.path, &bytes, Readers::Owner).map_err(io::Error::other)
     }
 }
 

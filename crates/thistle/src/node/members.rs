@@ -27,7 +27,7 @@ const AGE_UNITS: [(char, u64); 4] = [('d', 86_400), ('h', 3600), ('m', 60), ('s'
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
-  thistle node members --dir node --amount 2.5 --id 2027-03 --min-age 30d > payout.csv
+  thistle node members --dir node --amount 2.5 --id 2027-03 > payout.csv
   thistle wallet --dir treasury payout payout.csv --id 2027-03
 
 Each member is asked for its payout address, and so is each node that stands aside for others on its
