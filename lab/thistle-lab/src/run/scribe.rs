@@ -32,14 +32,17 @@ impl Scribe {
             File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         let ((events, queue), saved) = (mpsc::channel(), Arc::new(Saved::new(keeps_parents)));
         let (list, is_compressed) = (Arc::clone(&saved), crate::is_compressed(path));
-        let thread = thread::spawn(move || {
+        let work = move || {
             if !is_compressed {
                 return write(&queue, file, &list);
             }
             let mut encoder = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
             write(&queue, &mut encoder, &list)?;
             encoder.finish().map(drop)
-        });
+        };
+        // Whoever runs it need not wait for the end to learn that nothing can be checked.
+        let warn = |error: &_| eprintln!("cannot write the history, so the run will fail: {error}");
+        let thread = thread::spawn(move || work().inspect_err(warn));
         Ok(Self { events, saved, thread })
     }
 

@@ -130,11 +130,14 @@ async fn verify(game: &Game, client: &Client, tx: TxId, lead: Source) {
 }
 
 /// The clock starts again whenever the network heals, and stands still while the key's group is stalled.
+/// So it does for a parent's, without which no member takes either half.
 async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time) {
     let limit = Duration::from_micros(BURN_LIMIT_US).min(game.patience);
     client.sleep_until(from).await;
     let done = loop {
-        if game.fleet.is_stalled(position_of(&key.address())) {
+        let parents = game.saved.parents().get(&key.0).cloned().unwrap_or_default();
+        let mut needed = parents.into_iter().map(OneTimeKey).chain([key]);
+        if needed.any(|key| game.fleet.is_stalled(position_of(&key.address()))) {
             if game.is_ending.load(Ordering::SeqCst) {
                 return game.note(
                     "a double spend's group stayed stalled, so its burn was not timed".to_owned(),
