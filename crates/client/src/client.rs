@@ -62,6 +62,13 @@ impl Client {
         self.shared.executor.sleep_until(time)
     }
 
+    /// Ends once no other task can go on, so that all that they had to send is on its way. For one caller at a time.
+    pub async fn idle(&self) {
+        while self.shared.executor.has_ready_tasks() {
+            crate::yield_now().await;
+        }
+    }
+
     /// The result of `future`, or `None` if it takes longer than `limit`, which drops it.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
         match select(pin!(future), self.sleep(limit)).await {

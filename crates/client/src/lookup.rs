@@ -102,6 +102,11 @@ impl Client {
         Ok(Located { group, peers: seats.iter().map(Seat::peer).collect() })
     }
 
+    /// The name of that group, if its zone is known.
+    pub fn known_group(&self, address: Address) -> Option<GroupId> {
+        self.routes().group(position_of(&address)).map(|group| group.id())
+    }
+
     /// Starts to look up the zone of `address`, unless it is known.
     pub fn look_up(&self, address: Address) {
         let routes = self.routes();

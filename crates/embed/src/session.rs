@@ -213,6 +213,12 @@ impl Session {
         self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), wallet.archive()))
             .map(drop)
     }
+
+    /// The same, by [`Wallet::archive_and_leave`].
+    pub fn prepare_to_exit(&mut self) -> Result<()> {
+        let (wallet, patience) = (self.wallet.clone(), self.directory.at_most(ARCHIVE_PATIENCE));
+        self.block_on(self.client().timeout(patience, wallet.archive_and_leave())).map(drop)
+    }
 }
 
 impl Drop for Session {

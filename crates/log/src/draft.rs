@@ -100,6 +100,11 @@ impl Draft {
         self.reach() > self.shown
     }
 
+    /// Whether the next head would bring all items that no head has had, and there are some.
+    pub fn would_show_the_rest(&self) -> bool {
+        self.shown < self.end() && self.reach() == self.end()
+    }
+
     /// The next head's count of pages, and its tail.
     pub fn show(&mut self) -> (u64, Page) {
         self.shown = self.reach();

@@ -102,7 +102,7 @@ pub(crate) enum Stage {
     /// Those who wait are to bid in this term. If each went by its clock, one that heard the news just
     /// after a second's end would outbid one that had waited longer.
     Working { next_term: u32 },
-    /// It has nothing more to write.
+    /// It has nothing more to write, and its count covers all but facts.
     Resting,
 }
 

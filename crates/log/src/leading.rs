@@ -8,13 +8,13 @@ use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::sync::Semaphore;
 
-use crate::Error;
-use crate::format::{Item, MAX_PAGE_BYTES};
+use crate::format::{Item, MAX_PAGE_BYTES, Stage};
 use crate::homes::Stop;
 use crate::outbox::Pending;
 use crate::run::Run;
 use crate::term::Term;
 use crate::turns::Bid;
+use crate::{Error, Halted};
 
 /// How often a copy that waits looks at its clock.
 const CLOCK_GAP: Duration = Duration::from_millis(25);
@@ -48,9 +48,10 @@ impl Run<'_> {
     async fn await_turn(&self) -> Bid {
         loop {
             let (client, shared) = (self.client(), self.shared);
-            let is_wanted = shared.leads.any()
+            let has_work = shared.leads.any()
                 || shared.confirms.any()
                 || shared.outbox.borrow_mut().wants_turn();
+            let is_wanted = has_work || shared.early_leads.any();
             let is_behind =
                 self.behind_since.get().is_some_and(|it| client.now() - it > FAR_BEHIND);
             let mut bid = None;
@@ -58,7 +59,12 @@ impl Run<'_> {
                 self.turns.borrow_mut().stop_waiting();
             } else if !is_behind {
                 let timeout = self.homes.proven_timeout();
-                bid = self.turns.borrow_mut().bid(client.now(), timeout, client.random_u64());
+                bid = self.turns.borrow_mut().bid(
+                    client.now(),
+                    timeout,
+                    has_work,
+                    client.random_u64(),
+                );
             }
             let is_waiting = is_wanted && bid.is_none();
             if self.is_waiting.replace(is_waiting) != is_waiting {
@@ -80,6 +86,11 @@ impl Run<'_> {
         let head = self.homes.prepare(&self.client(), bid).await?;
         let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
         self.shared.outbox.borrow_mut().adopt(&open);
+        if head.stage == Stage::Resting {
+            for fact in &open.entries {
+                self.owner.use_fact(&fact.clone().into_bytes()).map_err(|Halted| Error::Halted)?;
+            }
+        }
         Ok(Term::new(self, bid, head, open))
     }
 

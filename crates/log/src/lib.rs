@@ -59,6 +59,11 @@ pub trait Owner {
     /// write. `first` is the number of `entries[0]`. The list is empty if only the cursor has changed.
     /// It may call [`Log::append`]. An error ends the log with [`Error::Halted`].
     fn fold(&self, first: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted>;
+
+    /// Takes an open [fact](Log::append_fact) as this copy begins to lead. The fold may get it later, or never.
+    fn use_fact(&self, _entry: &[u8]) -> Result<(), Halted> {
+        Ok(())
+    }
 }
 
 /// The owner cannot go on.

@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     pub reads: Callers<Reading>,
     pub confirms: Callers<()>,
     pub leads: Callers<()>,
+    /// Those who would lead, and have nothing to write yet.
+    pub early_leads: Callers<()>,
     pub finishes: Callers<()>,
     /// The copy holds a turn.
     pub has_turn: Cell<bool>,
@@ -70,7 +72,7 @@ impl Drop for Ending<'_> {
         let shared = self.0;
         shared.outbox.borrow_mut().end_all(shared.end.get_or_init(|| Error::Halted));
         drop((shared.reads.take(), shared.confirms.take()));
-        drop((shared.leads.take(), shared.finishes.take()));
+        drop((shared.leads.take(), shared.early_leads.take(), shared.finishes.take()));
     }
 }
 
@@ -90,6 +92,7 @@ impl Log {
             reads,
             confirms,
             leads,
+            early_leads: Callers::default(),
             finishes,
             has_turn,
             is_leading,
@@ -127,6 +130,12 @@ impl Log {
         if self.is_leading() { Ok(()) } else { self.ask(&self.0.leads).await }
     }
 
+    /// The same for a copy that may never write. No other waits for it, so it need not say that it rests.
+    pub async fn lead_early(&self) -> Result<(), Error> {
+        self.check_writable()?;
+        if self.is_leading() { Ok(()) } else { self.ask(&self.0.early_leads).await }
+    }
+
     /// Whether [`lead`](Self::lead) would return at once.
     pub fn is_leading(&self) -> bool {
         self.0.is_leading.get()
@@ -136,12 +145,22 @@ impl Log {
     /// in the order of these calls. But an entry that equals another copy's may be taken for it, even if that
     /// was decided before this call, or ahead of this copy's earlier ones. A nonce rules that out.
     pub fn append(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+        self.push(entry, false)
+    }
+
+    /// The same for a *fact*: an entry that other copies can use while it is open.
+    /// No further head is sent to show it decided.
+    pub fn append_fact(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+        self.push(entry, true)
+    }
+
+    fn push(&self, entry: Vec<u8>, is_fact: bool) -> Result<Appending, Error> {
         self.check_writable()?;
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(Error::Oversized);
         }
         self.0.changed.notify_all();
-        Ok(self.0.outbox.borrow_mut().push(entry, &self.0.changed))
+        Ok(self.0.outbox.borrow_mut().push(entry, is_fact, &self.0.changed))
     }
 
     /// Waits a few round trips at most for entries under way, and tells the homes that this copy

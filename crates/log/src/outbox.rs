@@ -54,6 +54,7 @@ pub(crate) struct Pending {
     pub large: RefCell<Vec<u8>>,
     /// A large entry has none until its pieces are stored.
     pub item: OnceCell<Item>,
+    is_fact: bool,
     was_proposed: Cell<bool>,
     is_withdrawn: Cell<bool>,
     /// It is in the log that the present turn extends.
@@ -93,7 +94,7 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, bytes: Vec<u8>, log_changed: &Notify) -> Appending {
+    pub fn push(&mut self, bytes: Vec<u8>, is_fact: bool, log_changed: &Notify) -> Appending {
         let (item, large) = match bytes.len() {
             ..=MAX_INLINE_BYTES => (Item::Inline(bytes).into(), RefCell::default()),
             _ => (OnceCell::new(), bytes.into()),
@@ -103,6 +104,7 @@ impl Outbox {
         let pending = Rc::new(Pending {
             large,
             item,
+            is_fact,
             was_proposed,
             is_withdrawn,
             is_placed,
@@ -136,8 +138,8 @@ impl Outbox {
         }
     }
 
-    /// The next entry to propose, which will have this `number`.
-    pub fn take(&mut self, number: u64) -> Option<Entry> {
+    /// The next entry to propose, which will have this `number`, and whether it is a fact.
+    pub fn take(&mut self, number: u64) -> Option<(Entry, bool)> {
         loop {
             let pending = self.queue.get(self.taken)?;
             if pending.has_ended() || pending.is_placed.get() {
@@ -150,7 +152,8 @@ impl Outbox {
                 pending.was_proposed.set(true);
                 self.places.entry(number).or_default().push(Rc::clone(pending));
                 self.taken += 1;
-                return Some(Entry { item, joined: pending.large.borrow().clone() });
+                let joined = pending.large.borrow().clone();
+                return Some((Entry { item, joined }, pending.is_fact));
             }
         }
     }

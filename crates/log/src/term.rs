@@ -55,6 +55,10 @@ pub(crate) struct Term<'a> {
     stage: Stage,
     draft: Draft,
     adopted_end: u64,
+    /// All that it adopted open are facts, which its owner has seen. So they can wait for its first head.
+    knows_adopted: bool,
+    /// Only facts follow, so a head whose count reaches here can be the last.
+    facts_from: u64,
     /// This turn's own log, from where it is not known to be decided.
     open: Open,
     flights: VecDeque<Flight<'a>>,
@@ -71,12 +75,16 @@ impl<'a> Term<'a> {
     pub fn new(run: &'a Run<'a>, bid: Bid, head: Head, open: Open) -> Self {
         let now = run.client().now();
         run.shared.has_turn.set(true);
+        let (adopted_end, has_rested) = (head.tail.end(), head.stage == Stage::Resting);
+        let is_at_rest = bid.is_early() && (has_rested || adopted_end == 0);
         Self {
             run,
             bid,
             step: 0,
-            stage: Stage::Starting,
-            adopted_end: head.tail.end(),
+            stage: if is_at_rest { Stage::Resting } else { Stage::Starting },
+            adopted_end,
+            knows_adopted: has_rested && open.first < adopted_end,
+            facts_from: if has_rested { head.decided } else { adopted_end },
             draft: Draft::new(head.pages, head.tail),
             open,
             flights: VecDeque::new(),
@@ -101,9 +109,11 @@ impl<'a> Term<'a> {
     async fn advance(&mut self) -> Result<(), Stop> {
         let (shared, client) = (self.run.shared, self.run.client());
         let is_overdue = self.overdue_at().is_some_and(|due| due <= client.now());
-        shared.is_leading.set(self.open.first >= self.adopted_end && !is_overdue);
+        self.knows_adopted &= client.now() < self.rest_due && !shared.finishes.any();
+        shared.is_leading.set(!self.is_behind() && !is_overdue);
         if shared.is_leading.get() {
             shared.leads.answer(&Ok(()));
+            shared.early_leads.answer(&Ok(()));
         }
         // What the tasks that are ready now append shares a head.
         yield_now().await;
@@ -114,14 +124,20 @@ impl<'a> Term<'a> {
         let mut changed = shared.changed.notified();
         while !is_overdue
             && self.draft.has_room()
-            && let Some(entry) = shared.outbox.borrow_mut().take(self.draft.end())
+            && let Some((entry, is_fact)) = shared.outbox.borrow_mut().take(self.draft.end())
         {
             self.draft.push(entry.item.clone());
             self.open.entries.push(entry);
+            if !is_fact {
+                self.facts_from = self.draft.end();
+            }
         }
         let now = client.now();
         let dues = [self.cut_pages(now), self.send_head(now), self.rest(now), self.finish(now)];
-        let dues = dues.into_iter().chain([self.overdue_at().filter(|_| !is_overdue)]);
+        let dues = dues.into_iter().chain([
+            self.overdue_at().filter(|_| !is_overdue),
+            self.knows_adopted.then_some(self.rest_due),
+        ]);
         let mut alarm = alarm(&client, dues.flatten().min());
         poll_fn(|context| {
             // The newest first, since it decides all before it.
@@ -134,6 +150,9 @@ impl<'a> Term<'a> {
                 self.resting.take_if(|it| it.poll_unpin(context).is_ready()).is_some();
             while let Poll::Ready(Some(name)) = self.pages.poll_next_unpin(context) {
                 self.draft.stored(name);
+                if self.stage == Stage::Resting {
+                    self.begin_work(client.now());
+                }
                 is_woken = true;
             }
             is_woken |=
@@ -141,6 +160,14 @@ impl<'a> Term<'a> {
             if is_woken { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
         .await
+    }
+
+    fn is_behind(&self) -> bool {
+        self.open.first < self.adopted_end && !self.knows_adopted
+    }
+
+    fn begin_work(&mut self, now: Time) {
+        self.stage = self.run.turns.borrow().working(now, self.bid);
     }
 
     fn overdue_at(&self) -> Option<Time> {
@@ -163,7 +190,7 @@ impl<'a> Term<'a> {
 
     fn needs_head(&self) -> bool {
         let shared = self.run.shared;
-        let is_unsure = self.open.first < self.adopted_end || shared.outbox.borrow().has_doubts();
+        let is_unsure = self.is_behind() || shared.outbox.borrow().has_doubts();
         self.draft.has_more_to_show()
             || shared.confirms.any()
             || is_unsure && self.flights.is_empty()
@@ -178,10 +205,16 @@ impl<'a> Term<'a> {
         }
         self.head_due = self.head_due.max(now) + HEAD_GAP;
         let confirms = self.run.shared.confirms.take();
-        if !matches!(self.stage, Stage::Working { .. })
+        if self.draft.would_show_the_rest() && self.facts_from <= self.open.first && !confirms.any()
+        {
+            self.stage = Stage::Resting;
+        } else if !matches!(self.stage, Stage::Working { .. })
             && (self.draft.has_more_to_show() || confirms.any())
         {
-            self.stage = self.run.turns.borrow().working(now, self.bid);
+            self.begin_work(now);
+        }
+        if self.flights.is_empty() && now >= self.rest_due {
+            self.third_home_due = now + THIRD_HOME_GAP;
         }
         let is_for_all = now >= self.third_home_due;
         if is_for_all {
@@ -196,11 +229,14 @@ impl<'a> Term<'a> {
         None
     }
 
-    fn rest(&mut self, now: Time) -> Option<Time> {
-        let is_busy =
+    fn is_busy(&self) -> bool {
+        let has_heads =
             !self.open.entries.is_empty() || !self.flights.is_empty() || self.needs_head();
-        if self.stage == Stage::Resting || is_busy || !self.pages.is_empty() || self.draft.can_cut()
-        {
+        has_heads || !self.pages.is_empty() || self.draft.can_cut()
+    }
+
+    fn rest(&mut self, now: Time) -> Option<Time> {
+        if self.stage == Stage::Resting || self.is_busy() {
             return None;
         } else if now < self.rest_due && !self.run.shared.finishes.any() {
             return Some(self.rest_due);
@@ -217,7 +253,7 @@ impl<'a> Term<'a> {
         let finishes = &self.run.shared.finishes;
         let limit = self.run.homes.timeout() * FINISH_TIMEOUTS;
         let due = self.finish_due.take().unwrap_or(now + limit);
-        if now >= due || self.stage == Stage::Resting && self.resting.is_none() {
+        if now >= due || self.stage == Stage::Resting && self.resting.is_none() && !self.is_busy() {
             finishes.answer(&Ok(()));
         }
         self.finish_due = finishes.any().then_some(due);
@@ -238,7 +274,7 @@ impl<'a> Term<'a> {
         let Open { first, entries } = &mut self.open;
         run.fold(*first, entries.drain(..(end - *first) as usize))?;
         *first = *end;
-        if matches!(stage, Stage::Working { .. }) {
+        if *stage != Stage::Starting {
             run.turns.borrow_mut().stop_waiting();
         }
         run.shared.outbox.borrow_mut().end_doubts();

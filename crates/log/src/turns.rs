@@ -23,7 +23,7 @@ const TAG_BITS: u32 = 56;
 pub(crate) struct Bid {
     /// About the clock's second.
     term: u32,
-    /// For how long the copy had waited: see [`rank`].
+    /// For how long the copy had waited: see [`rank`]. It is 0 if the copy had nothing to write either.
     rank: u8,
     /// The clock's millisecond, and then random bits, so that no two runs share a bid.
     tag: u64,
@@ -34,6 +34,10 @@ impl Bid {
         let middle = u64::from(ballot.round) << 32 | ballot.nonce >> 32;
         let tag = middle & ((1 << TAG_BITS) - 1);
         Self { term: ballot.generation, rank: (middle >> TAG_BITS) as u8, tag }
+    }
+
+    pub fn is_early(self) -> bool {
+        self.rank == 0
     }
 
     pub fn ballot(self, step: u32) -> Ballot {
@@ -57,7 +61,9 @@ impl Bid {
 /// its starting terms, and if all gained alike, a sound one would sit out those of every slow one in a row.
 fn rank(waited: u32, timeout: Duration) -> u8 {
     let halvings = timeout.as_secs().min(FULL_WEIGHT.ilog2().into());
-    u8::try_from(waited.saturating_mul(FULL_WEIGHT >> halvings)).unwrap_or(u8::MAX)
+    u8::try_from(waited.saturating_mul(FULL_WEIGHT >> halvings))
+        .unwrap_or(u8::MAX)
+        .saturating_add(1)
 }
 
 /// The highest bid that a copy has seen.
@@ -126,11 +132,20 @@ impl Turns {
     }
 
     /// A bid above all that were seen, if it is this copy's turn. Its homes answer within `timeout`.
-    pub fn bid(&mut self, now: Time, timeout: Duration, random: u64) -> Option<Bid> {
+    pub fn bid(
+        &mut self,
+        now: Time,
+        timeout: Duration,
+        has_work: bool,
+        random: u64,
+    ) -> Option<Bid> {
         let term = self.term(now);
         self.end_wasted_turn(term);
         let since = *self.waits_since.get_or_insert(term);
-        let rank_in = |term: u32| rank(term.saturating_sub(since), timeout);
+        let rank_in = |term: u32| match term.saturating_sub(since) {
+            0 if !has_work => 0,
+            waited => rank(waited, timeout),
+        };
         let tag = (self.unix_ms(now) % 1000) << RANDOM_BITS;
         let bid_in = |term| Bid { term, rank: rank_in(term), tag };
         let mut bid = bid_in(term);
@@ -191,7 +206,7 @@ mod tests {
             let now = Time(0) + std::time::Duration::from_millis(100 * tick);
             for number in (0..3).filter(|number| tick >= 10 * *number as u64) {
                 if holder != Some(number)
-                    && let Some(bid) = copies[number].bid(now, Duration::MAX, tick)
+                    && let Some(bid) = copies[number].bid(now, Duration::MAX, true, tick)
                 {
                     copies.iter_mut().for_each(|copy| copy.see(now, bid, None));
                     holder = Some(number);
@@ -211,7 +226,7 @@ mod tests {
                 for (unix_ms, random) in [(0, 0), (u64::MAX, u64::MAX)] {
                     let last = Bid { term, rank, tag };
                     let bid = Turns::new(Time(0), unix_ms, Some(last))
-                        .bid(Time(0), Duration::ZERO, random)
+                        .bid(Time(0), Duration::ZERO, true, random)
                         .unwrap();
                     assert!(bid.ballot(0) > last.ballot(u32::MAX) && Bid::of(bid.ballot(0)) == bid);
                     assert!(bid.term <= (term + 1).max(LAST_CLOCK_TERM as u32));

@@ -8,8 +8,10 @@ use futures_util::future::{join, join_all};
 use thistle_client::Client;
 use thistle_money::{Coin, Lock, OneTimeKey};
 
+use crate::books::Fate;
 use crate::finality::{Finality, finality};
 use crate::log::{Interest, Record};
+use crate::plan::Built;
 use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};
 
@@ -19,9 +21,27 @@ impl Wallet {
         if keys.len() == 1 && self.is_online() {
             return Ok(true);
         }
+        if keys.len() > 1 {
+            // Their receipts may take a page, which the intent would otherwise wait for.
+            self.hurry_archive();
+        }
         keys.iter().try_for_each(|key| self.probe(*key))?;
         let (pool, now) = (self.0.pool.borrow(), self.now());
         Ok(keys.iter().all(|key| pool.has_answered(key, now)))
+    }
+
+    /// Asks after the coin that a merge will make. Its parents answer by making it final.
+    pub(crate) fn probe_change(&self, merge: &Built) {
+        let (key, id) = (merge.change[0].input.key, merge.id());
+        self.spawn(async move |wallet| {
+            if matches!(finality(&wallet.client(), key).await, Finality::NotYet)
+                && wallet.read(|books| books.fate(&id))? != Some(Fate::Paid)
+            {
+                wallet.0.pool.borrow_mut().begin_probe(key, wallet.now());
+                wallet.0.pool.borrow_mut().end_probe(&key, wallet.now());
+            }
+            Ok(())
+        });
     }
 
     fn probe(&self, key: OneTimeKey) -> Result<(), WalletError> {

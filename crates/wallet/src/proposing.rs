@@ -16,7 +16,7 @@ use crate::pool::Proposal;
 use crate::{Wallet, WalletError};
 
 /// What [`Wallet::conduct`] needs.
-pub(crate) struct Proposed(Rc<Built>, Appending);
+pub(crate) struct Proposed(pub Rc<Built>, Appending);
 
 impl Wallet {
     /// Appends an intent of coins (largest first) and orders, and holds its coins. `None` if some output

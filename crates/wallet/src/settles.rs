@@ -154,7 +154,14 @@ impl Wallet {
     /// Begins to fetch what the coin's spend will carry. A coin of an earlier release gets its settles this way.
     pub(crate) fn fetch_parents(&self, coin: &Coin) {
         let mut locks = coin.origin.locks(self.0.keys.network);
-        locks.retain(|lock| self.certificate(*lock).is_none());
+        locks.retain(|lock| {
+            let group = self.client().known_group(lock.address());
+            let is_stale = |it: &ShortCertificate| group.is_some_and(|group| group != it.group);
+            if self.certificate(*lock).is_some_and(|it| is_stale(&it)) {
+                self.0.certificates.kept.borrow_mut().remove(&lock.address());
+            }
+            self.certificate(*lock).is_none()
+        });
         if !locks.is_empty() {
             self.spawn(async move |wallet| {
                 let client = wallet.client();
@@ -164,13 +171,14 @@ impl Wallet {
         }
     }
 
-    /// Waits at a settle's group for its certificate, which then comes with the note. Nothing else follows from a hint.
+    /// Waits at a settle's group for its certificate, which then comes with the note. Nothing is credited because of a hint.
     pub(crate) fn take_hint(&self, open: impl FnOnce() -> Option<Address>) {
         let has_room = self.0.certificates.fetches.borrow().len() < MAX_HINTED;
         if has_room
             && !self.client().is_network_busy()
             && let Some(address) = open()
         {
+            self.lead_early();
             self.spawn(async move |wallet| {
                 let certificates = &wallet.0.certificates;
                 if let Some(_fetching) = certificates.begin(address, Some(wallet.now())) {

@@ -28,14 +28,8 @@ impl Wallet {
         self.heed_holes()?;
         self.check_old_coins_soon()?;
         let coins = self.read(|books| Ok(books.usable_coins()))?;
-        if coins > 0 && self.0.pool.borrow().bid == Bid::NotYet {
-            self.0.pool.borrow_mut().bid = Bid::Asked;
-            self.spawn(async |wallet| {
-                wallet.lead().await?;
-                wallet.0.pool.borrow_mut().bid = Bid::Won;
-                wallet.0.progress.notify_all();
-                Ok(())
-            });
+        if coins > 0 {
+            self.lead_early();
         }
         let last_payment_at = self.0.pool.borrow().last_payment_at;
         if last_payment_at.is_none_or(|time| self.since(time) >= QUIET) {
@@ -44,6 +38,21 @@ impl Wallet {
             self.recheck_later();
         }
         Ok(())
+    }
+
+    /// Takes the turn at the log, once, for a wallet that has money or is about to.
+    pub(crate) fn lead_early(&self) {
+        if self.0.pool.borrow().bid == Bid::NotYet && !self.is_watch_only() {
+            self.0.pool.borrow_mut().bid = Bid::Asked;
+            self.spawn(async |wallet| {
+                wallet.await_import().await?;
+                wallet.0.log.lead_early().await?;
+                wallet.finish_transfers();
+                wallet.0.pool.borrow_mut().bid = Bid::Won;
+                wallet.0.progress.notify_all();
+                Ok(())
+            });
+        }
     }
 
     /// Merges coins, if a payment of `units` needs more of them than one transaction takes.
@@ -57,7 +66,7 @@ impl Wallet {
         let many = self.usable_coins(End::Largest, 0, MAX_INPUTS * (MAX_MERGES + 1))?;
         let needed = covering(&many, units).0;
         needed[MAX_INPUTS - 1..].chunks(MAX_INPUTS).for_each(|coins| self.merge(coins));
-        Ok(())
+        self.are_fit(&Vec::from_iter(needed.iter().map(|(_, key)| *key))).map(drop)
     }
 
     /// Makes one coin of the largest, unless a merge is running.
@@ -120,6 +129,7 @@ impl Wallet {
             client.sleep(SILENT_AFTER).await;
             return Ok(());
         };
+        self.probe_change(&proposal.0);
         let ended = self.run(async |wallet| {
             let built = wallet.conduct(proposal).await?;
             let is_open =

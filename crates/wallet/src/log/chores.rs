@@ -10,7 +10,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join, join_all};
 use thistle_client::NoteId;
-use thistle_money::ViewKeys;
+use thistle_log::Log;
+use thistle_money::{TxId, ViewKeys};
 use thistle_protocol::Time;
 use thistle_store::{StoreError, StoreExt, Table};
 
@@ -20,6 +21,8 @@ use crate::{Wallet, WalletError};
 
 /// Serial to chore.
 const CHORES: Table = Table(77);
+/// Transactions that have ended here, and whose end the fold has not had.
+const UNLOGGED_ENDS: Table = Table(88);
 
 /// A head costs as much however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
@@ -54,16 +57,35 @@ impl Books {
     }
 
     pub fn log_later(&mut self, record: Record) {
+        if let Record::Ended { transaction, is_burnt: false } = &record
+            && !self.is_watch_only
+        {
+            self.store.save(UNLOGGED_ENDS, &transaction.0.0, &());
+        }
         self.add_chore(&Chore::Log(record));
+    }
+
+    pub(super) fn log_end(&mut self, transaction: &TxId) -> Result<(), StoreError> {
+        if self.store.get(UNLOGGED_ENDS, &transaction.0.0)?.is_some() {
+            self.store.delete(UNLOGGED_ENDS, &transaction.0.0);
+        }
+        Ok(())
     }
 
     /// Served copies collect the same payments, and one entry is enough for each.
     fn has_logged(&self, record: &Record, view: &ViewKeys) -> Result<bool, StoreError> {
         match record {
             Record::Received(income) => self.is_income_logged(&income.arrival(view).output.key),
+            Record::Ended { transaction, is_burnt: false } => {
+                Ok(self.store.get(UNLOGGED_ENDS, &transaction.0.0)?.is_none())
+            }
             Record::Attached { name, .. } => self.is_attachment_logged(&name.0),
             _ => Ok(false),
         }
+    }
+
+    fn chore(&self, serial: u64) -> Result<Chore, StoreError> {
+        self.store.load(CHORES, &serial.to_be_bytes())?.ok_or_else(|| missing("chores"))
     }
 
     fn drop_chores(&mut self, end: u64) {
@@ -93,6 +115,22 @@ impl Wallet {
         }
         let cleared = self.wait_while_progressing(|| Ok(self.0.chores.batches.get()));
         join(cleared, self.0.log.finish()).await.0
+    }
+
+    /// The same for a program that is about to exit. If all that waits is the end of its one payment, it sends that
+    /// and does not wait for the answer. Should it be lost, the next run of any copy sends it.
+    pub async fn archive_and_leave(&self) -> Result<(), WalletError> {
+        let is_only_an_end = self.read(|books| {
+            let first = books.totals.first_chore;
+            let is_end = |it| matches!(it, Chore::Log(Record::Ended { is_burnt: false, .. }));
+            Ok(first + 1 == books.totals.next_chore && is_end(books.chore(first)?))
+        })?;
+        if !is_only_an_end || !self.0.log.is_leading() {
+            return self.archive().await;
+        }
+        self.send_chores()?;
+        self.client().idle().await;
+        Ok(())
     }
 
     /// Waits until what has happened so far would outlive this disk, however long that takes.
@@ -150,11 +188,11 @@ impl Wallet {
         let Range { start, end } = serials;
         let (mut appended, mut notes) = (Vec::new(), BTreeMap::<u32, Vec<NoteId>>::new());
         for serial in serials {
-            let load = |books: &Books| books.store.load(CHORES, &serial.to_be_bytes());
-            match self.read(|books| load(books)?.ok_or_else(|| missing("chores")))? {
+            match self.read(|books| books.chore(serial))? {
                 Chore::Log(record) => {
                     if !self.read(|books| books.has_logged(&record, self.view_keys()))? {
-                        appended.push(self.0.log.append(record.encode())?);
+                        let append = if record.is_fact() { Log::append_fact } else { Log::append };
+                        appended.push(append(&self.0.log, record.encode())?);
                     }
                 }
                 Chore::Clear { address_number, note } => {

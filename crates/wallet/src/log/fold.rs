@@ -43,6 +43,7 @@ impl Wallet {
                 if is_burnt {
                     self.change(|books| books.log_burn(&transaction))?;
                 }
+                self.write(|books| books.log_end(&transaction))?;
                 self.close_transfer(&transaction, is_burnt).map(drop)
             }
             Record::Stopped { id, life, stop, .. } => {

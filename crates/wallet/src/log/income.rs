@@ -7,10 +7,10 @@ use thistle_crypto::Hash;
 use thistle_money::{Coin, Input, NoteVersion, Origin, Received, Trail, ViewKeys};
 
 use super::TightArrival;
-use crate::WalletError;
 use crate::history::{Cause, Posting};
 use crate::keyring::Keyring;
 use crate::plan::bare_coin;
+use crate::{INVOICE_PREFIX, WalletError};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Arrival {
@@ -61,6 +61,11 @@ impl Income {
                 )
             }
         }
+    }
+
+    /// Whether it is of this release, and for no invoice.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Self::Direct(tight, _) if !tight.memo.0.starts_with(INVOICE_PREFIX))
     }
 
     pub fn arrival(&self, view: &ViewKeys) -> Arrival {

@@ -45,10 +45,19 @@ impl thistle_log::Owner for Owner {
 
     fn fold(&self, _: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted> {
         // A stopped wallet never flushes, so a fold that fails half way leaves nothing on disk.
-        self.0.fold(entries, cursor).map_err(|error| {
-            self.0.stop(error);
-            Halted
-        })
+        self.0.fold(entries, cursor).map_err(|error| self.halt(error))
+    }
+
+    fn use_fact(&self, entry: &[u8]) -> Result<(), Halted> {
+        let used = Record::decode(entry).and_then(|record| self.0.take_open(&record));
+        used.map(drop).map_err(|error| self.halt(error))
+    }
+}
+
+impl Owner {
+    fn halt(&self, error: WalletError) -> Halted {
+        self.0.stop(error);
+        Halted
     }
 }
 

@@ -32,7 +32,8 @@ impl Interest<'_> {
     fn is_in(self, record: &Record) -> bool {
         match (self, record) {
             (Self::Watchers, _) => true,
-            (_, Record::Ended { .. } | Record::Dropped(_)) => false,
+            (_, Record::Ended { is_burnt, .. }) => !is_burnt,
+            (_, Record::Dropped(_)) => false,
             (_, Record::Old(record)) => record.is_news(),
             (Self::Everything, _) => true,
             (Self::Id(wanted), Record::Intent(intent)) => {
@@ -125,7 +126,7 @@ impl Wallet {
     }
 
     /// Uses a record that is true whether or not it is decided. False if it is not of that kind.
-    fn take_open(&self, record: &Record) -> Result<bool, WalletError> {
+    pub(super) fn take_open(&self, record: &Record) -> Result<bool, WalletError> {
         match record {
             // Only the log's order gives such a payment its memo.
             Record::Received(Income::Loose(_)) => return Ok(false),
@@ -136,6 +137,11 @@ impl Wallet {
                     self.credit_income(income)?;
                     self.change(|books| books.log_later(record.clone()))?;
                     self.coins_changed();
+                }
+            }
+            Record::Ended { transaction, is_burnt: false } => {
+                if self.close_transfer(transaction, false)? {
+                    self.change(|books| books.log_later(record.clone()))?;
                 }
             }
             // A copy with the seed would go on to clear the note.

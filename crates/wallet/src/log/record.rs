@@ -60,6 +60,15 @@ pub(crate) enum Record {
 }
 
 impl Record {
+    /// Whether a reader has all the use of it while it is open. A sale's place in the log bears on its invoice.
+    pub fn is_fact(&self) -> bool {
+        match self {
+            Self::Ended { is_burnt, .. } => !is_burnt,
+            Self::Received(income) => income.is_plain(),
+            _ => false,
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         borsh::to_vec(self).expect("memory takes any encoding")
     }

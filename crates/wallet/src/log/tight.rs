@@ -83,7 +83,7 @@ pub(crate) struct TightArrival {
     index: u16,
     amount: Amount,
     address_number: u32,
-    memo: Text,
+    pub memo: Text,
 }
 
 impl TightArrival {

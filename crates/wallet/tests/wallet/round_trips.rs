@@ -237,7 +237,7 @@ fn run_send(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> (f64, f
     let mut command = town.world.spawn(payer.id, async move {
         wallet.send(payment).await.unwrap();
         let paid_at = client.now();
-        wallet.archive().await.unwrap();
+        wallet.archive_and_leave().await.unwrap();
         in_round_trips(client.now() - paid_at)
     });
     (until_final(town, shop, |_| {}), command.try_take().unwrap())
@@ -256,15 +256,15 @@ fn a_command_pays_in_four_round_trips_with_all_routes_and_one_more_with_few() {
             let requests = count_requests(&mut town, payer.id);
             let (taken, to_exit) = run_send(&mut town, &payer, &shop, id);
             if learns_zones {
-                assert_eq!(to_exit, 2.0);
+                assert_eq!(to_exit, 0.0);
                 // Its own, and the parent that a genesis coin lacks.
                 let settles = if id == "a" { 7 } else { 14 };
-                // Two heads, the word that it rests, and now and then a page.
+                // Two heads, and now and then a page.
                 let all = |accepts| {
                     format!("Accept {accepts}, Check 7, Hint 3, Post 7, Prepare 21, Settle {settles}, Write 7")
                 };
                 let shown = shown(&requests);
-                assert!(shown == all(42) || shown == all(63), "{shown}");
+                assert!(shown == all(28) || shown == all(49), "{shown}");
             }
             taken
         });
@@ -301,8 +301,8 @@ fn a_sync_with_one_receipt_takes_five_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 5.0);
-        // A head and the word that it rests. These entries fill a page, which goes beside them.
-        let accepts = if id == "c" { 28 + 21 } else { 28 };
+        // One head. These entries fill a page, which a second head names.
+        let accepts = if id == "c" { 28 + 21 } else { 14 };
         assert_eq!(
             shown(&requests),
             format!("Accept {accepts}, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"),
@@ -359,8 +359,8 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
     let (mut town, served, shop) = served_second_copy();
     let requests = count_requests(&mut town, served.id);
     assert_eq!(pay_units(&mut town, &served, &shop, 340), 4.0);
-    // The intent and its end, each with a word that the copy rests, and perhaps a page.
-    assert!(requests.borrow()["Accept"] <= 4 * 14 + 21, "{requests:?}");
+    // The intent and its end, and perhaps a page.
+    assert!(requests.borrow()["Accept"] <= 2 * 14 + 21, "{requests:?}");
 }
 
 #[test]
