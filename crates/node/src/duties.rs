@@ -439,7 +439,8 @@ impl Duties {
         let Some(handover) = &shared.handover else { return false };
         let mut parts = self.replicator.close().iter().flat_map(|it| present_groups(shared, *it));
         parts.all(|(cell, group)| {
-            let copied = group.count(|key| self.replicator.covers(key, cell))
+            let copied = group
+                .count(|key| self.replicator.covers(key, cell) && !self.replicator.trails(key))
                 + usize::from(handover.is_member(cell.first()));
             handover.has_base(cell) && copied >= shared.network.quorum().majority()
         })

@@ -151,17 +151,24 @@ impl Wallet {
         self.certify(lock, client.settle(lock, vouches, SHORT_LINGER)).await
     }
 
+    /// Each member would read the settles whose certificates name a former group. One fetch costs a seventh of that.
+    fn forget_stale(&self, locks: &[Lock]) {
+        let mut kept = self.0.certificates.kept.borrow_mut();
+        for address in locks.iter().map(|lock| lock.address()) {
+            let groups = kept
+                .get(&address)
+                .and_then(|(_, it)| Some((it.group, self.client().known_group(address)?)));
+            if groups.is_some_and(|(named, known)| named != known) {
+                kept.remove(&address);
+            }
+        }
+    }
+
     /// Begins to fetch what the coin's spend will carry. A coin of an earlier release gets its settles this way.
     pub(crate) fn fetch_parents(&self, coin: &Coin) {
         let mut locks = coin.origin.locks(self.0.keys.network);
-        locks.retain(|lock| {
-            let group = self.client().known_group(lock.address());
-            let is_stale = |it: &ShortCertificate| group.is_some_and(|group| group != it.group);
-            if self.certificate(*lock).is_some_and(|it| is_stale(&it)) {
-                self.0.certificates.kept.borrow_mut().remove(&lock.address());
-            }
-            self.certificate(*lock).is_none()
-        });
+        self.forget_stale(&locks);
+        locks.retain(|lock| self.certificate(*lock).is_none());
         if !locks.is_empty() {
             self.spawn(async move |wallet| {
                 let client = wallet.client();
@@ -199,6 +206,7 @@ impl Wallet {
         spend: &Spend,
     ) -> Result<ShortCertificate, Error> {
         let locks = spend.origin.locks(self.0.keys.network);
+        self.forget_stale(&locks);
         let settles = join_all(locks.iter().map(|it| self.settle(client, *it, None))).shared();
         client.timeout(HOLD, settles.clone()).await;
         let parents = locks.iter().map(|lock| self.certificate(*lock)).collect();

@@ -29,6 +29,46 @@ fn a_command_takes_two_round_trips_and_a_leader_one_to_two_homes() {
 }
 
 #[test]
+fn an_entry_and_a_fact_after_it_take_two_heads_in_all() {
+    let (world, copy) = &mut far_world();
+    copy.confirm(world).unwrap();
+    world.run_for(millis(2000));
+    let requests = count(world, |_| true);
+    copy.append(world, entry(0, 100));
+    copy.timed(world, async |log| log.append_fact(entry(1, 50)).unwrap().outcome().await.unwrap());
+    world.run_for(millis(2000));
+    assert_eq!((copy.finish(world) < millis(10), requests.get()), (true, 28));
+}
+
+#[test]
+fn a_fact_does_not_leave_the_entry_before_it_open() {
+    let (world, copy) = &mut far_world();
+    copy.timed(world, async |log| {
+        log.append(entry(0, 100)).unwrap();
+        log.append_fact(entry(1, 50)).unwrap().outcome().await.unwrap()
+    });
+    copy.finish(world);
+    // Its promise hides the votes for the last head.
+    copy.restart(world);
+    copy.timed(world, async |log| log.lead_early().await.unwrap());
+    copy.restart(world);
+    assert!(Copy::watcher(world).read(world).unwrap().open.is_empty());
+}
+
+#[test]
+fn an_early_turn_takes_no_head_and_keeps_nobody_waiting() {
+    let (world, early) = &mut far_world();
+    let other = Copy::new(world);
+    other.learn_routes(world);
+    let requests = count(world, |_| true);
+    early.timed(world, async |log| log.lead_early().await.unwrap());
+    world.run_for(millis(1000));
+    assert_eq!(requests.get(), 21);
+    other.read(world).unwrap();
+    assert!(other.append(world, entry(0, 50)) < millis(220));
+}
+
+#[test]
 fn heads_overlap() {
     let (world, copy) = &mut far_world();
     copy.confirm(world).unwrap();

@@ -79,6 +79,8 @@ pub(super) struct Lane {
     busy_until: Time,
     /// When the last page of the log was done, and whether this one has shown something lacking.
     read_at: Time,
+    /// How many more times it must reach the log's end. What a long page left behind takes a second.
+    ends_wanted: u8,
     has_news: bool,
     polled_at: Time,
     /// The id of the next page of the log, if that is to come unasked.
@@ -107,6 +109,7 @@ impl Lane {
             is_awaited: false,
             busy_until: Time(0),
             read_at: Time(0),
+            ends_wanted: 2,
             has_news: false,
             polled_at: Time(0),
             fed_id: None,
@@ -138,6 +141,11 @@ impl Lane {
             Step::Resting => is_calm(shared).then_some(Duration::ZERO),
             _ => None,
         }
+    }
+
+    /// Whether it has yet to copy most of what the log gained before this run.
+    pub fn is_catching_up(&self) -> bool {
+        self.ends_wanted > 0
     }
 
     pub fn is_batch(&self) -> bool {
@@ -230,7 +238,7 @@ impl Lane {
         match (&mut self.step, answer) {
             (Step::Asking { query: Query::Tail { .. }, .. }, Answer::Start(cursor)) => {
                 self.due = now + shared.config.poll_interval / 3;
-                (self.step, self.tries) = (Step::Resting, 0);
+                (self.step, self.tries, self.ends_wanted) = (Step::Resting, 0, 0);
                 return Some(Progress::Restart(cursor));
             }
             (
@@ -457,6 +465,10 @@ impl Lane {
         match (std::mem::replace(&mut self.step, Step::Resting), self.task) {
             (Step::Copying(_, Goal::Tail { end, chunks, more, is_urgent, entries_read }), _) => {
                 *is_hurried |= more && self.is_awaited;
+                if !more {
+                    self.ends_wanted =
+                        u8::from(self.ends_wanted > 1 && entries_read >= LONG_PAGE_ENTRIES);
+                }
                 let since = shared.now - std::mem::replace(&mut self.read_at, shared.now);
                 let is_fast =
                     u128::from(entries_read) * QUIET_ENTRY_GAP.as_micros() > since.as_micros();

@@ -271,6 +271,10 @@ impl Link {
         }
     }
 
+    pub fn is_catching_up(&self) -> bool {
+        self.answered_at.is_some() && self.lanes[0].is_catching_up()
+    }
+
     pub fn hear_versions(
         &mut self,
         shared: &Shared,

@@ -417,6 +417,11 @@ impl Replicator {
         self.links.get(peer).is_some_and(|link| link.covers(&self.common, cell))
     }
 
+    /// Whether `peer` answers, and has much in its log from while this node was away.
+    pub fn trails(&self, peer: &PublicKey) -> bool {
+        self.links.get(peer).is_some_and(Link::is_catching_up)
+    }
+
     /// How many cells are still being compared, counted once for each neighbour.
     pub fn backlog(&self) -> usize {
         self.links.values().map(Link::scans).sum()
