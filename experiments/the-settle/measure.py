@@ -90,6 +90,7 @@ def play(lines, options, kinds=False):
                 words += [f"{'>' if side == 'Request' else '<'}{name[:5]}{count:g}"]
         words += [f"upkeep={upkeep:.1f}"]
     if report["burn_s_max"] is not None:
+        words += ["p99s=" + ",".join(f"{it['final_ms']['p99'] or 0:.0f}" for it in report["series"] if it["final_ms"])]
         words += [f"burn={report['burn_s_max']} repair={report['repair_s_max']}"]
     for name, it in (report.get("real_wallets") or {}).get("ms", {}).items():
         words += [f"{name.removeprefix('post_')[:6]}={it['p50']:.0f}/{it['max']:.0f}"]
@@ -124,6 +125,8 @@ def payout_command():
 
 LOADS = {
     "peak": lambda: play(trace("peak --seed 720"), "--nodes 200", kinds=True),
+    "short": lambda: play(trace("peak --seed 721 --seconds 30"), "--nodes 200 --check-s 5", kinds=True),
+    "half": lambda: play(trace("peak --seed 722 --seconds 30 --rate 400"), "--nodes 200 --check-s 5"),
     "real": lambda: play(calm(761, 25, 25), "--nodes 300 --real-wallets"),
     "payroll": lambda: play(payroll(), "--nodes 100 --check-s 2"),
     "payout": payout_command,
