@@ -22,7 +22,7 @@ pub struct Usage {
 
 impl Usage {
     /// A child that has not been reaped. One that has exited still shows its time, but no memory.
-    pub(crate) fn of(process: u32) -> Self {
+    pub fn of(process: u32) -> Self {
         let read =
             |file: &str| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
         let number = |text: &str| text.parse::<u64>().ok();

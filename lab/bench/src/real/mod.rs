@@ -4,7 +4,7 @@
 //! that no route is known only because the benchmark has run for long.
 
 mod bank;
-mod programs;
+pub(crate) mod programs;
 mod till;
 
 use std::collections::BTreeMap;
@@ -156,7 +156,7 @@ fn persist<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
 }
 
 /// Only an answer that calls itself complete, with nothing pending, is held to it.
-fn expect_balance(expected: u64, ask: impl Fn() -> Result<Value>) -> Result<()> {
+pub(crate) fn expect_balance(expected: u64, ask: impl Fn() -> Result<Value>) -> Result<()> {
     let balance = persist(|| {
         let balance = ask()?;
         ensure!(balance["complete"] == true && balance["pending"] == 0, "not at rest: {balance}");

@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use thistle_fleet::Usage;
 use thistle_money::WalletAddress;
 
 use crate::Api;
@@ -22,7 +23,13 @@ pub struct Folder {
 /// A running `thistle wallet serve`. Dropping it kills the process.
 pub struct Server {
     pub api: Api,
-    _process: Process,
+    process: Process,
+}
+
+impl Server {
+    pub fn usage(&self) -> Usage {
+        Usage::of(self.process.0.id())
+    }
 }
 
 struct Process(Child);
@@ -76,6 +83,6 @@ impl Folder {
         let greeting = texts.find_map(|value| value).context("`serve` ended at once")?;
         let url = greeting["url"].as_str().context("`serve` gave no url")?.to_owned();
         let token = std::fs::read_to_string(self.path.join("shop").join("full.token"))?;
-        Ok(Server { api: Api::new(url, token.trim().to_owned()), _process: process })
+        Ok(Server { api: Api::new(url, token.trim().to_owned()), process })
     }
 }

@@ -1,0 +1,175 @@
+//! Served payers pay a served shop at a fixed rate. Each is the product's own program, with its own disk.
+
+mod caller;
+mod load;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::value_parser;
+use futures_util::future::try_join_all;
+use rayon::prelude::*;
+use serde::Serialize;
+use thistle_fleet::{Fleet, Percentiles, Plan, Usage};
+use thistle_money::{Amount, WalletKeys};
+use thistle_program::open_files::raise_limit;
+
+use self::caller::Caller;
+use self::load::{Load, Times, price};
+use crate::real::programs::{Folder, Server};
+use crate::real::{Bank, expect_balance, genesis_output};
+use crate::window::rounded;
+
+const PAYER_BALANCE: Amount = Amount(60_000 * Amount::TOKEN.0);
+/// The servers learn their zones meanwhile.
+const WARM_UP: Duration = Duration::from_secs(2);
+/// A run is also reported in so many parts, which shows any decay.
+const PARTS: u32 = 10;
+
+/// The arguments of `shop`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Node processes.
+    #[arg(long, default_value_t = 12)]
+    nodes: usize,
+    /// Payments a second, each for an invoice that is first made at the shop.
+    #[arg(long, value_parser = value_parser!(u32).range(1..=20_000))]
+    rate: u32,
+    /// How long to keep that up.
+    #[arg(long, value_parser = value_parser!(u32).range(1..=3600))]
+    seconds: u32,
+    /// Wallets that share the paying.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=16))]
+    payers: u8,
+    /// Make no invoices, and send 9 payments in 10 to this many offline wallets.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
+    payees: u32,
+    /// Milliseconds added to every round trip among nodes and wallets.
+    #[arg(long, default_value_t = 0)]
+    rtt_ms: u16,
+    /// The most requests that wait at each server.
+    #[arg(long, default_value_t = 3000, value_parser = value_parser!(u16).range(1..))]
+    connections: u16,
+    /// The `thistle` program. By default it is beside this one.
+    #[arg(long)]
+    program: Option<PathBuf>,
+}
+
+/// What `shop` prints. Waits run from when a payment was due.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// Sends that failed, payments that the shop did not show exactly once, and wrong balances.
+    pub violations: u64,
+    payments_offered: u32,
+    /// From the start until the last was answered.
+    sent_per_s: f64,
+    /// Each wallet is asked once a second.
+    incomplete_balances: u32,
+    /// Until the invoice was made.
+    billed_ms: Option<Percentiles>,
+    /// Until the payer's API had answered too.
+    saved_ms: Option<Percentiles>,
+    /// Until the shop's event list showed it paid.
+    final_ms: Option<Percentiles>,
+    /// The median and the 99th percentile of that, for each tenth of the run.
+    final_ms_by_tenth: Vec<[f64; 2]>,
+    shop: Cost,
+    payers: Cost,
+    nodes: Cost,
+}
+
+#[derive(Debug, Serialize)]
+struct Cost {
+    cpu_us_per_payment: f64,
+    rss_mib_max: f64,
+}
+
+/// Runs the benchmark.
+pub fn run(args: &Args) -> Result<Report> {
+    raise_limit((u64::from(args.payers) + 2) * u64::from(args.connections) + 1024)?;
+    let round_trip = Duration::from_millis(args.rtt_ms.into());
+    let plan = Plan::new(args.nodes, vec![genesis_output(0)]);
+    let fleet = Fleet::start(Plan { round_trip, has_outsiders: true, ..plan })?;
+    let program = args.program.clone().unwrap_or(fleet.program().with_file_name("thistle"));
+    let scratch = tempfile::tempdir()?;
+    let network_file = scratch.path().join("network.toml");
+    std::fs::write(&network_file, fleet.current_network().to_toml())?;
+    let create =
+        |it: u8| Folder::create(&program, scratch.path().join(it.to_string()), &network_file);
+    let folders = (0..=args.payers).map(create).collect::<Result<Vec<_>>>()?;
+    let payers = Vec::from_iter(folders[1..].iter().map(|it| it.address));
+    Bank::open(&fleet, 0)?.pay(&payers, PAYER_BALANCE)?;
+    let servers = folders.iter().map(|it| it.serve(fleet.program())).collect::<Result<Vec<_>>>()?;
+    let (shop, payers) = servers.split_first().expect("the first is the shop");
+    let expect = |server: &Server, units| expect_balance(units, || server.api.get("/v1/balance"));
+    payers.iter().try_for_each(|payer| expect(payer, PAYER_BALANCE.0))?;
+
+    let network = fleet.network().id();
+    let stranger = |_| WalletKeys::from_seed(&rand::random::<[u8; 32]>()).view().address(network);
+    let caller = |server: &Server| Caller::new(&server.api, args.connections.into());
+    let load = Arc::new(Load {
+        other_payees: (0..args.payees).into_par_iter().map(|it| stranger(it).to_string()).collect(),
+        start: Instant::now() + WARM_UP,
+        rate: args.rate,
+        count: args.rate * args.seconds,
+        shop: caller(shop),
+        shop_address: folders[0].address.to_string(),
+        payers: payers.iter().map(caller).collect(),
+        takings: 0.into(),
+    });
+    let usage = || {
+        let payers = payers.iter().fold(Usage::default(), |sum, it| sum.plus(&it.usage()));
+        anyhow::Ok([shop.usage(), payers, fleet.usage()?])
+    };
+    let before = usage()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let ((billed, sent), paid, incomplete) = runtime.block_on(async {
+        let ask = |(at, it)| tokio::spawn(Arc::clone(&load).ask_balances(caller(it), at == 0));
+        tokio::try_join!(
+            tokio::spawn(Arc::clone(&load).offer()),
+            tokio::spawn(Arc::clone(&load).follow(caller(shop))),
+            try_join_all(servers.iter().enumerate().map(ask)),
+        )
+    })?;
+    let (after, paid) = (usage()?, paid?);
+
+    let numbers = || 0..load.count;
+    let for_shop = || numbers().filter(|it| load.is_for_shop(*it));
+    let spent = |payer| numbers().skip(payer).step_by(payers.len()).map(price).sum::<u64>();
+    let balances = (0..payers.len()).map(|payer| PAYER_BALANCE.0.saturating_sub(spent(payer)));
+    let balances = std::iter::once(for_shop().map(price).sum()).chain(balances);
+    let wrong = servers.iter().zip(balances).filter_map(|(it, units)| expect(it, units).err());
+    let wrong = wrong.inspect(|error| eprintln!("violation: {error:#}")).count();
+    let shown = BTreeSet::from_iter(paid.iter().map(|(number, _)| number)).len();
+    let missing = load.count as usize - sent.len() + for_shop().count() - shown;
+    let waits = |times: &Times, part: Option<u32>| {
+        let part_of =
+            |number| (u64::from(number) * u64::from(PARTS) / u64::from(load.count)) as u32;
+        let times = times.iter().filter(|(number, _)| part.is_none_or(|it| it == part_of(*number)));
+        Percentiles::of(times.map(|(number, at)| *at - load.due(*number)).collect())
+    };
+    let length = sent.iter().map(|(_, at)| *at - load.start).max().unwrap_or(Duration::MAX);
+    let [shop, payers, nodes] = [0, 1, 2].map(|at| Cost {
+        cpu_us_per_payment: (after[at].since(&before[at]).cpu / load.count).as_micros() as f64,
+        rss_mib_max: after[at].rss_mib_max,
+    });
+    Ok(Report {
+        violations: (missing + paid.len() - shown + wrong) as u64,
+        payments_offered: load.count,
+        sent_per_s: rounded(sent.len() as f64 / length.as_secs_f64()),
+        incomplete_balances: incomplete.into_iter().sum::<Result<u32>>()?,
+        billed_ms: waits(&billed, None),
+        saved_ms: waits(&sent, None),
+        final_ms: waits(&paid, None),
+        final_ms_by_tenth: (0..PARTS)
+            .filter_map(|part| waits(&paid, Some(part)).map(|it| [it.p50.round(), it.p99.round()]))
+            .collect(),
+        shop,
+        payers,
+        nodes,
+    })
+}
