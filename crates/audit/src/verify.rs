@@ -1,6 +1,6 @@
 //! The walk from some coins back to genesis.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use futures_util::{
     StreamExt, TryStreamExt,
@@ -106,15 +106,7 @@ impl Walker {
     /// Checks every ancestor of `coins`.
     pub async fn verify(&self, coins: &[Input]) -> Result<Verification, Error> {
         self.run(true, async {
-            let reports = stream::iter(coins).map(async |coin| {
-                Ok(CoinReport {
-                    key: coin.key,
-                    amount: coin.amount,
-                    standing: self.standing(coin).await?,
-                })
-            });
-            let coins: Vec<CoinReport> =
-                beside(reports.buffered(READ_WINDOW / 4).try_collect(), self.read_ahead()).await?;
+            let coins = beside(self.report_on(coins), self.read_ahead()).await?;
             self.cache_mut().clear_hints();
             // A false shortcut may have led to a bad spend that is no ancestor of these coins.
             let is_tainted = coins.iter().any(|coin| coin.standing == Standing::Tainted);
@@ -124,10 +116,44 @@ impl Walker {
         .await
     }
 
-    /// The coin and its direct parents are always read afresh, since they may have been burnt.
-    async fn standing(&self, coin: &Input) -> Result<Standing, Error> {
-        let (_, ancestry) = try_join(self.refresh(coin.key), self.ancestry(coin)).await?;
-        let (verdict, parents) = ancestry;
+    /// The coins and their direct parents are always read afresh, since they may have been burnt. One
+    /// transaction may pay a thousand of them, and is read once.
+    async fn report_on(&self, coins: &[Input]) -> Result<Vec<CoinReport>, Error> {
+        let mut siblings = BTreeMap::<OneTimeKey, Vec<&Input>>::new();
+        for coin in coins {
+            if let Source::Lead(lead) = coin.source {
+                siblings.entry(lead).or_default().push(coin);
+            }
+        }
+        let trace =
+            async |(lead, coins): (_, Vec<_>)| Ok((lead, self.ancestry(lead, &coins).await?));
+        let traced = stream::iter(siblings).map(trace).buffer_unordered(READ_WINDOW / 4);
+        let read = stream::iter(coins).map(|coin| self.refresh(coin.key));
+        let read = read.buffer_unordered(READ_WINDOW / 2).try_for_each(async |_| Ok(()));
+        let (traced, ()) = try_join(traced.try_collect::<BTreeMap<_, _>>(), read).await?;
+        let mut reports = Vec::with_capacity(coins.len());
+        for coin in coins {
+            self.rest.step(&self.client).await;
+            let standing = match coin.source {
+                Source::Lead(lead) => {
+                    let Ancestry { verdict, parents, unpaid } = &traced[&lead];
+                    self.standing(coin, verdict.filter(|_| !unpaid.contains(coin)), parents)?
+                }
+                _ => {
+                    self.standing(coin, pays(&self.genesis, coin).then_some(Verdict::Sound), &[])?
+                }
+            };
+            reports.push(CoinReport { key: coin.key, amount: coin.amount, standing });
+        }
+        Ok(reports)
+    }
+
+    fn standing(
+        &self,
+        coin: &Input,
+        verdict: Option<Verdict>,
+        parents: &[OneTimeKey],
+    ) -> Result<Standing, Error> {
         let cache = self.cache();
         if verdict == Some(Verdict::Tainted) {
             return Ok(Standing::Tainted);
@@ -135,34 +161,42 @@ impl Walker {
         if verdict.is_some() && cache.has_saved(coin.key)? {
             return Ok(Standing::Spent);
         }
-        if parents.into_iter().try_fold(cache.is_burnt(coin.key)?, |any, key| {
-            cache.blocks_children(key).map(|it| any || it)
+        if parents.iter().try_fold(cache.is_burnt(coin.key)?, |any, key| {
+            cache.blocks_children(*key).map(|it| any || it)
         })? {
             return Ok(Standing::Burnt);
         }
         Ok(if verdict.is_some() { Standing::Sound } else { Standing::Unpaid })
     }
 
-    /// The verdict on the transaction that paid `coin`, if there is one, and its known input keys.
-    async fn ancestry(&self, coin: &Input) -> Result<(Option<Verdict>, Vec<OneTimeKey>), Error> {
-        let Source::Lead(lead) = coin.source else {
-            return Ok((pays(&self.genesis, coin).then_some(Verdict::Sound), Vec::new()));
-        };
+    async fn ancestry(&self, lead: OneTimeKey, coins: &[&Input]) -> Result<Ancestry, Error> {
+        let pays_none = |parents| Ancestry { verdict: None, parents, unpaid: Vec::new() };
         self.refresh(lead).await?;
-        let Some(saved) = self.cache().saved(lead)? else { return Ok((None, vec![lead])) };
+        let Some(saved) = self.cache().saved(lead)? else { return Ok(pays_none(vec![lead])) };
         let inputs = saved.transaction.iter().flat_map(|transaction| &transaction.inputs);
         let parents: Vec<OneTimeKey> = inputs.map(|input| input.key).collect();
         try_join_all(parents.iter().skip(1).map(|&key| self.refresh(key))).await?;
-        let Some(transaction) =
-            self.finished(saved)?.filter(|transaction| pays(transaction.outputs(), coin))
-        else {
-            return Ok((None, parents));
-        };
+        let Some(transaction) = self.finished(saved)? else { return Ok(pays_none(parents)) };
+        let unpaid = coins.iter().filter(|coin| !pays(transaction.outputs(), coin));
+        let unpaid = Vec::from_iter(unpaid.map(|coin| **coin));
+        if unpaid.len() == coins.len() {
+            return Ok(pays_none(parents));
+        }
         let known = self.cache().verdict(lead)?;
         let verdict = match known {
             Some(verdict) => verdict,
             None => self.judge(transaction).await?,
         };
-        Ok((Some(verdict), parents))
+        Ok(Ancestry { verdict: Some(verdict), parents, unpaid })
     }
+}
+
+/// What is known of the transaction that some coins name as their source.
+struct Ancestry {
+    /// `None` unless it is finished, and pays one of them.
+    verdict: Option<Verdict>,
+    /// Its known input keys.
+    parents: Vec<OneTimeKey>,
+    /// The coins that it does not pay, although it pays others.
+    unpaid: Vec<Input>,
 }
