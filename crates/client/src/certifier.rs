@@ -33,7 +33,7 @@ impl Certifier {
     }
 
     /// The believed group's certificate. Signatures are checked only once they could make one.
-    pub fn certify(&mut self, exchange: &mut Exchange) -> Option<Written> {
+    pub async fn certify(&mut self, exchange: &mut Exchange) -> Option<Written> {
         let (client, group) = (exchange.client().clone(), exchange.group().clone());
         let (network, quorum) = (client.network().id(), client.quorum());
         let statements = self.heard.of(&group).map(|it| it.statement);
@@ -41,7 +41,7 @@ impl Certifier {
             commonest(statements).filter(|(_, count)| *count >= quorum.majority())?;
         let is_alike = |it: &&Acknowledgement| it.statement == statement;
         let items = self.heard.of(&group).filter(is_alike).map(|it| it.batch_item(network));
-        let forged = client.shared.signatures.borrow_mut().forged(items);
+        let forged = client.forged(items.collect()).await;
         // A liar that named a new incarnation each time could help two spends, and never be evicted.
         let is_misnamed = |it: &&Acknowledgement| {
             !group.members().iter().any(|seat| (seat.key, seat.stage) == (it.signer, it.stage))

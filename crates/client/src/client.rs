@@ -2,7 +2,6 @@
 
 use std::cell::{RefCell, RefMut};
 use std::future::{Future, poll_fn};
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -70,10 +69,18 @@ impl Client {
     }
 
     /// The result of `future`, or `None` if it takes longer than `limit`, which drops it.
-    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
-        match select(pin!(future), self.sleep(limit)).await {
-            Either::Left((value, _)) => Some(value),
-            Either::Right(_) => None,
+    pub fn timeout<T>(
+        &self,
+        limit: Duration,
+        future: impl Future<Output = T>,
+    ) -> impl Future<Output = Option<T>> {
+        // An `async fn` would hold two copies of it.
+        let future = Box::pin(future);
+        async move {
+            match select(future, self.sleep(limit)).await {
+                Either::Left((value, _)) => Some(value),
+                Either::Right(_) => None,
+            }
         }
     }
 

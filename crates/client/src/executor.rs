@@ -47,8 +47,13 @@ impl Wake for Signal {
             return;
         }
         let Some(ready) = self.ready.upgrade() else { return };
-        lock(&ready.queue).push_back(self);
-        if thread::current().id() != ready.home
+        let mut queue = lock(&ready.queue);
+        queue.push_back(self);
+        // With other tasks ready, the driver is awake or has been told.
+        let is_first = queue.len() == 1;
+        drop(queue);
+        if is_first
+            && thread::current().id() != ready.home
             && let Some(wake_driver) = &*lock(&ready.wake_driver)
         {
             wake_driver();

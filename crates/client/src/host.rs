@@ -11,7 +11,9 @@ use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Tim
 use crate::accuse::Evidence;
 use crate::bulk::Bulk;
 use crate::executor::Executor;
+use crate::helpers::{Helpers, Job};
 use crate::links::Links;
+use crate::listing::InboxSizes;
 use crate::mailbox::Delivery;
 use crate::path::Path;
 use crate::queues::Queues;
@@ -26,6 +28,8 @@ pub(crate) struct Shared {
     pub network: Network,
     pub identity: PublicKey,
     pub executor: Rc<Executor>,
+    pub helpers: Helpers,
+    pub inbox_sizes: RefCell<InboxSizes>,
     pub links: RefCell<Links>,
     pub random: RefCell<ChaCha20Rng>,
     pub signatures: RefCell<Signatures>,
@@ -67,6 +71,8 @@ impl Host {
             network: network.clone(),
             identity,
             executor: Rc::new(Executor::new(now)),
+            helpers: Helpers::default(),
+            inbox_sizes: RefCell::default(),
             links: RefCell::new(Links::new(ChaCha8Rng::from_rng(&mut random))),
             random: RefCell::new(random),
             signatures: RefCell::default(),
@@ -105,6 +111,11 @@ impl Host {
     /// Calls `wake` when another thread wakes a task, so that the driver can stop waiting.
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
         self.client.shared.executor.set_waker(Box::new(wake));
+    }
+
+    /// Lets a busy host give its [computations](Client::compute) to `hand_over`. It needs a waker too.
+    pub fn set_helpers(&self, hand_over: fn(Job)) {
+        self.client.shared.helpers.hand_over.get_or_init(|| hand_over);
     }
 
     /// The lowest level that some group serves, if a request has found since the last call that it has

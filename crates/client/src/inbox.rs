@@ -66,7 +66,7 @@ impl Client {
     /// Has `hint` pushed to whoever watches an inbox. It goes once, to `f+1` of the members at which a watch starts.
     pub async fn hint(&self, inbox: Inbox, hint: Hint) -> Result<(), Error> {
         let inbox = inbox.address();
-        let nonce = solve(&hint_toll_subject(&inbox, &hint), 0, BASE_WORK).await;
+        let nonce = solve(self, hint_toll_subject(&inbox, &hint), 0, BASE_WORK).await;
         for seat in self.find_group(inbox).await?.members().iter().take(self.quorum().witnesses()) {
             self.links().tell(seat.peer(), Request::Hint { inbox, hint: Box::new(hint), nonce });
         }

@@ -5,14 +5,16 @@
 //! is paged through by itself, and is *finished* once every id that it listed has been fetched from
 //! anyone, or asked of it and answered. The listing ends when a majority is finished.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use futures_util::future::try_join_all;
 use thistle_crypto::PublicKey;
 use thistle_money::Note;
 use thistle_protocol::inbox::{NoteId, Pass};
 use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_NOTES_TAKEN};
-use thistle_protocol::{Reply, Request, Time};
+use thistle_protocol::{Recent, Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
 use crate::lane::Lane;
@@ -20,6 +22,10 @@ use crate::{Client, Error};
 
 /// Pages read from one member: a million notes. It bounds what a liar can make a client hold.
 const MAX_PAGES: usize = 4096;
+/// Half a page, since the inbox may have grown.
+const NOTES_PER_PART: usize = MAX_NOTE_IDS / 2;
+const MAX_PARTS: usize = 16;
+const REMEMBERED_SIZES: usize = 64;
 
 /// Where a listing's notes go.
 pub(crate) trait Sink {
@@ -62,24 +68,57 @@ struct Cursor {
     page: Vec<NoteId>,
     next_page: Option<NoteId>,
     pages: usize,
+    listed: usize,
     has_advanced: bool,
 }
 
-struct Listing<'a, S> {
+/// How many notes the large inboxes had when they were last listed.
+pub(crate) struct InboxSizes(Recent<PublicKey, usize>);
+
+impl Default for InboxSizes {
+    fn default() -> Self {
+        Self(Recent::new(REMEMBERED_SIZES))
+    }
+}
+
+struct Listing<'a, 'b, S> {
     exchange: Exchange,
     pass: Pass,
-    sink: &'a mut S,
+    last: NoteId,
+    sink: &'a RefCell<&'b mut S>,
     cursors: BTreeMap<PublicKey, Cursor>,
     /// Notes that some member has been asked for, and until when the others leave them to it.
     claims: BTreeMap<NoteId, Time>,
 }
 
+/// Ids are hashes, so an inbox whose size is known is cut into parts of under a page, and read in one round trip.
 pub(crate) async fn run(client: &Client, pass: Pass, sink: &mut impl Sink) -> Result<(), Error> {
-    let exchange =
-        Exchange::start(client, Request::List { pass, after: None, watch: false }).await?;
+    let sizes = &client.shared.inbox_sizes;
+    let size = sizes.borrow().0.get(&pass.inbox).copied().unwrap_or(0);
+    let parts = size.div_ceil(NOTES_PER_PART).clamp(1, MAX_PARTS) as u128;
+    let end = |part: u128| NoteId((u128::MAX - u128::MAX / parts * (parts - part)).to_be_bytes());
+    let sink = RefCell::new(sink);
+    let list = |part| run_part(client, pass, (part > 0).then(|| end(part)), end(part + 1), &sink);
+    let size = try_join_all((0..parts).map(list)).await?.into_iter().sum();
+    sizes.borrow_mut().0.remove(&pass.inbox);
+    if size > NOTES_PER_PART {
+        sizes.borrow_mut().0.insert(pass.inbox, size);
+    }
+    Ok(())
+}
+
+/// Fetches the notes after `after`, up to `last`. Returns a count of them that no liar has raised.
+async fn run_part(
+    client: &Client,
+    pass: Pass,
+    after: Option<NoteId>,
+    last: NoteId,
+    sink: &RefCell<&mut impl Sink>,
+) -> Result<usize, Error> {
+    let exchange = Exchange::start(client, Request::List { pass, after, watch: false }).await?;
     let mut group = Rc::clone(exchange.group());
-    let mut listing =
-        Listing { exchange, pass, sink, cursors: BTreeMap::new(), claims: BTreeMap::new() };
+    let (cursors, claims) = Default::default();
+    let mut listing = Listing { exchange, pass, last, sink, cursors, claims };
     loop {
         let answer = listing.exchange.next().await?;
         if !Rc::ptr_eq(&group, listing.exchange.group()) {
@@ -96,7 +135,9 @@ pub(crate) async fn run(client: &Client, pass: Pass, sink: &mut impl Sink) -> Re
         if cursors.values().filter(|cursor| cursor.step == Step::Finished).count()
             >= client.quorum().majority()
         {
-            return Ok(());
+            let mut counts = Vec::from_iter(cursors.values().map(|cursor| cursor.listed));
+            counts.sort_unstable();
+            return Ok(counts[counts.len() - client.quorum().witnesses()]);
         }
         // A long inbox takes as long as it takes, provided that an honest member is getting on.
         if cursors.values().filter(|cursor| cursor.has_advanced).count()
@@ -108,22 +149,24 @@ pub(crate) async fn run(client: &Client, pass: Pass, sink: &mut impl Sink) -> Re
     }
 }
 
-impl<S: Sink> Listing<'_, S> {
+impl<S: Sink> Listing<'_, '_, S> {
     fn hear(&mut self, Answer { from, reply, .. }: Answer) {
         let cursor = self.cursors.entry(from.key).or_default();
         match (&cursor.step, reply) {
             (Step::Listing, Reply::NoteIds { ids, more, .. })
                 if ids.len() <= MAX_NOTE_IDS && cursor.pages < MAX_PAGES =>
             {
-                cursor.next_page = ids.last().copied().filter(|_| more);
+                cursor.next_page = ids.last().copied().filter(|id| more && *id < self.last);
                 cursor.page = ids;
+                cursor.page.retain(|id| *id <= self.last);
+                cursor.listed += cursor.page.len();
                 cursor.pages += 1;
             }
             (Step::Taking(asked), Reply::Notes(notes)) => {
                 for note in notes {
                     let id = NoteId::of(&note);
-                    if asked.contains(&id) && self.sink.wants(id) {
-                        self.sink.put(id, note);
+                    if asked.contains(&id) && self.sink.borrow_mut().wants(id) {
+                        self.sink.borrow_mut().put(id, note);
                     }
                 }
                 for id in asked {
@@ -145,7 +188,7 @@ impl<S: Sink> Listing<'_, S> {
         for (member, cursor) in
             self.cursors.iter_mut().filter(|(_, cursor)| cursor.step == Step::Waiting)
         {
-            cursor.page.retain(|id| self.sink.wants(*id));
+            cursor.page.retain(|id| self.sink.borrow_mut().wants(*id));
             let is_free = |id: &mut NoteId| self.claims.get(id).is_none_or(|until| *until <= now);
             let ids: Vec<NoteId> =
                 cursor.page.extract_if(.., is_free).take(MAX_NOTES_TAKEN).collect();

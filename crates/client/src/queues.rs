@@ -25,6 +25,8 @@ use crate::{Client, Error, yield_now};
 const TRANSACTIONS: Window = Window::new(128, Duration::from_secs(8));
 /// Requests of one kind to one group. It halves when `f+1` members are busy, or slow.
 const REQUESTS: Window = Window::new(128, Duration::from_millis(1250));
+/// A payer's notes to one shop all go to one group, and 3,000 a second fill this in 170 ms.
+const STORES: Window = Window::new(512, Duration::from_millis(1250));
 /// Loss makes a group slow too, so that counts only while more than a few requests are under way.
 const FEW_REQUESTS: usize = 16;
 /// No transaction starts while this many steps of others wait for their groups.
@@ -230,7 +232,9 @@ impl Client {
             requests.retain(|_, it| Rc::strong_count(it) > 1 || !it.window.get().is_whole(now));
             *sweep_at = SWEEP_AT_QUEUES.max(2 * requests.len());
         }
-        Rc::clone(requests.entry((group, lane)).or_insert_with(|| Queue::new(REQUESTS, None)))
+        Rc::clone(requests.entry((group, lane)).or_insert_with(|| {
+            Queue::new(if lane == Lane::Store { STORES } else { REQUESTS }, None)
+        }))
     }
 
     /// Waits for a place in a group's queue, for as long as the group keeps answering others.

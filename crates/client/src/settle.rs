@@ -101,7 +101,7 @@ impl Client {
             {
                 acknowledgements.hear(&from, group, *it);
             }
-            if let Some(written) = acknowledgements.certify(&mut exchange) {
+            if let Some(written) = acknowledgements.certify(&mut exchange).await {
                 self.report(&Report {
                     label: self.label,
                     key: OneTimeKey(PublicKey([0; 32])),
@@ -193,7 +193,7 @@ impl<'a> Settle<'a> {
             if let Some(answer) = exchange.next().await? {
                 self.hear(exchange, answer);
             }
-            if let Some(written) = self.acknowledgements.certify(exchange) {
+            if let Some(written) = self.acknowledgements.certify(exchange).await {
                 return Ok(Settled::Saved(written));
             }
             let group = Rc::clone(exchange.group());
@@ -214,7 +214,9 @@ impl<'a> Settle<'a> {
             // Any change of route takes the redirected requests back, even if it leads to the same group.
             handing.take_if(|it| !Rc::ptr_eq(&it.group, &group));
             let has_vouches = first_handed_to == Some(group.id()) || handing.is_some();
-            if !has_vouches && let Some(Written { short, .. }) = self.vouches.certify(exchange) {
+            if !has_vouches
+                && let Some(Written { short, .. }) = self.vouches.certify(exchange).await
+            {
                 if !self.may_mark {
                     return Ok(Settled::Vouched);
                 }

@@ -66,7 +66,7 @@ impl<F: Fn(u64) -> Request> Tolled<F> {
         request: F,
     ) -> Result<Self, Error> {
         let paid = work.max(client.shared.prices.borrow().recall(client.now(), &address));
-        let nonce = solve(&subject, 0, paid).await;
+        let nonce = solve(client, subject, 0, paid).await;
         let exchange = Exchange::start(client, request(nonce)).await?;
         Ok(Self {
             exchange,
@@ -90,7 +90,7 @@ impl<F: Fn(u64) -> Request> Tolled<F> {
             }
         }
         if let Some(work) = self.price() {
-            self.nonce = solve(&self.subject, self.nonce, work).await;
+            self.nonce = solve(self.exchange.client(), self.subject, self.nonce, work).await;
             self.paid = work;
             self.exchange.amend((self.request)(self.nonce));
         }
@@ -123,12 +123,14 @@ impl<F: Fn(u64) -> Request> Tolled<F> {
 }
 
 /// The first nonce from `nonce` on that meets `work`.
-pub(crate) async fn solve(subject: &Hash, mut nonce: u64, work: u64) -> u64 {
-    while !puzzle::meets(subject, nonce, work) {
-        nonce += 1;
-        if nonce.is_multiple_of(HASHES_PER_STEP) {
-            yield_now().await;
+pub(crate) async fn solve(client: &Client, subject: Hash, mut nonce: u64, work: u64) -> u64 {
+    loop {
+        let mut nonces = nonce..nonce + HASHES_PER_STEP;
+        let search = move || nonces.find(|nonce| puzzle::meets(&subject, *nonce, work));
+        if let Some(found) = client.compute(search).await {
+            return found;
         }
+        nonce += HASHES_PER_STEP;
+        yield_now().await;
     }
-    nonce
 }

@@ -2,7 +2,7 @@
 //! push that was lost.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -61,7 +61,7 @@ pub struct Watch {
 #[derive(Default)]
 struct State {
     unread: VecDeque<Note>,
-    seen: BTreeMap<NoteId, Time>,
+    seen: HashMap<NoteId, Time>,
     is_ready: bool,
     /// A member has listed notes that are not here.
     is_behind: bool,

@@ -95,7 +95,7 @@ impl Write<'_> {
                     return Err(Error::Burnt(proof));
                 }
             }
-            if let Some(written) = self.acknowledgements.certify(&mut exchange) {
+            if let Some(written) = self.acknowledgements.certify(&mut exchange).await {
                 self.group = Some(Rc::clone(exchange.group()));
                 return Ok(written);
             }

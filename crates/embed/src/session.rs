@@ -155,7 +155,7 @@ impl Session {
         let client = host.client();
         let network = client.network();
         let open = || {
-            let store = DiskStore::open(directory.store()).map_err(WalletError::from)?;
+            let store = DiskStore::open_large(directory.store()).map_err(WalletError::from)?;
             secret.open(host.client(), Box::new(store), restoring)
         };
         let opened = open();

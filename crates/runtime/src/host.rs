@@ -56,6 +56,7 @@ impl Driver {
     fn piloted_host(wire: Wire, network: &Network) -> Result<(Self, Host), RuntimeError> {
         let has_udp = wire.udp.is_some();
         let (mut driver, host) = Self::host_on(wire, network)?;
+        host.set_helpers(crate::helpers::hand_over);
         driver.pilot = Some(Box::new(Pilot::new(network, has_udp, host.client().random_u64())));
         Ok((driver, host))
     }

@@ -4,6 +4,7 @@ mod crowding;
 mod dial;
 mod driver;
 mod error;
+mod helpers;
 mod host;
 mod intake;
 mod lane;

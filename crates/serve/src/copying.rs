@@ -4,7 +4,7 @@
 //! older backup, it goes through the wallet from its start.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::convert::Infallible;
 use std::mem;
 use std::time::Duration;
@@ -135,6 +135,8 @@ impl<'a> Copier<'a> {
         let mut hidden = count_hidden()?;
         // Payments for invoices that the log lacks.
         let mut unlogged = Vec::<Entry>::new();
+        // Those among them that the books have, by their numbers in the history.
+        let mut told = HashSet::new();
         let mut last_mark = 0;
         loop {
             let (has_read, mark_before) = (self.has_read.notified(), last_mark);
@@ -149,6 +151,7 @@ impl<'a> Copier<'a> {
                 if !is_ahead && let Some(trade) = trades.pop_front() {
                     at.last_trade += 1;
                     match trade {
+                        Trade::Sale(entry) if told.remove(&entry.sequence) => {}
                         Trade::Sale(entry) => self.take_entry(*entry, &mut steps)?,
                         Trade::Attachment(attachment) => {
                             if attachment.name.starts_with(COMPLETED_PREFIX) {
@@ -171,7 +174,7 @@ impl<'a> Copier<'a> {
                 }
             }
             if at.last_trade == wallet.trades_made() {
-                self.take_unlogged(&mut unlogged, &mut steps)?;
+                self.take_unlogged(&mut unlogged, &mut told, &mut steps)?;
             }
             let last_entry = unlogged.first().map_or(at.last_entry, |first| first.sequence - 1);
             if !steps.is_empty() {
@@ -194,7 +197,7 @@ impl<'a> Copier<'a> {
             if mem::replace(&mut hidden, count_hidden()?) > hidden
                 || (at.holds_back && last_mark > mark_before)
             {
-                (at, unlogged) = Default::default();
+                (at, unlogged, told) = Default::default();
             }
             tokio::select! {
                 entry = wallet.next_entries(at.last_entry, 1) => drop(entry?),
@@ -209,6 +212,7 @@ impl<'a> Copier<'a> {
     fn take_unlogged(
         &self,
         unlogged: &mut Vec<Entry>,
+        told: &mut HashSet<u64>,
         steps: &mut Vec<Step>,
     ) -> Result<(), WalletError> {
         for entry in mem::take(unlogged) {
@@ -216,6 +220,9 @@ impl<'a> Copier<'a> {
                 || self.wallet.attachment(&entry.memo)?.is_some()
             {
                 self.has_sale.set(true);
+                if !self.wallet.is_logged(&entry.key)? {
+                    told.insert(entry.sequence);
+                }
                 self.take_entry(entry, steps)?;
             } else {
                 self.last_unbilled.update(|last| last.max(entry.sequence));

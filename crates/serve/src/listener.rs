@@ -18,7 +18,8 @@ use tokio::sync::Semaphore;
 
 use crate::failure::Code;
 
-const MAX_CONNECTIONS: u64 = 768;
+/// A request waits about half a second, so 3,000 a second need 1,500.
+const MAX_CONNECTIONS: u64 = 3520;
 const MIN_CONNECTIONS: u64 = 64;
 /// Open files that connections must leave: 256 tables for each of two stores, and all the rest.
 const OTHER_FILES: u64 = 2 * 256 + 64;

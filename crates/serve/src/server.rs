@@ -77,7 +77,7 @@ impl Server {
         let books = folder.join(BOOKS_FOLDER);
         let (network, view) = (client.network().id(), wallet.view_keys().clone());
         let address_at = move |index| view.receiver(index).address(network);
-        let open = || Books::open(Box::new(DiskStore::open(&books)?), address_at);
+        let open = || Books::open(Box::new(DiskStore::open_large(&books)?), address_at);
         let (clerk, clerk_thread) = Clerk::start(open().map_err(|it| books_failed(it, &books))?);
 
         let runtime = runtime::Builder::new_multi_thread()

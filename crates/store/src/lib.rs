@@ -12,6 +12,7 @@ mod replayed;
 pub mod short;
 
 use std::ops::ControlFlow;
+use std::task::{Poll, Waker};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -52,6 +53,16 @@ pub trait Store {
     /// After a failure nobody knows what the disk holds, so the store refuses everything until it
     /// is opened again.
     fn sync(&mut self) -> Result<(), StoreError>;
+
+    /// Begins a sync, which may go on beside later reads and writes. Those writes are no part of it.
+    fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.sync()
+    }
+
+    /// How the last sync has ended. If it has not, `waker` is woken when it does.
+    fn poll_sync(&mut self, _waker: &Waker) -> Poll<Result<(), StoreError>> {
+        Poll::Ready(Ok(()))
+    }
 }
 
 /// Typed access to any [`Store`], in borsh.
@@ -117,5 +128,13 @@ impl<S: Store + ?Sized> Store for Box<S> {
 
     fn sync(&mut self) -> Result<(), StoreError> {
         (**self).sync()
+    }
+
+    fn start_sync(&mut self) -> Result<(), StoreError> {
+        (**self).start_sync()
+    }
+
+    fn poll_sync(&mut self, waker: &Waker) -> Poll<Result<(), StoreError>> {
+        (**self).poll_sync(waker)
     }
 }

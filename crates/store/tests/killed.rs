@@ -3,10 +3,12 @@
 use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
 use std::process::{Command, Stdio};
+use std::task::Waker;
 
 use thistle_store::{DiskStore, Store, StoreExt, Table, decode};
 
 const FOLDER_VARIABLE: &str = "THISTLE_KILLED_STORE";
+const BACKGROUND_VARIABLE: &str = "THISTLE_KILLED_IN_BACKGROUND";
 const TEST: &str = "a_killed_writer_keeps_every_completed_sync_and_no_part_of_another";
 const RECORDS: Table = Table(1);
 const PROGRESS: Table = Table(2);
@@ -29,8 +31,17 @@ fn write_for_ever(folder: &str) -> ! {
             store.save(RECORDS, &key(index), &(index, [0u8; 900]));
         }
         store.save(PROGRESS, b"", &(first + BATCH));
-        store.sync().unwrap();
-        println!("{}", first + BATCH);
+        if std::env::var_os(BACKGROUND_VARIABLE).is_none() {
+            store.sync().unwrap();
+            println!("{}", first + BATCH);
+            continue;
+        }
+        // This batch was written beside the sync of the one before.
+        while store.poll_sync(Waker::noop()).map(Result::unwrap).is_pending() {
+            std::thread::yield_now();
+        }
+        store.start_sync().unwrap();
+        println!("{first}");
     }
 }
 
@@ -40,9 +51,10 @@ fn a_killed_writer_keeps_every_completed_sync_and_no_part_of_another() {
         write_for_ever(&folder);
     }
     let folder = tempfile::tempdir().unwrap();
-    for syncs in 0..40 {
+    for (round, syncs) in (0..40).chain(10..30).enumerate() {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args([TEST, "--nocapture"]).env(FOLDER_VARIABLE, folder.path());
+        command.envs((round >= 40).then_some((BACKGROUND_VARIABLE, "")));
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let mut reports = lines.filter_map(|line| line.unwrap().parse::<u64>().ok());

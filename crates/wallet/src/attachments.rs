@@ -4,6 +4,7 @@
 //! the log is a name's value for good. Until then this copy's own is only offered, and is not shown.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_client::sync::Notify;
 use thistle_store::short::{List, Text};
 use thistle_store::{StoreError, StoreExt, Table};
 
@@ -52,6 +53,7 @@ impl Books {
 
     pub(crate) fn show(&mut self, attachment: &Attachment) {
         self.store.save(ATTACHMENTS, attachment.name.as_bytes(), attachment);
+        self.awaited_names.remove(&attachment.name).inspect(Notify::notify_all);
         self.add_to_trade(&Row::Attachment(attachment.name.clone()));
     }
 }
@@ -89,10 +91,12 @@ impl Wallet {
     /// Waits until the log has `name`, for as long as the network is unavailable.
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
         self.0.keys.spending()?;
-        if self.attachment(name)?.is_none() {
-            // An earlier run may have offered it.
-            self.hurry_archive();
+        if self.attachment(name)?.is_some() {
+            return Ok(());
         }
-        self.until(|| Ok(self.attachment(name)?.is_some())).await
+        // An earlier run may have offered it.
+        self.hurry_archive();
+        let shown = self.0.books.borrow_mut().awaited_names.entry(name.into()).or_default().clone();
+        self.until_told(&shown, || Ok(self.attachment(name)?.is_some())).await
     }
 }

@@ -12,7 +12,7 @@ use thistle_store::{MemoryStore, Store, Table};
 use crate::books::{Books, Placed};
 use crate::claim::Claim;
 use crate::keyring::Keyring;
-use crate::log::{Arrival, Chore, Income, Intent, Record, TightArrival};
+use crate::log::{Arrival, Chore, Income, Intent, Record, TightArrival, TightCoin};
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::Order;
 use crate::plan::{Built, Plan, bare_coin};
@@ -116,14 +116,14 @@ fn each_kind_of_income_keeps_its_encoding_and_its_coin() {
 
 #[test]
 fn a_direct_income_keeps_its_encoding_and_gives_the_paid_key_with_its_origin() {
-    let (keys, arrival) = (keys(), arrival(7, 1023, 5));
-    let (_, origin) = build(plan(&[40])).assembled.output(1).unwrap();
-    let tight = TightArrival::new(&arrival, TWEAK, &keys.view).unwrap();
-    let entry = Record::Received(Income::Direct(tight, Box::new(origin.clone()))).encode();
+    let (keys, (input, origin)) = (keys(), build(plan(&[40])).assembled.output(1).unwrap());
+    let origin = thistle_money::Origin { trail: Default::default(), ..origin };
+    let paid = Coin { input, origin, tweak: TWEAK, address_number: 7 };
+    let entry =
+        Record::Received(Income::Direct(TightCoin::new(&paid, "memo".into(), 1 << 40))).encode();
     let Ok(Record::Received(income)) = Record::decode(&entry) else { panic!("no income") };
-    let coin = income.coin(&income.arrival(&keys.view), &keys).unwrap();
-    assert_eq!(coin, Coin { input: arrival.output, origin, tweak: TWEAK, address_number: 7 });
-    assert_eq!(digest(&entry), "176989b646e74f48");
+    assert_eq!(income.coin(&income.arrival(&keys.view), &keys).unwrap(), paid);
+    assert_eq!(digest(&entry), "e8cf5e1bba78b5ad");
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn a_direct_intent_keeps_its_encoding_its_transaction_and_the_note_that_is_poste
     let Ok(Record::Intent(intent)) = Record::decode(&entry) else { panic!("no intent") };
     assert_eq!(build(intent.plan().unwrap()).id(), built.id());
     assert_eq!(build(borsh::from_slice(&bytes(&built.plan)).unwrap()).id(), built.id());
-    let (_, _, note, sealer) = built.notes(NETWORK)[0];
+    let (_, _, note, sealer) = built.notes()[0];
     let posted = sealer.salt(note, keys().spending().unwrap().note_salt(built.id()));
     let pins = [entry, bytes(&built.plan), bytes(&posted)].map(|it| digest(&it));
     assert_eq!(pins.join(" "), "bba195a3f415e451 b59b7072eaefd423 eded41436ba9e31c");

@@ -12,13 +12,15 @@
 //! to a person comes from [`Wallet::checked_balance`], which looks again.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_client::sync::Notify;
 use thistle_protocol::Time;
 
 use crate::books::Books;
+use crate::claim::Collector;
 use crate::log::Interest;
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
@@ -40,6 +42,8 @@ pub(crate) struct Freshness {
     pub is_sought: Cell<bool>,
     /// The kinds of look that are under way, or whose pause is.
     looks: RefCell<BTreeMap<Scope, Rc<Looks>>>,
+    /// The memos of the notes that the last look for news left open, if it knew them all. No other needs a look.
+    open_memos: RefCell<Option<BTreeSet<String>>>,
 }
 
 /// Looks of one kind. They run one at a time, and each serves all who asked before it began.
@@ -52,6 +56,7 @@ struct Looks {
     /// How long the last one took.
     took: Cell<Duration>,
     has_task: Cell<bool>,
+    has_ended: Notify,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +99,7 @@ impl Freshness {
             searched: Cell::new(None),
             is_sought: Cell::new(false),
             looks: RefCell::default(),
+            open_memos: RefCell::default(),
         }
     }
 
@@ -203,9 +209,11 @@ impl Wallet {
         let (freshness, deadline) = (&self.0.freshness, self.now() + patience);
         let is_hopeless = || self.is_hidden(scope);
         let is_confirmed = || self.knows(scope, freshness.knows_the_past()) && !is_hopeless();
+        let is_closed =
+            |memo| freshness.open_memos.borrow().as_ref().is_some_and(|it| !it.contains(memo));
         let confirm = async {
             (scope.memo().is_none() || self.look_by(&Scope::News, deadline).await)
-                && self.look_by(scope, deadline).await
+                && (scope.memo().is_some_and(is_closed) || self.look_by(scope, deadline).await)
                 && self.until(|| Ok(is_confirmed() || is_hopeless())).await.is_ok()
         };
         self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
@@ -217,7 +225,7 @@ impl Wallet {
         let looks =
             Rc::clone(self.0.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
         let number = looks.begun.get() + 1;
-        let _ = self.until(|| Ok(looks.ended.get() + 1 >= number)).await;
+        let _ = self.until_told(&looks.has_ended, || Ok(looks.ended.get() + 1 >= number)).await;
         let is_too_late =
             |time: Time| time > self.now() + LOOK_GAP && time + looks.took.get() * 5 / 4 > deadline;
         if looks.wanted.get() < number && looks.rest_until.get().is_some_and(is_too_late) {
@@ -233,7 +241,7 @@ impl Wallet {
                 Ok(())
             });
         }
-        self.until(|| Ok(looks.ended.get() >= number)).await.is_ok()
+        self.until_told(&looks.has_ended, || Ok(looks.ended.get() >= number)).await.is_ok()
     }
 
     async fn keep_looking(&self, scope: &Scope, looks: &Looks) {
@@ -246,6 +254,7 @@ impl Wallet {
             looks.took.set(self.since(began));
             looks.rest_until.set(Some(self.now() + gap));
             looks.ended.set(looks.begun.get());
+            looks.has_ended.notify_all();
             self.0.progress.notify_all();
             self.client().sleep(gap).await;
         }
@@ -255,7 +264,14 @@ impl Wallet {
     async fn look_once(&self, scope: &Scope) -> Result<u64, WalletError> {
         let search = Search::new(self);
         Ok(match scope {
-            Scope::News => search.find_news(None, Interest::Receipts).await.map(|()| 0)?,
+            Scope::News => {
+                let found = search.find_news(None, Interest::Receipts).await;
+                let open_memos = Collector(self).open_memos().await?;
+                // The history shows an entry only once it is on disk.
+                self.durable().await?;
+                self.0.freshness.open_memos.replace(open_memos);
+                found.map(|()| 0)?
+            }
             Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
             Scope::Receipts => search.find_receipts(Interest::Receipts).await? as u64,
             Scope::Coins => {

@@ -70,12 +70,13 @@ impl Wallet {
     }
 
     /// The result of `work`, or `None` once the address that it needs is listed, which drops it.
-    pub(crate) async fn unless_stalled<T>(
+    pub(crate) fn unless_stalled<T>(
         &self,
         address: impl Fn() -> Address,
         work: impl Future<Output = T>,
-    ) -> Option<T> {
-        unless(self.until_stalled(address), work).await
+    ) -> impl Future<Output = Option<T>> {
+        // Boxed, or each layer would hold its own copy.
+        unless(self.until_stalled(address), Box::pin(work))
     }
 
     /// Freezes and thaws coins by the client's list. Until the client has heard any group, the list of

@@ -1,13 +1,15 @@
 //! Each address has an inbox, and a spare that payers use while the first is in a stalled cell.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use thistle_client::{Access, Inbox, Keeper, NoteId, spare_inbox};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, Note};
+use thistle_protocol::Time;
 
 use crate::{Wallet, WalletError};
 
@@ -19,6 +21,16 @@ impl SpareNotes {
     pub fn add(&self, address_number: u32, note: &Note) {
         self.0.borrow_mut().insert((address_number, NoteId::of(note)));
     }
+}
+
+/// Each member checks two signatures for a clearance, and keeps it for good.
+const CLEARING_GAP: Duration = Duration::from_millis(40);
+
+/// The notes that the next clearance will name.
+#[derive(Default)]
+pub(crate) struct Clearing {
+    gathered: RefCell<BTreeMap<u32, Vec<NoteId>>>,
+    due_at: Cell<Time>,
 }
 
 /// What reads the inboxes of one address.
@@ -110,6 +122,20 @@ impl Wallet {
             Some(listed) if !self.is_stalled(&place) => Ok(Some(listed?)),
             // The books must know of the hole, or its end would raise no doubt.
             _ => self.heed_holes().map(|()| None),
+        }
+    }
+
+    /// Clears notes, by their addresses' numbers, or leaves them to a caller that is waiting to.
+    pub(crate) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
+        let Clearing { gathered, due_at } = &self.0.clearing;
+        let is_first = gathered.borrow().is_empty() && !notes.is_empty();
+        for (number, notes) in notes {
+            gathered.borrow_mut().entry(number).or_default().extend(notes);
+        }
+        if is_first {
+            self.client().sleep_until(due_at.get()).await;
+            due_at.set(self.now() + CLEARING_GAP);
+            join_all(gathered.take().iter().map(|(at, notes)| self.clear_notes(*at, notes))).await;
         }
     }
 

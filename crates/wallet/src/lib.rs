@@ -29,6 +29,7 @@ mod clock;
 mod dispatch;
 mod error;
 mod finality;
+mod flushing;
 #[cfg(test)]
 mod formats;
 mod freshness;
@@ -40,6 +41,7 @@ mod log;
 mod migrate;
 mod online;
 mod order;
+mod payees;
 mod payment;
 pub mod payout;
 mod plan;

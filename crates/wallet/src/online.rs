@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all, try_join4};
@@ -188,14 +188,17 @@ impl Wallet {
         mut watch: Watch,
         seen: impl Fn(&Note),
     ) -> Result<(), WalletError> {
-        let receiver = Rc::new(self.0.keys.view.receiver(number));
-        let (wallet, opener) = (self.clone(), Rc::clone(&receiver));
-        watch.on_hint(move |hint| wallet.take_hint(|| opener.open_hint(hint)));
+        let receiver = Arc::new(self.0.keys.view.receiver(number));
+        let (wallet, opener) = (self.clone(), Arc::clone(&receiver));
+        watch.on_hint(move |&hint| {
+            let opener = Arc::clone(&opener);
+            wallet.take_hint(move || opener.open_hint(&hint));
+        });
         loop {
             let note = watch.next().await;
             seen(&note);
             let claim = Claim::new(number, note);
-            let (permit, receiver) = (Collector(self).permit().await, Rc::clone(&receiver));
+            let (permit, receiver) = (Collector(self).permit().await, Arc::clone(&receiver));
             self.spawn(async move |wallet| {
                 let _permit = permit;
                 Collector(&wallet).take(&receiver, claim, Cue::Watch).await

@@ -6,8 +6,6 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
-use thistle_client::Inbox;
 use thistle_crypto::Hash;
 use thistle_money::{
     Amount, Assembled, Coin, Input, MAX_INPUTS, MAX_OUTPUTS, NOTE_BYTES, NetworkId, Note, Origin,
@@ -22,9 +20,6 @@ use crate::{Receipt, WalletError};
 /// The most that the orders of one transaction hold, which keeps its intent within one slot.
 pub(crate) const MAX_ORDERS_BYTES: usize =
     MAX_SLOT_VALUE_BYTES - MAX_INPUTS * (NOTE_BYTES + 448) - MAX_OUTPUTS - 1024;
-
-/// An inbox's key takes a curve multiplication. From this many, they are worth other threads.
-const PARALLEL_FROM_LINES: usize = 64;
 
 /// The arguments from which any copy of the wallet builds the same transaction and notes.
 #[derive(Clone, Debug)]
@@ -129,15 +124,14 @@ impl Built {
     }
 
     /// A sealer for each address that it pays, unless those are over `most`.
-    pub fn sealers(&self, network: NetworkId, most: usize) -> Option<Vec<(Inbox, &Sealer)>> {
-        let (mut notes, mut seen) = (self.unaddressed_notes(), BTreeSet::new());
-        notes.retain(|(_, to, ..)| seen.insert((to.scan, to.spend)));
-        let address =
-            |(_, to, _, it): (_, &PublicKeys, _, _)| (Inbox::of(&to.address(network)), it);
-        (notes.len() <= most).then(|| notes.into_iter().map(address).collect())
+    pub fn sealers(&self, most: usize) -> Vec<(&PublicKeys, &Sealer)> {
+        let (mut notes, mut seen) = (self.notes(), BTreeSet::new());
+        notes.retain(|(_, to, ..)| seen.insert(*to));
+        notes.into_iter().filter(|_| seen.len() <= most).map(|(_, to, _, it)| (to, it)).collect()
     }
 
-    fn unaddressed_notes(&self) -> Vec<((usize, usize), &PublicKeys, &Note, &Sealer)> {
+    /// Each note with its sealer, after the positions of its order and its line, and its payee.
+    pub fn notes(&self) -> Vec<((usize, usize), &PublicKeys, &Note, &Sealer)> {
         let mut notes = Vec::new();
         for (position, (order, paid)) in self.orders().enumerate() {
             for (at, (line, paid)) in order.lines.iter().zip(paid).enumerate() {
@@ -149,18 +143,6 @@ impl Built {
             }
         }
         notes
-    }
-
-    /// Each note with its sealer, after the positions of its order and its line, and the inbox that it goes to.
-    pub fn notes(&self, network: NetworkId) -> Vec<((usize, usize), Inbox, &Note, &Sealer)> {
-        let notes = self.unaddressed_notes();
-        let address = |(position, to, note, sealer): (_, &PublicKeys, _, _)| {
-            (position, Inbox::of(&to.address(network)), note, sealer)
-        };
-        if notes.len() < PARALLEL_FROM_LINES {
-            return notes.into_iter().map(address).collect();
-        }
-        notes.into_par_iter().map(address).collect()
     }
 }
 

@@ -8,7 +8,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3, try_join_all};
@@ -24,7 +24,7 @@ use crate::{Wallet, WalletError};
 /// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
-type Listing = (u32, Rc<Receiver>, (Vec<Note>, Result<(), WalletError>));
+type Listing = (u32, Arc<Receiver>, (Vec<Note>, Result<(), WalletError>));
 
 pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
@@ -34,7 +34,7 @@ pub(crate) struct Search<'a> {
 
 async fn take_listed(
     wallet: &Wallet,
-    receiver: Rc<Receiver>,
+    receiver: Arc<Receiver>,
     claim: Claim,
 ) -> Result<(), WalletError> {
     wallet
@@ -164,9 +164,9 @@ impl<'a> Search<'a> {
         }
         let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
             |(number, notes)| {
-                let receiver = Rc::new(wallet.0.keys.view.receiver(number));
+                let receiver = Arc::new(wallet.0.keys.view.receiver(number));
                 notes.into_iter().map(move |note| {
-                    take_listed(wallet, Rc::clone(&receiver), Claim::new(number, note))
+                    take_listed(wallet, Arc::clone(&receiver), Claim::new(number, note))
                 })
             },
         );
@@ -197,7 +197,7 @@ impl<'a> Search<'a> {
     async fn list(&self, done: &BTreeSet<u32>) -> Result<Vec<Listing>, WalletError> {
         let keys = &self.wallet.0.keys;
         let list = async |number| {
-            let receiver = Rc::new(keys.view.receiver(number));
+            let receiver = Arc::new(keys.view.receiver(number));
             (number, receiver, self.wallet.list_notes(number, |_| false).await)
         };
         Ok(join_all(self.wallet.address_numbers()?.filter(|it| !done.contains(it)).map(list)).await)
@@ -226,7 +226,7 @@ impl<'a> Search<'a> {
                 for note in notes {
                     let claim = Claim::new(number, note);
                     tried.insert(claim.id());
-                    claims.push(take_listed(wallet, Rc::clone(&receiver), claim));
+                    claims.push(take_listed(wallet, Arc::clone(&receiver), claim));
                 }
             }
             // A note is logged before it is cleared, so a reading that follows the listing finds

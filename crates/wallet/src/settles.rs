@@ -3,7 +3,7 @@
 //! A certificate shows a payment final for good. But members take it only while its group lasts, so none is
 //! stored, and a payer fetches what it lacks while its intent is being decided.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
@@ -50,6 +50,7 @@ pub(crate) struct Certificates {
     kept: RefCell<BTreeMap<Address, (TxId, ShortCertificate)>>,
     oldest_first: RefCell<VecDeque<(Time, Address)>>,
     fetches: RefCell<BTreeMap<Address, Fetch>>,
+    unopened_hints: Cell<usize>,
 }
 
 /// Lets others wait for a fetch, until it is dropped.
@@ -102,7 +103,7 @@ impl Wallet {
     pub(crate) async fn certify(
         &self,
         lock: Lock,
-        ask: impl Future<Output = Result<Settled, Error>>,
+        ask: impl AsyncFnOnce() -> Result<Settled, Error>,
     ) -> Outcome {
         if let Some(kept) = self.certificate(lock) {
             return Ok(kept);
@@ -110,7 +111,7 @@ impl Wallet {
         let (certificates, client) = (&self.0.certificates, self.client());
         let own = async {
             let _fetching = certificates.begin(lock.address(), None);
-            Err(match Box::pin(ask).await {
+            Err(match Box::pin(ask()).await {
                 Ok(Settled::Saved(written)) => {
                     certificates.keep(self.now(), &written);
                     return Ok(written.short);
@@ -148,7 +149,7 @@ impl Wallet {
         lock: Lock,
         vouches: Option<ShortCertificate>,
     ) -> Outcome {
-        self.certify(lock, client.settle(lock, vouches, SHORT_LINGER)).await
+        self.certify(lock, async || client.settle(lock, vouches, SHORT_LINGER).await).await
     }
 
     /// Each member would read the settles whose certificates name a former group. One fetch costs a seventh of that.
@@ -179,16 +180,19 @@ impl Wallet {
     }
 
     /// Waits at a settle's group for its certificate, which then comes with the note. Nothing is credited because of a hint.
-    pub(crate) fn take_hint(&self, open: impl FnOnce() -> Option<Address>) {
-        let has_room = self.0.certificates.fetches.borrow().len() < MAX_HINTED;
-        if has_room
-            && !self.client().is_network_busy()
-            && let Some(address) = open()
-        {
-            self.lead_early();
+    pub(crate) fn take_hint(&self, open: impl FnOnce() -> Option<Address> + Send + 'static) {
+        let Certificates { fetches, unopened_hints, .. } = &self.0.certificates;
+        let has_room = fetches.borrow().len() + unopened_hints.get() < MAX_HINTED;
+        if has_room && !self.client().is_network_busy() {
+            unopened_hints.update(|count| count + 1);
             self.spawn(async move |wallet| {
                 let certificates = &wallet.0.certificates;
-                if let Some(_fetching) = certificates.begin(address, Some(wallet.now())) {
+                let opened = wallet.client().compute(open).await;
+                certificates.unopened_hints.update(|count| count - 1);
+                if let Some(address) = opened
+                    && let Some(_fetching) = certificates.begin(address, Some(wallet.now()))
+                {
+                    wallet.lead_early();
                     let written = wallet.client().await_settle(address).await?;
                     certificates.keep(wallet.now(), &written);
                 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Inbox};
-use thistle_money::{Address, Note, Sealer};
+use thistle_money::{Address, Note, PublicKeys, Sealer};
 
 use crate::payment::{Destination, Order};
 use crate::plan::Built;
@@ -96,11 +96,12 @@ impl Wallet {
         }
         let (built, most) = (Rc::clone(built), MAX_HINTS / built.plan.inputs.len());
         self.spawn(async move |wallet| {
-            let (client, sealers) = (&wallet.client(), built.sealers(wallet.0.keys.network, most));
-            let hints = sealers.iter().flatten().flat_map(|(inbox, sealer)| {
-                built.assembled.locks().map(|it| client.hint(*inbox, sealer.hint(it.address())))
-            });
-            join_all(hints).await;
+            let hint = async |(to, sealer): (&PublicKeys, &Sealer)| {
+                let (client, inbox) = (wallet.client(), wallet.inbox_of(*to).await);
+                let locks = built.assembled.locks();
+                join_all(locks.map(|it| client.hint(inbox, sealer.hint(it.address())))).await;
+            };
+            join_all(built.sealers(most).into_iter().map(hint)).await;
             Ok(())
         });
     }
@@ -122,16 +123,19 @@ impl Wallet {
         let gives_way = is_inherited && self.is_online();
         let (built, shared) = (Rc::clone(built), Rc::clone(&orders));
         let task = self.spawn(async move |wallet| {
-            let mut notes = built.notes(wallet.0.keys.network);
+            let mut notes = built.notes();
             notes.retain(|((position, _), ..)| !shared[*position].lines.borrow().is_empty());
-            let post = async |((position, line), inbox, note, sealer): (
+            let post = async |((position, line), to, note, sealer): (
                 (usize, usize),
-                Inbox,
+                &PublicKeys,
                 &Note,
                 &Sealer,
             )| {
-                let order = &shared[position];
-                if wallet.post(inbox, &sealer.salt(note, salt), gives_way).await.is_ok() {
+                let (order, inbox) = (&shared[position], wallet.inbox_of(*to).await);
+                let (note, sealer) = (Box::new(note.clone()), sealer.clone());
+                let note =
+                    wallet.client().compute(move || Box::new(sealer.salt(&note, salt))).await;
+                if wallet.post(inbox, &note, gives_way).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
                     if order.lines.borrow().is_empty() {
                         order.told.notify_all();

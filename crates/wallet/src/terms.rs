@@ -108,7 +108,9 @@ fn completion_by(attachment: &Attachment, lines: &[OldLine]) -> Result<Past, Sto
 impl Wallet {
     /// The past of the invoice with this memo. It is the same at every copy that has read the log.
     pub fn past_of_invoice(&self, memo: &str) -> Result<Past, WalletError> {
-        if let Some(mark) = self.attachment(&format!("{COMPLETED_PREFIX}{memo}"))? {
+        if self.0.keys.is_new_seed {
+            return Ok(Past::Open);
+        } else if let Some(mark) = self.attachment(&format!("{COMPLETED_PREFIX}{memo}"))? {
             return Ok(borsh::from_slice(&mark.value).map_or(Past::Unknown, Past::Completed));
         }
         let attachment = self.attachment(memo)?;

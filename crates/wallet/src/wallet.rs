@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use futures_util::future::select;
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Task};
 use thistle_log::Log;
@@ -16,22 +17,21 @@ use thistle_store::{MemoryStore, Store, StoreError};
 use crate::books::Books;
 use crate::claim::Claims;
 use crate::dispatch::Queue;
+use crate::flushing::Flushes;
 use crate::freshness::Freshness;
 use crate::history::Direction;
-use crate::inboxes::{InboxKeys, SpareNotes};
+use crate::inboxes::{Clearing, InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
 use crate::log::Chores;
 use crate::migrate::Importer;
 use crate::online::Online;
 use crate::order::Orders;
+use crate::payees::Payees;
 use crate::pool::Pool;
 use crate::settles::Certificates;
 use crate::telling::Posts;
 use crate::transfer::Transfers;
 use crate::{Clock, Entry, Seed, WalletError};
-
-/// An fsync stops the whole host, so a busy wallet makes no more than one in this time.
-const FLUSH_GAP: Duration = Duration::from_millis(10);
 
 /// How a wallet is opened.
 #[derive(Clone, Debug, Default)]
@@ -65,11 +65,13 @@ pub(crate) struct Shared {
     pub log: Log,
     pub chores: Chores,
     pub posts: Posts,
+    pub payees: Payees,
     pub importer: Importer,
     /// Callers that asked for the same number would all but one have to ask again.
     pub address_turn: Semaphore,
     pub inbox_keys: InboxKeys,
     pub spare_notes: SpareNotes,
+    pub clearing: Clearing,
     pub online: Online,
     /// Notified when background work ends, or the wallet stops.
     pub progress: Notify,
@@ -80,10 +82,8 @@ pub(crate) struct Shared {
     tasks: RefCell<BTreeMap<u64, Task<()>>>,
     tasks_started: Cell<u64>,
     failure: RefCell<Option<WalletError>>,
-    flush_is_due: Cell<bool>,
-    flushed_at: Cell<Time>,
-    flushed: Notify,
-    posted: Notify,
+    pub flushes: Flushes,
+    stopped: Notify,
 }
 
 impl Wallet {
@@ -142,23 +142,23 @@ impl Wallet {
             freshness: Freshness::new(&books),
             chores: Chores::default(),
             posts: Posts::default(),
+            payees: Payees::default(),
             importer: Importer::default(),
             address_turn: Semaphore::new(1),
             inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),
+            clearing: Clearing::default(),
             online: Online::new(&books.totals, client.now()),
             progress: Notify::new(),
             opened_at: client.now(),
-            flushed_at: Cell::new(client.now()),
+            flushes: Flushes::new(client.now()),
             client: RefCell::new(client),
             books: RefCell::new(books),
             observer: RefCell::default(),
             tasks: RefCell::default(),
             tasks_started: Cell::new(0),
             failure: RefCell::default(),
-            flush_is_due: Cell::new(false),
-            flushed: Notify::new(),
-            posted: Notify::new(),
+            stopped: Notify::new(),
         }));
         wallet.run_log();
         wallet.reload_transfers()?;
@@ -170,16 +170,6 @@ impl Wallet {
     pub fn close(&self) {
         self.stop(WalletError::Closed);
         self.0.books.borrow_mut().store = Box::new(MemoryStore::new());
-    }
-
-    /// Makes everything so far durable. The wallet also does this by itself, soon after each change.
-    pub fn flush(&self) -> Result<(), WalletError> {
-        self.check_running()?;
-        let synced = self.0.books.borrow_mut().sync();
-        self.stop_on_error(synced)?;
-        self.0.flushed_at.set(self.now());
-        self.0.flushed.notify_all();
-        Ok(())
     }
 
     /// Makes later requests through another client of the same host.
@@ -261,23 +251,9 @@ impl Wallet {
     pub async fn next_entries(&self, after: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
         while self.last_sequence() <= after {
             self.check_running()?;
-            self.0.flushed.notified().await;
+            self.0.flushes.ended.notified().await;
         }
         self.history(after, limit)
-    }
-
-    /// Like [`Wallet::next_entries`], but it does not wait for the disk. Each event is certain, but a crash
-    /// may make it again, under another number. It is for a reader that keeps books of its own.
-    pub async fn next_entries_made(
-        &self,
-        after: u64,
-        limit: usize,
-    ) -> Result<Vec<Entry>, WalletError> {
-        while self.entries_made() <= after {
-            self.check_running()?;
-            self.0.posted.notified().await;
-        }
-        self.entries(after, self.entries_made(), limit)
     }
 
     /// The number of the last entry, on disk or not.
@@ -287,7 +263,7 @@ impl Wallet {
 
     /// The number of the last entry in [`Wallet::history`].
     pub fn last_sequence(&self) -> u64 {
-        self.0.books.borrow().durable_sequence()
+        self.0.books.borrow().durable_sequence
     }
 
     /// Has `observer` called the moment each entry is made. The event is certain by then, but a crash
@@ -335,9 +311,6 @@ impl Wallet {
         let result = change(&mut self.0.books.borrow_mut());
         let value = self.stop_on_error(result)?;
         let postings = std::mem::take(&mut self.0.books.borrow_mut().unreported);
-        if !postings.is_empty() {
-            self.0.posted.notify_all();
-        }
         if let Some(observer) = &*self.0.observer.borrow() {
             for (sequence, posting) in postings {
                 observer(&posting.entry(sequence, self.0.keys.network));
@@ -355,40 +328,19 @@ impl Wallet {
         })
     }
 
-    fn flush_soon(&self) {
-        if self.0.flush_is_due.replace(true) {
-            return;
-        }
-        // Never in this turn: the messages that it has made go out first.
-        let wait = FLUSH_GAP.saturating_sub(self.since(self.0.flushed_at.get()));
-        self.spawn(async move |wallet| {
-            wallet.client().sleep(wait.max(Duration::from_micros(1))).await;
-            wallet.0.flush_is_due.set(false);
-            wallet.flush()
-        });
-    }
-
-    /// Waits until the changes so far are on disk.
-    pub async fn durable(&self) -> Result<(), WalletError> {
-        if self.0.flush_is_due.get() {
-            self.0.flushed.notified().await;
-        }
-        self.check_running()
-    }
-
-    fn check_running(&self) -> Result<(), WalletError> {
+    pub(crate) fn check_running(&self) -> Result<(), WalletError> {
         self.0.failure.borrow().clone().map_or(Ok(()), Err)
     }
 
-    fn stop_on_error<T>(&self, result: Result<T, StoreError>) -> Result<T, WalletError> {
+    pub(crate) fn stop_on_error<T>(&self, result: Result<T, StoreError>) -> Result<T, WalletError> {
         result.map_err(WalletError::from).inspect_err(|error| self.stop(error.clone()))
     }
 
     pub(crate) fn stop(&self, cause: WalletError) {
         self.0.failure.borrow_mut().get_or_insert(cause);
         self.0.tasks.take().values().for_each(Task::abort);
-        self.0.flushed.notify_all();
-        self.0.posted.notify_all();
+        self.0.flushes.ended.notify_all();
+        self.0.stopped.notify_all();
         self.0.progress.notify_all();
     }
 
@@ -433,7 +385,7 @@ impl Wallet {
 
     /// Waits until the wallet is closed or its store fails, and gives the cause.
     pub async fn stopped(&self) -> WalletError {
-        self.until(|| Ok(false)).await.expect_err("only a stop ends this wait")
+        self.until_told(&Notify::new(), || Ok(false)).await.expect_err("only a stop ends this wait")
     }
 
     pub(crate) fn cause_of_stop(&self) -> WalletError {
@@ -448,6 +400,19 @@ impl Wallet {
         while !is_done()? {
             self.check_running()?;
             self.0.progress.notified().await;
+        }
+        Ok(())
+    }
+
+    /// The same, for one of thousands of waiters: it is asked again only at `news`.
+    pub(crate) async fn until_told(
+        &self,
+        news: &Notify,
+        is_done: impl Fn() -> Result<bool, WalletError>,
+    ) -> Result<(), WalletError> {
+        while !is_done()? {
+            self.check_running()?;
+            select(news.notified(), self.0.stopped.notified()).await;
         }
         Ok(())
     }

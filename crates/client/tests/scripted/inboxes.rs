@@ -59,6 +59,21 @@ fn a_long_inbox_is_fetched_about_once_and_cleared_in_pieces() {
 }
 
 #[test]
+fn an_inbox_whose_size_is_known_is_listed_whole_and_not_page_by_page() {
+    let (mut stage, ..) = warm();
+    holders(&mut stage).into_iter().for_each(|member| give(member, 0..1200));
+    let known = list(&mut stage);
+    let (unknown, took) = stage.timed(async move |client| {
+        client.list_except((&inbox()).into(), |id| known.contains(&id)).await
+    });
+    assert_eq!(unknown, Ok(Vec::new()));
+    assert!(took <= 2 * ROUND_TRIP, "its five pages took {took:?}");
+    // Each part has now outgrown its page.
+    holders(&mut stage).into_iter().for_each(|member| give(member, 1200..4000));
+    assert_eq!(list(&mut stage), ids(0..4000));
+}
+
+#[test]
 fn a_note_that_one_honest_member_of_the_majority_holds_is_listed() {
     let (mut stage, ..) = warm();
     let mut members = holders(&mut stage);

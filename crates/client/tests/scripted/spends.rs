@@ -2,8 +2,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use thistle_client::{Error, Operation, Reading, Written};
 use thistle_crypto::Signature;
 use thistle_money::{BurnProof, Compact, Signed, Spend};
@@ -56,6 +58,36 @@ fn a_write_takes_one_exchange_with_two_members_dead() {
     assert_eq!(took, ROUND_TRIP);
     assert_eq!(stage.heard(|request| matches!(request, Request::Write { .. })), 5);
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
+}
+
+#[test]
+fn a_busy_host_whose_helpers_check_its_signatures_takes_no_forged_one() {
+    static JOBS: AtomicUsize = AtomicUsize::new(0);
+    let (mut stage, ..) = warm();
+    stage.host.set_helpers(|job| {
+        JOBS.fetch_add(1, Ordering::Relaxed);
+        job();
+    });
+    each(&mut stage, 2..7, |member| member.delay = Duration::from_millis(1));
+    each(&mut stage, 0..2, |member| {
+        member.lie(|_, mut replies| {
+            for reply in &mut replies {
+                if let Reply::Acknowledged(it) = reply {
+                    it.signature.0[0] ^= 1;
+                }
+            }
+            replies
+        })
+    });
+    let spends = Vec::from_iter((0..64).map(|coin| stage.spend(coin, 0)));
+    let group = stage.roster.group(position_of(&spends[0].address()));
+    let all =
+        stage.run(async move |client| join_all(spends.iter().map(|it| client.write(it))).await);
+    for written in all {
+        let (network, quorum) = (stage.network.id(), stage.network.quorum());
+        assert_eq!(written.unwrap().certificate.verify(network, quorum, &group), Ok(()));
+    }
+    assert!(JOBS.load(Ordering::Relaxed) > 0, "no helper was used");
 }
 
 #[test]

@@ -4,8 +4,10 @@
 //! file that has not grown needs no write of the file system's own records.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::private;
@@ -29,9 +31,30 @@ pub fn syncs() -> u64 {
 }
 
 pub struct Journal {
-    file: File,
+    file: Arc<File>,
     file_bytes: u64,
     used_bytes: u64,
+}
+
+/// Where one frame goes, and the zeros that follow it.
+pub struct Place {
+    file: Arc<File>,
+    start: u64,
+    padding: Range<u64>,
+}
+
+impl Place {
+    /// Writes the frame, durably.
+    pub fn write(self, frame: &[u8]) -> Result<(), StoreError> {
+        self.file.write_all_at(frame, self.start)?;
+        let end = self.padding.end;
+        // After one long write Linux caches the file in large pieces, and each sync walks a whole one.
+        for start in self.padding.step_by(PAGE.len()) {
+            self.file.write_all_at(&PAGE[..PAGE.len().min((end - start) as usize)], start)?;
+        }
+        SYNCS.fetch_add(1, Ordering::Relaxed);
+        Ok(self.file.sync_data()?)
+    }
 }
 
 /// What a journal held when it was opened.
@@ -55,7 +78,7 @@ impl Journal {
 
     pub fn open(directory: &Path, index: usize) -> Result<Self, StoreError> {
         let file = private::open_file(&path(directory, index))?;
-        Ok(Self { file_bytes: file.metadata()?.len(), file, used_bytes: 0 })
+        Ok(Self { file_bytes: file.metadata()?.len(), file: file.into(), used_bytes: 0 })
     }
 
     pub fn was_never_written(&self) -> bool {
@@ -89,26 +112,28 @@ impl Journal {
         Ok(Recovered { frames: bytes, salt, last, beyond_gap })
     }
 
-    /// Appends a frame, durably.
-    pub fn append(&mut self, frame: &[u8]) -> Result<(), StoreError> {
-        self.file.write_all_at(frame, self.used_bytes)?;
-        self.used_bytes += frame.len() as u64;
+    /// Gives out the place of the next frame.
+    pub fn extend(&mut self, frame_bytes: usize) -> Place {
+        let start = self.used_bytes;
+        self.used_bytes += frame_bytes as u64;
+        let mut padding = 0..0;
         if self.used_bytes > self.file_bytes {
             let padding_bytes = self.used_bytes.clamp(LEAST_PADDING_BYTES, MOST_PADDING_BYTES);
-            let end = self.used_bytes + padding_bytes;
-            // After one long write Linux caches the file in large pieces, and each sync walks a whole one.
-            for start in (self.used_bytes..end).step_by(PAGE.len()) {
-                self.file.write_all_at(&PAGE[..PAGE.len().min((end - start) as usize)], start)?;
-            }
-            self.file_bytes = end;
+            self.file_bytes = self.used_bytes + padding_bytes;
+            padding = self.used_bytes..self.file_bytes;
         }
-        SYNCS.fetch_add(1, Ordering::Relaxed);
-        Ok(self.file.sync_data()?)
+        Place { file: Arc::clone(&self.file), start, padding }
     }
 
     /// Starts again at the beginning, and gives back the space that a huge sync took.
     pub fn reuse(&mut self, most_bytes: u64) -> Result<(), StoreError> {
         self.used_bytes = 0;
+        self.trim(most_bytes)
+    }
+
+    /// Keeps no more than this beyond its frames.
+    pub fn trim(&mut self, spare_bytes: u64) -> Result<(), StoreError> {
+        let most_bytes = self.used_bytes + spare_bytes;
         if self.file_bytes > most_bytes {
             self.file.set_len(most_bytes)?;
             self.file_bytes = most_bytes;

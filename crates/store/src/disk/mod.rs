@@ -26,10 +26,13 @@ mod scan;
 mod strays;
 mod tree;
 mod trickle;
+mod writer;
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
 
 use crate::{Store, StoreError, Table, Visitor};
 use head::Head;
@@ -37,12 +40,18 @@ use journal::Journal;
 use key::Key;
 use recent::Recent;
 use tree::{Checkpoint, Tree};
+use writer::Writer;
 
 /// When a journal is full. Twice this bounds both the records held in memory and the replay at
 /// start; a smaller value makes the tree rewrite its records more often.
 const JOURNAL_BYTES: u64 = 2 << 20;
+/// An owner that syncs in the background must not wait for the tree. So its journal grows up to this size while
+/// the last flush is under way, or is younger than [`RUSH`].
+const RUSHED_JOURNAL_BYTES: u64 = 16 << 20;
+const RUSH: Duration = Duration::from_secs(2);
 /// The block cache. The operating system's cache does the rest, and gives way when memory is short.
 const CACHE_BYTES: u64 = 2 << 20;
+const LARGE_CACHE_BYTES: u64 = 64 << 20;
 /// A small store's cache, and the size and the syncs at which its journal is full.
 const SMALL_CACHE_BYTES: u64 = 256 << 10;
 const SMALL_JOURNAL_BYTES: u64 = 128 << 10;
@@ -57,7 +66,9 @@ pub struct DiskStore {
     journals: [Journal; 2],
     /// Which journal takes the next frame.
     active: usize,
-    /// The number of the last completed sync.
+    turned_at: Instant,
+    writer: Writer,
+    /// The number of the last sync, which the writer may still have.
     synced: u64,
     is_small: bool,
     /// The active journal's writes, and the unsynced ones.
@@ -73,12 +84,18 @@ pub struct DiskStore {
 impl DiskStore {
     /// Opens the store in the directory `path`, making an empty one if there is none.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StoreError> {
-        Self::open_as(path.as_ref(), false)
+        Self::open_as(path.as_ref(), CACHE_BYTES)
     }
 
     /// The same, in less memory, for a store that is seldom read or synced.
     pub fn open_small(path: impl AsRef<Path>) -> Result<Self, StoreError> {
-        Self::open_as(path.as_ref(), true)
+        Self::open_as(path.as_ref(), SMALL_CACHE_BYTES)
+    }
+
+    /// The same, for a store that may be asked for thousands of absent keys a second. Its cache holds the
+    /// filters of tens of millions of records, and takes memory only as it is used.
+    pub fn open_large(path: impl AsRef<Path>) -> Result<Self, StoreError> {
+        Self::open_as(path.as_ref(), LARGE_CACHE_BYTES)
     }
 
     /// Whether the folder `path` holds a store, or what is left of one. An empty mount point does not.
@@ -86,11 +103,11 @@ impl DiskStore {
         Ok(Head::exists(path)? || Journal::exists(path)?)
     }
 
-    fn open_as(path: &Path, is_small: bool) -> Result<Self, StoreError> {
-        Self::open_files(path, is_small).map_err(|error| owner::blame(path, error))
+    fn open_as(path: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
+        Self::open_files(path, cache_bytes).map_err(|error| owner::blame(path, error))
     }
 
-    fn open_files(path: &Path, is_small: bool) -> Result<Self, StoreError> {
+    fn open_files(path: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
         fs::create_dir_all(path)?;
         let lock = Lock::take(path)?;
         owner::keep_root_out(path)?;
@@ -104,14 +121,16 @@ impl DiskStore {
             Head::create(path)?;
         }
         let head = Head::open(path)?;
-        let tree = Tree::open(path, if is_small { SMALL_CACHE_BYTES } else { CACHE_BYTES })?;
+        let tree = Tree::open(path, cache_bytes)?;
         let checkpoint = tree.checkpoint()?;
         let mut store = Self {
             head,
             journals,
             active: usize::from(checkpoint.second_journal),
+            turned_at: Instant::now(),
+            writer: Writer::default(),
             synced: checkpoint.synced,
-            is_small,
+            is_small: cache_bytes == SMALL_CACHE_BYTES,
             recent: Recent::default(),
             flushing: Arc::default(),
             tree,
@@ -146,6 +165,8 @@ impl DiskStore {
                 newer.last
             )));
         }
+        // Each start searches all that a rush has left.
+        self.journals.iter_mut().try_for_each(|journal| journal.trim(2 * JOURNAL_BYTES))?;
         older.replay(&mut self.recent)?;
         self.synced = older.last;
         if newer.last > older.last {
@@ -166,22 +187,52 @@ impl DiskStore {
         self.tree.start_flush(self.flushing.clone(), &checkpoint)
     }
 
-    fn commit(&mut self) -> Result<(), StoreError> {
-        if self.tree.has_flushed()? && !self.flushing.is_empty() {
+    fn commit(&mut self, is_in_background: bool) -> Result<(), StoreError> {
+        self.finish_commit()?;
+        if !self.is_dirty() {
+            return Ok(());
+        }
+        let has_flushed = self.tree.has_flushed()?;
+        if has_flushed && !self.flushing.is_empty() {
             self.flushing = Arc::default();
         }
-        self.journals[self.active].append(self.recent.seal(self.head.salt(), self.synced + 1))?;
         self.synced += 1;
-        self.head.record(self.synced)?;
+        let frame = self.recent.seal(self.head.salt(), self.synced);
+        let place = self.journals[self.active].extend(frame.len());
+        if is_in_background {
+            self.writer.start(place, frame);
+        } else {
+            place.write(frame)?;
+            self.head.record(self.synced)?;
+        }
         let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
-        if self.journals[self.active].used_bytes() >= full
+        let is_rushed = is_in_background && (!has_flushed || self.turned_at.elapsed() < RUSH);
+        let used_bytes = self.journals[self.active].used_bytes();
+        if used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
             || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
         {
-            // This waits for the flush before, so the other journal is free to be overwritten.
+            // This waits for the flush before, so the other journal is free to be overwritten. The tree may
+            // get the last frame before this journal does, which is as good.
             self.checkpoint()?;
-            self.journals[self.active].reuse(2 * full)?;
+            let kept_bytes = if is_in_background { used_bytes } else { full };
+            self.journals[self.active].reuse(2 * kept_bytes.min(RUSHED_JOURNAL_BYTES))?;
+            self.turned_at = Instant::now();
         }
         Ok(())
+    }
+
+    fn finish_commit(&mut self) -> Result<(), StoreError> {
+        self.writer.finish().map_or(Ok(()), |it| it.and_then(|()| self.head.record(self.synced)))
+    }
+
+    fn unless_failed(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        if self.failure.is_none() {
+            self.failure = step(self).err();
+        }
+        self.check()
     }
 
     fn check(&self) -> Result<(), StoreError> {
@@ -218,10 +269,15 @@ impl Store for DiskStore {
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {
-        if self.failure.is_none() && self.is_dirty() {
-            self.failure = self.commit().err();
-        }
-        self.check()
+        self.unless_failed(|store| store.commit(false))
+    }
+
+    fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.unless_failed(|store| store.commit(true))
+    }
+
+    fn poll_sync(&mut self, waker: &Waker) -> Poll<Result<(), StoreError>> {
+        self.writer.poll(waker).map(|()| self.unless_failed(Self::finish_commit))
     }
 }
 

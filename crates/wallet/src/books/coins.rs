@@ -1,12 +1,21 @@
 //! The coins: each moves from unspent through spending to spent, and never back.
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::PublicKey;
 use thistle_money::{Coin, Input, OneTimeKey};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use super::{Books, COINS, LARGEST, SMALLEST, UNCHECKED};
+
+/// [`SMALLEST`] in memory. A busy payer has few coins, but a scan of the store passes over all that it has lately spent.
+pub(super) type Ranks = OnceCell<BTreeSet<(u64, OneTimeKey)>>;
+/// It is read once the coins are this few, and kept until they are that many.
+const RANKED_FROM: u64 = 1024;
+const RANKED_UNTIL: u64 = 65_536;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum State {
@@ -75,6 +84,11 @@ impl Books {
         for end in [End::Smallest, End::Largest] {
             self.store.save(end.table(), &end.key(input), &(input.amount.0, input.key));
         }
+        if self.totals.unspent_coins >= RANKED_UNTIL {
+            self.ranks.take();
+        } else if let Some(ranks) = self.ranks.get_mut() {
+            ranks.insert((input.amount.0, input.key));
+        }
         self.frost.take_in(coin);
         if may_be_old && self.may_have_old_slot(&input.key)? {
             self.doubt(&input.key)?;
@@ -118,9 +132,9 @@ impl Books {
                 for end in [End::Smallest, End::Largest] {
                     self.store.delete(end.table(), &end.key(&coin.input));
                 }
-
                 self.frost.coins.remove(key);
                 let units = coin.input.amount.0;
+                self.ranks.get_mut().map(|ranks| ranks.remove(&(units, *key)));
                 self.totals.unspent_units = self.totals.unspent_units.wrapping_sub(units);
                 self.totals.unspent_coins -= 1;
                 Some(coin)
@@ -165,26 +179,48 @@ impl Books {
         limit: usize,
         wanted: impl Fn(&OneTimeKey) -> bool,
     ) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
-        let from = match end {
-            End::Smallest => least.to_be_bytes(),
-            End::Largest => [0; 8],
-        };
         let mut found = Vec::new();
-        let mut visit = |value: &[u8]| {
-            let (units, key) = decode::<(u64, OneTimeKey)>(end.table(), value)?;
+        self.visit_coins(end, least, |units, key| {
             let is_doubted =
                 || Ok::<_, StoreError>(self.doubted_coins > 0 && self.is_doubted(&key)?);
             if units >= least && !self.is_frozen(&key) && wanted(&key) && !is_doubted()? {
                 found.push((units, key));
             }
             Ok(units >= least && found.len() < limit)
+        })?;
+        Ok(found)
+    }
+
+    /// Goes on for as long as `visit` says, and may leave out the coins below `least`.
+    fn visit_coins(
+        &self,
+        end: End,
+        least: u64,
+        mut visit: impl FnMut(u64, OneTimeKey) -> Result<bool, StoreError>,
+    ) -> Result<(), StoreError> {
+        if self.ranks.get().is_none() && self.totals.unspent_coins <= RANKED_FROM {
+            let all = self.all_coins()?;
+            self.ranks.get_or_init(|| all.into_iter().collect());
+        }
+        if let Some(ranks) = self.ranks.get() {
+            let mut coins = ranks.range((least, OneTimeKey(PublicKey([0; 32])))..);
+            while let Some((units, key)) = match end {
+                End::Smallest => coins.next(),
+                End::Largest => coins.next_back(),
+            } && visit(*units, *key)?
+            {}
+            return Ok(());
+        }
+        let from = match end {
+            End::Smallest => least.to_be_bytes(),
+            End::Largest => [0; 8],
         };
-        let mut goes_on: Result<bool, StoreError> = Ok(true);
+        let mut goes_on = Ok(true);
         self.store.scan(end.table(), &from, &mut |_, value| {
-            goes_on = visit(value);
+            goes_on = decode(end.table(), value).and_then(|(units, key)| visit(units, key));
             if goes_on == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        goes_on.map(|_| found)
+        goes_on.map(drop)
     }
 
     pub fn is_frozen(&self, key: &OneTimeKey) -> bool {

@@ -9,9 +9,12 @@ mod pending;
 mod postings;
 mod stops;
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::task::{Poll, Waker};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_client::sync::Notify;
 use thistle_crypto::{Hash, hash};
 use thistle_log::Cursor;
 use thistle_store::{Store, StoreError, StoreExt, Table};
@@ -95,6 +98,11 @@ pub(crate) struct Books {
     pub store: Box<dyn Store>,
     pub totals: Totals,
     saved_totals: Totals,
+    /// The last entry that a crash cannot take back.
+    pub durable_sequence: u64,
+    ranks: coins::Ranks,
+    /// Who waits for the log to give each name a value.
+    pub awaited_names: BTreeMap<String, Notify>,
     /// Postings that the observer has not seen.
     pub unreported: Vec<(u64, Posting)>,
     /// The store was empty when this run began.
@@ -137,6 +145,9 @@ impl Books {
             import: Import::load(&*store, keys.is_new_seed)?,
             store,
             saved_totals: totals.clone(),
+            durable_sequence: totals.last_sequence,
+            ranks: coins::Ranks::default(),
+            awaited_names: BTreeMap::new(),
             totals,
             unreported: Vec::new(),
             is_new: format.is_none(),
@@ -156,17 +167,27 @@ impl Books {
         Ok(books)
     }
 
-    pub fn sync(&mut self) -> Result<(), StoreError> {
+    fn save_totals(&mut self) {
         if self.totals != self.saved_totals {
             self.store.save(HEAD, b"totals", &self.totals);
             self.saved_totals = self.totals.clone();
         }
-        self.store.sync()
     }
 
-    /// The last entry that a crash cannot take back.
-    pub fn durable_sequence(&self) -> u64 {
-        self.saved_totals.last_sequence
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.save_totals();
+        self.store.sync().map(|()| self.durable_sequence = self.saved_totals.last_sequence)
+    }
+
+    pub fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.save_totals();
+        self.store.start_sync()
+    }
+
+    pub fn poll_sync(&mut self, waker: &Waker) -> Poll<Result<(), StoreError>> {
+        self.store
+            .poll_sync(waker)
+            .map_ok(|()| self.durable_sequence = self.saved_totals.last_sequence)
     }
 
     /// Up to `limit` records whose keys are `from` or greater.

@@ -101,11 +101,9 @@ impl Inquiry<'_> {
         if self.claim.is_burnt {
             client = client.with_patience(BURNT_PATIENCE);
         }
-        let ask = async {
-            match self.may_write {
-                true => client.settle(lock, None, linger).await,
-                false => client.peek_at_settle(lock, linger).await,
-            }
+        let ask = async || match self.may_write {
+            true => client.settle(lock, None, linger).await,
+            false => client.peek_at_settle(lock, linger).await,
         };
         match self.wallet.unless_stalled(|| lock.address(), self.wallet.certify(lock, ask)).await {
             Some(Ok(_)) => Settles::Saved,

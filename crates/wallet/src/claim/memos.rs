@@ -1,6 +1,6 @@
 //! The memos of claims, so that a question about one memo waits for no note with another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received};
@@ -16,6 +16,16 @@ impl Memos {
 
     pub fn forget(&mut self, id: &Hash) {
         self.0.remove(id);
+    }
+
+    pub fn knows(&self, id: &Hash) -> bool {
+        self.0.contains_key(id)
+    }
+
+    /// `None` unless it knows them all.
+    pub fn of_all(&self, ids: &[Hash]) -> Option<BTreeSet<String>> {
+        let memos: Option<Vec<_>> = ids.iter().map(|id| self.0.get(id)).collect();
+        Some(memos?.into_iter().flatten().cloned().collect())
     }
 
     /// False only if a memo is asked for, and the claim is known not to have it.

@@ -14,6 +14,7 @@ mod state;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
@@ -22,7 +23,7 @@ use thistle_client::NoteId;
 use thistle_client::sync::{Notify, Permit, Semaphore};
 use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received, Receiver};
-use thistle_protocol::Time;
+use thistle_protocol::{Recent, Time};
 
 pub use handover::treasury_delivery;
 use memos::Memos;
@@ -50,7 +51,7 @@ const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
 /// The longest pause for a claim that got no answer, so that the end of an outage is soon noticed.
 const MAX_UNANSWERED_GAP: Duration = Duration::from_secs(5);
 /// Notes stay in their inboxes until they are logged. Between this many and twice as many are remembered.
-const RECENT_NOTES: usize = 8192;
+const RECENT_NOTES: usize = 32_768;
 
 type Filter = Box<dyn Fn(&str) -> bool>;
 
@@ -79,11 +80,12 @@ pub(crate) struct Claims {
     answered: RefCell<BTreeMap<Hash, Finding>>,
     /// Of the open claims whose notes this run has opened.
     memos: RefCell<Memos>,
+    opened: Notify,
     checks: Checks,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
-    /// The latest notes that have had an attempt, and those before them.
-    recent: RefCell<[BTreeSet<(u32, NoteId)>; 2]>,
+    /// The latest notes that have had an attempt.
+    recent: RefCell<Recent<(u32, NoteId), ()>>,
     /// Searches that are reading the log beside their listed notes' attempts.
     pub log_readings: Cell<usize>,
     filter: RefCell<Option<Filter>>,
@@ -100,9 +102,10 @@ impl Claims {
             unanswered: RefCell::default(),
             answered: RefCell::default(),
             memos: RefCell::default(),
+            opened: Notify::new(),
             checks: Checks::default(),
             alarms: RefCell::default(),
-            recent: RefCell::default(),
+            recent: Recent::new(RECENT_NOTES).into(),
             log_readings: Cell::new(0),
             filter: RefCell::default(),
             held: RefCell::default(),
@@ -137,15 +140,11 @@ impl Claims {
 
     /// Whether the note's claim is sure to be active, parked or over.
     pub fn has_met(&self, address_number: u32, note: NoteId) -> bool {
-        self.recent.borrow().iter().any(|notes| notes.contains(&(address_number, note)))
+        self.recent.borrow().get(&(address_number, note)).is_some()
     }
 
     fn meet(&self, claim: &Claim) {
-        let [newer, older] = &mut *self.recent.borrow_mut();
-        if newer.len() == RECENT_NOTES {
-            *older = std::mem::take(newer);
-        }
-        newer.insert((claim.address_number, NoteId::of(&claim.note)));
+        self.recent.borrow_mut().insert((claim.address_number, NoteId::of(&claim.note)), ());
     }
 
     /// Whether every claim with this memo, or with any, has had an answer. One that is paid and waits for the
@@ -175,7 +174,7 @@ impl Collector<'_> {
     /// Gives a note from an inbox one attempt. The caller holds a permit.
     pub async fn take(
         self,
-        receiver: &Receiver,
+        receiver: &Arc<Receiver>,
         claim: Claim,
         cue: Cue,
     ) -> Result<(), WalletError> {
@@ -215,13 +214,27 @@ impl Collector<'_> {
         Ok(ids.into_iter().filter(|id| answered.get(id) != Some(&Finding::Unreadable)).collect())
     }
 
+    /// The memos of the claims that were open at this call and still are, or `None` if some may have any.
+    pub async fn open_memos(self) -> Result<Option<BTreeSet<String>>, WalletError> {
+        let (claims, mut ids) = (self.claims(), self.open_claims()?);
+        for id in &ids {
+            let is_opened =
+                || Ok(claims.memos.borrow().knows(id) || !claims.active.borrow().contains_key(id));
+            self.0.until_told(&claims.opened, is_opened).await?;
+        }
+        let open = self.open_claims()?;
+        ids.retain(|id| open.binary_search(id).is_ok());
+        Ok(claims.memos.borrow().of_all(&ids))
+    }
+
     /// What a sync would make of the `listed` notes and the parked ones.
     pub async fn glance(self, listed: Vec<Claim>) -> Result<Outlook, WalletError> {
         let parked = self.0.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
         let claims = listed.into_iter().chain(parked.into_iter().map(|(_, claim)| claim));
         let claims = BTreeMap::from_iter(claims.map(|claim| (claim.id(), claim)));
-        let glance =
-            async |claim: Claim| attempt::glance(self.0, &claim, self.open(&claim, None)).await;
+        let glance = async |claim: Claim| {
+            attempt::glance(self.0, &claim, self.opening(&claim, None)()).await
+        };
         let mut outlooks =
             stream::iter(claims.into_values()).map(glance).buffer_unordered(MAX_GLANCES);
         while let Some(outlook) = outlooks.try_next().await? {
@@ -246,7 +259,7 @@ impl Collector<'_> {
     pub fn abandon(self, id: &Hash) -> Result<(), WalletError> {
         let claims = self.claims();
         if let Some(claim) = self.0.write(|books| books.drop_claim(id))?
-            && let Ok(received) = self.open(&claim, None)
+            && let Ok(received) = self.opening(&claim, None)()
         {
             let (output, payer) = (received.coin.input.output(), received.parents.map(|it| it.0));
             self.0.write(|books| books.set_unsettled(&output, payer, false))?;
@@ -273,12 +286,15 @@ impl Collector<'_> {
         if claims.unanswered.borrow().contains_key(id) { &claims.attempts } else { &claims.retries }
     }
 
-    fn open(self, claim: &Claim, receiver: Option<&Receiver>) -> Result<Received, NoteError> {
-        let genesis = *self.0.client().network().genesis();
-        match receiver {
-            Some(receiver) => receiver.open(&claim.note, &genesis),
-            None => self.0.0.keys.view.receiver(claim.address_number).open(&claim.note, &genesis),
-        }
+    fn opening(
+        self,
+        claim: &Claim,
+        receiver: Option<&Arc<Receiver>>,
+    ) -> impl FnOnce() -> Result<Received, NoteError> + use<> {
+        let (genesis, note) = (*self.0.client().network().genesis(), claim.note.clone());
+        let derive = || Arc::new(self.0.0.keys.view.receiver(claim.address_number));
+        let receiver = receiver.map_or_else(derive, Arc::clone);
+        move || receiver.open(&note, &genesis)
     }
 
     async fn until_idle(self, id: &Hash) {
@@ -291,7 +307,7 @@ impl Collector<'_> {
     async fn step(
         self,
         id: Hash,
-        listed: Option<(&Receiver, Claim)>,
+        listed: Option<(&Arc<Receiver>, Claim)>,
         cue: Cue,
     ) -> Result<(), WalletError> {
         let active = &self.claims().active;
@@ -300,6 +316,7 @@ impl Collector<'_> {
         active.borrow_mut().insert(id, Notify::new());
         let result = self.step_alone(id, listed, cue).await;
         active.borrow_mut().remove(&id).inspect(Notify::notify_all);
+        self.claims().opened.notify_all();
         self.0.0.progress.notify_all();
         result
     }
@@ -307,14 +324,14 @@ impl Collector<'_> {
     async fn step_alone(
         self,
         id: Hash,
-        listed: Option<(&Receiver, Claim)>,
+        listed: Option<(&Arc<Receiver>, Claim)>,
         cue: Cue,
     ) -> Result<(), WalletError> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
         let parked = wallet.read(|books| books.parked(&id))?;
         let Some(claim) = parked.or(listed) else { return Ok(()) };
-        let opened = self.open(&claim, receiver);
+        let opened = wallet.client().compute(self.opening(&claim, receiver)).await;
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
             && holds(&received.memo)
         {
@@ -322,6 +339,7 @@ impl Collector<'_> {
             return Ok(());
         }
         claims.memos.borrow_mut().learn(id, &opened);
+        claims.opened.notify_all();
         let finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
         let age =

@@ -70,7 +70,7 @@ impl Wallet {
     /// What was paid to `key`, if that is one of those payments.
     pub(super) fn unlogged_output(&self, key: &OneTimeKey) -> Result<Option<Coin>, WalletError> {
         let Some(kept) = self.read(|books| books.kept(key))? else { return Ok(None) };
-        let opened = Collector(self).open(&Claim::new(kept.address_number, *kept.note), None);
+        let opened = Collector(self).opening(&Claim::new(kept.address_number, *kept.note), None)();
         Ok(Some(opened.map_err(damaged)?.coin))
     }
 

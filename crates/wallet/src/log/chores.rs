@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::future::{join, join_all};
+use futures_util::future::join;
 use thistle_client::NoteId;
 use thistle_log::Log;
 use thistle_money::{TxId, ViewKeys};
@@ -214,7 +214,7 @@ impl Wallet {
                 wallet.finish_transfers();
             }
             // A note that stays is listed again one day, and comes back here.
-            join_all(notes.iter().map(|(number, notes)| wallet.clear_notes(*number, notes))).await;
+            wallet.clear_soon(notes).await;
             wallet.0.chores.batches.update(|count| count - 1);
             wallet.0.progress.notify_all();
             Ok(())

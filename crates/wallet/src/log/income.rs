@@ -4,9 +4,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Input, NoteVersion, Origin, Received, Trail, ViewKeys};
+use thistle_money::{Coin, Input, NoteVersion, Origin, Received, ViewKeys};
 
-use super::TightArrival;
+use super::{TightArrival, TightCoin};
 use crate::history::{Cause, Posting};
 use crate::keyring::Keyring;
 use crate::plan::bare_coin;
@@ -41,8 +41,8 @@ pub(crate) enum Income {
     /// By a note of version 1, which binds no memo. Its collection follows from the output.
     Loose(Arrival),
     Genesis(Arrival, Box<Coin>),
-    /// By a note of version 3, whose key is the coin. Its origin has no trail.
-    Direct(TightArrival, Box<Origin>),
+    /// By a note of version 3, whose key is the coin.
+    Direct(TightCoin),
 }
 
 impl Income {
@@ -54,23 +54,20 @@ impl Income {
             (Some(_), NoteVersion::Two) => TightArrival::new(&arrival, tweak, view)
                 .map_or(Self::Steered(arrival, tweak), Self::Tight),
             (Some(_), NoteVersion::Three) => {
-                let tight = TightArrival::new(&arrival, tweak, view).expect("its note has opened");
-                Self::Direct(
-                    tight,
-                    Box::new(Origin { trail: Trail::default(), ..received.coin.origin.clone() }),
-                )
+                Self::Direct(TightCoin::new(&received.coin, arrival.memo, arrival.unix_ms))
             }
         }
     }
 
     /// Whether it is of this release, and for no invoice.
     pub fn is_plain(&self) -> bool {
-        matches!(self, Self::Direct(tight, _) if !tight.memo.0.starts_with(INVOICE_PREFIX))
+        matches!(self, Self::Direct(tight) if !tight.memo.0.starts_with(INVOICE_PREFIX))
     }
 
     pub fn arrival(&self, view: &ViewKeys) -> Arrival {
         match self {
-            Self::Tight(tight) | Self::Direct(tight, _) => tight.arrival(view),
+            Self::Tight(tight) => tight.arrival(view),
+            Self::Direct(coin) => coin.arrival(),
             Self::Steered(it, _) | Self::Loose(it) | Self::Genesis(it, _) => it.clone(),
         }
     }
@@ -80,7 +77,7 @@ impl Income {
         let address_number = arrival.address_number;
         let (tweak, version) = match self {
             Self::Genesis(_, coin) => return Ok(Coin::clone(coin)),
-            Self::Direct(TightArrival { tweak, .. }, origin) => {
+            Self::Direct(TightCoin { tweak, origin, .. }) => {
                 let (input, origin) = (arrival.output, Origin::clone(origin));
                 return Ok(Coin { input, origin, tweak: *tweak, address_number });
             }

@@ -28,7 +28,7 @@ pub(crate) use chores::{Chore, Chores};
 pub(crate) use income::{Arrival, Income};
 pub(crate) use reading::Interest;
 pub(crate) use record::{Intent, Record};
-pub(crate) use tight::{TightArrival, TightPlan};
+pub(crate) use tight::{TightArrival, TightCoin, TightPlan};
 
 use crate::{Wallet, WalletError};
 
@@ -100,7 +100,7 @@ impl Wallet {
 
     pub(crate) async fn await_import(&self) -> Result<(), WalletError> {
         while !self.is_imported()? {
-            self.persist(async |_| self.import_old().await).await?;
+            self.persist(async |_| Box::pin(self.import_old()).await).await?;
         }
         Ok(())
     }

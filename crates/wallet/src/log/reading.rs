@@ -121,7 +121,7 @@ impl Wallet {
                 break;
             }
         }
-        self.import_old().await?;
+        Box::pin(self.import_old()).await?;
         Ok((doubts, is_ahead))
     }
 

@@ -7,7 +7,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
-use thistle_money::{Amount, Input, OneTimeKey, Source, Steering, ViewKeys};
+use thistle_money::{Amount, Coin, Input, OneTimeKey, Origin, Source, Steering, Trail, ViewKeys};
 use thistle_store::short::{List, Number, Text};
 
 use super::Arrival;
@@ -73,7 +73,7 @@ impl TightPlan {
     }
 }
 
-/// An [`Arrival`] by a note of version 2 or 3. The key that was paid follows from the tweak.
+/// An [`Arrival`] by a note of version 2. The key that was paid follows from the tweak.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TightArrival {
     unix_ms: Number<u64>,
@@ -83,7 +83,7 @@ pub(crate) struct TightArrival {
     index: u16,
     amount: Amount,
     address_number: u32,
-    pub memo: Text,
+    memo: Text,
 }
 
 impl TightArrival {
@@ -101,6 +101,39 @@ impl TightArrival {
             *self;
         let key = view.receiver(address_number).key(&tweak);
         let output = Input { key, source: Source::Lead(payer), index: index.into(), amount };
+        Arrival { unix_ms, output, address_number, memo: self.memo.0.clone() }
+    }
+}
+
+/// An [`Arrival`] by a note of version 3, and its coin. It has the key, which would cost each reader a curve
+/// multiplication, and leaves the payer to the origin.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TightCoin {
+    unix_ms: Number<u64>,
+    pub tweak: Hash,
+    key: OneTimeKey,
+    index: u16,
+    amount: Amount,
+    address_number: u32,
+    pub memo: Text,
+    /// It has no trail.
+    pub origin: Box<Origin>,
+}
+
+impl TightCoin {
+    /// The coin's origin must have been checked, and be no genesis.
+    pub fn new(coin: &Coin, memo: String, unix_ms: u64) -> Self {
+        let Coin { input: Input { key, index, amount, .. }, tweak, address_number, .. } = *coin;
+        let index = index.try_into().expect("a transaction has few outputs");
+        let origin = Box::new(Origin { trail: Trail::default(), ..coin.origin.clone() });
+        let (unix_ms, memo) = (Number(unix_ms), Text(memo));
+        Self { unix_ms, tweak, key, index, amount, address_number, memo, origin }
+    }
+
+    pub fn arrival(&self) -> Arrival {
+        let Self { unix_ms: Number(unix_ms), key, index, amount, address_number, .. } = *self;
+        let source = self.origin.source().unwrap_or(Source::Genesis);
+        let output = Input { key, source, index: index.into(), amount };
         Arrival { unix_ms, output, address_number, memo: self.memo.0.clone() }
     }
 }

@@ -78,7 +78,8 @@ fn slots_keep_their_keys_and_encodings() {
         order: Some((plan.orders[0].digest(), vec![1, 0])),
     };
     let intent = Intent { plan: plan.clone(), coins: vec![coin()], generations: vec![12, 13] };
-    let (_, inbox, note, _) = built.notes(NETWORK)[0];
+    let (_, to, note, _) = built.notes()[0];
+    let inbox = thistle_client::Inbox::of(&to.address(NETWORK));
     let note = Box::new(note.clone());
     let page = vec![
         Item::Settled(arrival()),
@@ -105,7 +106,8 @@ fn the_items_of_later_pages_keep_their_encodings() {
     assert_eq!(pin(&[sent, Item::Steered(arrival(), Hash([15; 32]))]), "5ad40fbe52fd3fb3");
 
     let built = built(Steering::Version1);
-    let (_, inbox, note, _) = built.notes(NETWORK)[0];
+    let (_, to, note, _) = built.notes()[0];
+    let inbox = thistle_client::Inbox::of(&to.address(NETWORK));
     let letter = Item::Undelivered(Letter { inbox, note: Box::new(note.clone()) });
     assert_eq!(pin(&(letter, inbox.address())), "0c99f18bcb7f6f45");
 

@@ -110,7 +110,7 @@ impl Wallet {
         if !self.needs_a_look(id)? {
             return Ok(());
         }
-        self.look_at_old_id(id).await.map_err(Unknown::error)
+        Box::pin(self.look_at_old_id(id)).await.map_err(Unknown::error)
     }
 
     async fn look_at_old_id(&self, id: &str) -> Result<(), Unknown> {

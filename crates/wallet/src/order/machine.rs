@@ -145,13 +145,14 @@ impl Machine {
         // An order that is cancelled can only end, so it need not wait for the others.
         self.wallet.until(|| Ok(self.wallet.is_awake() || self.handle.is_doomed())).await?;
         self.wallet.look_up_inboxes(&self.placed.order);
+        // The rare stages are boxed, or each of thousands of orders would carry room for them.
         let mut stage = Stage::Opening;
         let ending = loop {
             stage = match stage {
                 Stage::Opening => self.open().await?,
                 Stage::Paying => self.pay().await?,
-                Stage::Refusing(refusal) => self.refuse(refusal).await?,
-                Stage::Finishing(transaction) => self.finish(transaction).await?,
+                Stage::Refusing(refusal) => Box::pin(self.refuse(refusal)).await?,
+                Stage::Finishing(transaction) => Box::pin(self.finish(transaction)).await?,
                 Stage::Ended(ending) => break ending,
             };
         };
@@ -232,7 +233,7 @@ impl Machine {
             // Another copy may have been paid, or have made change, since this one last looked.
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. }) if !self.has_looked => {
                 self.has_looked = true;
-                self.look_afresh().await?
+                Box::pin(self.look_afresh()).await?
             }
             Err(Refusal::Stalled) if wallet.0.config.wait_for_funds => {
                 self.backoff.wait().await;
@@ -241,7 +242,7 @@ impl Machine {
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })
                 if !wallet.0.freshness.has_searched() =>
             {
-                self.look_for_funds().await?
+                Box::pin(self.look_for_funds()).await?
             }
             Err(refusal) => Stage::Refusing(self.handle.doom(refusal)),
         })

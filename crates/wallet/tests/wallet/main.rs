@@ -35,6 +35,7 @@ mod reposts;
 mod restoring;
 mod round_trips;
 mod settling;
+mod slow_disks;
 mod soaking;
 mod stale_payers;
 mod stalls;
