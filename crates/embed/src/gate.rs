@@ -12,13 +12,23 @@ use crate::{Error, Handle};
 /// It is dropped on the wallet's thread, once the call that got it can order nothing more.
 pub type Pass = Box<dyn Any>;
 
+/// A payment that a call may order.
+pub struct Due {
+    /// It pays once.
+    pub id: String,
+    /// The sum for all its recipients.
+    pub amount: Amount,
+    /// It is a payout's batch, and is ordered only once the log has its booking.
+    pub needs_booking: bool,
+}
+
 /// Decides which payments a [handle](Handle::behind) may order.
 pub trait Gate: Send + Sync {
     /// Agrees to each of these ids paying up to its amount, or to none. It runs on the wallet's thread.
     fn admit<'a>(
         &'a self,
         wallet: &'a Wallet,
-        dues: Vec<(String, Amount)>,
+        dues: Vec<Due>,
     ) -> LocalBoxFuture<'a, Result<Pass, Error>>;
 }
 
@@ -35,11 +45,7 @@ impl Handle {
 pub(crate) struct Open;
 
 impl Gate for Open {
-    fn admit<'a>(
-        &'a self,
-        _: &'a Wallet,
-        _: Vec<(String, Amount)>,
-    ) -> LocalBoxFuture<'a, Result<Pass, Error>> {
+    fn admit<'a>(&'a self, _: &'a Wallet, _: Vec<Due>) -> LocalBoxFuture<'a, Result<Pass, Error>> {
         Box::pin(async { Ok(Box::new(()) as Pass) })
     }
 }

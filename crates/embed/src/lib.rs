@@ -82,7 +82,7 @@ pub mod local {
     pub use crate::clock::unix_ms;
     #[cfg(unix)]
     pub use crate::directory::Directory;
-    pub use crate::gate::{Gate, Pass};
+    pub use crate::gate::{Due, Gate, Pass};
     pub use crate::handle::Desk;
     pub use crate::payouts::for_programs;
     pub use crate::secret::{Secret, new_seed, seed_words};

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use thistle_money::{Amount, NetworkId};
 use thistle_sheets::Line;
+use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
     Cancelled, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee, Payment,
     PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
 };
 
 use crate::clock::unix_ms;
+use crate::gate::Due;
 use crate::{Error, Handle, Reply};
 
 /// The longest that [`Handle::await_archive`] waits.
@@ -140,7 +142,10 @@ impl Handle {
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
-            check_id(&id)?;
+            // A payout's name may be longer than a payment's id.
+            if !(1..=MAX_NAME_BYTES).contains(&id.len()) {
+                return Err(SendError::Invalid(InvalidPayment::Id).into());
+            }
             let Some(found) = client.timeout(patience, wallet.cancel_by_name(&id)).await else {
                 return Err(unfinished(&wallet, &id).await?);
             };
@@ -176,7 +181,8 @@ impl Handle {
             check_id(id)?;
             let total = Amount::checked_sum(payment.recipients.iter().map(|it| it.amount));
             let total = total.ok_or(SendError::Invalid(InvalidPayment::Overflow))?;
-            let _pass = gate.admit(&wallet, vec![(id.to_owned(), total)]).await?;
+            let due = Due { id: id.to_owned(), amount: total, needs_booking: false };
+            let _pass = gate.admit(&wallet, vec![due]).await?;
             let pay = async {
                 // An order that was placed in time stands, and a repeat of it must learn its outcome.
                 if has_expired

@@ -11,7 +11,7 @@ use thistle_wallet::{SendError, StopsHeard, Wallet, WalletError};
 
 use crate::calls::sync;
 use crate::clock::unix_ms;
-use crate::gate::Gate;
+use crate::gate::{Due, Gate};
 use crate::{Error, Handle, Reply};
 
 /// How long a look at the network may take, before a run falls back on a sync.
@@ -159,7 +159,11 @@ impl Run {
     ) -> Result<Report, Error> {
         let (wallet, rows, mut passes) = (&self.wallet, payout.sheet().payments(), Vec::new());
         let mut run = payout.start(wallet, &rows)?;
-        let admit = async |dues| gate.admit(wallet, dues).await.map(|pass| passes.push(pass));
+        let admit = async |batches: Vec<_>| {
+            let dues =
+                batches.into_iter().map(|(id, amount)| Due { id, amount, needs_booking: true });
+            gate.admit(wallet, dues.collect()).await.map(|pass| passes.push(pass))
+        };
         let booked = async {
             self.in_time(run.vet()).await??;
             self.catch_up().await?;

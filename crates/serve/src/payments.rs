@@ -75,8 +75,9 @@ pub(crate) async fn find(
 pub(crate) async fn cancel(
     Payer(wallet): Payer,
     State(shop): State<Shop>,
-    Id(name): Id,
+    mut request: Parts,
 ) -> Result<Json<Value>, Failure> {
+    let name = Name::of(Subject::Payment, &mut request).await?;
     name.ensure_meant(&shop).await?;
     payments::cancel(&wallet, name.text).await.map(Json)
 }

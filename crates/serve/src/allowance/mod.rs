@@ -8,6 +8,7 @@ mod tally;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::LocalBoxFuture;
 use thistle_client::Client;
 use thistle_embed::Error;
-use thistle_embed::local::{Gate, Pass, unix_ms};
+use thistle_embed::local::{Due, Gate, Pass, unix_ms};
 use thistle_money::Amount;
 use thistle_wallet::{OrderState, Wallet, WalletError};
 use tokio::sync::oneshot;
@@ -54,7 +55,12 @@ impl Allowances {
             let mut tally = Tally::default();
             found.extract_if(.., |it| it.0 == limit.name).for_each(|(_, it)| tally.load(it));
             let (limit, tally) = (limit.clone(), tally.into());
-            Allowance(Arc::new(Account { limit, tally, scribe: thread.scribe() }))
+            Allowance(Arc::new(Account {
+                limit,
+                tally,
+                scribe: thread.scribe(),
+                has_read_log: false.into(),
+            }))
         };
         Ok(Self { all: limits.iter().map(load).collect(), folder, thread: Some(thread) })
     }
@@ -63,9 +69,18 @@ impl Allowances {
     pub async fn run(&self, wallet: &Wallet, client: &Client) {
         let Some(thread) = &self.thread else { return std::future::pending().await };
         let settle = async || -> Infallible {
+            let mut has_read_log = false;
             loop {
-                // The desk hears of a wallet that has stopped.
-                self.all.iter().for_each(|allowance| _ = allowance.left(wallet));
+                has_read_log = has_read_log
+                    || matches!(
+                        wallet.read_archive().await,
+                        Ok(()) | Err(WalletError::UnreadPages)
+                    );
+                for allowance in self.all.iter() {
+                    allowance.0.has_read_log.store(has_read_log, Ordering::Relaxed);
+                    // The desk hears of a wallet that has stopped.
+                    let _ = allowance.left(wallet);
+                }
                 client.sleep(SETTLING_GAP).await;
             }
         };
@@ -96,6 +111,8 @@ struct Account {
     limit: DailyLimit,
     tally: Mutex<Tally>,
     scribe: Scribe,
+    /// Until this run has read the log, its store may be an old one that lacks a booking.
+    has_read_log: AtomicBool,
 }
 
 impl Allowance {
@@ -120,7 +137,9 @@ impl Allowance {
 
     fn settle(&self, wallet: &Wallet, ids: &[String]) -> Result<(), WalletError> {
         let (mut tally, now) = (self.tally(), now());
-        ids.iter().try_for_each(|id| tally.settle(id, now, || fate_of(wallet, id)))?;
+        let has_read_log = self.0.has_read_log.load(Ordering::Relaxed);
+        ids.iter()
+            .try_for_each(|id| tally.settle(id, now, || fate_of(wallet, id, has_read_log)))?;
         if !tally.unsaved.is_empty() {
             // If a crash loses these, the next run settles them again.
             drop(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)));
@@ -129,10 +148,10 @@ impl Allowance {
     }
 
     /// Charges all of `dues` or none, and gives word of when that is durable.
-    fn charge(&self, dues: &[(String, Amount)]) -> Result<oneshot::Receiver<()>, Error> {
+    fn charge(&self, dues: &[Due]) -> Result<oneshot::Receiver<()>, Error> {
         let (mut tally, limit, now) = (self.tally(), self.limit(), now());
         let left = Amount(tally.left_of(limit.0, now));
-        let costs = dues.iter().map(|(id, amount)| tally.cost_of(id, amount.0));
+        let costs = dues.iter().map(|it| tally.cost_of(&it.id, it.amount.0));
         let cost = Amount(costs.fold(0, u64::saturating_add));
         if cost > left {
             return Err(Error::Barred(format!(
@@ -142,7 +161,7 @@ impl Allowance {
         } else if cost > Amount::ZERO && tally.count_charges() >= MAX_CHARGES {
             return Err(Error::Busy);
         }
-        dues.iter().for_each(|(id, amount)| tally.charge(id, amount.0, now));
+        dues.iter().for_each(|it| tally.charge(&it.id, it.amount.0, now, it.needs_booking));
         Ok(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)))
     }
 }
@@ -151,14 +170,14 @@ impl Gate for Allowance {
     fn admit<'a>(
         &'a self,
         wallet: &'a Wallet,
-        dues: Vec<(String, Amount)>,
+        dues: Vec<Due>,
     ) -> LocalBoxFuture<'a, Result<Pass, Error>> {
         Box::pin(async move {
             let mut open = Vec::new();
-            for (id, amount) in dues {
+            for due in dues {
                 // No request can change what such an id pays, so its repeats are free for ever.
-                if !wallet.is_id_taken(&id)? && wallet.receipt(&id)?.is_none() {
-                    open.push((id, amount));
+                if !wallet.is_id_taken(&due.id)? && wallet.receipt(&due.id)?.is_none() {
+                    open.push(due);
                 }
             }
             let saved = self.charge(&open).or_else(|_| {
@@ -166,7 +185,7 @@ impl Gate for Allowance {
                 self.left(wallet)?;
                 self.charge(&open)
             })?;
-            let ids = open.into_iter().map(|(id, _)| id).collect();
+            let ids = open.into_iter().map(|due| due.id).collect();
             let caller = Caller { allowance: self.clone(), wallet: wallet.clone(), ids };
             saved.await.map_err(|_| Error::Busy)?;
             Ok(Box::new(caller) as Pass)
@@ -189,7 +208,7 @@ impl Drop for Caller {
     }
 }
 
-fn fate_of(wallet: &Wallet, id: &str) -> Result<Fate, WalletError> {
+fn fate_of(wallet: &Wallet, id: &str, has_read_log: bool) -> Result<Fate, WalletError> {
     Ok(match wallet.order(id)? {
         OrderState::Paid(receipt) => Fate::Paid(receipt.outputs.iter().map(|it| it.amount.0).sum()),
         OrderState::UnderWay(_) => Fate::UnderWay,
@@ -197,6 +216,7 @@ fn fate_of(wallet: &Wallet, id: &str) -> Result<Fate, WalletError> {
         OrderState::Refused(_) => Fate::Stopped,
         OrderState::Unknown if wallet.is_restoring() => Fate::UnderWay,
         OrderState::Unknown if wallet.is_batch_stopped(id)? => Fate::Stopped,
+        OrderState::Unknown if has_read_log && !wallet.is_batch_booked(id)? => Fate::Unbooked,
         OrderState::Unknown => Fate::Unheard,
     })
 }

@@ -14,7 +14,7 @@ const DAY_MINUTES: Minute = 24 * 60;
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     Paid { minute: Minute, units: u64 },
-    Charged { id: String, minute: Minute, units: u64 },
+    Charged { id: String, minute: Minute, units: u64, needs_booking: bool },
 }
 
 /// What the wallet knows of an id.
@@ -25,6 +25,8 @@ pub enum Fate {
     UnderWay,
     Stopped,
     Unheard,
+    /// Nor did the log have a booking of it when this run began.
+    Unbooked,
 }
 
 struct Charge {
@@ -35,6 +37,8 @@ struct Charge {
     callers: usize,
     /// An earlier run made it, and the store that had its order may be lost.
     is_inherited: bool,
+    /// Only payouts have asked for it.
+    needs_booking: bool,
 }
 
 #[derive(Default)]
@@ -53,8 +57,11 @@ impl Tally {
         self.used += u128::from(units);
         match record {
             Record::Paid { minute, .. } => drop(self.paid.insert(minute, units)),
-            Record::Charged { id, minute, .. } => {
-                self.charges.insert(id, Charge { units, minute, callers: 0, is_inherited: true });
+            Record::Charged { id, minute, needs_booking, .. } => {
+                self.charges.insert(
+                    id,
+                    Charge { units, minute, callers: 0, is_inherited: true, needs_booking },
+                );
             }
         }
     }
@@ -82,14 +89,15 @@ impl Tally {
     }
 
     /// The caller must [leave](Self::leave) once it can order no more.
-    pub fn charge(&mut self, id: &str, units: u64, minute: Minute) {
+    pub fn charge(&mut self, id: &str, units: u64, minute: Minute, needs_booking: bool) {
         self.used += u128::from(self.cost_of(id, units));
-        let new = Charge { units, minute, callers: 0, is_inherited: false };
+        let new = Charge { units, minute, callers: 0, is_inherited: false, needs_booking };
         let charge = self.charges.entry(id.to_owned()).or_insert(new);
         (charge.units, charge.minute) = (charge.units.max(units), charge.minute.max(minute));
         charge.callers += 1;
-        let Charge { units, minute, .. } = *charge;
-        self.unsaved.push(Record::Charged { id: id.to_owned(), minute, units });
+        charge.needs_booking &= needs_booking;
+        let Charge { units, minute, needs_booking, .. } = *charge;
+        self.unsaved.push(Record::Charged { id: id.to_owned(), minute, units, needs_booking });
     }
 
     pub fn leave(&mut self, id: &str) {
@@ -108,10 +116,13 @@ impl Tally {
         let paid = match fate()? {
             Fate::Paid(units) => units.min(charge.units),
             Fate::UnderWay => return Ok(()),
-            Fate::Unheard if charge.is_inherited && now <= charge.minute + DAY_MINUTES => {
+            Fate::Unbooked if charge.needs_booking => 0,
+            Fate::Unheard | Fate::Unbooked
+                if charge.is_inherited && now <= charge.minute + DAY_MINUTES =>
+            {
                 return Ok(());
             }
-            Fate::Stopped | Fate::Unheard => 0,
+            Fate::Stopped | Fate::Unheard | Fate::Unbooked => 0,
         };
         self.used -= u128::from(charge.units - paid);
         if paid > 0 {
@@ -122,7 +133,12 @@ impl Tally {
             self.unsaved.push(Record::Paid { minute, units: *units });
         }
         self.charges.remove(id);
-        self.unsaved.push(Record::Charged { id: id.to_owned(), minute: now, units: 0 });
+        self.unsaved.push(Record::Charged {
+            id: id.to_owned(),
+            minute: now,
+            units: 0,
+            needs_booking: false,
+        });
         Ok(())
     }
 }
@@ -139,7 +155,7 @@ mod tests {
     #[test]
     fn a_payment_counts_from_its_request_until_a_day_after_it_is_made() {
         let mut tally = Tally::default();
-        tally.charge("a", 60, 0);
+        tally.charge("a", 60, 0, false);
         tally.leave("a");
         assert_eq!(settle(&mut tally, "a", 5000, Fate::UnderWay), 40);
         assert_eq!(settle(&mut tally, "a", 6000, Fate::Paid(60)), 40);
@@ -149,7 +165,7 @@ mod tests {
     #[test]
     fn an_id_counts_once_with_its_highest_amount_and_is_freed_only_by_its_last_caller() {
         let mut tally = Tally::default();
-        [30, 50, 30].into_iter().for_each(|units| tally.charge("a", units, 0));
+        [30, 50, 30].into_iter().for_each(|units| tally.charge("a", units, 0, false));
         for _ in 0..2 {
             tally.leave("a");
             assert_eq!(settle(&mut tally, "a", 0, Fate::Stopped), 50);
@@ -161,13 +177,26 @@ mod tests {
     #[test]
     fn a_charge_whose_order_a_restart_may_have_lost_counts_for_a_day_unless_it_is_stopped() {
         let (mut before, mut tally) = (Tally::default(), Tally::default());
-        ["a", "b"].into_iter().for_each(|id| before.charge(id, 20, 10));
+        ["a", "b"].into_iter().for_each(|id| before.charge(id, 20, 10, false));
         before.unsaved.into_iter().for_each(|record| tally.load(record));
-        tally.charge("new", 20, 10);
+        tally.charge("new", 20, 10, false);
         tally.leave("new");
         assert_eq!(settle(&mut tally, "new", 10, Fate::Unheard), 60);
         assert_eq!(settle(&mut tally, "a", 1450, Fate::Unheard), 60);
         assert_eq!(settle(&mut tally, "b", 1450, Fate::Stopped), 80);
         assert_eq!(settle(&mut tally, "a", 1451, Fate::Unheard), 100);
+    }
+
+    #[test]
+    fn a_payout_that_was_killed_before_its_booking_costs_nothing() {
+        let (mut before, mut tally) = (Tally::default(), Tally::default());
+        before.charge("batch", 20, 0, true);
+        before.charge("payment", 30, 0, false);
+        before.unsaved.into_iter().for_each(|record| tally.load(record));
+        tally.charge("payment", 30, 0, true);
+        tally.leave("payment");
+        assert_eq!(settle(&mut tally, "batch", 0, Fate::Unheard), 50);
+        assert_eq!(settle(&mut tally, "batch", 0, Fate::Unbooked), 70);
+        assert_eq!(settle(&mut tally, "payment", 0, Fate::Unbooked), 70);
     }
 }

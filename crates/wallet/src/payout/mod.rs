@@ -60,6 +60,11 @@ impl Wallet {
         self.read(|books| books.is_taken(id))
     }
 
+    /// Whether some payout has booked this id, as far as this copy has read.
+    pub fn is_batch_booked(&self, id: &str) -> Result<bool, WalletError> {
+        Ok(self.read(|books| books.payout_of(id))?.is_some())
+    }
+
     /// Whether this is the id of a batch whose payout is cancelled or taken over.
     pub fn is_batch_stopped(&self, id: &str) -> Result<bool, WalletError> {
         Ok(self.read(|books| books.payout_bar(id))?.is_some())

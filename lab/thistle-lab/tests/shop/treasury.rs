@@ -63,9 +63,12 @@ fn a_payout_pays_each_row_once_though_two_copies_are_each_asked_twice() {
 fn a_cancelled_payout_is_paid_only_by_a_request_that_names_its_last_cancel() {
     let market = Market::open(None);
     let payer = &market.customer.full;
-    let mut terms = json!({ "id": "wages", "rows": rows(&address(&market.shop), [5]) });
+    // No single payment has so long an id.
+    let id = "wages".repeat(200);
+    let cancel = format!("/v1/payment/cancel?id={id}");
+    let mut terms = json!({ "id": id, "rows": rows(&address(&market.shop), [5]) });
     for _ in 0..2 {
-        assert_eq!(payer.post("/v1/payment/cancel?id=wages", &json!({})).unwrap()["paid"], false);
+        assert_eq!(payer.post(&cancel, &json!({})).unwrap()["paid"], false);
         let [(status, first), (_, repeat)] = [(); 2].map(|()| payout(payer, &terms));
         assert_eq!((status, &first["code"], &first), (409, &json!("payout_stopped"), &repeat));
         terms["after_refusal"] = first["refusal"].clone();
