@@ -2,7 +2,7 @@
 
 /**
  * What the page reads of the API's answers, by path.
- * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean }} Wallet
+ * @typedef {{ access: "full" | "limited" | "read" | "receive", address: string, watch_only: boolean }} Wallet
  * @typedef {Wallet & { run: string, last_event: number, complete: boolean, trouble?: string | null }} Status
  * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer

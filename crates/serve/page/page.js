@@ -66,7 +66,7 @@ async function refreshStatus(unlocked) {
 async function follow(unlocked) {
   for (;;) {
     // All parts end before the next round, so that no late answer passes for a current one.
-    const parts = unlocked.access === "full" ? [refreshBalance(unlocked), refreshOrders()] : [];
+    const parts = unlocked.access !== "receive" ? [refreshBalance(unlocked), refreshOrders()] : [];
     const status = refreshStatus(unlocked);
     await Promise.allSettled([status, ...parts]);
     try {
@@ -88,9 +88,11 @@ async function follow(unlocked) {
 export function showWallet(wallet) {
   say("connection", "");
   element("lock").hidden = element("wallet").hidden = false;
-  element("balance").hidden = wallet.access !== "full";
-  element("send").hidden = element("jumps").hidden = wallet.access !== "full" || wallet.watch_only;
-  if (wallet.access === "full") resumeCancels(wallet.address);
+  const mayPay = wallet.access === "full" || wallet.access === "limited";
+  element("balance").hidden = wallet.access === "receive";
+  element("orders").classList.toggle("read-only", !mayPay);
+  element("send").hidden = element("jumps").hidden = !mayPay || wallet.watch_only;
+  if (mayPay) resumeCancels(wallet.address);
   if (!element("send").hidden) startSending(wallet.address);
   showRequest();
   follow(wallet);

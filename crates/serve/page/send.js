@@ -19,6 +19,7 @@ const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
 const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_funds", "burnt", "expired", "cancelled", "stalled"]);
 const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
+const OVER_LIMIT = "That is more than this token may still pay today. Nothing was paid.";
 const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
@@ -187,6 +188,7 @@ async function newAttempt(isMeantTwice) {
 /** @param {boolean} isMeantTwice */
 async function send(isMeantTwice) {
   if (isHandedOver) remember(null);
+  const isFirst = !attempt;
   const current = attempt ?? (await newAttempt(isMeantTwice));
   if (!current) return;
   remember(current);
@@ -201,7 +203,10 @@ async function send(isMeantTwice) {
     if (refusal) lastRefused = { id: current.id, refusal };
     if (code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(code)) conclude(message, "error");
-    else say("send-result", UNKNOWN);
+    else if (code !== "over_limit") say("send-result", UNKNOWN);
+    // A limit turns away one request, and says nothing of an earlier one.
+    else if (isFirst) conclude(OVER_LIMIT, "error");
+    else say("send-result", `${message} ${UNKNOWN}`);
   }
 }
 

@@ -35,19 +35,30 @@ extern "C" {
 
     type Exception;
     #[wasm_bindgen(method, getter)]
+    fn name(this: &Exception) -> String;
+    #[wasm_bindgen(method, getter)]
     fn message(this: &Exception) -> String;
 
     #[wasm_bindgen(js_namespace = console, js_name = error)]
     fn log_error(text: &str);
 }
 
+impl From<Exception> for io::Error {
+    fn from(exception: Exception) -> Self {
+        match exception.name().as_str() {
+            "QuotaExceededError" => io::ErrorKind::StorageFull.into(),
+            _ => Self::other(exception.message()),
+        }
+    }
+}
+
 impl PlainFile for File {
     fn read(&self) -> io::Result<Vec<u8>> {
-        self.try_read().map_err(|it| io::Error::other(it.message()))
+        self.try_read().map_err(Into::into)
     }
 
     fn replace_from(&self, at: usize, bytes: &[u8]) -> io::Result<()> {
-        self.try_replace_from(at, bytes).map_err(|it| io::Error::other(it.message()))
+        self.try_replace_from(at, bytes).map_err(Into::into)
     }
 }
 

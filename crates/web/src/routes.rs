@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use thistle_client::Client;
 use thistle_embed::Handle;
+use thistle_embed::local::unix_ms;
 use thistle_teller::failure::{Code, Failure};
 use thistle_teller::limits::{MAX_WAIT_S, NETWORK_PATIENCE};
 use thistle_teller::{balance, payments, requests};
@@ -18,6 +19,8 @@ use crate::link::Trouble;
 
 /// How often a page that waits for news has the wallet's memory looked at.
 const GLANCE_GAP: Duration = Duration::from_millis(250);
+/// Most orders end sooner, and each look that the page takes at their steps would ask the network.
+const PASSING_ORDER_MS: u64 = 1000;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -84,8 +87,8 @@ impl Routes {
             "events" => self.await_news(wait, trouble).await,
             _ => Err(Code::NoSuchPath.because("a browser's wallet has no such path")),
         };
-        if !body.is_empty() {
-            // An order can come and be refused between two glances.
+        if !body.is_empty() && (answer.is_err() || path == "payment/cancel") {
+            // An order can come and end unpaid between two glances.
             self.told.take();
         }
         answer
@@ -116,18 +119,22 @@ impl Routes {
         let end = client.now() + Duration::from_secs(wait_s.min(MAX_WAIT_S));
         loop {
             let last_entry = wallet.last_sequence();
-            let glance = Some(Glance {
+            let orders = wallet.orders()?;
+            let is_passing =
+                orders.iter().any(|it| it.unix_ms.abs_diff(unix_ms()) < PASSING_ORDER_MS);
+            let glance = Glance {
                 last_entry,
                 // It lapses with time alone.
                 balance: Balance { complete: false, ..wallet.balance() },
-                orders: wallet.orders()?.iter().map(|order| order.waiting).collect(),
+                orders: orders.iter().map(|order| order.waiting).collect(),
                 trouble: trouble.get(),
                 is_stuck: client
                     .stuck_since()
                     .is_some_and(|it| client.now() - it > NETWORK_PATIENCE),
-            });
-            if *self.told.borrow() != glance || client.now() >= end {
-                self.told.replace(glance);
+            };
+            if (!is_passing && self.told.borrow().as_ref() != Some(&glance)) || client.now() >= end
+            {
+                self.told.replace(Some(glance));
                 return Ok(json!({}));
             }
             client.timeout(GLANCE_GAP, wallet.next_entries(last_entry, 1)).await.transpose()?;

@@ -1,8 +1,10 @@
 //! The page's small things: what its fields take, what it says, and where a click lands.
 
 use serde_json::json;
+use thistle_bench::Served;
 use thistle_history::FaultKind;
 
+use crate::browser::Browser;
 use crate::market::{Market, address};
 use crate::page::send;
 use crate::page_outcomes::till;
@@ -83,4 +85,28 @@ fn the_send_form_takes_a_bare_fraction_names_a_cut_request_and_pays_one_twice_if
     market.await_balance(&market.shop, 44_500_000);
     browser.fill("#search", ".5");
     market.wait_until("one is found", || browser.count("#history > *") == 1);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_limited_token_pays_up_to_its_limit_and_a_reading_one_only_looks() {
+    let market = Market::open(None);
+    market.pay("float", &address(&market.shop), 50_000_000, "");
+    let folder = market.shop_folder().join("copy");
+    std::fs::create_dir_all(folder.join("shop")).unwrap();
+    let served = Served::start_limited(&market.fleet, 1, &folder, "clerk=5").unwrap();
+    let browser = Browser::open(&market);
+    browser.unlock(&served.api("clerk").unwrap());
+    browser.await_text("#spendable", "50");
+    for outcome in ["Sent 3 tokens", "more than this token may still pay"] {
+        send(&browser, &market.customer, "3");
+        browser.await_text("#send-result", outcome);
+    }
+    market.strike_three(FaultKind::Pause);
+    send(&browser, &market.customer, "1");
+    browser.await_text("#orders", "Cancel");
+    browser.evaluate("sessionStorage.clear()");
+    browser.unlock(&served.api("read").unwrap());
+    browser.await_text("#orders", "Waiting −1");
+    assert_eq!((browser.text("#send"), browser.text("#orders button")), Default::default());
 }

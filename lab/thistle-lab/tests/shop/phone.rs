@@ -155,6 +155,11 @@ impl Phone {
         self.market.fleet.strike(fault, &Vec::from_iter(others.take(3))).unwrap();
     }
 
+    pub fn kill_gateways(&self) {
+        let keys = Vec::from_iter(self.gateways.iter().map(|it| it.peer().key));
+        self.market.fleet.strike(FaultKind::Kill, &keys).unwrap();
+    }
+
     pub fn kill_its_gateway(&self) {
         let mut used = Vec::new();
         self.market.wait_until("one gateway is in use", || {

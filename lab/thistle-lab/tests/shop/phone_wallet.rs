@@ -235,3 +235,22 @@ fn the_bundle_installs_updates_starts_without_its_site_and_runs_in_one_tab() {
     phone.enter(PASSPHRASE);
     phone.await_balance("49");
 }
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+fn a_wallet_locks_when_it_is_left_and_says_when_no_gateway_answers() {
+    let phone = Phone::with_money();
+    phone.evaluate(
+        "[true, false].forEach((value) => {
+            Object.defineProperty(document, 'hidden', { value, configurable: true });
+            document.dispatchEvent(new Event('visibilitychange'));
+            const later = Date.now() + 301_000;
+            Date.now = () => later;
+        })",
+    );
+    phone.enter(PASSPHRASE);
+    phone.await_balance("50");
+    phone.kill_gateways();
+    phone.await_text("#connection", "no gateway to the network answers");
+    phone.await_text("#balance", "Unknown The last count was 50 tokens");
+}
