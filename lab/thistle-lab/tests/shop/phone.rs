@@ -73,6 +73,10 @@ impl Phone {
 
     /// Serves the bundle, where it was if it has been. Another `remark` makes it another version.
     pub fn publish(&mut self, remark: &str) {
+        let is_up = |node: &NodeDirectory| {
+            control::status(node.path()).is_ok_and(|it| it.gateway.is_some())
+        };
+        self.market.wait_until("the gateways run", || self.gateways.iter().all(is_up));
         let urls = self.gateways.iter().map(|it| GatewayUrl::plain(status(it).address.unwrap()));
         let network = self.market.fleet.network().clone().with_gateways(&Vec::from_iter(urls));
         let file = self.market.shop_folder().join("bundled.toml");
@@ -155,9 +159,9 @@ impl Phone {
         self.market.fleet.strike(fault, &Vec::from_iter(others.take(3))).unwrap();
     }
 
-    pub fn kill_gateways(&self) {
+    pub fn strike_gateways(&self, fault: FaultKind) {
         let keys = Vec::from_iter(self.gateways.iter().map(|it| it.peer().key));
-        self.market.fleet.strike(FaultKind::Kill, &keys).unwrap();
+        self.market.fleet.strike(fault, &keys).unwrap();
     }
 
     pub fn kill_its_gateway(&self) {

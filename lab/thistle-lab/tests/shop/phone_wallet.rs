@@ -123,17 +123,21 @@ fn a_payment_outlasts_paused_nodes_a_closed_tab_and_its_gateways_death() {
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
 fn a_cancel_outlasts_a_closed_tab_and_damaged_records() {
-    let phone = Phone::with_money();
-    phone.strike_three(FaultKind::Pause);
+    let mut phone = Phone::with_money();
+    // No node may hear of the cancel, or the log would bring it back.
+    phone.strike_gateways(FaultKind::Kill);
     send(&phone, &phone.market.shop, "6");
     phone.await_text("#orders", "Waiting −6");
     let id = phone.evaluate("document.querySelector('#orders dd:last-child').textContent");
     phone.click("#orders button");
     phone.await_text("#orders", "record that it is refused");
     damage(&phone, "store");
+    // The gateways return at other ports, which takes another bundle.
+    phone.strike_gateways(FaultKind::Restart);
+    phone.evaluate("navigator.serviceWorker.ready.then((it) => it.unregister())");
+    phone.publish("");
     phone.reopen();
     phone.await_text("#notice", "records were damaged");
-    phone.strike_three(FaultKind::Resume);
     // Another copy could pay an id that was only forgotten, which is `not_found`.
     let ask =
         format!("import('/api.js').then((api) => api.findPayment({id})).catch((it) => it.code)");
@@ -250,7 +254,7 @@ fn a_wallet_locks_when_it_is_left_and_says_when_no_gateway_answers() {
     );
     phone.enter(PASSPHRASE);
     phone.await_balance("50");
-    phone.kill_gateways();
+    phone.strike_gateways(FaultKind::Kill);
     phone.await_text("#connection", "no gateway to the network answers");
     phone.await_text("#balance", "Unknown The last count was 50 tokens");
 }
