@@ -156,7 +156,7 @@ impl Lookout {
         self.wards.iter_mut().find(|ward| ward.seat.key == *key)
     }
 
-    /// Takes effect in the next [`Self::advance`]. A node that talks from another machine still
+    /// Takes effect in [`Self::take_in_talk`]. A node that talks from another machine still
     /// has its disk, and gets the grace period to move.
     pub fn heard_from(&mut self, from: &Peer) {
         match self.ward(&from.key) {
@@ -193,6 +193,10 @@ impl Lookout {
         self.ward(key).into_iter().for_each(|ward| ward.suspect(now, true));
     }
 
+    pub fn is_current(&self) -> bool {
+        self.is_current || self.beat.is_none()
+    }
+
     /// Notes that the wards may have changed.
     pub fn outdate(&mut self) {
         self.is_current = false;
@@ -215,11 +219,7 @@ impl Lookout {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, votes: &mut Votes, hearsay: &impl Hearsay) {
-        let Some(beat) = self.beat else { return };
-        if !std::mem::replace(&mut self.is_current, true) {
-            self.follow_roster(context);
-        }
+    pub fn take_in_talk(&mut self, context: &Context, hearsay: &impl Hearsay) {
         for ward in &mut self.wards {
             let has_talked = std::mem::take(&mut ward.has_talked);
             if std::mem::take(&mut ward.has_echoed)
@@ -228,6 +228,13 @@ impl Lookout {
                 (ward.state, ward.heard_at, ward.was_ever_heard) =
                     (State::Trusted, context.now, true);
             }
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, votes: &mut Votes, hearsay: &impl Hearsay) {
+        let Some(beat) = self.beat else { return };
+        if !std::mem::replace(&mut self.is_current, true) {
+            self.follow_roster(context);
         }
         for index in 0..self.wards.len() {
             let ward = &mut self.wards[index];

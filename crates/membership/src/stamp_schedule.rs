@@ -19,6 +19,8 @@ struct Owed {
 #[derive(Default)]
 pub struct StampSchedule {
     owed: VecDeque<Owed>,
+    /// The earliest of theirs.
+    due: Option<Time>,
     rests_until: Time,
     writes_since_stamp: u32,
 }
@@ -32,10 +34,15 @@ impl StampSchedule {
             None => self.owed.push_back(Owed { due: now.max(self.rests_until), jurors }),
         }
         self.writes_since_stamp = self.writes_since_stamp.saturating_add(1);
+        self.find_due();
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.owed.iter().map(|owed| owed.due).min()
+        self.due
+    }
+
+    fn find_due(&mut self) {
+        self.due = self.owed.iter().map(|owed| owed.due).min();
     }
 
     /// Whether a stamp is worth sending ahead of its time. A node that writes all the time would only
@@ -52,5 +59,6 @@ impl StampSchedule {
             owed.jurors > 0
         });
         (self.rests_until, self.writes_since_stamp) = (now + GAP, 0);
+        self.find_due();
     }
 }

@@ -248,7 +248,9 @@ impl Stamper {
         if counter > std::mem::replace(&mut self.counter, counter) && self.is_confirmed {
             self.schedule.owe(context.now, context.quorum().size());
         }
-        if let Some(held) = held.filter(|_| self.is_confirmed && counter > 0) {
+        if let Some(held) = held.filter(|_| self.is_confirmed && counter > 0)
+            && !self.unstamped.is_empty()
+        {
             let unstamped = std::mem::take(&mut self.unstamped);
             for juror in self.jury.iter().filter(|seat| unstamped.contains(&seat.key)) {
                 self.stamp(context, juror, held);
@@ -277,11 +279,14 @@ impl Stamper {
         }
     }
 
-    /// Returns whether the node is still waiting for the answers that it needs to start.
-    pub fn advance(&mut self, context: &mut Context, held: Option<Stage>) -> bool {
+    pub fn stamp_if_due(&mut self, context: &mut Context, held: Option<Stage>) {
         if self.schedule.next_deadline().is_some_and(|due| due <= context.now) {
             self.stamp_next(context, held);
         }
+    }
+
+    /// Returns whether the node is still waiting for the answers that it needs to start.
+    pub fn advance(&mut self, context: &mut Context) -> bool {
         if !(self.is_asking() && self.retry.fires(context.now)) {
             return false;
         }
@@ -308,8 +313,11 @@ impl Stamper {
         context.actions.push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
-        let recall = self.is_asking().then_some(self.retry.due);
-        recall.into_iter().chain(self.schedule.next_deadline()).min()
+    pub fn next_recall(&self) -> Option<Time> {
+        self.is_asking().then_some(self.retry.due)
+    }
+
+    pub fn next_stamp(&self) -> Option<Time> {
+        self.schedule.next_deadline()
     }
 }

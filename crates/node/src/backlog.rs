@@ -138,6 +138,7 @@ impl Backlog {
 
     /// Notes that a write from `sender` has failed the check of its `parents`.
     pub fn blame(&mut self, now: Time, sender: Sender, parents: u32) {
+        self.end_periods(now);
         self.junk_sent_at.insert(sender, now);
         let blame = self.blame.entry(sender.subnet).or_default();
         *blame = blame.saturating_add(BLAME_PER_JUNK * parents);
@@ -150,19 +151,7 @@ impl Backlog {
         are_writes_crowded: bool,
         mut serve: impl FnMut(Asker, Request),
     ) -> Vec<Asker> {
-        if self.period_ends <= now {
-            let periods =
-                ((now - self.period_ends).div_duration_f32(PERIOD) as u32).saturating_add(1);
-            self.blame.retain(|_, blame| {
-                *blame = blame.unbounded_shr(periods);
-                *blame > 0
-            });
-            self.blame.shrink_to_fit();
-            self.junk_sent_at.retain(|_, time| now - *time < MEMORY);
-            self.junk_sent_at.shrink_to_fit();
-            (self.period_ends, self.was_shared) = (now + PERIOD, self.costs.len() > 1);
-            (self.costs, self.port_costs) = Default::default();
-        }
+        self.end_periods(now);
         let is_shared = self.was_shared || self.costs.len().max(self.queues.len()) > 1;
         let subnet_limit = if is_shared { SUBNET_TURN_COST } else { TURN_COST };
         let mut next: BinaryHeap<_> = (self.queues.iter())
@@ -208,6 +197,23 @@ impl Backlog {
             self.names = HashSet::default();
         }
         refused
+    }
+
+    fn end_periods(&mut self, now: Time) {
+        if self.period_ends <= now {
+            let periods =
+                ((now - self.period_ends).div_duration_f32(PERIOD) as u32).saturating_add(1);
+            self.blame.retain(|_, blame| {
+                *blame = blame.unbounded_shr(periods);
+                *blame > 0
+            });
+            self.blame.shrink_to_fit();
+            self.junk_sent_at.retain(|_, time| now - *time < MEMORY);
+            self.junk_sent_at.shrink_to_fit();
+            (self.period_ends, self.was_shared) =
+                (now + PERIOD, periods == 1 && self.costs.len() > 1);
+            (self.costs, self.port_costs) = Default::default();
+        }
     }
 
     /// A subnet's place in this turn's order, when the turn has `taken` so much from it.

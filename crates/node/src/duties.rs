@@ -59,6 +59,8 @@ pub(crate) struct Duties {
     has_stood_aside: bool,
     pub has_given_up_old_disk: bool,
     stirred: Stirred,
+    /// The earliest deadline of all its parts. It is kept, since most turns concern none of them.
+    due: Option<Time>,
 }
 
 impl Duties {
@@ -84,6 +86,11 @@ impl Duties {
         std::mem::take(&mut self.stirred)
     }
 
+    /// Must be part of every call that can give work to the handover or the copying.
+    fn wake(&mut self) {
+        self.due = Some(Time(0));
+    }
+
     /// Whether this life has a live incarnation.
     pub fn is_live(&self, shared: &Shared) -> bool {
         let stage = shared.roster().get(&shared.key).map(|seat| seat.stage);
@@ -101,6 +108,18 @@ impl Duties {
         if before == current {
             return Ok(());
         }
+        self.follow_change(shared, before, has_switched)
+    }
+
+    #[inline(never)]
+    fn follow_change(
+        &mut self,
+        shared: &mut Shared,
+        before: Option<(Standing, u64)>,
+        has_switched: bool,
+    ) -> Result {
+        let (standing, level) = (shared.membership.standing(), shared.membership.level());
+        self.wake();
         let is_moved = before.is_none_or(|(earlier, _)| earlier != standing);
         self.stirred.roster = true;
         self.siblings.follow_fleet();
@@ -186,6 +205,7 @@ impl Duties {
     }
 
     pub fn hear_handover(&mut self, shared: &mut Shared, from: Peer, message: handover::Message) {
+        self.wake();
         if let Some(handover) = &mut shared.handover {
             let copies = self.replicator.copies(&shared.records);
             let roster = shared.membership.roster();
@@ -204,6 +224,7 @@ impl Duties {
     }
 
     pub fn hear_notice(&mut self, shared: &mut Shared, from: Peer, notice: Notice) {
+        self.wake();
         let is_live = shared.roster().get(&from.key).is_some_and(|seat| seat.stage.is_live());
         match (notice, &mut self.standbys) {
             (Notice::Leaving, _) if is_live => {
@@ -232,6 +253,7 @@ impl Duties {
 
     /// Prepares as if the member had given notice.
     pub fn expect_eviction(&mut self, shared: &mut Shared, key: PublicKey) {
+        self.wake();
         if self.leavers.add(shared.now, key) {
             self.choose_cells(shared);
         }
@@ -244,6 +266,7 @@ impl Duties {
         from: Peer,
         message: replication::Message,
     ) -> Result {
+        self.wake();
         if shared.handover.is_some() {
             self.replicator.handle(shared, from, message)
         } else {
@@ -253,10 +276,13 @@ impl Duties {
 
     /// A datagram is about to go to `reader`, and has room for a page of the log.
     pub fn feed_along(&mut self, shared: &mut Shared, reader: &Peer) -> Result {
-        match shared.handover {
-            Some(_) => self.replicator.feed_along(shared, &reader.key),
-            None => Ok(()),
+        if shared.handover.is_some()
+            && self.replicator.feed_along(shared, &reader.key)?
+            && self.due > Some(shared.now)
+        {
+            self.due = self.find_due(shared);
         }
+        Ok(())
     }
 
     /// An fsync is coming, and has room for what would soon need its own.
@@ -267,6 +293,24 @@ impl Duties {
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
+        if self.replicator.begin_turn(shared) || shared.is_due(self.due) {
+            self.advance_all(shared)?;
+            self.due = self.find_due(shared);
+        } else if cfg!(debug_assertions) {
+            let before = shared.output();
+            self.advance_all(shared)?;
+            let is_kept = |due| self.due.is_some_and(|kept| kept <= due);
+            assert!(
+                self.find_due(shared).is_none_or(is_kept),
+                "a duty has a deadline that wakes nobody"
+            );
+            assert_eq!(before, shared.output(), "a duty had work, and was not woken");
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn advance_all(&mut self, shared: &mut Shared) -> Result {
         if shared.handover.is_none() {
             return Ok(());
         }
@@ -511,6 +555,7 @@ impl Duties {
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
+        self.wake();
         let is_sealed = |it: &Handover| it.is_sealed_throughout(Prefix::ROOT.cell());
         shared.membership.set_sealed(shared.handover.as_ref().is_some_and(is_sealed));
         if shared.handover.is_none() {
@@ -526,6 +571,11 @@ impl Duties {
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
+        shared.handover.as_ref()?;
+        if shared.records.news.questioned.is_empty() { self.due } else { Some(shared.now) }
+    }
+
+    fn find_due(&self, shared: &Shared) -> Option<Time> {
         let handover = shared.handover.as_ref()?.next_deadline();
         let at_once = self.replicator.has_grown().then_some(Time(0));
         [

@@ -370,10 +370,14 @@ impl Node {
             let status = self.own_status();
             self.holes.look(&mut self.shared, &status);
         }
-        self.holes.advance(&mut self.shared);
+        if self.shared.is_due(self.holes.next_deadline()) {
+            self.holes.advance(&mut self.shared);
+        }
         self.shared.writes_in_flight = self.spends.in_flight();
         self.requests.begin_turn(&mut self.shared, self.spends.parents.under_way());
-        self.requests.roster_check.tick(&mut self.shared);
+        if self.requests.roster_check.is_due(self.shared.now) {
+            self.requests.roster_check.ask(&mut self.shared);
+        }
         // A step can feed an earlier one: a parent's group may include this very node.
         loop {
             while let Some((from, message)) = self.shared.outbox.poll_looped() {
@@ -389,9 +393,16 @@ impl Node {
                 spends.wake(shared)?;
                 self.openings.wake(shared.now);
             }
-            requests.serve(shared, spends, inboxes)?;
-            spends.advance(shared)?;
-            self.openings.advance(shared)?;
+            if shared.is_due(requests.next_deadline()) {
+                requests.serve(shared, spends, inboxes)?;
+            }
+            if !spends.is_idle() {
+                spends.advance(shared)?;
+                requests.blame(shared.now, spends.take_junk_senders());
+            }
+            if self.openings.has_any(shared) {
+                self.openings.advance(shared)?;
+            }
             let has_changes = self.spread_changes()?;
             if !has_changes && !self.spends.parents.has_work() && !self.shared.outbox.has_looped() {
                 break;
@@ -449,6 +460,7 @@ impl Node {
         Ok(!changes.is_empty())
     }
 
+    #[inline(never)]
     fn tick(&mut self) -> Result {
         let now = self.shared.now;
         self.tick_at = now + self.shared.config.poll_interval;
@@ -481,8 +493,10 @@ impl Node {
 
 impl Machine for Node {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
-        self.shared.membership.heard_from(&from);
-        self.holes.heard_from(self.shared.now, &from.key);
+        if self.shared.roster().get_resident(&from.key).is_some() {
+            self.shared.membership.heard_from(&from);
+            self.holes.heard_from(self.shared.now, &from.key);
+        }
         self.guarded(now, |node| node.route(from, message));
     }
 

@@ -110,6 +110,13 @@ impl Outbox {
         let mut released = std::mem::take(&mut self.awaiting_sync);
         released.drain(..).for_each(|(to, message)| self.send_now(to, message));
         self.awaiting_sync = released;
+        if !self.unsigned.is_empty() {
+            self.release_signed(network, secret);
+        }
+    }
+
+    #[inline(never)]
+    fn release_signed(&mut self, network: NetworkId, secret: &SecretKey) {
         let unsigned = std::mem::take(&mut self.unsigned);
         let signed = self.sign(network, secret, unsigned.iter().flat_map(|(_, it)| it.pledges()));
         let sign = |pledge: Pledge| signed[&name(&pledge)].clone();
@@ -156,6 +163,10 @@ impl Outbox {
         self.ready.shrink_to_fit();
         self.looped.shrink_to_fit();
         self.awaiting_sync.shrink_to_fit();
+    }
+
+    pub fn queued(&self) -> usize {
+        self.ready.len() + self.looped.len() + self.awaiting_sync.len() + self.unsigned.len()
     }
 
     pub fn poll(&mut self) -> Option<(Peer, Message)> {

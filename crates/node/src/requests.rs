@@ -9,7 +9,9 @@ use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{Recent, Record, Refusal, Reply, Request, ShortId, Time, position_of};
+use thistle_protocol::{
+    Recent, Record, Refusal, Reply, Request, Sender, ShortId, Time, position_of,
+};
 
 use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
@@ -80,6 +82,9 @@ impl Requests {
 
     /// Takes from the backlog what this turn will serve, while so many `parents` are being read.
     pub fn begin_turn(&mut self, shared: &mut Shared, parents: usize) {
+        if self.backlog.is_empty() {
+            return;
+        }
         let is_crowded = shared.writes_in_flight.max(parents) >= CROWDED_WRITES;
         let serve = |asker, request: Request| {
             self.arrived.push(Arrival { asker, address: request.address(), request });
@@ -107,16 +112,18 @@ impl Requests {
         if is_idle { self.held.front().map(|held| held.0) } else { Some(Time(0)) }
     }
 
+    /// Takes the senders of writes whose parents have failed, and how many those were.
+    pub fn blame(&mut self, now: Time, senders: Vec<(Sender, u32)>) {
+        senders.into_iter().for_each(|(sender, parents)| self.backlog.blame(now, sender, parents));
+    }
+
+    #[inline(never)]
     pub fn serve(
         &mut self,
         shared: &mut Shared,
         spends: &mut Spends,
         inboxes: &mut Inboxes,
     ) -> Result {
-        spends
-            .take_junk_senders()
-            .into_iter()
-            .for_each(|(sender, parents)| self.backlog.blame(shared.now, sender, parents));
         while let Some((_, bytes, mut arrival)) =
             self.held.pop_front_if(|held| held.0 <= shared.now)
         {

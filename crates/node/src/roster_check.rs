@@ -46,9 +46,14 @@ impl RosterCheck {
         now < self.holds_until
     }
 
-    pub fn tick(&mut self, shared: &mut Shared) {
+    pub fn is_due(&self, now: Time) -> bool {
+        self.ask_at <= now
+    }
+
+    #[inline(never)]
+    pub fn ask(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        let Some(group) = (self.ask_at <= now).then(|| own_group(shared)).flatten() else { return };
+        let Some(group) = own_group(shared) else { return };
         self.round.take_if(|round| now - round.began >= RENEW_AFTER);
         let round = self.round.get_or_insert_with(|| Round {
             id: shared.request_id(),

@@ -52,6 +52,15 @@ impl Shared {
         self.membership.roster()
     }
 
+    pub fn is_due(&self, deadline: Option<Time>) -> bool {
+        deadline.is_some_and(|due| due <= self.now)
+    }
+
+    /// Changes when a part sends or stores anything.
+    pub fn output(&self) -> (usize, bool, Counters) {
+        (self.outbox.queued(), self.records.store().is_dirty(), self.counters)
+    }
+
     /// Whether the roster has this key at this address. It is asked about every datagram, so a seat
     /// that has long been idle counts as a stranger until it returns.
     pub fn is_node(&self, peer: &Peer) -> bool {

@@ -34,6 +34,10 @@ impl Membership {
         if !self.budget.admits(now, from.key, is_live, &message) {
             return Ok(());
         }
+        let is_stamp = matches!(message, Message::Stamp(_));
+        if !is_stamp {
+            self.wake(now);
+        }
         self.heard_from(&from);
         self.trade_absences(from, &message);
         let context = &mut self.context;
@@ -77,7 +81,9 @@ impl Membership {
             (_, Some(_)) => {}
             (message, None) => self.route(from, message),
         }
-        self.settle(store);
+        if !is_stamp || self.keeper.must_save() {
+            self.settle(store);
+        }
         self.check()
     }
 

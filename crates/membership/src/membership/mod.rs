@@ -1,5 +1,6 @@
 //! The state machine that the node embeds. It only routes: each rule lives in a module of its own.
 
+mod agenda;
 mod levels;
 mod messages;
 mod reach;
@@ -17,6 +18,7 @@ use thistle_overlay::{Peer, Position, Prefix, Roster, Seat};
 use thistle_protocol::{Acknowledgement, Network, Time};
 use thistle_store::{Store, StoreError};
 
+use self::agenda::Agenda;
 use crate::absences::{self, Absences};
 use crate::backfill::Backfill;
 use crate::book::save_fact;
@@ -104,6 +106,7 @@ pub struct Membership {
     askers: Askers,
     sightings: Sightings,
     budget: Budget,
+    agenda: Agenda,
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
     catch_up: Option<Time>,
@@ -201,6 +204,7 @@ impl Membership {
             askers: Askers::default(),
             sightings: Sightings::default(),
             budget: Budget::default(),
+            agenda: Agenda::STIRRED,
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),
             catch_up: None,
@@ -357,7 +361,7 @@ impl Membership {
 
     /// Pings a member, so that [`Self::is_silent`] is up to date once [`Self::is_probing`] ends.
     pub fn probe(&mut self, now: Time, key: &PublicKey) {
-        self.context.now = now;
+        self.wake(now);
         if let Some(seat) = self.roster().get(key).copied() {
             self.watch.probe(&mut self.context, seat);
         }
@@ -376,12 +380,13 @@ impl Membership {
         position: Position,
         keys: &BTreeSet<PublicKey>,
     ) -> bool {
-        self.context.now = now;
+        self.wake(now);
         self.references.vouch_for(&mut self.context, position, keys)
     }
 
-    /// Notes any authenticated message. It is cheap.
+    /// Notes any authenticated message from a seat.
     pub fn heard_from(&mut self, from: &Peer) {
+        self.agenda.has_heard = true;
         self.watch.heard_from(from);
         self.lookout.heard_from(from);
         self.solitude.heard_from(&self.context, from);
@@ -390,7 +395,7 @@ impl Membership {
 
     /// Exchanges the facts under `prefix` with `peer` at once. Calls that come too fast are ignored.
     pub fn reconcile(&mut self, now: Time, peer: Peer, prefix: Prefix) {
-        self.context.now = now;
+        self.wake(now);
         if self.bootstrap.is_none() {
             self.gossip.compare(&mut self.context, peer, prefix, Need::Mutual);
             self.polls.hurry(now, prefix);
@@ -414,7 +419,7 @@ impl Membership {
     /// Asks for a new incarnation, unless this life has a live one or has asked already.
     /// After news of many departures that waits for its [turn](crate::stagger).
     pub fn announce(&mut self, now: Time) {
-        self.context.now = now;
+        self.wake(now);
         if !self.stagger.holds_back(&mut self.context) {
             self.is_unsettled |= self.life.announce(&self.context);
         }
@@ -423,20 +428,20 @@ impl Membership {
     /// Ends the seat's live incarnation as an eviction would, once the fleet can spare it. A return
     /// that is waiting its turn is called off.
     pub fn step_out(&mut self, now: Time) {
-        self.context.now = now;
+        self.wake(now);
         self.stagger.cancel();
         self.is_unsettled |= self.life.step_out(&self.context);
     }
 
     /// Leaves the roster for good. The jury waits if fewer than a group would remain.
     pub fn retire(&mut self, now: Time) {
-        self.context.now = now;
+        self.wake(now);
         self.is_unsettled |= !std::mem::replace(&mut self.life.record.retiring, true);
     }
 
     /// Answers [`Action::CheckSaved`].
     pub fn checked(&mut self, now: Time, token: u64, saved: bool) {
-        self.context.now = now;
+        self.wake(now);
         if saved {
             self.saved_tickets.push(token);
             self.is_unsettled = true;
@@ -445,7 +450,7 @@ impl Membership {
 
     /// Has the signer of two conflicting acknowledgements evicted. Any other pair is ignored.
     pub fn report(&mut self, now: Time, first: Acknowledgement, second: Acknowledgement) {
-        self.context.now = now;
+        self.wake(now);
         self.reports.file(&self.context, [first, second]);
     }
 
@@ -464,33 +469,28 @@ impl Membership {
         self.context.actions.pop_front()
     }
 
-    /// When [`Self::advance`] must next be called.
-    pub fn next_deadline(&self) -> Option<Time> {
+    /// When any part but the stamps and the lookout is next due.
+    fn find_due(&self) -> Time {
         let deadlines = [
-            Some(self.next_tick),
             self.catch_up,
             self.catches_up_until,
             self.stagger.next_deadline(),
-            self.is_unsettled.then_some(self.context.now),
             self.bootstrap.as_ref().and_then(Bootstrap::next_deadline),
             self.backfill.next_deadline(),
             self.life.next_deadline(),
             self.locator.next_deadline(),
-            self.lookout.next_deadline(),
-            self.stamper.next_deadline(),
-            self.keeper.next_deadline(&self.context),
+            self.stamper.next_recall(),
             self.reports.next_deadline(),
             self.votes.next_deadline(),
             self.spread.next_deadline(),
             self.inquiries.next_deadline(),
             self.polls.next_deadline(&self.context),
         ];
-        deadlines.into_iter().flatten().min()
+        deadlines.into_iter().flatten().fold(self.next_tick, Time::min)
     }
 
-    /// Does whatever is due. It is cheap when nothing is.
-    pub fn advance(&mut self, now: Time, store: &mut dyn Store) -> Result<(), StoreError> {
-        self.context.now = now;
+    #[inline(never)]
+    fn advance_all(&mut self, now: Time, store: &mut dyn Store) -> Result<(), StoreError> {
         let context = &mut self.context;
         for token in self.saved_tickets.drain(..) {
             self.petitions.found_saved(context, &mut self.votes, token);
@@ -509,7 +509,7 @@ impl Membership {
         // What goes unanswered may have been sent to a jury that has been replaced.
         let mut stuck = self.votes.advance(context);
         stuck.extend(self.life.advance(context, &mut self.votes));
-        if self.stamper.advance(context, self.life.record.held) {
+        if self.stamper.advance(context) {
             self.compare_with_anyone();
         }
         if let Some(position) = stuck.first() {
@@ -543,12 +543,10 @@ impl Membership {
             &(&self.absences, &self.petitions),
         );
         self.lookout.trials.save(&self.context, store);
-        self.keeper.save(&self.context, store);
         self.is_unsettled |= self.catches_up_until.take_if(|end| now >= *end).is_some();
         self.poll();
         self.settle(store);
-        self.context.book.end_loans();
-        self.check()
+        Ok(())
     }
 
     fn tick(&mut self, store: &mut dyn Store) {

@@ -17,7 +17,7 @@ impl Membership {
     /// Tests the node's address, so that [`Self::whereabouts`] is up to date once
     /// [`Self::is_probing`] ends.
     pub fn probe_address(&mut self, now: Time) {
-        self.context.now = now;
+        self.wake(now);
         self.locator.probe(&mut self.context);
     }
 
@@ -29,7 +29,7 @@ impl Membership {
         message: Message,
         store: &mut dyn Store,
     ) -> Result<(), StoreError> {
-        self.context.now = now;
+        self.wake(now);
         let seat = self.roster().get(&from.key).copied();
         let is_live = seat.is_some_and(|seat| seat.stage.is_live());
         if !self.budget.admits_aside(now, from.key, is_live, &message) {

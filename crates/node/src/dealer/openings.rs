@@ -61,6 +61,11 @@ impl Openings {
         self.errands.values_mut().for_each(|errand| errand.retry.hurry(now));
     }
 
+    pub fn has_any(&self, shared: &Shared) -> bool {
+        !self.errands.is_empty() || !shared.escrows.held.is_empty() || shared.records.has_tickets()
+    }
+
+    #[inline(never)]
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         trustee::advance(shared)?;
         for address in shared.records.take_new_tickets() {

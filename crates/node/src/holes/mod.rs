@@ -182,7 +182,7 @@ impl HoleList {
     }
 
     pub fn wants_a_look(&self, shared: &Shared) -> bool {
-        let misses_any = || shared.membership.silent_members(shared.now).next().is_some();
+        let misses_any = || shared.membership.misses_any(shared.now);
         self.look_at <= shared.now || self.looked_at + WARY_LOOK <= shared.now && misses_any()
     }
 
@@ -238,6 +238,7 @@ impl HoleList {
         !self.own.report.working.is_empty()
     }
 
+    #[inline(never)]
     pub fn advance(&mut self, shared: &mut Shared) {
         for asker in std::mem::take(&mut self.askers).into_values() {
             send(shared, asker, Message::Own(self.own.report.clone()));

@@ -67,6 +67,10 @@ impl Records {
         std::mem::take(&mut self.tickets.new)
     }
 
+    pub fn has_tickets(&self) -> bool {
+        !self.tickets.new.is_empty() || !self.tickets.awaited.is_empty()
+    }
+
     pub fn await_shares(&mut self, awaited: Vec<(Address, BTreeSet<PublicKey>)>) {
         self.tickets.awaited = awaited;
     }

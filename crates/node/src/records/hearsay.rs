@@ -39,6 +39,12 @@ pub(crate) struct News {
     pub questioned: BTreeSet<SpendName>,
 }
 
+impl News {
+    pub fn is_empty(&self) -> bool {
+        !self.has_case && !self.has_view && self.questioned.is_empty()
+    }
+}
+
 impl Records {
     pub fn has_mark(&self, (address, tx): &SpendName) -> Result<bool> {
         let own = self.version_of(address, *tx)?;

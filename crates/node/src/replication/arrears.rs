@@ -138,10 +138,17 @@ impl Rounds {
         }
     }
 
+    pub fn is_due(&self, now: Time, log_end: u64) -> bool {
+        match self.under_way {
+            Some((_, fetch_at)) => fetch_at <= now,
+            None => log_end >= self.next_end || now >= self.next_at,
+        }
+    }
+
     /// Starts a round if one is due, and returns whether it did. It sets no timer of its own.
     pub fn begin(&mut self, now: Time, config: &Config, log_end: u64) -> bool {
         let is_busy = log_end >= self.next_end;
-        let is_due = self.under_way.is_none() && (is_busy || now >= self.next_at);
+        let is_due = self.under_way.is_none() && self.is_due(now, log_end);
         if is_due {
             let wait = if is_busy { config.poll_interval / 2 } else { config.poll_interval * 2 };
             let under_way = Some((now, now + wait));

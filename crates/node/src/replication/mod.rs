@@ -304,11 +304,17 @@ impl Replicator {
         Ok(())
     }
 
-    pub fn advance(&mut self, shared: &mut Shared) -> Result {
-        self.rulings.advance(shared)?;
+    /// Returns whether there is work that sets no deadline, and waits for any turn.
+    pub fn begin_turn(&mut self, shared: &mut Shared) -> bool {
         shared.pacer.begin_turn(shared.now);
         self.common.idle_pacer.begin_turn(shared.now);
         self.common.round_pacer.begin_turn(shared.now);
+        !shared.records.news.is_empty()
+            || self.rounds.is_due(shared.now, shared.records.log_end().entries)
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared) -> Result {
+        self.rulings.advance(shared)?;
         self.advance_round(shared);
         if self.due.is_some_and(|due| due <= shared.now) {
             for link in self.links.values_mut() {
@@ -363,8 +369,8 @@ impl Replicator {
         self.server.answer_urgent(shared)
     }
 
-    /// A datagram is about to go to `reader`, and has room for a page of the log.
-    pub fn feed_along(&mut self, shared: &mut Shared, reader: &PublicKey) -> Result {
+    /// A datagram is about to go to `reader`, and has room for a page of the log. Returns whether one went.
+    pub fn feed_along(&mut self, shared: &mut Shared, reader: &PublicKey) -> Result<bool> {
         self.server.feed_along(shared, reader)
     }
 
@@ -391,7 +397,7 @@ impl Replicator {
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
         let bulk = [self.server.next_deadline(shared), self.common.hauls.next_deadline(shared)];
-        bulk.into_iter().flatten().chain(self.due).chain(self.rulings.next_deadline(shared)).min()
+        bulk.into_iter().flatten().chain(self.due).chain(self.rulings.next_deadline()).min()
     }
 
     /// Whether more has been copied since this was last asked.

@@ -109,8 +109,8 @@ impl Rulings {
         Ok(())
     }
 
-    pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        if shared.records.news.questioned.is_empty() { self.step_at } else { Some(shared.now) }
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.step_at
     }
 
     /// Moves the pass on: closes the cases that are over, and asks about those that are open.

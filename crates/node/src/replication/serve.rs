@@ -81,9 +81,9 @@ impl Server {
         due.try_for_each(|feed| self.feed(shared, feed))
     }
 
-    pub fn feed_along(&mut self, shared: &mut Shared, reader: &PublicKey) -> Result {
+    pub fn feed_along(&mut self, shared: &mut Shared, reader: &PublicKey) -> Result<bool> {
         let rider = self.feeds.take_rider(shared.now, &shared.config, reader);
-        rider.map_or(Ok(()), |feed| self.feed(shared, feed))
+        rider.map_or(Ok(false), |feed| self.feed(shared, feed).map(|()| true))
     }
 
     fn feed(&mut self, shared: &mut Shared, feed: Feed) -> Result {

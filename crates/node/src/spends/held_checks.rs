@@ -66,6 +66,10 @@ impl HeldChecks {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.expiries.is_empty()
+    }
+
     pub fn expire(&mut self, now: Time) {
         while let Some(&(expires, name)) = self.expiries.front() {
             if expires > now && self.held.contains_key(&name) {

@@ -292,6 +292,12 @@ impl Spends {
         addresses.into_iter().try_for_each(|address| self.nudge(shared, address))
     }
 
+    /// A write whose certificates fit is over within its call, and leaves nothing for [`Self::advance`].
+    pub fn is_idle(&self) -> bool {
+        self.next_deadline().is_none() && !self.parents.has_work() && self.held_checks.is_empty()
+    }
+
+    #[inline(never)]
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         self.parents.advance(shared);
         while let Some((purpose, verdict)) = self.parents.poll_verdict() {
