@@ -182,7 +182,7 @@ fn serve<H: Hooks>(
     let introducer = Introducer::start(directory, network)?;
     let mut meter = Meter::new(&driver);
     let mut agreement = Agreement::default();
-    let mut is_marked = false;
+    let (mut is_marked, mut chores_due) = (false, driver.now());
     while !stop.load(Ordering::Relaxed) {
         // Between turns all is durable, and the first turn has promised nothing yet.
         if !is_marked && !H::node(&mut machine).is_on_copy() {
@@ -207,8 +207,11 @@ fn serve<H: Hooks>(
             // One job a turn, so that each sees only what is durable. More may be waiting.
             driver.waker().wake();
         }
-        upkeep.advance(node);
-        seeds.advance(node);
+        if driver.now() >= chores_due || seeds.is_resolving() {
+            chores_due = driver.now() + MOST_WAIT;
+            upkeep.advance(node);
+            seeds.advance(node);
+        }
         agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
         if node.has_retired() && node.keeps_seat() {
             directory.mark_left(node.roster().get(&peer.key).map(|seat| seat.stage))?;

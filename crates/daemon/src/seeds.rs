@@ -52,6 +52,10 @@ impl Seeds {
         }
     }
 
+    pub fn is_resolving(&self) -> bool {
+        self.resolution.is_some()
+    }
+
     pub fn advance(&mut self, node: &mut Node) {
         while let Some(answer) = self.resolution.as_ref().map(|(groups, _)| groups.try_recv()) {
             match answer {

@@ -156,7 +156,7 @@ pub enum Message {
 impl Message {
     /// The version, and then the message in borsh.
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(VERSION, self)).expect("encoding into memory cannot fail")
+        thistle_store::encode(&(VERSION, self))
     }
 
     /// `None` if the bytes are malformed, too many or of another version.

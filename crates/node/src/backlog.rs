@@ -61,6 +61,12 @@ struct Waiting {
     bytes: usize,
 }
 
+impl Waiting {
+    fn cost(&self) -> u32 {
+        cost_of(&self.request) + (self.bytes / BYTES_PER_COST) as u32
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     ports: BTreeMap<u16, PortQueue>,
@@ -82,6 +88,9 @@ struct Costs {
 
 #[derive(Default)]
 pub(crate) struct Backlog {
+    /// What has come since the last turn, for as long as the next is sure to take it all. It needs no queues.
+    few: Vec<(Rank, Waiting)>,
+    few_cost: u32,
     queues: BTreeMap<Subnet, Queue>,
     bytes: usize,
     arrivals: u64,
@@ -103,7 +112,7 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+        self.few.is_empty() && self.queues.is_empty()
     }
 
     /// Queues a request that its sender has wanted for `waited`. Returns false if there is no room:
@@ -113,6 +122,16 @@ impl Backlog {
         let sender = Sender::of(&asker.peer);
         let has_company = self.company.meet(now, sender);
         let bytes = size_of::<Waiting>() + borsh::object_length(&request).unwrap_or(0);
+        let age = waited + if begins_work(&request) { Duration::ZERO } else { HEAD_START };
+        self.arrivals += 1;
+        let rank = (now.0 as i64 - age.as_micros() as i64, self.arrivals);
+        let waiting = Waiting { asker, request, arrived_at: now, bytes };
+        if self.queues.is_empty() && self.few_cost + waiting.cost() < SUBNET_TURN_COST {
+            self.few_cost += waiting.cost();
+            self.few.push((rank, waiting));
+            return true;
+        }
+        self.queue_few();
         let held = self.queues.get(&sender.subnet).map_or(0, |queue| {
             let own = queue.ports.get(&sender.port).filter(|_| has_company);
             queue.bytes + own.map_or(0, |own| own.bytes)
@@ -124,16 +143,25 @@ impl Backlog {
         } else if self.is_behind {
             self.names.insert(name(&asker));
         }
-        let age = waited + if begins_work(&request) { Duration::ZERO } else { HEAD_START };
-        self.arrivals += 1;
-        let rank = (now.0 as i64 - age.as_micros() as i64, self.arrivals);
+        self.queue(rank, waiting);
+        true
+    }
+
+    fn queue(&mut self, rank: Rank, waiting: Waiting) {
+        let (sender, bytes) = (Sender::of(&waiting.asker.peer), waiting.bytes);
         let queue = self.queues.entry(sender.subnet).or_default();
         let own = queue.ports.entry(sender.port).or_default();
-        own.requests.insert(rank, Waiting { asker, request, arrived_at: now, bytes });
+        own.requests.insert(rank, waiting);
         own.bytes += bytes;
         queue.bytes += bytes;
         self.bytes += bytes;
-        true
+    }
+
+    fn queue_few(&mut self) {
+        self.few_cost = 0;
+        while let Some((rank, waiting)) = self.few.pop() {
+            self.queue(rank, waiting);
+        }
     }
 
     /// Notes that a write from `sender` has failed the check of its `parents`.
@@ -152,6 +180,31 @@ impl Backlog {
         mut serve: impl FnMut(Asker, Request),
     ) -> Vec<Asker> {
         self.end_periods(now);
+        if are_writes_crowded || !self.blame.is_empty() || !self.queues.is_empty() {
+            self.queue_few();
+            return self.take_fairly(now, are_writes_crowded, serve);
+        }
+        self.few_cost = 0;
+        self.few.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
+        while let Some((_, waiting)) = self.few.pop() {
+            self.charge(Sender::of(&waiting.asker.peer), waiting.cost());
+            serve(waiting.asker, waiting.request);
+        }
+        Vec::new()
+    }
+
+    fn charge(&mut self, sender: Sender, cost: u32) {
+        self.costs.entry(sender.subnet).or_default().all += cost;
+        *self.port_costs.entry(sender).or_default() += cost;
+    }
+
+    #[inline(never)]
+    fn take_fairly(
+        &mut self,
+        now: Time,
+        are_writes_crowded: bool,
+        mut serve: impl FnMut(Asker, Request),
+    ) -> Vec<Asker> {
         let is_shared = self.was_shared || self.costs.len().max(self.queues.len()) > 1;
         let subnet_limit = if is_shared { SUBNET_TURN_COST } else { TURN_COST };
         let mut next: BinaryHeap<_> = (self.queues.iter())
@@ -173,7 +226,7 @@ impl Backlog {
             if is_rationed && self.has_had_ration(now, sender) {
                 refused.push(waiting.asker);
             } else {
-                cost = cost_of(&waiting.request) + (waiting.bytes / BYTES_PER_COST) as u32;
+                cost = waiting.cost();
                 if is_rationed {
                     self.costs.entry(sender.subnet).or_default().rationed += cost;
                 }
@@ -182,8 +235,7 @@ impl Backlog {
                 }
                 serve(waiting.asker, waiting.request);
             }
-            self.costs.entry(sender.subnet).or_default().all += cost;
-            *self.port_costs.entry(sender).or_default() += cost;
+            self.charge(sender, cost);
             turn_cost += cost;
             ports.extend(self.port_claim(now, sender));
             next.extend(self.claim(taken + cost, ports).filter(|_| taken + cost < subnet_limit));

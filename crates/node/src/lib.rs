@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `node` | Routes each message, and runs the parts in order |
 //! | `backlog` | Which requests go first under overload, and which are refused |
-//! | `requests` | Checks signatures in batches, and lets only a sealed member answer |
+//! | `requests`, `signatures` | Checks signatures in batches, and lets only a sealed member answer |
 //! | `spends` | Parent checks, marks and burns, by the rules of `thistle-rules` |
 //! | `slots`, `inboxes`, `toll` | What wallets keep in the overlay, and its price |
 //! | `dealer`, `draws` | Deals and opens the draws of tickets; which of them may be marked |
@@ -40,6 +40,7 @@ mod roster_check;
 mod scan;
 mod shared;
 mod siblings;
+mod signatures;
 mod slots;
 mod spends;
 mod standbys;

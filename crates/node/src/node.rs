@@ -27,6 +27,7 @@ use crate::records::{Records, claim};
 use crate::replication::Strays;
 use crate::requests::Requests;
 use crate::shared::Shared;
+use crate::signatures::Signatures;
 use crate::spends::{Purpose, Spends};
 use crate::{Counters, Result, Setup, Status};
 
@@ -101,6 +102,7 @@ impl Node {
             hauled_cells: Vec::new(),
             strain: Default::default(),
             flows: Default::default(),
+            signatures: Signatures::new(),
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,
@@ -468,6 +470,8 @@ impl Node {
             self.aged_at = now;
             self.shared.records.age_cache();
             self.shared.outbox.shrink();
+            self.shared.signatures.age();
+            self.requests.shrink();
             self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
@@ -486,7 +490,7 @@ impl Node {
         shared.membership.progress(shared.now, shared.records.progress());
         self.carry_out_membership()?;
         let shared = &mut self.shared;
-        shared.outbox.release(shared.network.id(), &shared.secret);
+        shared.outbox.release(shared.network.id(), &shared.secret, &mut shared.signatures);
         Ok(())
     }
 }

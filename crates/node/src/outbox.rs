@@ -8,6 +8,8 @@ use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::{Acknowledgement, Message, Recent, Reply, Stance, Statement};
 use thistle_rules::Pledge;
 
+use crate::signatures::Signatures;
+
 /// Where the replies to one request go.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Asker {
@@ -106,19 +108,20 @@ impl Outbox {
     }
 
     /// Lets go of everything that waited for the sync.
-    pub fn release(&mut self, network: NetworkId, secret: &SecretKey) {
+    pub fn release(&mut self, network: NetworkId, secret: &SecretKey, own: &mut Signatures) {
         let mut released = std::mem::take(&mut self.awaiting_sync);
         released.drain(..).for_each(|(to, message)| self.send_now(to, message));
         self.awaiting_sync = released;
         if !self.unsigned.is_empty() {
-            self.release_signed(network, secret);
+            self.release_signed(network, secret, own);
         }
     }
 
     #[inline(never)]
-    fn release_signed(&mut self, network: NetworkId, secret: &SecretKey) {
+    fn release_signed(&mut self, network: NetworkId, secret: &SecretKey, own: &mut Signatures) {
         let unsigned = std::mem::take(&mut self.unsigned);
-        let signed = self.sign(network, secret, unsigned.iter().flat_map(|(_, it)| it.pledges()));
+        let signed =
+            self.sign(network, secret, own, unsigned.iter().flat_map(|(_, it)| it.pledges()));
         let sign = |pledge: Pledge| signed[&name(&pledge)].clone();
         for (asker, unsigned) in unsigned {
             let (group, body) = match unsigned {
@@ -136,6 +139,7 @@ impl Outbox {
         &mut self,
         network: NetworkId,
         secret: &SecretKey,
+        own: &mut Signatures,
         pledges: impl Iterator<Item = Pledge>,
     ) -> BTreeMap<(Statement, bool), Box<Acknowledgement>> {
         let (mut all, mut new) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
@@ -149,6 +153,9 @@ impl Outbox {
         for (stage, names) in new {
             let names = Vec::from_iter(names);
             let signed = Acknowledgement::sign_with_vouches(network, secret, stage, &names);
+            for batch in signed.chunk_by(|one, next| one.signature == next.signature) {
+                own.note_own(batch[0].batch_item(network));
+            }
             for (name, signed) in names.into_iter().zip(signed.into_iter().map(Box::new)) {
                 self.signed.insert(name, signed.clone());
                 all.insert(name, signed);

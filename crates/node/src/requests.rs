@@ -3,15 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashSet;
-use thistle_crypto::{Claim, verify_batch};
 use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{
-    Recent, Record, Refusal, Reply, Request, Sender, ShortId, Time, position_of,
-};
+use thistle_protocol::{Record, Refusal, Reply, Request, Sender, ShortId, Time, position_of};
 
 use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
@@ -29,7 +25,6 @@ const MAX_ARRIVED: usize = 8192;
 const CROWDED_WRITES: usize = 4096;
 /// The most bytes of requests held for cells that are changing hands.
 const MAX_HELD_BYTES: usize = 4 << 20;
-const REMEMBERED_SIGNATURES: usize = 3584;
 /// Scans and draws are for strangers and cost far more than their bytes, so they share a budget
 /// of their own, in items read.
 const STRANGERS_ITEMS_PER_S: u32 = 400_000;
@@ -46,11 +41,10 @@ struct Arrival {
 
 pub(crate) struct Requests {
     backlog: Backlog,
-    arrived: Vec<Arrival>,
+    arrived: VecDeque<Arrival>,
+    unverified: Vec<(Arrival, GroupId, Inspection)>,
     held: VecDeque<(Time, usize, Arrival)>,
     held_bytes: usize,
-    /// So that a resent request, an inbox's pass or a root of many acknowledgements is not verified again.
-    verified: Recent<Claim, ()>,
     strangers: Pacer,
     members: BTreeMap<usize, Pacer>,
     pub roster_check: RosterCheck,
@@ -60,10 +54,10 @@ impl Requests {
     pub fn new() -> Self {
         Self {
             backlog: Backlog::default(),
-            arrived: Vec::new(),
+            arrived: VecDeque::new(),
+            unverified: Vec::new(),
             held: VecDeque::new(),
             held_bytes: 0,
-            verified: Recent::new(REMEMBERED_SIGNATURES),
             strangers: Pacer::new(STRANGERS_ITEMS_PER_S),
             members: BTreeMap::new(),
             roster_check: RosterCheck::default(),
@@ -74,7 +68,7 @@ impl Requests {
         // Another node's parent check is part of a write that has had its turn there.
         let is_begun = matches!(request, Request::Check(_)) && shared.is_node(&asker.peer);
         if is_begun && self.arrived.len() < MAX_ARRIVED {
-            self.arrived.push(Arrival { asker, address: request.address(), request });
+            self.arrived.push_back(Arrival { asker, address: request.address(), request });
         } else if !self.backlog.push(shared.now, asker, waited, request) {
             shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
         }
@@ -87,11 +81,17 @@ impl Requests {
         }
         let is_crowded = shared.writes_in_flight.max(parents) >= CROWDED_WRITES;
         let serve = |asker, request: Request| {
-            self.arrived.push(Arrival { asker, address: request.address(), request });
+            self.arrived.push_back(Arrival { asker, address: request.address(), request });
         };
         for asker in self.backlog.take_turn(shared.now, is_crowded, serve) {
             shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
         }
+    }
+
+    /// Gives back the memory of a burst.
+    pub fn shrink(&mut self) {
+        self.arrived.shrink_to_fit();
+        self.unverified.shrink_to_fit();
     }
 
     /// Tries the held requests again.
@@ -102,7 +102,7 @@ impl Requests {
                 self.held.push_back((expires, bytes, arrival));
             } else {
                 self.held_bytes -= bytes;
-                self.arrived.push(arrival);
+                self.arrived.push_back(arrival);
             }
         }
     }
@@ -130,9 +130,8 @@ impl Requests {
             self.held_bytes -= bytes;
             shared.turn_away(&mut arrival.asker, &arrival.address);
         }
-        let (mut unverified, mut claims, mut seen) = (Vec::new(), Vec::new(), HashSet::default());
         let knows_roster = self.roster_check.holds(shared.now);
-        for arrival in std::mem::take(&mut self.arrived) {
+        while let Some(arrival) = self.arrived.pop_front() {
             let Some(arrival) = self.serve_unsealed(shared, spends, arrival)? else { continue };
             let Some((arrival, group)) = self.admit(shared, arrival) else { continue };
             let Arrival { asker, address, request } = &arrival;
@@ -140,28 +139,17 @@ impl Requests {
                 && shared.is_member(address)
                 && !shared.records.is_marked(address)?;
             match Inspection::of(shared, &asker.peer.key, request, lacks_mark, knows_roster) {
-                Ok(inspection) if inspection.claims().all(|it| self.verified.get(it).is_some()) => {
+                Ok(inspection) if shared.signatures.want(inspection.claims()) => {
                     let verified = inspection.verified(|_| true);
                     serve_sealed(shared, spends, inboxes, arrival, group, verified)?;
                 }
-                Ok(inspection) => {
-                    let is_new = |it: &&Claim| self.verified.get(it).is_none() && seen.insert(**it);
-                    claims.extend(inspection.claims().filter(is_new));
-                    unverified.push((arrival, group, inspection));
-                }
+                Ok(inspection) => self.unverified.push((arrival, group, inspection)),
                 Err(refusal) => shared.refuse(asker, group, refusal),
             }
         }
-        let mut forged = HashSet::default();
-        for (is_good, claim) in verify_batch(&claims).into_iter().zip(claims) {
-            if is_good {
-                self.verified.insert(claim, ());
-            } else {
-                forged.insert(claim);
-            }
-        }
-        for (arrival, group, inspection) in unverified {
-            let verified = inspection.verified(|claim| !forged.contains(claim));
+        let forged = shared.signatures.check_wanted();
+        for (arrival, group, inspection) in self.unverified.drain(..) {
+            let verified = inspection.verified(|claim| forged.binary_search(claim).is_err());
             serve_sealed(shared, spends, inboxes, arrival, group, verified)?;
         }
         Ok(())

@@ -18,6 +18,7 @@ use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
 use crate::reply_shares::ReplyShares;
+use crate::signatures::Signatures;
 use crate::strain::Strain;
 use crate::{Config, Counters, Result};
 
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     /// Present while the node has a seat and can trust its disk.
     pub handover: Option<Handover>,
     pub outbox: Outbox,
+    pub signatures: Signatures,
     pub reply_shares: ReplyShares,
     pub escrows: Escrows,
     /// For repair.

@@ -37,6 +37,6 @@ pub(crate) fn offer(shared: &mut Shared, offered: Slot, nonce: u64) -> Result<Re
         return peek(shared, owner);
     }
     let is_proposal = value.is_some();
-    shared.records.merge_slot(&address, offered)?;
+    shared.records.raise_slot(&address, own, offered);
     if is_proposal { Ok(Reply::Done) } else { peek(shared, owner) }
 }

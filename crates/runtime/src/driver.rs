@@ -178,21 +178,17 @@ impl Driver {
     ) -> Result<(), RuntimeError> {
         // The caller may have used the machine since the last turn.
         self.transmit(machine);
-        let deadline = machine.next_deadline().into_iter().chain(self.intake.next_deadline()).min();
+        let deadline = machine.next_deadline();
         // Work that the last turn left over goes on at once.
-        if deadline.is_none_or(|deadline| deadline > self.last_start) {
+        if deadline.into_iter().chain(self.intake.next_deadline()).all(|due| due > self.last_start)
+        {
             // Not on the socket, so that senders need wake nobody.
             std::thread::sleep(self.pacing.pause(now()));
         }
         let deadline =
             deadline.into_iter().chain(self.endpoint.next_transmit_micros().map(Time)).min();
-        let timeout = deadline.map_or(max_wait, |deadline| max_wait.min(deadline - now()));
-        let is_readable =
-            self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(now()))?;
-        let (woken, received) = (now(), self.statistics.datagrams_received);
-        if is_readable {
-            self.receive(machine)?;
-        }
+        let received = self.statistics.datagrams_received;
+        let woken = self.wait(machine, deadline.into_iter().fold(now() + max_wait, Time::min))?;
         self.deliver(machine);
         let start = now();
         machine.advance(start);
@@ -204,6 +200,29 @@ impl Driver {
         (self.last_start, self.last_work) = (start, now() - start);
         self.pacing.note_turn(woken, self.statistics.datagrams_received - received, sync, &System);
         Ok(())
+    }
+
+    /// Waits until there is cause for a turn, and says when that was. A datagram that a link holds back is none.
+    fn wait(&mut self, machine: &(impl Machine + ?Sized), end: Time) -> std::io::Result<Time> {
+        let mut may_go_on = false;
+        loop {
+            let time = now();
+            let timeout = self.intake.next_deadline().map_or(end, |due| due.min(end)) - time;
+            if may_go_on && timeout.is_zero() {
+                return Ok(time);
+            }
+            let wakening =
+                self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(time))?;
+            let woken = now();
+            if wakening.is_readable {
+                self.receive(machine)?;
+            }
+            may_go_on =
+                wakening.is_only_readable && self.intake.link.is_some() && self.pilot.is_none();
+            if !may_go_on {
+                return Ok(woken);
+            }
+        }
     }
 
     fn receive(&mut self, machine: &(impl Machine + ?Sized)) -> std::io::Result<()> {

@@ -3,13 +3,14 @@
 use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr, UdpSocket},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::{
     event::{PollFd, PollFlags},
     net::{AddressFamily, SocketType, sockopt},
+    time::{ClockId, clock_gettime},
 };
 use thistle_protocol::Time;
 use thistle_transport::{Transmit, limits::DATAGRAM_BYTES};
@@ -96,7 +97,8 @@ impl Socket {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             };
-            let (now, wall_clock) = (now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+            let (now, wall_clock) =
+                (now(), Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default());
             for (buffer, detail) in buffers.iter().zip(&details).take(count) {
                 let age =
                     detail.timestamp.map_or(Duration::ZERO, |at| wall_clock.saturating_sub(at));

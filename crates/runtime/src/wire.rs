@@ -15,6 +15,14 @@ use thistle_transport::Transmit;
 
 use crate::{Statistics, Waker, now, socket::Socket, tunnels::Tunnels};
 
+/// How a wait ended.
+pub(crate) struct Wakening {
+    /// Receiving is worth a try.
+    pub is_readable: bool,
+    /// Nothing but the socket ended it.
+    pub is_only_readable: bool,
+}
+
 pub(crate) struct Wire {
     pub address: SocketAddr,
     /// A client that has gateways does without, if the system gives it none.
@@ -32,11 +40,15 @@ impl Wire {
         Self { address: ([0; 4], 0).into(), udp: None, tunnels: Tunnels::default() }
     }
 
-    /// Waits for a wake, a signal, the timeout or, if `is_listening`, a datagram. Says whether to
-    /// try receiving.
-    pub fn wait(&self, timeout: Duration, waker: &Waker, is_listening: bool) -> io::Result<bool> {
+    /// Waits for a wake, a signal, the timeout or, if `is_listening`, a datagram.
+    pub fn wait(
+        &self,
+        timeout: Duration,
+        waker: &Waker,
+        is_listening: bool,
+    ) -> io::Result<Wakening> {
         if timeout.is_zero() || self.tunnels.has_unread {
-            return Ok(true);
+            return Ok(Wakening { is_readable: true, is_only_readable: false });
         }
         let mut sources = [(); 3].map(|()| PollFd::new(waker.chime(), PollFlags::IN));
         let mut count = 1;
@@ -53,7 +65,11 @@ impl Wire {
         if is_woken {
             waker.silence();
         }
-        Ok(are_ready.contains(&true) || !is_listening)
+        let is_ready = are_ready.contains(&true);
+        Ok(Wakening {
+            is_readable: is_ready || !is_listening,
+            is_only_readable: is_ready && !is_woken,
+        })
     }
 
     /// See [`Socket::receive`].

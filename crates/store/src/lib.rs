@@ -92,11 +92,18 @@ pub trait StoreExt: Store {
 
     /// Encodes `value` and puts it under `key`.
     fn save<T: BorshSerialize + ?Sized>(&mut self, table: Table, key: &[u8], value: &T) {
-        self.put(table, key, borsh::to_vec(value).expect("encoding into memory cannot fail"));
+        self.put(table, key, encode(value));
     }
 }
 
 impl<S: Store + ?Sized> StoreExt for S {}
+
+/// Encodes `value` in just the room that it needs. Borsh would take a KiB, which is past the allocator's quick path.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("encoding into memory cannot fail");
+    bytes
+}
 
 /// Decodes a value that [`StoreExt::save`] wrote to `table`, such as one met in a scan.
 pub fn decode<T: BorshDeserialize>(table: Table, bytes: &[u8]) -> Result<T, StoreError> {

@@ -68,7 +68,9 @@ impl<K: Copy + Eq + Hash, V> Pool<K, V> {
     }
 
     pub fn trim(&mut self, now_micros: u64) {
-        while let Some((&(expiry_micros, _), &key)) = self.by_age.first_key_value()
+        // An emptied tree keeps its root, which would be fetched from memory in every turn.
+        while !self.by_age.is_empty()
+            && let Some((&(expiry_micros, _), &key)) = self.by_age.first_key_value()
             && (expiry_micros <= now_micros || self.bytes > self.limit_bytes)
         {
             self.take(&key);

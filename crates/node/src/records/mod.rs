@@ -25,7 +25,7 @@ use foldhash::HashSet;
 use thistle_money::{Address, NetworkId};
 use thistle_protocol::ShortId;
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
-use thistle_store::{Store, StoreError, StoreExt, Table};
+use thistle_store::{Store, StoreError, StoreExt, Table, encode};
 
 use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
@@ -93,10 +93,6 @@ pub(crate) struct Records {
     tickets: admissions::Tickets,
     pub news: hearsay::News,
     pub witnesses: Witnesses,
-}
-
-fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
 
 impl Records {
@@ -238,12 +234,11 @@ impl Records {
         self.store.delete(ITEMS, &encode(key));
         self.memo.get_mut().change(*key, None);
         self.unsynced.insert(key.address);
-        self.refund(item);
+        self.refund(unbacked_bytes(item));
     }
 
-    fn refund(&mut self, item: &Item) {
-        self.totals.unbacked_bytes =
-            self.totals.unbacked_bytes.saturating_sub(unbacked_bytes(item));
+    fn refund(&mut self, bytes: u64) {
+        self.totals.unbacked_bytes = self.totals.unbacked_bytes.saturating_sub(bytes);
     }
 
     /// Has those who wait on an item look at it again, as if it had changed.

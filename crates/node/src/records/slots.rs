@@ -11,6 +11,11 @@ fn key(address: &Address) -> Key {
     Key { address: *address, kind: Kind::Slot }
 }
 
+/// What [`super::unbacked_bytes`] gives for the slot as an item, which adds a tag.
+fn slot_bytes(slot: &Slot) -> u64 {
+    1 + borsh::object_length(slot).unwrap_or(0) as u64
+}
+
 impl Records {
     pub fn slot(&self, address: &Address) -> Result<Option<Slot>> {
         match self.get(&key(address))? {
@@ -28,22 +33,25 @@ impl Records {
         if self.is_marked(address)? {
             return Ok(());
         }
-        let own = self.slot(address)?;
-        let mut slot = own.clone().unwrap_or_else(|| Slot::empty(offered.owner));
+        let own = self.slot(address)?.unwrap_or_else(|| Slot::empty(offered.owner));
+        self.raise_slot(address, own, offered);
+        Ok(())
+    }
+
+    /// The same, for a caller that has read the `slot`, and knows that its key has no mark.
+    pub fn raise_slot(&mut self, address: &Address, mut slot: Slot, offered: Slot) {
+        let ballots = |it: &Slot| (it.promised.map(|it| it.ballot), it.accepted_ballot());
+        let (before, bytes) = (ballots(&slot), slot.highest().map_or(0, |_| slot_bytes(&slot)));
         if offered.accepted_ballot() > slot.accepted_ballot() {
             slot.accepted = offered.accepted;
         }
         let promises = slot.promised.into_iter().chain(offered.promised);
         let highest = promises.min_by_key(|promise| std::cmp::Reverse(promise.ballot));
         slot.promised = highest.filter(|promise| Some(promise.ballot) > slot.accepted_ballot());
-        if own.as_ref() == Some(&slot) || slot.highest().is_none() {
-            return Ok(());
+        if ballots(&slot) != before {
+            self.refund(bytes);
+            self.put(key(address), &Item::Slot(slot));
         }
-        if let Some(own) = own {
-            self.refund(&Item::Slot(own));
-        }
-        self.put(key(address), &Item::Slot(slot));
-        Ok(())
     }
 
     /// A saved spend says all that its intent did.

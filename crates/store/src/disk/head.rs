@@ -36,9 +36,12 @@ struct Contents {
 
 impl Contents {
     /// Every format starts with a checksum of the rest, and then its version.
-    fn encode(&self, format: u32) -> Vec<u8> {
-        let body = borsh::to_vec(&(format, self)).expect("encoding into memory cannot fail");
-        [&xxh3_64(&body).to_le_bytes(), body.as_slice()].concat()
+    fn encode(&self, format: u32) -> [u8; COPY_BYTES] {
+        let mut bytes = [0; COPY_BYTES];
+        let (checksum, body) = bytes.split_at_mut(size_of::<u64>());
+        borsh::to_writer(&mut *body, &(format, self)).expect("a copy has room for it");
+        checksum.copy_from_slice(&xxh3_64(body).to_le_bytes());
+        bytes
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
