@@ -119,6 +119,6 @@ The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second
 |---|---|---|
 | A draw was saved before the upgrade, with fewer than 3 honest holders | Lost | Yes, by the checked proof. `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second` pins it. |
 | One of its groups has 3 members that lie or are lost unheard | Lost once the draw is stale | That group's liars can [keep its cell shut](../../docs/handover.md#stalls) for good, which costs a new join its ticket too. |
-| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost, unless the join is resumed before a holder has gone, and signed only one draw | Not proved, and the group used to finish it. All 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
+| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost, unless the join is resumed before a holder has gone, and signed only one draw | Yes if fewer than 3 honest holders are left: those three may have saved it with 2 lying deniers, and one have revealed its share, so the proof above applies. With 3 or 4 it could be opened, and the group used to finish it. All 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
 
 Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish a fresh draw, at the old risks. That has not been tried.

@@ -45,7 +45,9 @@ use crate::vouch_scripts::{
     denied_spend, false_copies, half_vouched, repeated_vouch, split_vouches, strangers_vouch,
     unsynced_vouch,
 };
-use crate::waiver_scripts::{forgotten_mark, inherited_waiver, late_waiver, waived_draw};
+use crate::waiver_scripts::{
+    forgotten_mark, inherited_waiver, late_waiver, passed_over, waived_draw,
+};
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
 pub const EXTRAS: usize = 4;
@@ -148,6 +150,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "late-waiver", cast: 4, liar: 1, play: late_waiver },
     Script { name: "inherited-waiver", cast: 5, liar: 3, play: inherited_waiver },
     Script { name: "forgotten-mark", cast: 4, liar: 3, play: forgotten_mark },
+    Script { name: "passed-over", cast: 5, liar: 3, play: passed_over },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "chosen-facts", cast: 6, liar: 4, play: chosen_facts },

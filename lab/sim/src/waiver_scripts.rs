@@ -6,7 +6,7 @@ use thistle_money::{Address, Signed, Spend};
 use thistle_protocol::replication::{self, Query};
 use thistle_protocol::{Held, Message, Record};
 use thistle_ticket::{Form, Ticket, second_secret};
-use thistle_world::{Id, Purse, Verdict};
+use thistle_world::{Filter, Id, Purse, Verdict};
 
 use crate::failure::Checked;
 use crate::ticket_scripts::{Joiner, SCENE, is_about_draw};
@@ -61,12 +61,7 @@ pub fn inherited_waiver(trial: &mut Trial) -> Checked {
     trial.silence(vec![unheard]);
     trial.offer_to_group(&spend);
     trial.run_for(SCENE)?;
-    // It must not ask to return.
-    trial.add_filter(move |envelope| match envelope.message {
-        Message::Membership(_) if envelope.from == leaver => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    trial.put_out(leaver)?;
+    trial.keep_out(leaver)?;
     trial.waive(&joiner)?;
     trial.require_markers(&spend, &[leaver, unheard])?;
     trial.lift(hush);
@@ -78,11 +73,8 @@ pub fn inherited_waiver(trial: &mut Trial) -> Checked {
 pub fn forgotten_mark(trial: &mut Trial) -> Checked {
     let group @ [burnt, marker, _, liar] = trial.cast();
     let (joiner, stranger) = (trial.paid_joiner()?, trial.world.nodes()[0]);
-    let mut first = trial.fair_ticket(&joiner, &group);
-    let holders = [liar, stranger].map(|id| trial.world.peer(id).key);
-    first.draw.dealings[3] = trial.deal(&joiner, trial.world.secret(liar), &holders);
-    let [spend, waiver] =
-        [&first, &joiner.ticket(Vec::new())].map(|ticket| trial.sign_ticket(&joiner, ticket));
+    let spend = trial.draw_that_needs(stranger, &joiner, group);
+    let waiver = trial.sign_ticket(&joiner, &joiner.ticket(Vec::new()));
     trial.set_tactic(Tactic::Honest);
     let hush = trial.hush(&[burnt, marker]);
     trial.drop_messages(is_about_draw);
@@ -102,7 +94,67 @@ pub fn forgotten_mark(trial: &mut Trial) -> Checked {
     trial.deny_second_draw(&joiner, second_secret(&joiner.drawer), "a saved orphan")
 }
 
+/// Two members and the liar save a draw, which the liar then makes an orphan. Only then does a slow member
+/// hear of it, from one of the two. It must keep that word, or it would help the next group to deny the draw.
+pub fn passed_over(trial: &mut Trial) -> Checked {
+    let cast @ [leaver, marker, slow, liar, next] = trial.cast();
+    let (joiner, stranger) = (trial.paid_joiner()?, trial.world.nodes()[0]);
+    let spend = trial.draw_that_needs(stranger, &joiner, [leaver, marker, slow, liar]);
+    trial.set_tactic(Tactic::Honest);
+    let no_shares = trial.drop_messages(is_about_draw);
+    let lag = trial.copy_only(cast, move |_, to| [leaver, marker].contains(&to));
+    // Written, it is refused as stale, until its member holds it.
+    trial.offer(marker, &spend);
+    trial.offer_copy(liar, &[leaver, marker], &spend, None);
+    trial.run_for(SCENE)?;
+    [leaver, marker].into_iter().for_each(|id| trial.offer(id, &spend));
+    trial.retire_node(stranger);
+    trial.await_exit(stranger)?;
+    trial.require_markers(&spend, &[leaver, marker])?;
+
+    trial.set_tactic(Tactic::Deny);
+    let one_word = trial.copy_only(cast, move |from, to| {
+        from != leaver && (to != slow || [marker, liar].contains(&from))
+    });
+    trial.lift(lag);
+    trial.run_for(2 * SCENE)?;
+    trial.keep_out(leaver)?;
+    [one_word, no_shares].into_iter().for_each(|filter| trial.lift(filter));
+    let second = trial.fair_ticket(&joiner, &[marker, slow, liar, next]);
+    trial.offer_to_group(&trial.sign_ticket(&joiner, &second));
+    trial.deny_shares(&joiner, &second, "a second draw beside a saved orphan")
+}
+
 impl Trial {
+    /// A draw that is an orphan once `holder` has gone. The last of the `group` is the liar.
+    fn draw_that_needs(&self, holder: Id, joiner: &Joiner, group: [Id; 4]) -> Spend {
+        let mut ticket = self.fair_ticket(joiner, &group);
+        let holders = [group[3], holder].map(|id| self.world.peer(id).key);
+        ticket.draw.dealings[3] = self.deal(joiner, self.world.secret(group[3]), &holders);
+        self.sign_ticket(joiner, &ticket)
+    }
+
+    /// Members of the cast hand on their records only where that `passes`, from one node to another.
+    fn copy_only(&mut self, cast: [Id; 5], passes: impl Fn(Id, Id) -> bool + 'static) -> Filter {
+        self.add_filter(move |envelope| match envelope.message {
+            Message::Replication(replication::Message::Answer { .. })
+                if cast.contains(&envelope.from) && !passes(envelope.from, envelope.to) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        })
+    }
+
+    /// Evicts a node, which cannot ask to return.
+    fn keep_out(&mut self, id: Id) -> Checked {
+        self.add_filter(move |envelope| match envelope.message {
+            Message::Membership(_) if envelope.from == id => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        self.put_out(id)
+    }
+
     fn waive(&mut self, joiner: &Joiner) -> Checked {
         self.offer_to_group(&self.sign_ticket(joiner, &joiner.ticket(Vec::new())));
         self.run_for(SCENE)
