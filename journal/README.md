@@ -17,7 +17,7 @@ are under [`experiments/`](../experiments).
 ## Bugs
 
 [`bugs/`](bugs) has one file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix cost. Those that are
-open are the README's [known issues](../README.md#known-issues). Most belong to a family with one cause, so start from these:
+open are the [known issues](../docs/known-issues.md). Most belong to a family with one cause, so start from these:
 
 | Family | Start from |
 |---|---|
