@@ -80,3 +80,16 @@ Those runs did not count wallets with [unread places](unread-pages.md), which ca
 - A note that waits for a hole does not make a wallet incomplete, because anyone can make one for nothing.
 - A stall is listed after 30 s, and a stall of everything never. Otherwise a restart would turn waits into refusals.
 - `unverified_value` counts money from where it first passes through a hole. Counting what came out again would take the hole's word for it.
+
+## The pace of the list
+
+As of 0.5.0, a healthy network sends nothing for the list but one ping of a random member every 15 s, and then of a silent one's group: the nodes that fill a prefix watch only each other.
+A node calls a cell of its own stalled after 30 s, or once 3 members have sent nothing for 35 s. One that has missed 3 members of another group for as long asks it, in case none is left to speak.
+Silence is 8 unanswered questions over 2 s, or 16 s on a full link. A changed list goes to 6 random nodes and the next 3 in the roster, and to one more every 4 s while it is not empty.
+The hearer tries one of its cells, and the rest only if that one holds.
+
+**Full links** make cells look stalled everywhere. So a node sends at most 10 questions and 2 datagrams of rumours a second, and saves up 20 s of each.
+A list whose cells have over 200 members therefore takes longer than 20 s to check. While its link is full, a node sends lists of over 32 cells at about 4 datagrams a second, except to clients that have none.
+
+**Upgrades.** Releases up to 0.3.0 stored no list. A node that starts on such a store serves no client for 12 s, which grows with the fleet like the intervals above, and shows its cells as unsealed.
+Meanwhile it asks 4 random groups a second, and calls any cell of its own stalled that has not sealed within 2 s. A cell whose members are upgraded later is listed until then.
