@@ -89,3 +89,15 @@ Rows above the header are refused and not paid, because a title such as `From,AD
 
 Quoting a memo does not stop `x;=1+1;` from becoming a formula: a spreadsheet that splits at semicolons meets our quote in
 the middle of a cell, and takes it for text. So the apostrophe goes before each sign that any cut could put first.
+
+## What a takeover refuses
+
+A corrected file must not pay beside a row that went through unseen. The refusals say what to do, so the manual gives only the principle. These are the rules of 0.5.0.
+A paid row is *unreported* until a run or a dry run of its payout, at any copy, has shown it as paid. Equal rows are counted: the new file may have as many as were left.
+
+| Unless you pass `--again`, a row is also refused | If |
+|---|---|
+| With no memo | A payout has paid its address, and was taken over or has unreported rows. With `--ignore-unfinished`, so it is if the latest payout to that address has finished meanwhile. |
+| With `--ignore-unfinished` | It shares its address, or its amount and memo, with an unreported row. |
+| With `--ignore-unfinished` | It may be a paid row with another address: it has that row's amount and memo, in the latest payout with such rows, and is not the one correction of an unpaid one. |
+| With `--ignore-unfinished` | Another payout stays unfinished, and the row stands for no unpaid row of its own in those that are taken over. |

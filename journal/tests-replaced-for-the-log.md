@@ -20,7 +20,7 @@ An independent reviewer (a model), who wrote none of the changes, compared every
 | `a_coin_burnt_by_other_software_is_reported_and_blocks_no_other` | The largest coin was burnt | Its workload changed. With the old one a `complete` balance counts the burnt coin, which `one_that_no_payment_has_chosen_counts_until_one_does` now pins | [Promises](../docs/promises.md#wallets) |
 | `a_server_that_is_cut_off_proposes_only_its_first_order_and_can_cancel_both` | A cancel always beat an order that was made in an outage | A server's first order may win | [Shops](../docs/shops.md#a-round-trip-less) |
 | The counts in `round_trips.rs` | 56 requests for a send, and one round trip to exit | 84 to 112, and two | [Paying](../docs/wallet.md#paying) |
-| `a_shop_that_went_through_each_release…`, for an expected failure | Upgraded and restored books were to complete an old invoice alike | They do not, which is [a checked limit](bugs/old-books-never-complete.md) | [Shops](../docs/shops.md#invoices-of-releases-before-050) |
+| `a_shop_that_went_through_each_release…`, for an expected failure | Upgraded and restored books were to complete an old invoice alike | They do not, which is [a checked limit](bugs/old-books-never-complete.md) | [Shops](../docs/upgrading.md#old-invoices) |
 | The shops' `copies.rs`, and the checker's `event_meaning` | Copies gave equal events | They agree on ids, amounts and completions. Dates, order and running totals are their own | The changelog |
 
 ## Put back since
