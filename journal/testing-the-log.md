@@ -5,7 +5,7 @@ machine of 32 cores. They were debug builds with optimisation, and other work ke
 
 ## Method
 
-`checks/copies` holds the [three runs](../docs/promises.md#copies). Its rules take the payee's last history for the truth, and hold every answer against it.
+`checks/copies` holds the [three runs](../checks/README.md#copies). Its rules take the payee's last history for the truth, and hold every answer against it.
 To aim a stall, it derives a wallet's homes and inboxes from the view key, picks three nodes to kill, and makes wallets until one has the wanted places in their cells.
 That the aim is right shows in `copies-two-homes`, where no request gets an answer. The nodes return at the end, so that the money can be counted exactly.
 
