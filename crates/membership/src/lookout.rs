@@ -76,7 +76,7 @@ struct Ward {
     stamped_at: Option<Time>,
     was_ever_heard: bool,
     /// Since the last turn.
-    has_talked: bool,
+    talked_at: Option<Time>,
     has_echoed: bool,
 }
 
@@ -89,7 +89,7 @@ impl Ward {
             heard_at: now,
             stamped_at: None,
             was_ever_heard: false,
-            has_talked: false,
+            talked_at: None,
             has_echoed: false,
         }
     }
@@ -158,9 +158,9 @@ impl Lookout {
 
     /// Takes effect in [`Self::take_in_talk`]. A node that talks from another machine still
     /// has its disk, and gets the grace period to move.
-    pub fn heard_from(&mut self, from: &Peer) {
+    pub fn heard_from(&mut self, now: Time, from: &Peer) {
         match self.ward(&from.key) {
-            Some(ward) if ward.seat.machine() == from.machine() => ward.has_talked = true,
+            Some(ward) if ward.seat.machine() == from.machine() => ward.talked_at = Some(now),
             Some(ward) => ward.state = State::LeftToWatch,
             None => {}
         }
@@ -221,12 +221,12 @@ impl Lookout {
 
     pub fn take_in_talk(&mut self, context: &Context, hearsay: &impl Hearsay) {
         for ward in &mut self.wards {
-            let has_talked = std::mem::take(&mut ward.has_talked);
+            let talked_at = ward.talked_at.take();
             if std::mem::take(&mut ward.has_echoed)
-                || has_talked && !hearsay.is_absent(context, &ward.seat.key)
+                || talked_at.is_some() && !hearsay.is_absent(context, &ward.seat.key)
             {
                 (ward.state, ward.heard_at, ward.was_ever_heard) =
-                    (State::Trusted, context.now, true);
+                    (State::Trusted, talked_at.unwrap_or(context.now), true);
             }
         }
     }

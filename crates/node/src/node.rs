@@ -431,7 +431,7 @@ impl Node {
                     self.shared.outbox.send(peer, Message::Membership(bytes))
                 }
                 Action::Stamp(peer, bytes) => {
-                    self.shared.outbox.send(peer, Message::Membership(bytes));
+                    self.shared.outbox.send_quietly(peer, Message::Membership(bytes));
                     self.duties.feed_along(&mut self.shared, &peer)?;
                 }
                 Action::SendAside(peer, message) => {
@@ -498,7 +498,7 @@ impl Node {
 impl Machine for Node {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
         if self.shared.roster().get_resident(&from.key).is_some() {
-            self.shared.membership.heard_from(&from);
+            self.shared.membership.heard_from(now.max(self.shared.now), &from);
             self.holes.heard_from(self.shared.now, &from.key);
         }
         self.guarded(now, |node| node.route(from, message));
@@ -510,6 +510,10 @@ impl Machine for Node {
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
         self.shared.outbox.poll().filter(|_| self.failure.is_none())
+    }
+
+    fn poll_quiet(&mut self) -> Option<(Peer, Message)> {
+        self.shared.outbox.poll_quiet().filter(|_| self.failure.is_none())
     }
 
     fn is_dirty(&self) -> bool {

@@ -64,6 +64,9 @@ pub(crate) struct Outbox {
     /// To this node itself, as a member of a parent's group.
     looped: VecDeque<(Peer, Message)>,
     awaiting_sync: Vec<(Peer, Message)>,
+    /// What need wake nobody, and how many of the first no longer wait for the sync.
+    quiet: VecDeque<(Peer, Message)>,
+    quiet_ready: usize,
     unsigned: Vec<(Asker, Unsigned)>,
     signed: Recent<(Statement, bool), Box<Acknowledgement>>,
 }
@@ -75,6 +78,8 @@ impl Outbox {
             ready: VecDeque::new(),
             looped: VecDeque::new(),
             awaiting_sync: Vec::new(),
+            quiet: VecDeque::new(),
+            quiet_ready: 0,
             unsigned: Vec::new(),
             signed: Recent::new(REMEMBERED_ACKNOWLEDGEMENTS),
         }
@@ -83,6 +88,15 @@ impl Outbox {
     /// Sends `message` once this turn's writes are durable.
     pub fn send(&mut self, to: Peer, message: Message) {
         self.awaiting_sync.push((to, message));
+    }
+
+    /// The same, for a message that can wait for its recipient's next turn.
+    pub fn send_quietly(&mut self, to: Peer, message: Message) {
+        if to.key == self.own_key {
+            self.send(to, message)
+        } else {
+            self.quiet.push_back((to, message))
+        }
     }
 
     /// Sends a message that rests on no write of this turn.
@@ -112,6 +126,7 @@ impl Outbox {
         let mut released = std::mem::take(&mut self.awaiting_sync);
         released.drain(..).for_each(|(to, message)| self.send_now(to, message));
         self.awaiting_sync = released;
+        self.quiet_ready = self.quiet.len();
         if !self.unsigned.is_empty() {
             self.release_signed(network, secret, own);
         }
@@ -173,11 +188,20 @@ impl Outbox {
     }
 
     pub fn queued(&self) -> usize {
-        self.ready.len() + self.looped.len() + self.awaiting_sync.len() + self.unsigned.len()
+        self.quiet.len()
+            + self.ready.len()
+            + self.looped.len()
+            + self.awaiting_sync.len()
+            + self.unsigned.len()
     }
 
     pub fn poll(&mut self) -> Option<(Peer, Message)> {
-        self.ready.pop_front()
+        self.ready.pop_front().or_else(|| self.poll_quiet())
+    }
+
+    pub fn poll_quiet(&mut self) -> Option<(Peer, Message)> {
+        self.quiet_ready = self.quiet_ready.checked_sub(1)?;
+        self.quiet.pop_front()
     }
 
     pub fn poll_looped(&mut self) -> Option<(Peer, Message)> {

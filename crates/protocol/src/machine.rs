@@ -46,6 +46,12 @@ pub trait Machine {
     /// The next message that may be sent.
     fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
 
+    /// The next of those that need not wake its recipient, for a driver that can tell them apart. The
+    /// recipient handles it first in its next turn, with the time of its arrival.
+    fn poll_quiet(&mut self) -> Option<(Peer, Message)> {
+        None
+    }
+
     /// Whether the next [`commit`](Self::commit) has writes to make durable.
     fn is_dirty(&self) -> bool {
         false
@@ -72,6 +78,10 @@ impl<M: Machine + ?Sized> Machine for Box<M> {
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
         (**self).poll_transmit()
+    }
+
+    fn poll_quiet(&mut self) -> Option<(Peer, Message)> {
+        (**self).poll_quiet()
     }
 
     fn is_dirty(&self) -> bool {

@@ -62,7 +62,9 @@ impl Driver {
         secret: SecretKey,
         network: NetworkId,
     ) -> Result<Self, RuntimeError> {
-        Self::new(address, secret, network, Role::Node)
+        let mut driver = Self::new(address, secret, network, Role::Node)?;
+        driver.socket.udp.iter_mut().for_each(Socket::open_letterbox);
+        Ok(driver)
     }
 
     /// Listens as a client, whose address no node knows in advance.
@@ -214,9 +216,7 @@ impl Driver {
             let wakening =
                 self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(time))?;
             let woken = now();
-            if wakening.is_readable {
-                self.receive(machine)?;
-            }
+            self.receive(machine, wakening.is_readable)?;
             may_go_on =
                 wakening.is_only_readable && self.intake.link.is_some() && self.pilot.is_none();
             if !may_go_on {
@@ -225,8 +225,12 @@ impl Driver {
         }
     }
 
-    fn receive(&mut self, machine: &(impl Machine + ?Sized)) -> std::io::Result<()> {
-        self.socket.receive(|address, asked, time, datagram| {
+    fn receive(
+        &mut self,
+        machine: &(impl Machine + ?Sized),
+        is_readable: bool,
+    ) -> std::io::Result<()> {
+        self.socket.receive(is_readable, |address, asked, time, datagram| {
             self.statistics.datagrams_received += 1;
             self.statistics.bytes_received += datagram.len() as u64;
             match claimed_sender(datagram) {
@@ -244,6 +248,9 @@ impl Driver {
     fn deliver(&mut self, machine: &mut (impl Machine + ?Sized)) {
         let start = now();
         self.intake.begin_turn(start);
+        while let Some(arrival) = self.intake.pop_quiet(start) {
+            self.open(machine, arrival.time.max(self.last_start), arrival);
+        }
         for _ in 0..TRUSTED_PER_TURN {
             let Some(arrival) = self.intake.pop_trusted() else { break };
             self.open(machine, start, arrival);
@@ -289,10 +296,16 @@ impl Driver {
         self.intake.recycle(arrival);
     }
 
+    fn poll_message(&mut self, machine: &mut (impl Machine + ?Sized)) -> Option<(Peer, Message)> {
+        let quiet = machine.poll_quiet();
+        self.endpoint.set_quiet(quiet.is_some());
+        quiet.or_else(|| machine.poll_transmit())
+    }
+
     pub(crate) fn transmit(&mut self, machine: &mut (impl Machine + ?Sized)) {
         let now = now();
         let mut queued_bytes = 0;
-        while let Some((peer, message)) = machine.poll_transmit() {
+        while let Some((peer, message)) = self.poll_message(machine) {
             self.encoded.clear();
             message.encode_into(&mut self.encoded);
             self.statistics.messages_sent += 1;

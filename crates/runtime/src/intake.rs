@@ -28,6 +28,8 @@ const LANE_PER_TURN: usize = 128;
 /// The most datagrams that wait, from each kind of peer: about 10 MiB each.
 const TRUSTED_WAITING: usize = 8_192;
 const STRANGERS_WAITING: usize = 8_192;
+/// Further quiet ones wait as any others do.
+const QUIET_WAITING: usize = 256;
 /// The most datagrams that a [`Link`] delays at once.
 const DELAYED: usize = 262_144;
 /// When a lane holds more than a turn takes, datagrams older than this are dropped: their senders
@@ -50,6 +52,8 @@ pub(crate) struct Arrival {
 pub(crate) struct Intake {
     pub link: Option<Link>,
     delayed: BTreeMap<(Time, u64), Arrival>,
+    /// From trusted peers, and no cause for a turn. The earliest is first.
+    quiet: VecDeque<Arrival>,
     delays: u64,
     /// The link delays nothing by less.
     pub least_delay: Duration,
@@ -71,6 +75,7 @@ impl Intake {
         Self {
             link: None,
             delayed: BTreeMap::new(),
+            quiet: VecDeque::new(),
             delays: 0,
             least_delay: Duration::ZERO,
             trusted: VecDeque::new(),
@@ -100,7 +105,12 @@ impl Intake {
         let mut bytes = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(DATAGRAM_BYTES));
         bytes.extend_from_slice(datagram);
         let arrival = Arrival { from, is_trusted, asked, time: time + delay, bytes };
-        if delay.is_zero() {
+        if is_trusted
+            && datagram.first() == Some(&thistle_transport::QUIET_VERSION)
+            && self.quiet.len() < QUIET_WAITING
+        {
+            self.quiet.insert(self.quiet.partition_point(|it| it.time <= arrival.time), arrival);
+        } else if delay.is_zero() {
             self.admit(arrival);
         } else if self.delayed.len() < DELAYED {
             self.delays += 1;
@@ -149,6 +159,10 @@ impl Intake {
         if let Some(oldest) = excess.flatten() {
             self.discard(oldest);
         }
+    }
+
+    pub fn pop_quiet(&mut self, now: Time) -> Option<Arrival> {
+        self.quiet.pop_front_if(|first| first.time <= now)
     }
 
     pub fn pop_trusted(&mut self) -> Option<Arrival> {

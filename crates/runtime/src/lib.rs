@@ -8,6 +8,7 @@ mod helpers;
 mod host;
 mod intake;
 mod lane;
+mod letterbox;
 pub mod metered;
 pub mod names;
 mod pacing;
@@ -19,6 +20,7 @@ mod tls;
 #[cfg(feature = "wss")]
 mod trust;
 mod tunnels;
+mod udp;
 mod versions;
 mod waker;
 mod wire;

@@ -9,34 +9,24 @@ use std::{
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::{
     event::{PollFd, PollFlags},
-    net::{AddressFamily, SocketType, sockopt},
     time::{ClockId, clock_gettime},
 };
 use thistle_protocol::Time;
 use thistle_transport::{Transmit, limits::DATAGRAM_BYTES};
 
-use crate::{Statistics, now, singles::Singles};
+use crate::{
+    Statistics,
+    letterbox::Letterbox,
+    now,
+    singles::Singles,
+    udp::{open, tune},
+};
 
-/// Asked of the kernel for each direction, which caps it at `net.core.rmem_max` and `wmem_max`.
-/// It holds what arrives during an fsync, and takes no memory while it is empty.
-const KERNEL_BUFFER_BYTES: usize = 16 * 1024 * 1024;
 /// Buffers filled by one system call. Each can take a whole train, but only touched pages are resident.
 const BUFFERS: usize = 16;
 const BUFFER_BYTES: usize = 64 * 1024;
 /// The most receive calls in one turn, so that a flood cannot keep the machine from running.
 const CALLS_PER_TURN: usize = 256;
-
-/// A socket of `address`'s family alone, whatever the system's default is.
-fn open(address: SocketAddr) -> io::Result<UdpSocket> {
-    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-    let socket = rustix::net::socket(family, SocketType::DGRAM, None)?;
-    rustix::io::fcntl_setfd(&socket, rustix::io::FdFlags::CLOEXEC)?;
-    if address.is_ipv6() {
-        sockopt::set_ipv6_v6only(&socket, true)?;
-    }
-    rustix::net::bind(&socket, &address)?;
-    Ok(socket.into())
-}
 
 pub(crate) struct Socket {
     udp: UdpSocket,
@@ -46,6 +36,7 @@ pub(crate) struct Socket {
     home: Option<(IpAddr, bool)>,
     /// Only ever sends, so that no firewall is opened for it. Made when first needed.
     back_door: Option<UdpSocket>,
+    letterbox: Option<Letterbox>,
     buffers: Vec<u8>,
     singles: Singles,
 }
@@ -53,10 +44,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let udp = open(address)?;
-        let state = UdpSocketState::new((&udp).into())?;
-        // A system that refuses any of these still works, with more loss or less precision.
-        let _ = state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES);
-        let _ = state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES);
+        let state = tune(&udp)?;
         #[cfg(target_os = "linux")]
         {
             use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
@@ -71,9 +59,22 @@ impl Socket {
             state,
             home: None,
             back_door: None,
+            letterbox: None,
             singles: Singles::default(),
             buffers: vec![0; BUFFERS * BUFFER_BYTES],
         })
+    }
+
+    /// Where the system refuses, every datagram wakes the node.
+    pub fn open_letterbox(&mut self) {
+        let explain = |error: &_| tracing::debug!(%error, "upkeep will wake this node");
+        self.letterbox = Letterbox::beside(&self.udp).inspect_err(explain).ok();
+    }
+
+    /// What to wait on besides [`Self::source`], during a flood of quiet datagrams.
+    pub fn flooded_source(&self) -> Option<PollFd<'_>> {
+        let letterbox = self.letterbox.as_ref().filter(|it| it.is_watched())?;
+        Some(PollFd::new(&letterbox.udp, PollFlags::IN))
     }
 
     /// What to wait on for a datagram.
@@ -85,14 +86,39 @@ impl Socket {
     /// this socket has several, and the time the kernel got it.
     pub fn receive(
         &mut self,
+        is_readable: bool,
         mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
     ) -> io::Result<()> {
-        let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
+        let is_wildcard = self.address.ip().is_unspecified();
+        let mut take = |source, asked: Option<IpAddr>, time, datagram: &[u8]| {
+            take(source, asked.filter(|_| is_wildcard), time, datagram)
+        };
+        if is_readable {
+            Self::drain(&self.udp, &self.state, &mut self.buffers, &mut take)?;
+        }
+        // Last, so that this turn has all that came before any datagram in it.
+        if let Some(letterbox) = &mut self.letterbox {
+            let count =
+                Self::drain(&letterbox.udp, &letterbox.state, &mut self.buffers, &mut take)?;
+            letterbox.note_emptied(count);
+        }
+        Ok(())
+    }
+
+    /// Returns how many buffers were filled.
+    fn drain(
+        udp: &UdpSocket,
+        state: &UdpSocketState,
+        buffers: &mut [u8],
+        take: &mut impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
+    ) -> io::Result<usize> {
+        let mut total = 0;
+        let mut chunks = buffers.chunks_mut(BUFFER_BYTES);
         let mut buffers: [IoSliceMut; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut details = [RecvMeta::default(); BUFFERS];
         for _ in 0..CALLS_PER_TURN {
-            let count = match self.state.recv((&self.udp).into(), &mut buffers, &mut details) {
+            let count = match state.recv(udp.into(), &mut buffers, &mut details) {
                 Ok(count) => count,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
@@ -104,16 +130,16 @@ impl Socket {
                     detail.timestamp.map_or(Duration::ZERO, |at| wall_clock.saturating_sub(at));
                 let arrival = Time(now.0.saturating_sub(age.as_micros() as u64));
                 let source = SocketAddr::new(detail.addr.ip(), detail.addr.port());
-                let asked = detail.dst_ip.filter(|_| self.address.ip().is_unspecified());
                 for datagram in buffer[..detail.len].chunks(detail.stride.max(1)) {
-                    take(source, asked, arrival, datagram);
+                    take(source, detail.dst_ip, arrival, datagram);
                 }
             }
+            total += count;
             if count < BUFFERS.min(quinn_udp::BATCH_SIZE) {
                 break;
             }
         }
-        Ok(())
+        Ok(total)
     }
 
     /// Makes `ip` the source for peers that have asked no other, if it is this host's.

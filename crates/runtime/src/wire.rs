@@ -50,9 +50,13 @@ impl Wire {
         if timeout.is_zero() || self.tunnels.has_unread {
             return Ok(Wakening { is_readable: true, is_only_readable: false });
         }
-        let mut sources = [(); 3].map(|()| PollFd::new(waker.chime(), PollFlags::IN));
+        let mut sources = [(); 4].map(|()| PollFd::new(waker.chime(), PollFlags::IN));
         let mut count = 1;
-        let sockets = [self.udp.as_ref().map(Socket::source), self.tunnels.source()];
+        let sockets = [
+            self.udp.as_ref().map(Socket::source),
+            self.udp.as_ref().and_then(Socket::flooded_source),
+            self.tunnels.source(),
+        ];
         for socket in sockets.into_iter().flatten().filter(|_| is_listening) {
             sources[count] = socket;
             count += 1;
@@ -75,10 +79,13 @@ impl Wire {
     /// See [`Socket::receive`].
     pub fn receive(
         &mut self,
+        is_readable: bool,
         mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
     ) -> io::Result<()> {
-        self.tunnels.receive(|source, datagram| take(source, None, now(), datagram));
-        self.udp.as_mut().map_or(Ok(()), |udp| udp.receive(take))
+        if is_readable {
+            self.tunnels.receive(|source, datagram| take(source, None, now(), datagram));
+        }
+        self.udp.as_mut().map_or(Ok(()), |udp| udp.receive(is_readable, take))
     }
 
     pub fn set_home(&mut self, ip: IpAddr) {

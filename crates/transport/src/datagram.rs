@@ -16,6 +16,8 @@ use crate::{ReceiveError, limits::DATAGRAM_BYTES, truncated};
 
 /// The wire version. It is the last: later releases add frames and messages under it, by levels.
 pub const VERSION: u8 = 5;
+/// The first byte of a datagram of this version that need not wake its recipient.
+pub const QUIET_VERSION: u8 = VERSION | 0x80;
 /// Every QUIC packet has this bit in its first byte. No version has, so the two can share a port.
 const QUIC_BIT: u8 = 0x40;
 const _: () = assert!(VERSION & QUIC_BIT == 0);
@@ -53,6 +55,7 @@ pub(crate) struct Header {
 impl Header {
     pub fn read(datagram: &[u8]) -> Result<Self, ReceiveError> {
         let (&version, rest) = datagram.split_first().ok_or(ReceiveError::Malformed)?;
+        let version = if version == QUIET_VERSION { VERSION } else { version };
         let longest = if version == VERSION { DATAGRAM_BYTES } else { LONGEST_BYTES };
         if version & QUIC_BIT != 0 || !(OVERHEAD_BYTES..=longest).contains(&datagram.len()) {
             return Err(ReceiveError::Malformed);

@@ -125,6 +125,12 @@ impl Endpoint {
         self.names_version = false;
     }
 
+    /// Says whether what is queued from now on can wait for its recipient's next turn. A datagram with
+    /// nothing else in it starts with [`QUIET_VERSION`](crate::QUIET_VERSION).
+    pub fn set_quiet(&mut self, is_quiet: bool) {
+        self.outbox.is_quiet = is_quiet;
+    }
+
     /// Queues a message. All that is queued for one peer before the next [`Self::poll_transmit`]
     /// shares datagrams.
     ///

@@ -17,7 +17,7 @@ mod reassembly;
 mod replay;
 mod spread;
 
-pub use datagram::{VERSION, claimed_sender};
+pub use datagram::{QUIET_VERSION, VERSION, claimed_sender};
 pub use endpoint::{Delivery, Endpoint, Origin, Remote, Role};
 pub use error::{ReceiveError, SendError};
 pub use outbox::Transmit;

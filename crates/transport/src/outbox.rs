@@ -9,7 +9,7 @@ use thistle_crypto::PublicKey;
 
 use crate::{
     Role,
-    datagram::{HEADER_BYTES, Header, OVERHEAD_BYTES, VERSION},
+    datagram::{HEADER_BYTES, Header, OVERHEAD_BYTES, QUIET_VERSION, VERSION},
     frame::{self, Frame},
     limits::{
         COLD_REQUEST_BYTES, DATAGRAM_BYTES, HELD_BYTES, HELD_MICROS, MESSAGE_BYTES,
@@ -68,10 +68,12 @@ struct Batch {
     warrant: Warrant,
     frames: Vec<u8>,
     sent_bytes: usize,
+    is_quiet: bool,
 }
 
 pub(crate) struct Outbox {
     role: Role,
+    pub is_quiet: bool,
     batches: VecDeque<Batch>,
     /// The serial number of `batches[0]`.
     first_serial: u64,
@@ -86,7 +88,16 @@ impl Outbox {
     pub fn new(role: Role) -> Self {
         let (batches, spare, train) = Default::default();
         let held = Pool::new(HELD_BYTES, HELD_MICROS);
-        Self { role, batches, first_serial: 0, queued_bytes: 0, spare, train, held }
+        Self {
+            role,
+            is_quiet: false,
+            batches,
+            first_serial: 0,
+            queued_bytes: 0,
+            spare,
+            train,
+            held,
+        }
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -111,9 +122,18 @@ impl Outbox {
         let index = index.unwrap_or_else(|| {
             let (peer, frames) = (link.peer, self.spare.pop().unwrap_or_default());
             link.batch = Some(self.first_serial + self.batches.len() as u64);
-            self.batches.push_back(Batch { slot, peer, address, warrant, frames, sent_bytes: 0 });
+            self.batches.push_back(Batch {
+                slot,
+                peer,
+                address,
+                warrant,
+                frames,
+                sent_bytes: 0,
+                is_quiet: true,
+            });
             self.batches.len() - 1
         });
+        self.batches[index].is_quiet &= self.is_quiet;
         let frames = &mut self.batches[index].frames;
         let before = frames.len();
         write(frames);
@@ -265,7 +285,8 @@ impl Packer<'_> {
         let Self { now_micros, identity, link, batch, train } = self;
         let start = train.len();
         let nonce = link.next_nonce(identity);
-        Header { version: VERSION, sender: identity.secret.public(), nonce }.write(train);
+        let version = if batch.is_quiet { QUIET_VERSION } else { VERSION };
+        Header { version, sender: identity.secret.public(), nonce }.write(train);
         // Beside a challenge and a full load, the proof waits for the next datagram.
         let has_room = challenge.is_none() || frame_bytes + frame::CONTROL_BYTES <= ROOM_BYTES;
         if let Some(token) = link.proof.take_if(|_| has_room) {

@@ -132,6 +132,10 @@ impl Machine for Liar {
         self.lies.pop_front().or_else(|| self.node.poll_transmit())
     }
 
+    fn poll_quiet(&mut self) -> Option<(Peer, Message)> {
+        self.node.poll_quiet()
+    }
+
     fn is_dirty(&self) -> bool {
         self.node.is_dirty()
     }

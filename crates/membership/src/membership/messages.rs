@@ -38,7 +38,7 @@ impl Membership {
         if !is_stamp {
             self.wake(now);
         }
-        self.heard_from(&from);
+        self.heard_from(now, &from);
         self.trade_absences(from, &message);
         let context = &mut self.context;
         // It may have moved while this node was away. Asking must not lead to more asking.

@@ -385,10 +385,10 @@ impl Membership {
     }
 
     /// Notes any authenticated message from a seat.
-    pub fn heard_from(&mut self, from: &Peer) {
+    pub fn heard_from(&mut self, now: Time, from: &Peer) {
         self.agenda.has_heard = true;
         self.watch.heard_from(from);
-        self.lookout.heard_from(from);
+        self.lookout.heard_from(now, from);
         self.solitude.heard_from(&self.context, from);
         self.life.heard_from(&self.context, from.key);
     }

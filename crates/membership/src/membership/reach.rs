@@ -35,7 +35,7 @@ impl Membership {
         if !self.budget.admits_aside(now, from.key, is_live, &message) {
             return Ok(());
         }
-        self.heard_from(&from);
+        self.heard_from(now, &from);
         let is_absent = self.is_absent();
         let claimed =
             Vec::from_iter(self.petitions.addresses_of(from.key).filter(|_| seat.is_none()));

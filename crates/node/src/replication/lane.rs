@@ -85,6 +85,8 @@ pub(super) struct Lane {
     polled_at: Time,
     /// The id of the next page of the log, if that is to come unasked.
     fed_id: Option<u64>,
+    /// When the last page came, which may be well before the turn that read it.
+    heard_at: Time,
 }
 
 /// Only a poll shows how long answers take, so a node that must know that takes no fed pages.
@@ -113,6 +115,7 @@ impl Lane {
             has_news: false,
             polled_at: Time(0),
             fed_id: None,
+            heard_at: Time(0),
         }
     }
 
@@ -284,6 +287,7 @@ impl Lane {
             let entries_read = end.entries.saturating_sub(after.entries);
             chunks.retain(|chunk| !shared.records.has_held_chunk(chunk));
             let more = more && entries_read > 0;
+            self.heard_at = shared.now;
             self.fed_id = feed.map(|id| feeds::next_id(id, end));
             let goal = Goal::Tail { end, chunks, more, is_urgent, entries_read };
             self.begin_page(shared.now, entries, goal);
@@ -504,7 +508,7 @@ impl Lane {
             return shared.now + pause.max(least_wait(shared, shared.now < common.hearing_by));
         }
         if self.fed_id.is_some() {
-            return shared.now + feeds::patience(&shared.config);
+            return self.heard_at + feeds::patience(&shared.config);
         }
         // Quiet neighbours are all polled at the same moments, since waking up is most of the cost.
         let period_us = (Time(0) + interval * 2).0.max(1);

@@ -89,7 +89,7 @@ impl Server {
     fn feed(&mut self, shared: &mut Shared, feed: Feed) -> Result {
         let page = shared.records.tail(Some(feed.after), &feed.cells, false)?;
         let end = last_page_end(&page);
-        send(shared, feed.to, feed.id, page);
+        shared.outbox.send_quietly(feed.to, message(shared, feed.id, page));
         if let Some(next) = end.and_then(|end| feed.next(shared.now, end)) {
             self.feeds.insert(&shared.config, next);
         }
@@ -104,7 +104,7 @@ impl Server {
                 self.feeds.insert(&shared.config, Feed::new(shared.now, to, id, end, cells));
             }
         }
-        send(shared, to, id, body);
+        shared.outbox.send(to, message(shared, id, body));
         Ok(())
     }
 
@@ -169,10 +169,9 @@ fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
     Ok(body)
 }
 
-fn send(shared: &mut Shared, to: Peer, id: u64, body: Answer) {
+fn message(shared: &Shared, id: u64, body: Answer) -> Message {
     let (log, drops) = (shared.records.log_end().log, shared.records.drops());
-    let answer = replication::Message::Answer { id, log, drops, body };
-    shared.outbox.send(to, Message::Replication(answer));
+    Message::Replication(replication::Message::Answer { id, log, drops, body })
 }
 
 fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
