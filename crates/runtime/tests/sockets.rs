@@ -27,6 +27,7 @@ struct Echo {
     is_client: bool,
     member: Option<SocketAddr>,
     is_disk_broken: bool,
+    quiet: VecDeque<(Peer, Message)>,
     deadline: Option<Time>,
     received: Vec<(Time, Message)>,
     uncommitted: Vec<(Peer, Message)>,
@@ -47,6 +48,10 @@ impl Machine for Echo {
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
         self.outbox.pop_front()
+    }
+
+    fn poll_quiet(&mut self) -> Option<(Peer, Message)> {
+        self.quiet.pop_front()
     }
 
     fn commit(&mut self) -> Result<(), Fatal> {
@@ -264,4 +269,71 @@ fn a_node_names_a_member_of_another_version_and_only_counts_a_stranger() {
     assert_eq!(server.driver.foreign_peers(), [(member.peer(), 2)]);
     let mut answer = [0; 100];
     assert_eq!((stranger.socket.recv(&mut answer).unwrap(), answer[0]), (65, 5));
+}
+
+#[cfg(target_os = "linux")]
+mod letterbox {
+    use super::*;
+
+    fn neighbours() -> (Side, Side) {
+        let (sender, mut node) = (Side::new(true), Side::new(false));
+        node.machine.member = Some(sender.driver.local_address());
+        (sender, node)
+    }
+
+    fn whisper(sender: &mut Side, to: &Side, bytes: usize) {
+        sender.send(to, &message(bytes));
+        sender.machine.quiet.extend(sender.machine.outbox.pop_back());
+        sender.turn(Duration::ZERO);
+    }
+
+    #[test]
+    fn a_quiet_datagram_wakes_nobody_and_counts_from_its_arrival() {
+        let ((mut sender, mut node), wait) = (neighbours(), Duration::from_millis(400));
+        // The kernel takes a moment to start timing datagrams.
+        node.turn(wait);
+        whisper(&mut sender, &node, 1);
+        let start = now();
+        node.turn(wait);
+        assert!(now() - start >= wait);
+        assert!(node.machine.received[0].0 < start + wait);
+    }
+
+    #[test]
+    fn a_quiet_datagram_is_handled_before_any_later_one() {
+        let (mut sender, mut node) = neighbours();
+        whisper(&mut sender, &node, 1);
+        sender.send(&node, &message(2));
+        sender.turn(Duration::ZERO);
+        node.turn(PATIENCE);
+        assert!(node.machine.received.into_iter().map(|it| it.1).eq([message(1), message(2)]));
+    }
+
+    #[test]
+    fn a_datagram_with_anything_else_in_it_wakes_the_node() {
+        let ((mut sender, mut node), start) = (neighbours(), now());
+        sender.send(&node, &message(2));
+        whisper(&mut sender, &node, 1);
+        node.turn(PATIENCE);
+        assert!(now() - start < PATIENCE && node.machine.received.len() == 2);
+    }
+
+    #[test]
+    fn a_flood_of_quiet_datagrams_wakes_the_node_from_then_on() {
+        let (mut sender, mut node) = neighbours();
+        (0..40).for_each(|_| whisper(&mut sender, &node, 1));
+        node.turn_until(|node| node.machine.received.len() == 40);
+        whisper(&mut sender, &node, 2);
+        let start = now();
+        node.turn(PATIENCE);
+        assert!(now() - start < PATIENCE && node.machine.received.len() == 41);
+    }
+
+    #[test]
+    fn no_second_node_gets_the_port() {
+        let first = Side::new(false);
+        let second =
+            Driver::bind(first.driver.local_address(), SecretKey::from_seed(&[1; 32]), NETWORK);
+        assert!(matches!(second, Err(RuntimeError::Bind { .. })));
+    }
 }
