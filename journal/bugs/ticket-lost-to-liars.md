@@ -89,7 +89,7 @@ The first of those attempts had failed because a later group could deny a saved 
 The second key follows from the first, has at most one saved spend, and has other secrets. No member [forgets a mark](forgotten-draw-gives-a-second-pick.md).
 
 **No loss.** Suppose that no honest node had a mark or a burn at the first key when it was upgraded, and that 5 honest members of each of its groups answer until they are released.
-The first honest mark would have to be first-hand, which takes the joiner's escrow. The joiner gives that for a fresh draw that has no rival, which is then saved and opened. Any other has no honest mark, so 5 members deny it.
+The first honest mark would have to be first-hand, which takes the joiner's escrow. The joiner gives that for a draw that has all its holders and no rival, which is then saved and opened. Any other has no honest mark, so 5 members deny it.
 They also take the waiver, whatever liars have shown them. So the key is void, and the second key's draw is as safe as a new join's. If the second key's cell is stalled, the joiner runs the old risk of a burn.
 
 | Rejected | Why |
@@ -119,6 +119,6 @@ The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second
 |---|---|---|
 | A draw was saved before the upgrade, with fewer than 3 honest holders | Lost | Yes, by the checked proof. `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second` pins it. |
 | One of its groups has 3 members that lie or are lost unheard | Lost once the draw is stale | That group's liars can [keep its cell shut](../../docs/handover.md#stalls) for good, which costs a new join its ticket too. |
-| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost, unless the join is resumed before a holder has gone, and signed only one draw | Yes if fewer than 3 honest holders are left: those three may have saved it with 2 lying deniers, and one have revealed its share, so the proof above applies. With 3 or 4 it could be opened, and the group used to finish it. All 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
+| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost if fewer than 3 honest holders are left when the join resumes, or liars burn it with another old draw | Yes: those three may have saved it with 2 lying deniers, and one have revealed its share, so the proof above applies. The group used to finish it unasked, but all 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
 
-Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish a fresh draw, at the old risks. That has not been tried.
+Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish its draw, at the old risks. That has not been tried.

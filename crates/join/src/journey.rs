@@ -1,6 +1,11 @@
 //! The steps of a join. Each starts from what the network shows, so any can be the first.
 
-use std::{cell::RefCell, collections::BTreeMap, fmt, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    fmt,
+    time::Duration,
+};
 
 use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
@@ -32,7 +37,7 @@ const GRACE: Duration = Duration::from_millis(400);
 /// The wait before a stale draw is replaced, once every escrow of it has lapsed. If any member has it,
 /// the others have copied it by then, and it is finished instead: with two, neither could be saved.
 const COPYING: Duration = Duration::from_secs(15);
-/// How long a burnt key is watched for a spend that was saved first.
+/// How long a burnt key is watched for a spend that was saved first, and a draw for its denial.
 const MARKING: Duration = Duration::from_secs(120);
 
 /// What a join is doing. A step is reported again each time it is retried.
@@ -136,6 +141,8 @@ struct Journey<'a> {
     report: &'a mut dyn FnMut(Step),
     /// The draws that a majority has refused as stale, with when it first and last did.
     refused: RefCell<BTreeMap<TxId, (Time, Time)>>,
+    /// When it first failed to waive its draw key, since the group was last out of reach.
+    undenied_since: Cell<Option<Time>>,
     /// Of the draw that this run has just made, until it is used.
     approval: RefCell<Option<Approval>>,
 }
@@ -190,6 +197,7 @@ impl<'a> Journey<'a> {
             report,
             refused: RefCell::default(),
             approval: RefCell::default(),
+            undenied_since: Cell::default(),
         }
     }
 
@@ -235,7 +243,10 @@ impl<'a> Journey<'a> {
     async fn look(&mut self, key: OneTimeKey, step: Step) -> Result<Standing, JoinError> {
         loop {
             (self.report)(step);
-            let Some(reading) = unless_final(self.client.read(key).await)? else { continue };
+            let Some(reading) = unless_final(self.client.read(key).await)? else {
+                self.undenied_since.take();
+                continue;
+            };
             if self.orders.catch_up().await? {
                 let tx = |spend: Compact| spend.signed(self.client.network().id()).tx;
                 return Ok(match reading {
@@ -385,7 +396,9 @@ impl<'a> Journey<'a> {
     /// Returns whether the key of `drawer` is now void.
     async fn waive(&self, coin: Input, drawer: &SecretKey) -> Result<bool, JoinError> {
         let waiver = self.sign_draw(&Ticket::waiver(coin, drawer.public()), drawer)?;
-        waive(self.client, &waiver, &self.orders.draws()).await
+        let is_void = waive(self.client, &waiver, &self.orders.draws()).await?;
+        self.undenied_since.update(|since| since.or(Some(self.client.now())).filter(|_| !is_void));
+        Ok(is_void)
     }
 
     fn shows_draw(&self, standing: &Standing) -> bool {
@@ -417,11 +430,14 @@ impl<'a> Journey<'a> {
             }
         };
         // A draw that goes stale on its way leaves its signature with liars, so an older one must have
-        // `f` members to spare. One that had no escrow may be with them already, and is best finished.
+        // `f` members to spare.
         let is_new = |it: &Approval| it.draw == *draw && self.client.now() - it.at < STEP;
-        let is_escrowed = !matches!(form, Form::Digest | Form::Apart);
-        let needs_spares = is_escrowed && !self.approval.borrow().as_ref().is_some_and(is_new);
-        if !draw.stays_fresh(&group, quorum, if needs_spares { quorum.faults() } else { 0 }) {
+        let needs_spares =
+            *form != Form::Digest && !self.approval.borrow().as_ref().is_some_and(is_new);
+        let spares = if needs_spares { quorum.faults() } else { 0 };
+        // One that cannot be waived is the ticket's last chance.
+        let is_last = self.undenied_since.get().is_some_and(|it| self.client.now() - it > MARKING);
+        if !is_last && !draw.stays_fresh(&group, quorum, spares) {
             return Prospect::Stale;
         } else if *form == Form::Digest {
             return Prospect::Good(None);
@@ -434,7 +450,9 @@ impl<'a> Journey<'a> {
         }
         let all = draw.dealings.len();
         let answers = rounds::approve(self.client, draw.clone(), &peers, all, GRACE).await;
-        if answers.counts.iter().all(|count| *count >= quorum.majority()) {
+        let least = if is_last { quorum.witnesses() } else { quorum.majority() };
+        if answers.stamps.len() >= quorum.majority() && answers.counts.iter().all(|it| *it >= least)
+        {
             let (draw, stamps, at) = (draw.clone(), answers.stamps, self.client.now());
             Prospect::Good(Some(Approval { draw, group: peers, stamps, at }))
         } else if answers.stamps.len() >= quorum.majority() {

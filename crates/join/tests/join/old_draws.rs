@@ -246,6 +246,21 @@ fn one_with_too_many_marks_to_be_denied_is_finished_by_its_joiner() {
     assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
 }
 
+#[test]
+fn so_is_one_that_has_lost_a_holder_and_that_liars_do_not_approve() {
+    let mut join = OldJoin::new();
+    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
+    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    join.upgrade(&group[2..3], &marked);
+    let liars = join.liars();
+    join.operator.world.filter(move |it| match &it.message {
+        Message::Reply { body: Reply::Draw(_), .. } if liars.contains(&it.from) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    join.operator.replace(group[6..].to_vec(), Exit::Retire);
+    assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
+}
+
 /// They could deny it until a waiver has burnt it, and then fall silent.
 #[test]
 fn so_is_a_fresh_one_that_liars_deny() {
