@@ -103,3 +103,26 @@ The first is at the bound, so some of its machines keep two. Only honest nodes s
 
 **Left.** A machine of over 1 in 256 of the members still gets the grace period, so if all churn took machines of 500, 260 cells would freeze a year. Evicting 500 nodes in 2 s for a
 stall of 5 s is the storm that we ruled out. Hurrying only those whose group has lost a second member would give about 20, on paper. The pause at each eviction is as long as it was.
+
+## The final figures
+
+The product's nodes on the virtual network at 80 ms, by [`experiments/evictions`](../experiments/evictions). *Busy* is the full size's load for each node.
+
+| From the loss until its groups have sealed without it | Idle: mean, longest | Busy |
+|---|---|---|
+| One node | 3.9 s, 4.7 s | 4.2 s, 5.0 s |
+| With its nearest neighbour | 5.7 s, 8.2 s | 4.4 s, 5.2 s |
+| One node, while all links lose 10% | 4.0 s, 5.2 s | |
+| The same at 20% | 55 s, 91 s | |
+| A machine of 3 among 900 | 4.1 s, 4.3 s | |
+| A machine of 5 among 400 | 55 s, 65 s | |
+
+| Needless evictions | |
+|---|---|
+| All links lose 5, 20 or 40% | None in 20 node-hours each |
+| One node's links lose 30, 50 or 70% for 5 minutes | 0, 1 and 10 of 10 nodes |
+| A node pauses for 2, 3, 4 or 5 s | 0, 5, 22 and 40 of 40 |
+| 10, 20, 50 or 100 of 1,000 nodes are cut off for 30 s | 9, 10, 0 and 0 |
+
+With 40 real nodes at 80 ms and 50 payments a second, on a 32-core VM with a load of 190, five silent losses, a wipe and a rollback were each whole again within 6.5 s.
+An idle node takes 0.7 more turns and 0.5 more messages a second for its pings, and a busy one none.
