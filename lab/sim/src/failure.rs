@@ -5,7 +5,7 @@ use std::fmt;
 /// A broken promise.
 #[derive(Clone, Debug)]
 pub struct Failure {
-    /// The name of the check, as `docs/simulator.md` lists it.
+    /// The name of the check, as this crate's README lists it.
     pub check: String,
     pub detail: String,
 }
