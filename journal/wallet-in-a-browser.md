@@ -50,6 +50,12 @@ The whole browser was killed at 30 random moments of a payment, and started agai
 The recipient ended with exactly 22. With its storage full, the wallet stopped and said so, paid nothing, and opened whole once there was room.
 Firefox 157 restored a wallet of Chromium's from a file with only named seeds, paid twice and reopened it.
 
+## What was wrong at first
+
+- The page called a payment sent once the history had it, though its recipient's inbox might still lack the note. A server goes on telling, but a holder who reads "Sent" closes the tab,
+  and with that inbox cut off the recipient then saw nothing. Such a payment is now shown as paid and untold until its order ends.
+- The payment in doubt was kept in `localStorage`. After 6 of 30 kills that was seconds old, so the form told of an earlier payment. It is now in the wallet's files, at two more syncs a payment than the numbers above have.
+
 ## Not done
 
 No phone, Safari, real camera or `wss://` was tried. Bundles are not signed, and their build is not shown to be reproducible. A holder cannot add a gateway.

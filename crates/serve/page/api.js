@@ -30,7 +30,7 @@
  * @typedef {{ isOk: boolean, json: string }} Answer
  * @typedef {object} Host Where the wallet runs.
  * @property {(path: string, body: string | undefined, signal: AbortSignal) => Promise<Answer>} call
- * @property {Storage} memory Keeps the payment and the cancels whose outcomes are unknown.
+ * @property {Pick<Storage, "getItem" | "setItem" | "removeItem">} memory Keeps the payment and the cancels whose outcomes are unknown.
  * @property {number} quietS How long to wait for an event before looking again, while all is well.
  * @property {string} ifClosed What closing the page does to a payment that waits.
  */

@@ -20,6 +20,11 @@ let view = newView("");
 let run = "";
 let lastEvent = 0;
 let isComplete = false;
+/**
+ * The ids of the orders that are under way. One that has paid stays among them until its recipient is told.
+ * @type {string[]}
+ */
+let openIds = [];
 /** Changes of the list run one after another. */
 let changes = Promise.resolve();
 
@@ -49,7 +54,26 @@ function eventRow(event) {
   const { type, amount, key, payment_id, to } = event;
   const facts = { ...(type === "sent" && !to && { To: "Not known to this copy of the wallet" }), Id: payment_id, Key: key };
   const name = type === "matched" && event.completes_invoice ? "Invoice paid" : NAMES[type];
-  return row(type, name, amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
+  const details = row(type, name, amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
+  if (type === "sent" && payment_id) {
+    details.dataset.id = payment_id;
+    nameSentRow(details);
+  }
+  return details;
+}
+
+/** @param {Element} details */
+function nameSentRow(details) {
+  const isOpen = openIds.includes(details.getAttribute("data-id") ?? "");
+  if (isOpen === details.classList.contains("waiting")) return;
+  details.classList.toggle("waiting", isOpen);
+  details.querySelector(".type")?.replaceChildren(isOpen ? "Paid, recipient not told yet" : NAMES.sent);
+}
+
+/** @param {string[]} ids */
+export function markOpenOrders(ids) {
+  openIds = ids;
+  element("history").querySelectorAll("[data-id]").forEach(nameSentRow);
 }
 
 /**

@@ -1,10 +1,10 @@
 // The orders that are under way, and those that ended unpaid, above the history.
 
 import { toTokens } from "./amounts.js";
-import { ends, findPayment, get, sentence } from "./api.js";
+import { ends, findPayment, get, host, sentence } from "./api.js";
 import { cancel, onCancelOutcome } from "./cancels.js";
-import { element, failure, make } from "./elements.js";
-import { row, showNote } from "./history.js";
+import { element, failure, make, say } from "./elements.js";
+import { markOpenOrders, row, showNote } from "./history.js";
 
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
 /** @typedef {import("./api.js").Follower} Follower */
@@ -107,7 +107,7 @@ export function followOrder(order) {
 }
 
 /** @param {string} id */
-export const isSent = (id) => sent.has(id);
+export const isUntold = (id) => sent.has(id);
 
 async function searchRefused() {
   const search = element("search").value.trim();
@@ -116,14 +116,17 @@ async function searchRefused() {
 }
 
 /**
- * The wallet's lists, without the orders that have paid. One stays open while it has more to do, as after a crash.
+ * The wallet's lists, without the orders that have paid. One stays open until its recipient is told.
  * @returns {Promise<Lists>}
  */
 export async function getOrders() {
   const [all] = await Promise.all([get("payments"), searchRefused()]);
-  const { events } = all.orders.length ? await get("history") : { events: [] };
   const ids = all.orders.map(({ id }) => id);
+  markOpenOrders(ids);
+  const { events } = ids.length ? await get("history") : { events: [] };
   sent = new Set(ids.filter((id) => sent.has(id) || events.some((it) => it.type === "sent" && it.payment_id === id)));
+  const untold = sent.size === 1 ? "A payment is paid, but its recipient has" : `${sent.size} payments are paid, but their recipients have`;
+  say("untold", sent.size ? `${untold} not been told yet, and cannot see the money. ${host.ifClosed}` : "", "hint");
   return { ...all, orders: all.orders.filter(({ id }) => !sent.has(id)), count: all.count - sent.size };
 }
 

@@ -7,7 +7,7 @@ import { toTokens, toUnits } from "./amounts.js";
 import { ends, findPayment, get, host, mintId, pay, sentence } from "./api.js";
 import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
-import { followOrder, isSent } from "./orders.js";
+import { followOrder, isUntold } from "./orders.js";
 
 /** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string }} Attempt */
 
@@ -22,6 +22,7 @@ const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If y
 const OVER_LIMIT = "That is more than this token may still pay today. Nothing was paid.";
 const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can.";
+const UNTOLD = "This payment is paid, but its recipient has not been told yet.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
 const CANCELLING = "This payment is to be cancelled. Until the wallet confirms that, it may still go through. Keep this page open.";
 
@@ -52,8 +53,8 @@ function showControls() {
 /** @param {Attempt | null} next */
 function remember(next) {
   [attempt, isHandedOver] = [next, false];
-  if (next) host.memory.attempt = JSON.stringify(next);
-  else delete host.memory.attempt;
+  if (next) host.memory.setItem("attempt", JSON.stringify(next));
+  else host.memory.removeItem("attempt");
 }
 
 function clearForm() {
@@ -225,6 +226,13 @@ function concludeCancel(id, isPaid) {
   showControls();
 }
 
+/** @param {string} text */
+function handOver(text) {
+  if (!isHandedOver) clearForm();
+  isHandedOver = true;
+  say("send-result", text, "hint");
+}
+
 /**
  * Finds out what has become of the attempt.
  * @param {import("./api.js").Answers["payments"]} lists
@@ -237,15 +245,13 @@ export async function followAttempt({ orders, count, refused }) {
   const waiting = orders.find((order) => order.id === asked.id);
   if (isCancelling(asked.id)) {
     say("send-result", CANCELLING);
-  } else if (isSent(asked.id)) {
-    concludePaid(asked, toUnits(asked.amount));
+  } else if (isUntold(asked.id)) {
+    handOver(`${UNTOLD} ${host.ifClosed}`);
   } else if (ended) {
     conclude(`Not sent: ${asked.amount} tokens. ${sentence(ended.reason)}`, "error");
   } else if (waiting) {
     followOrder({ ...waiting, after_refusal: asked.after_refusal });
-    if (!isHandedOver) clearForm();
-    isHandedOver = true;
-    say("send-result", waiting.waiting === "refusal" ? STOPPING : `${WAITING} ${host.ifClosed}`, "hint");
+    handOver(waiting.waiting === "refusal" ? STOPPING : `${WAITING} ${host.ifClosed}`);
   } else {
     const found = await findPayment(asked.id).catch(failure);
     if (isBusy || attempt !== asked || isCancelling(asked.id)) return;
@@ -265,7 +271,7 @@ export async function followAttempt({ orders, count, refused }) {
 export function startSending(address) {
   wallet = address;
   /** @type {Attempt | null} */
-  const earlier = JSON.parse(host.memory.attempt ?? "null");
+  const earlier = JSON.parse(host.memory.getItem("attempt") ?? "null");
   remember(earlier?.wallet === address ? earlier : null);
   if (attempt) reopen(attempt);
   showControls();

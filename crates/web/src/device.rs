@@ -127,6 +127,7 @@ impl Device {
         ensure!(self.running.is_none(), "the wallet is open already");
         let running =
             Running::start(&self.network, &self.storage, self.owner.clone(), secret, restoring)?;
-        Ok(json!({ "was_damaged": self.running.insert(running).was_damaged }))
+        let running = self.running.insert(running);
+        Ok(json!({ "was_damaged": running.was_damaged, "memory": running.memory()? }))
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use serde_json::Value;
+use serde_json::{Value, json};
 use thistle_embed::local::{Desk, Secret};
 use thistle_protocol::Network;
 use thistle_store::{Store, StoreError, StoreExt, Table};
@@ -19,6 +19,8 @@ use crate::storage::{Pair, Storage};
 
 const CANCELS: Table = Table(0);
 const ROUTES: Table = Table(1);
+/// What the page wants its next tab to know.
+const MEMORY: Table = Table(2);
 /// A tab closes without warning, so routes are saved as they change, but no more often than this.
 const ROUTES_GAP: Duration = Duration::from_secs(5);
 
@@ -29,6 +31,7 @@ pub struct Running {
     /// A store had to be begun anew, so orders or cancels that waited may be gone.
     pub was_damaged: bool,
     routes: Rc<Routes>,
+    side: Side,
     cause_of_stop: Rc<RefCell<Option<WalletError>>>,
 }
 
@@ -52,16 +55,27 @@ impl Running {
         })?;
         let side = Rc::new(RefCell::new(side));
         keep_cancels(&wallet, side.clone())?;
-        drop(client.spawn(keep_routes(client.clone(), side)));
+        drop(client.spawn(keep_routes(client.clone(), side.clone())));
         wallet.go_online();
 
         let (handle, mut desk) = Desk::new(&wallet, &client);
         let routes = Rc::new(Routes::new(wallet.clone(), client.clone(), handle));
-        let running = Self { link, was_damaged, routes, cause_of_stop: Rc::default() };
+        let running = Self { link, was_damaged, routes, side, cause_of_stop: Rc::default() };
         let cause = running.cause_of_stop.clone();
         let serve = async move { cause.replace(desk.serve(&wallet, &client).await.err()) };
         drop(running.link.client().spawn(serve));
         Ok(running)
+    }
+
+    pub fn memory(&self) -> Result<Option<String>, StoreError> {
+        self.side.borrow().load(MEMORY, &[])
+    }
+
+    fn remember(&self, memory: &str) -> Result<Value, Failure> {
+        let mut side = self.side.borrow_mut();
+        side.save(MEMORY, &[], memory);
+        side.sync().map_err(WalletError::from)?;
+        Ok(json!({}))
     }
 
     pub fn ask(
@@ -70,6 +84,9 @@ impl Running {
         body: String,
         reply: impl FnOnce(Result<Value, Failure>) + 'static,
     ) {
+        if target == "memory" {
+            return reply(self.remember(&body));
+        }
         let (routes, trouble) = (self.routes.clone(), self.link.trouble.clone());
         let answer = async move { reply(routes.answer(&target, &body, &trouble).await) };
         drop(self.link.client().spawn(answer));

@@ -12,7 +12,7 @@ const KEYS: Table = Table(0);
 pub struct Storage {
     /// The same key file as a wallet's folder has.
     keys: Pair,
-    /// Routes, and unfinished cancels, which the network cannot bring back.
+    /// Routes, the page's memory, and unfinished cancels, which the network cannot bring back.
     pub side: Pair,
     /// The wallet's own records, which it can.
     pub records: Pair,

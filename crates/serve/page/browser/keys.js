@@ -5,10 +5,11 @@ import { element, make, onSubmit, say } from "../elements.js";
 import { showWallet } from "../page.js";
 import { listWords, onCheckedSubmit, showDoor } from "./elements.js";
 import { keepStorage } from "./install.js";
+import { recall } from "./memory.js";
 
 const CHECKED_WORDS = 3;
 
-/** @type {(body: { action: string, words?: string, passphrase?: string }) => Promise<{ has_keys: boolean, words: string, was_damaged: boolean }>} */
+/** @type {(body: { action: string, words?: string, passphrase?: string }) => Promise<{ has_keys: boolean, words: string, was_damaged: boolean, memory: string | null }>} */
 const ask = (body) => call("keys", JSON.stringify(body));
 
 /**
@@ -21,8 +22,9 @@ export async function showFirstDoor() {
   showDoor((await ask({ action: "look" })).has_keys ? "unlock" : "welcome");
 }
 
-/** @param {{ was_damaged: boolean }} opened */
-async function enter({ was_damaged }) {
+/** @param {{ was_damaged: boolean, memory: string | null }} opened */
+async function enter({ was_damaged, memory }) {
+  recall(memory);
   const { address } = await get("address");
   listWords("words", (words = []));
   showDoor(null);

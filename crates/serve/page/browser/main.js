@@ -6,6 +6,7 @@ import { showDoor } from "./elements.js";
 import { callEngine, startEngine } from "./engine.js";
 import { keepBundle } from "./install.js";
 import { showFirstDoor } from "./keys.js";
+import { memory } from "./memory.js";
 import "./scanner.js";
 
 /** So long out of sight, it lets go of its keys and its gateway. */
@@ -15,10 +16,9 @@ const ELSEWHERE_MS = 500;
 
 setHost({
   call: callEngine,
-  // One tab has the wallet at a time, and the next must know what this one left in doubt.
-  memory: localStorage,
+  memory,
   quietS: 10,
-  ifClosed: "If you close or lock the wallet, the payment goes on when you next unlock it.",
+  ifClosed: "Keep the wallet open. Otherwise it goes on when you next unlock it.",
 });
 
 /** Ends once this is the one tab that has the wallet. */

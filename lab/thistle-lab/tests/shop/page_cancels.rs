@@ -64,3 +64,32 @@ fn an_order_that_the_history_has_as_sent_has_no_second_row() {
     assert_eq!(browser.count("#orders > *"), 1);
     browser.await_text("#waiting", "A payment is");
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_payment_is_not_called_sent_until_its_recipient_is_told() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    // Seven nodes are one cell, whose inboxes cannot stall alone, so the answers are altered on their way.
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            if (url.endsWith('payments')) {
+                window.order = { ...JSON.parse(options.body), unix_ms: 1, recipients: 1, waiting: 'telling', reason: 'paid' };
+                await real(url, options);
+                throw new TypeError('no answer in time');
+            }
+            if (window.order && url.includes('payment?')) throw new TypeError('no receipt yet');
+            const lists = { orders: [window.order], count: 1, refused: [] };
+            return window.order && url.includes('payments?') ? Response.json(lists) : real(url, options);
+        })(window.fetch.bind(window)))",
+    );
+    send(&browser, &market.customer, "3");
+    browser.await_text("#history", "Paid, recipient not told yet −3");
+    browser.await_text("#send-result", "has not been told yet");
+    browser.await_text("#untold", "cannot see the money");
+    assert!(!browser.text("main").contains("Sent") && browser.count("#orders > *") == 0);
+    browser.evaluate("window.order = null");
+    browser.await_text("#history", "Sent −3");
+    browser.await_text("#send-result", "Sent 3 tokens");
+    assert_eq!(browser.text("#untold"), "");
+}

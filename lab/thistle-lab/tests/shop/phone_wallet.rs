@@ -37,7 +37,6 @@ fn damage(phone: &Phone, store: &str) {
                 await stream.write(bytes).then(() => stream.close());
                 count++;
             }}
-            localStorage.clear();
             return count;
         }})().catch(() => 0)"
     );
@@ -108,6 +107,8 @@ fn a_payment_outlasts_paused_nodes_a_closed_tab_and_its_gateways_death() {
     phone.strike_three(FaultKind::Pause);
     send(&phone, &phone.market.shop, "6");
     phone.await_text("#orders", "Waiting −6");
+    // A browser that is killed may lose this.
+    phone.evaluate("localStorage.clear()");
     phone.reopen();
     phone.await_text("#send-result", "goes on when you next unlock it");
     phone.await_text("#spendable", "Unknown");

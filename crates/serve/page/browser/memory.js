@@ -1,0 +1,26 @@
+// What the page has left in doubt, kept by the wallet for the next tab. After a crash localStorage would be seconds old.
+
+import { call } from "../api.js";
+
+/** @type {Record<string, string | undefined>} */
+let items = {};
+
+/** @param {string | null} saved */
+export function recall(saved) {
+  items = JSON.parse(saved ?? "{}");
+}
+
+/**
+ * The Worker takes calls in order, so this is on disk before the call that it is about.
+ * @param {string} key
+ * @param {string} [value]
+ */
+function change(key, value) {
+  if (items[key] === value) return;
+  items[key] = value;
+  // A disk that fails also stops the wallet, which says so.
+  call("memory", JSON.stringify(items)).catch(console.warn);
+}
+
+/** @type {import("../api.js").Host["memory"]} */
+export const memory = { getItem: (key) => items[key] ?? null, setItem: change, removeItem: change };
