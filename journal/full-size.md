@@ -93,3 +93,15 @@ My first replay left out the 20 s online, and never passed 1,024. I had blamed r
 
 On real processes the cut is hard to aim. `experiments/short-balances/run.py`, with the 0.2.0 programs, 7 nodes and three shops of 2,600 coins, caught it in 1 shop of 18 in six runs, at 300 ms and 3 s:
 176 coins short, none of them in a written merge, and all of them `pending`.
+
+## A miniature of the next run
+
+Before any cluster, `trace target` ran on one machine: 8 sites of 40 nodes, two of wallets, and real wallets. Earlier runs had always given the lost machine back. Destroying it showed three faults of the lab.
+
+| What happened | Change |
+|---|---|
+| The lab places liars in pairs, so one dead member gave 5 groups a third fault, for good. Nothing there could be read back or audited | The liars work again when the trace ends, and each stage counts the payments that waited there apart |
+| A real wallet that met such a group would have counted as a violation | It ends its rounds as stalled |
+| A double spend did not burn in 60 s, though its own group was sound. Its parent's group had two liars and a dead member | The burn's clock stops for that too |
+
+After the first two changes all 6,206 payments became final, every balance was exact and the audit was sound.

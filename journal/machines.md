@@ -90,3 +90,20 @@ The lab counted 20 groups beyond the premise at the second loss, because it expe
 
 **Wrong guesses.** That 15 machines would need about 15% aside: it is 4%. That the ranking by addresses was needed for holes in
 general: only growth with `f = 1` shows it.
+
+## The pace
+
+At 40,000 members the turns above let 156 go at once, so a machine of 500 was out in 10 s. Under stress that took a fleet from 27% of its cores to 83%, and its return raised the p99 to 2.6 s.
+By a model of the roster, 3 a second pause 0.14% of the payments in the worst 5 s, and not 1.7%.
+
+| Option, on paper | Verdict |
+|---|---|
+| A window of 10 and not 156 | It moves only as fast as news of far evictions, which is put off by up to 15 s while facts crowd. A jury that cannot decide keeps its place, and all that is left goes at once at the last turn. |
+| **Each juror fixes its ward's time once, from the roster** | Chosen. A machine that would not fit into 300 s goes evenly faster. A juror also takes no census until the turn is near. |
+
+- **A rebooted machine set off a storm of its own.** Any answer from it showed that its other nodes were silent by themselves, so the first to start had the rest evicted. Now only an answer at the end of the grace period counts.
+- **Not every second fault can skip the queue.** Among 8 machines most of a lost one's nodes share a group with another. One of each such pair only goes early.
+- **A returning node is ready before it has heard of most evictions.** So it draws its share of the span once, and the span grows with the news.
+
+In `crates/membership/src/tests/lost_machine.rs`, 40 of 320 nodes go with at most 6 in any 10 s, and return with at most 9. With 320 real nodes, replication was back 213 s after the loss of 41.
+That machine was too busy for its waits to mean anything, so **the gain in p99 is not measured.**

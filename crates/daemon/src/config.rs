@@ -1,8 +1,10 @@
 //! `node.toml`: what an operator may set.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use thistle_membership::Providers;
 use thistle_money::{Deposit, NetworkId};
 use thistle_protocol::Family;
 
@@ -23,6 +25,10 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     /// Where the operator wants to be paid. The node tells anyone who asks.
     pub payout_address: Option<Deposit>,
+    /// A table of providers. Without one, they go by prefix.
+    pub providers: Option<PathBuf>,
+    /// The node's autonomous system, if that table lacks its address.
+    pub own_provider: Option<u32>,
     /// A gateway for wallets without UDP. There is none by default.
     pub gateway: Option<GatewaySettings>,
 }
@@ -36,6 +42,8 @@ impl Config {
             advertise: None,
             metrics: None,
             payout_address: None,
+            providers: None,
+            own_provider: None,
             gateway: None,
         }
     }
@@ -60,6 +68,17 @@ impl Config {
     pub fn check_payout(&self, network: NetworkId) -> Result<(), DaemonError> {
         let is_payable = self.payout_address.iter().all(|it| it.is_payable_on(network));
         is_payable.then_some(()).ok_or(DaemonError::ForeignPayout)
+    }
+
+    /// Reads the table that it names.
+    pub fn read_providers(&self) -> Result<Providers, DaemonError> {
+        match self.providers.as_deref() {
+            Some(path) if path.is_relative() => {
+                Err(DaemonError::malformed(path)("`providers` in node.toml must be a whole path"))
+            }
+            Some(path) => crate::providers::read(path),
+            None => Ok(Providers::default()),
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), DaemonError> {

@@ -18,6 +18,7 @@ mod keyring;
 mod listener;
 pub mod metrics;
 mod named_seed;
+mod providers;
 mod run;
 mod seeds;
 mod status;

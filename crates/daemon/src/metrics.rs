@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use serde::{Deserialize, Serialize};
-use thistle_node::{Phase, Reach};
+use thistle_node::{Phase, Reach, Room};
 use thistle_protocol::Level;
 
 use crate::listener::{Listener, PATIENCE, read_request};
@@ -110,8 +110,13 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
         ("member", "1 if the node is a member.", (node.phase == Phase::Member).into()),
         (
             "standing_aside",
-            "1 if it leaves its groups to other nodes on its machine.",
+            "1 if it leaves its groups to other nodes on its machine or provider.",
             (node.phase == Phase::Aside).into(),
+        ),
+        (
+            "provider_crowded",
+            "1 if the loss of its provider would stall one of its cells.",
+            matches!(node.room_at_provider, Some(Room::OthersGo | Room::CannotSpread)).into(),
         ),
         ("uptime_seconds", "Time since the store was opened.", status.uptime_s),
         ("silent_seconds", "Time since the last message came in.", status.traffic.silent_s),

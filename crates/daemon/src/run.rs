@@ -151,6 +151,8 @@ fn serve<H: Hooks>(
     let mut upkeep = Upkeep::new(directory);
     setup.config.membership.contacts = upkeep.contacts().to_vec();
     setup.config.membership.departed = Some(directory.departed()?);
+    setup.config.membership.providers = config.read_providers()?;
+    setup.config.membership.own_provider = config.own_provider;
     setup.config.machine_secret = machine_secret();
     setup.config.handed_over = directory.handed_over()?;
     hooks.configure(&mut setup.config);

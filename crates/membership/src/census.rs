@@ -1,5 +1,7 @@
 //! Pings a sample of members, to tell the loss of one node from a partition or a lost machine.
 
+use std::net::IpAddr;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use thistle_crypto::PublicKey;
@@ -7,6 +9,9 @@ use thistle_overlay::{Peer, Seat};
 
 use crate::context::Context;
 use crate::knocks;
+
+/// One may be chance.
+const WIDE_LOSS_FROM: usize = 2;
 
 pub struct Census {
     nonce: u64,
@@ -44,6 +49,12 @@ impl Census {
 
     pub fn unanswered(&self) -> &[Peer] {
         &self.unanswered
+    }
+
+    /// The share that did not answer, if several of those are on other machines than `machine`.
+    pub fn wide_loss(&self, machine: IpAddr) -> Option<f64> {
+        let elsewhere = self.unanswered.iter().filter(|peer| peer.machine() != machine).count();
+        (elsewhere >= WIDE_LOSS_FROM).then(|| self.missing() as f64 / self.asked as f64)
     }
 
     pub fn missing(&self) -> usize {

@@ -11,7 +11,7 @@ use thistle_overlay::{Peer, Position, Seat, Stage};
 use thistle_protocol::{Levels, Network, reach};
 use thistle_ticket::Admission;
 
-use crate::{Commons, Departed};
+use crate::{Commons, Departed, Providers};
 
 /// What an operator may choose.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +34,10 @@ pub struct Config {
     /// How many seats take an incarnation on one date. All nodes must agree on it. A simulator
     /// lowers it, to grow old with few changes.
     pub seats_per_date: usize,
+    /// Says whose each address is.
+    pub providers: Providers,
+    /// This node's autonomous system, if that table lacks its address.
+    pub own_provider: Option<u32>,
     /// The levels that the program speaks. The lab raises them, to try an upgrade.
     pub levels: Levels,
     /// Only a simulator sets this.
@@ -49,6 +53,8 @@ impl Default for Config {
             departed: None,
             small_fleet: 256,
             seats_per_date: 4096,
+            providers: Providers::default(),
+            own_provider: None,
             levels: Levels::SPOKEN,
             commons: Commons::default(),
         }

@@ -42,6 +42,7 @@ mod petitions;
 mod polls;
 mod proof;
 mod provenance;
+mod providers;
 mod references;
 mod retention;
 mod seams;
@@ -68,6 +69,7 @@ pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Where
 pub use levels::{Count, LevelStatus, Muster, Vigil};
 pub use membership::{Membership, found};
 pub use provenance::{has_run, is_own_life, lacks_seat};
+pub use providers::{FEWEST_MEMBERS, Hosting, Provider, Providers, Room};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.
 pub mod wire {

@@ -1,4 +1,4 @@
-//! Evicts the nodes of a lost machine at a steady pace.
+//! Evicts the nodes of a lost machine or provider at a steady pace.
 //!
 //! Each eviction pauses the cells near it, and costs every node a fact. A juror works out its ward's
 //! turn once, from the roster alone. So the pace depends neither on how fast news of the earlier
@@ -25,6 +25,9 @@ const FEWEST_TURNS_PER_TICK: f64 = 5.0 / 3.0;
 /// promised 10 minutes for the copying.
 const LAST_TURN_TICKS: u32 = 60;
 
+/// A loss of many machines is evicted as if all members took this long: 52 a second of 40,000.
+const WHOLE_FLEET_TICKS: u32 = 154;
+
 /// The time between two evictions, or two returns, of one machine's nodes.
 pub fn turn(tick: Duration, members: usize) -> Duration {
     tick.div_f64((members as f64 / MEMBERS_PER_TURN).max(FEWEST_TURNS_PER_TICK))
@@ -40,6 +43,15 @@ pub fn all_turns(tick: Duration) -> Duration {
     time_left(tick, GRACE_TICKS)
 }
 
+/// The other members of the groups of `seat`.
+fn fellows(context: &Context, seat: &Seat) -> Vec<Seat> {
+    let groups = seat.groups_around(context.book.roster().live(), context.quorum());
+    let mut all = seat.crowds_with(&groups, 0, |_| true).concat();
+    all.sort_unstable();
+    all.dedup();
+    all
+}
+
 /// What a juror knows of the machine of one silent ward.
 #[derive(Default)]
 pub enum LostMachine {
@@ -53,6 +65,8 @@ pub enum LostMachine {
         /// The members whose silence would be a second fault in one of the ward's groups.
         at_stake: Vec<Seat>,
     },
+    /// Many machines were lost together. Too many groups then have two faults for any to skip the queue.
+    OneOfMany { due: Time },
     /// Another node there has answered, so the ward is silent by itself.
     Running,
 }
@@ -68,14 +82,7 @@ impl LostMachine {
     pub fn ask(context: &mut Context, ward: &Seat, ticks: u32) -> Self {
         let (live, quorum) = (context.book.roster().live(), context.quorum());
         let is_sibling = |seat: &Seat| seat.machine() == ward.machine();
-        let fellows = |seat: &Seat| {
-            let groups = seat.groups_around(live, quorum).into_iter().map(|(_, members)| members);
-            let mut all = Vec::from_iter(groups.filter(|it| it.contains(seat)).flatten());
-            all.sort_unstable();
-            all.dedup();
-            all.retain(|other| other != seat);
-            all
-        };
+        let fellows = |seat: &Seat| fellows(context, seat);
         // Of two in one group, one goes early. By position, one eviction would land in the pause of the last.
         let rank = |seat: &Seat| {
             let relieves = fellows(seat).iter().any(|it| is_sibling(it) && it.key > seat.key);
@@ -98,10 +105,25 @@ impl LostMachine {
         Self::Silent { nonce, due: context.now + context.tick + gap * ahead, at_stake }
     }
 
+    /// The turn of `ward`, if that `share` of the fleet is gone. One of each two `silent` in a group goes in the first half.
+    pub fn among_many(context: &Context, ward: &Seat, share: f64, silent: &[Seat]) -> Self {
+        let relieves =
+            fellows(context, ward).iter().any(|it| silent.contains(it) && it.key > ward.key);
+        // The last bits of a position, which nobody can choose, and which say nothing about its place.
+        let lot = f64::from(ward.position.0 as u16) / f64::from(u16::MAX);
+        let span = (context.tick * WHOLE_FLEET_TICKS).mul_f64(share).min(all_turns(context.tick));
+        Self::OneOfMany { due: context.now + span.mul_f64((f64::from(!relieves) + lot) / 2.0) }
+    }
+
     /// Whether the ward still waits for its turn `at` that time, with these neighbours `silent`.
     pub fn holds_back(&self, at: Time, silent: &[Seat]) -> bool {
-        matches!(self, Self::Silent { due, at_stake, .. }
-            if at < *due && !at_stake.iter().any(|seat| silent.contains(seat)))
+        match self {
+            Self::Silent { due, at_stake, .. } => {
+                at < *due && !at_stake.iter().any(|seat| silent.contains(seat))
+            }
+            Self::OneOfMany { due } => at < *due,
+            Self::Unasked | Self::Running => false,
+        }
     }
 }
 

@@ -193,6 +193,12 @@ impl Watch {
                 continue;
             }
             let grace = GRACE_TICKS + if is_crowded { position.0 as u32 % CROWD_TICKS } else { 0 };
+            // The first census after the grace period says whether it is more than one machine.
+            let is_first = watched.ticks == GRACE_TICKS + 1 && !context.is_small_fleet();
+            let first = census.as_ref().filter(|census| is_first && census.reached(1, 2));
+            if let Some(share) = first.and_then(|it| it.wide_loss(watched.seat.machine())) {
+                watched.machine = LostMachine::among_many(context, &watched.seat, share, &silent);
+            }
             if matches!(watched.machine, LostMachine::Unasked) {
                 watched.machine = LostMachine::ask(context, &watched.seat, watched.ticks);
             } else if watched.machine.holds_back(context.now + context.tick, &silent)

@@ -77,6 +77,10 @@ impl Duties {
         self.siblings.preferred()
     }
 
+    pub fn room_at_provider(&self) -> Option<thistle_membership::Room> {
+        self.siblings.room()
+    }
+
     /// See [`crate::Status::held_by`].
     pub fn held_by(&self, shared: &Shared) -> Vec<Peer> {
         self.standbys.as_ref().map(|standbys| standbys.held_by(shared)).unwrap_or_default()

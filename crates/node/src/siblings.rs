@@ -1,14 +1,15 @@
 //! Keeps this node out of groups that have enough members on its machine already: `f`, or in a fleet of
-//! many machines one.
+//! many machines one. The same goes for its [provider](thistle_membership::Hosting).
 //!
 //! The roster says which seats have this node's IP address, but strangers can share an address. So a
-//! seat counts only once it has shown that it knows the machine's secret. Nobody else can push this
-//! node out, and nobody else is asked to believe anything: the node leaves and returns like any other.
+//! seat counts only once it has shown that it knows the machine's secret. Only such a seat pushes this
+//! node off its machine, and nobody else is asked to believe anything: the node leaves and returns like any other.
 
 use std::collections::BTreeSet;
 
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_overlay::{MachineShare, Peer, Seat};
+use thistle_membership::Room;
+use thistle_overlay::{Cell, MachineShare, Peer, Seat};
 use thistle_protocol::{Message, Notice, Time};
 
 use crate::shared::Shared;
@@ -26,6 +27,8 @@ pub(crate) struct Siblings {
     first_review: Option<Time>,
     /// The roster had too many others of its machine in one of its groups.
     is_crowding: bool,
+    is_aside_for_machine: bool,
+    room: Option<Room>,
     is_current: bool,
 }
 
@@ -42,6 +45,10 @@ fn show_proof(shared: &mut Shared, to: Peer, again: bool) {
 impl Siblings {
     pub fn preferred(&self) -> &[Peer] {
         &self.preferred
+    }
+
+    pub fn room(&self) -> Option<Room> {
+        self.room
     }
 
     /// Whether [`Self::review`] has nothing to do.
@@ -80,31 +87,55 @@ impl Siblings {
         let since = *self.first_review.get_or_insert(shared.now);
         let is_starting = shared.now - since < shared.config.membership.grace / START_DIVISOR;
         let was_aside = !std::mem::take(&mut self.preferred).is_empty();
+        let room_before = self.room.take();
         let (roster, quorum) = (shared.membership.roster(), shared.network.quorum());
         self.proven.retain(|key| roster.get_resident(key).is_some());
         // The seat of a lost disk is in its groups anyway, and must be taken up or given up first.
         let own = roster.get(&shared.key).filter(|own| own.stage.is_live() == is_live);
-        let Some(own) = own.filter(|_| shared.config.machine_secret.is_some()) else { return };
+        let Some(own) = own.copied() else { return };
         let groups = own.groups_around(roster.live(), quorum);
-        // Counting the machine's members takes a pass over the whole roster.
-        self.is_crowding = !own.crowds(&groups, 1).is_empty();
-        if !self.is_crowding {
-            return;
+        let was_for_provider = room_before == Some(Room::GivesWay);
+        let (room, mut preferred) =
+            shared.membership.judge_provider(shared.now, (&own, was_for_provider), &groups);
+        self.room = Some(room);
+        let was_for_machine = std::mem::take(&mut self.is_aside_for_machine);
+        let siblings =
+            self.judge_machine(shared, (&own, was_for_machine), &groups, is_starting && !is_live);
+        self.is_aside_for_machine = !siblings.is_empty();
+        preferred.extend(siblings);
+        self.preferred = BTreeSet::from_iter(preferred).iter().map(Seat::peer).collect();
+        if !was_aside && !self.preferred.is_empty() {
+            tracing::info!(to = ?self.preferred, "standing aside for nodes on the same machine or provider");
         }
-        let share = MachineShare::with(own, roster.live());
+    }
+
+    /// The members on its machine that `own` gives way to. With `trusts_roster` they need show no proof.
+    fn judge_machine(
+        &mut self,
+        shared: &mut Shared,
+        (own, was_aside): (&Seat, bool),
+        groups: &[(Cell, Vec<Seat>)],
+        trusts_roster: bool,
+    ) -> Vec<Seat> {
+        // Counting the machine's members takes a pass over the whole roster.
+        self.is_crowding =
+            shared.config.machine_secret.is_some() && !own.crowds(groups, 1).is_empty();
+        if !self.is_crowding {
+            return Vec::new();
+        }
+        let (share, quorum) =
+            (MachineShare::with(own, shared.roster().live()), shared.network.quorum());
         let most = share.most_in_group(quorum, was_aside);
-        let claimed = BTreeSet::from_iter(own.crowds(&groups, most).concat());
+        let claimed = BTreeSet::from_iter(own.crowds(groups, most).concat());
         self.is_crowding = !claimed.is_empty();
         if claimed.is_empty() || !share.can_be_spread(quorum, was_aside) {
-            return;
-        }
-        let counts = |seat: &Seat| self.proven.contains(&seat.key) || is_starting && !is_live;
-        self.preferred = own.gives_way_to(&groups, most, counts).iter().map(Seat::peer).collect();
-        if !was_aside && !self.preferred.is_empty() {
-            tracing::info!(to = ?self.preferred, "standing aside for nodes on the same machine");
+            return Vec::new();
         }
         for seat in claimed.iter().filter(|seat| !self.proven.contains(&seat.key)) {
             show_proof(shared, seat.peer(), true);
         }
+        own.gives_way_to(groups, most, |seat| {
+            seat.machine() == own.machine() && (trusts_roster || self.proven.contains(&seat.key))
+        })
     }
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
+use thistle_membership::FEWEST_MEMBERS;
 use thistle_overlay::{Peer, Position, cells, crowding_machines};
 use thistle_protocol::{Message, Notice, Time};
 
@@ -17,8 +18,8 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 const WORD_LASTS: Duration = Duration::from_secs(1);
 /// A standby may lie, or its cell may be stalled, so a leaver waits no longer than this.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// Long enough for the silent nodes of a lost machine to be evicted, even in several waves.
-const STALL_PATIENCE: Duration = Duration::from_secs(180);
+/// Long enough for the silent nodes of a lost machine to be evicted, even in the last turn.
+const STALL_PATIENCE: Duration = Duration::from_secs(300);
 /// Enough for the leaver to wait for its turn, and for its fact to be made.
 const COPY_LASTS: Duration = Duration::from_secs(30);
 const MAX_LEAVERS: usize = 64;
@@ -131,7 +132,14 @@ impl Standbys {
         let worsened = self.successions.iter().filter(|(standby, _)| is_silent(&standby));
         let clusters = self.clusters.iter().filter(|_| !is_overdue);
         let short = worsened.map(|(_, group)| group).chain(clusters).filter(is_short);
-        short.flatten().filter(is_silent).copied().collect()
+        // After the loss of a provider, leavers that are each harmless could draw in a third together.
+        let is_large = shared.roster().live().len() >= FEWEST_MEMBERS;
+        let next = self.successions.iter().map(|(standby, _)| standby).filter(|standby| {
+            let is_dead =
+                now - self.since < PATIENCE || shared.membership.is_silent(now, &standby.key);
+            is_large && is_dead && now - self.since < STALL_PATIENCE
+        });
+        short.flatten().chain(next).filter(is_silent).copied().collect()
     }
 
     pub fn next_deadline(&self) -> Time {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
-use thistle_membership::{LevelStatus, Muster, Whereabouts};
+use thistle_membership::{LevelStatus, Muster, Provider, Room, Whereabouts};
 use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
 use thistle_protocol::holes::Holes;
 
@@ -111,7 +111,11 @@ pub struct Status {
     /// The machines whose loss would stall some of its cells.
     #[serde(default)]
     pub crowded: Vec<Crowding>,
-    /// The members on its machine for which it stands aside, or is about to.
+    /// Whose its address is.
+    pub provider: Option<Provider>,
+    /// Whether its groups have room for another member there.
+    pub room_at_provider: Option<Room>,
+    /// The members on its machine or provider for which it stands aside, or is about to.
     #[serde(default)]
     pub gives_way_to: Vec<Peer>,
     /// It wants to go, but that could bring too many of these idle or silent members into one group.
@@ -185,6 +189,8 @@ impl Status {
             is_on_copy: shared.membership.is_provisional(),
             unreleased: count(CellState::Releasing),
             crowded: Crowding::of(shared, &cells),
+            provider: shared.membership.provider(),
+            room_at_provider: duties.room_at_provider(),
             gives_way_to: gives_way_to.to_vec(),
             held_by: duties.held_by(shared),
             repair_backlog: duties.repair_backlog(),

@@ -56,14 +56,23 @@ impl Seat {
 
     /// For each of `groups` in which its machine has over `most` members, the others of them.
     pub fn crowds(&self, groups: &[(Cell, Vec<Seat>)], most: usize) -> Vec<Vec<Seat>> {
-        let is_sibling = |seat: &&Seat| seat.key != self.key && seat.machine() == self.machine();
+        self.crowds_with(groups, most, |seat| seat.machine() == self.machine())
+    }
+
+    /// The same for any seats that would be lost together with this one.
+    pub fn crowds_with(
+        &self,
+        groups: &[(Cell, Vec<Seat>)],
+        most: usize,
+        shares_fate: impl Fn(&Seat) -> bool,
+    ) -> Vec<Vec<Seat>> {
+        let is_sibling = |seat: &&Seat| seat.key != self.key && shares_fate(seat);
         let own = groups.iter().filter(|(_, members)| members.contains(self));
         let siblings = own.map(|(_, members)| members.iter().filter(is_sibling).copied().collect());
         siblings.filter(|siblings: &Vec<Seat>| siblings.len() >= most).collect()
     }
 
-    /// The seats on this one's machine that it should leave its `groups` to, if any. Only those that
-    /// satisfy `counts` are considered.
+    /// The seats that it should leave its `groups` to, if any, of those that would be lost together with it.
     ///
     /// Of members, the `most` that serve most addresses stay. An outsider displaces a member only if it
     /// would serve over twice as many. Without that, a part of the space that has lost its members
@@ -72,7 +81,7 @@ impl Seat {
         &self,
         groups: &[(Cell, Vec<Seat>)],
         most: usize,
-        counts: impl Fn(&Seat) -> bool,
+        shares_fate: impl Fn(&Seat) -> bool,
     ) -> Vec<Seat> {
         let served = |seat: &Seat| -> u128 {
             let own = groups.iter().filter(|(_, members)| members.contains(seat));
@@ -83,8 +92,8 @@ impl Seat {
             false => 2 * served(other) >= served(self),
         };
         let mut found = Vec::new();
-        for mut siblings in self.crowds(groups, most) {
-            siblings.retain(|other| counts(other) && goes_first(other));
+        for mut siblings in self.crowds_with(groups, most, shares_fate) {
+            siblings.retain(goes_first);
             if siblings.len() >= most {
                 found.append(&mut siblings);
             }

@@ -79,7 +79,9 @@ impl Fleet {
         };
         let groups = seat.groups_around(&self.live, self.quorum);
         if matches!(self.rule, Rule::Product | Rule::Pairs | Rule::NoMargin) {
-            return !seat.gives_way_to(&groups, most, |_| true).is_empty();
+            return !seat
+                .gives_way_to(&groups, most, |it| it.machine() == seat.machine())
+                .is_empty();
         }
         let goes_first = |other: &&Seat| !seat.stage.is_live() || other.position < seat.position;
         let crowds = seat.crowds(&groups, most);

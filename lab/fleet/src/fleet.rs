@@ -1,7 +1,7 @@
 //! Starting a fleet, connecting clients to it, and looking at it.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     ops::Range,
     path::{Path, PathBuf},
     sync::{
@@ -19,6 +19,7 @@ use thistle_client::Host;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_daemon::{Founding, NodeDirectory};
 use thistle_history::{Event, Recorder};
+use thistle_membership::Providers;
 use thistle_money::{Amount, GenesisTree, OneTimeKey, Output};
 use thistle_overlay::{Peer, Position, Quorum, Roster};
 use thistle_protocol::Network;
@@ -29,6 +30,7 @@ use crate::{
     conditions::{Conditions, Links},
     faults::Standing,
     process::News,
+    provider_table,
     site::{Number, Order, key_seed},
     sites::Sites,
     state::{Member, State, seat_event},
@@ -74,6 +76,8 @@ pub struct Plan {
     pub machines: usize,
     /// How many of the sites or machines [`Fleet::strike_machines`] may strike.
     pub doomed_sites: usize,
+    /// The nodes get a table in which those are one provider's.
+    pub has_provider: bool,
     /// The secret that the sites ask for.
     pub token: String,
     /// Gets the history's events.
@@ -100,6 +104,7 @@ impl Plan {
             sites: Vec::new(),
             machines: 0,
             doomed_sites: 0,
+            has_provider: false,
             token: String::new(),
             history: None,
         }
@@ -166,6 +171,21 @@ impl Fleet {
         ensure!(plan.spread <= plan.round_trip, "the spread cannot be more than the round trip");
         let (sender, news) = mpsc::channel();
         let sites = Sites::open(&plan, &sender)?;
+        let machines = plan.sites.len().max(plan.machines);
+        let mut doomed = Vec::from_iter(0..machines);
+        doomed.shuffle(&mut ChaCha8Rng::seed_from_u64(plan.seed));
+        doomed.truncate(plan.doomed_sites);
+        let mut hosted = Vec::new();
+        if plan.has_provider {
+            for rank in &doomed {
+                let IpAddr::V4(ip) = sites.node_address(*rank)?.ip() else {
+                    anyhow::bail!("a provider needs IPv4")
+                };
+                hosted.push(ip);
+            }
+            ensure!(!hosted.is_empty(), "a provider needs a trace that strikes machines");
+            sites.order(&Order::SetProvider(hosted.clone()), &Vec::from_iter(0..machines))?;
+        }
         let members = create(&plan, &sites, 0..plan.nodes)?;
         let mut outputs = std::mem::take(&mut plan.outputs);
         let joiners = (plan.nodes..plan.nodes + plan.joiners)
@@ -181,10 +201,6 @@ impl Fleet {
         };
         sites.order(&order, &Vec::from_iter(0..plan.nodes))?;
 
-        let machines = plan.sites.len().max(plan.machines);
-        let mut doomed = Vec::from_iter(0..machines);
-        doomed.shuffle(&mut ChaCha8Rng::seed_from_u64(plan.seed));
-        doomed.truncate(plan.doomed_sites);
         let roster = Roster::new(plan.quorum, founding.founders.iter().copied());
         let outside = plan.has_outsiders.then(|| sites.outside());
         ensure!(
@@ -200,6 +216,9 @@ impl Fleet {
             ..Conditions::default()
         };
         let mut state = State::new(roster, conditions, machines.max(1), doomed);
+        state.providers = Providers::new(move |ip| {
+            hosted.iter().any(|it| *it == ip).then_some(provider_table::NUMBER)
+        });
         members.into_iter().for_each(|member| _ = state.add(member));
         let fleet = Self(Arc::new(Shared {
             standing: Mutex::new(Standing::new(plan.seed)),

@@ -16,6 +16,7 @@ mod node_process;
 mod outages;
 mod premise;
 mod process;
+mod provider_table;
 mod remote;
 mod site;
 mod sites;

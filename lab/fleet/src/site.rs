@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::mpsc::{self, Sender},
     thread,
@@ -24,7 +24,10 @@ use crate::{
     conditions::Conditions,
     node_process::Role,
     process::{News, Process},
+    provider_table,
 };
+
+const PROVIDERS_FILE: &str = "providers.mmdb";
 
 /// A node's number in the fleet.
 pub type Number = usize;
@@ -32,6 +35,8 @@ pub type Number = usize;
 /// What a site can be told to do to some of its nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
+    /// Gives all later nodes a table in which these addresses have one provider.
+    SetProvider(Vec<Ipv4Addr>),
     /// Makes their directories, with keys from the fleet's seed.
     Create {
         seed: u64,
@@ -176,11 +181,16 @@ impl Nodes {
                 self.conditions = conditions.clone();
                 self.nodes.values().for_each(|node| node.instruct(conditions));
             }
+            Order::SetProvider(addresses) => {
+                fs::write(self.root.join(PROVIDERS_FILE), provider_table::write(addresses))?
+            }
             Order::Create { seed } => {
                 let (root, addresses) = (&self.root, &self.addresses);
                 let create = |&number: &Number| {
-                    let (path, config) =
+                    let (path, mut config) =
                         (directory_of(root, number), Config::new(addresses(number)?));
+                    config.providers = Some(std::path::absolute(root.join(PROVIDERS_FILE))?)
+                        .filter(|it| it.exists());
                     Ok((
                         number,
                         Node::new(NodeDirectory::create_with_seed(
@@ -257,6 +267,7 @@ impl Nodes {
             }
             Order::RestoreDisk => copy_folder(&copy, &store)?,
             Order::Create { .. }
+            | Order::SetProvider(_)
             | Order::Found { .. }
             | Order::Kill
             | Order::SetConditions(_)

@@ -8,6 +8,7 @@ use std::{
 
 use thistle_crypto::PublicKey;
 use thistle_history::{Event, FaultKind};
+use thistle_membership::Providers;
 use thistle_overlay::{Peer, Position, Roster, Seat, Stage};
 
 use crate::{Struck, conditions::Conditions, premise::Premise, process::News, site::Number};
@@ -104,6 +105,7 @@ pub struct State {
     pub destroyed: usize,
     /// The liars work again. They still count as faulty.
     pub have_lies_ended: bool,
+    pub providers: Providers,
     pub members: Vec<Member>,
     pub numbers: HashMap<PublicKey, Number>,
     /// The union of what the nodes say of their neighbourhoods.
@@ -121,6 +123,7 @@ impl State {
             sites,
             doomed,
             destroyed: 0,
+            providers: Providers::default(),
             have_lies_ended: false,
             members: Vec::new(),
             numbers: HashMap::new(),
@@ -172,7 +175,11 @@ impl State {
     /// Whether it says that it stands aside, and the roster agrees that it would crowd a group.
     pub fn is_aside(&self, number: Number) -> bool {
         let (live, quorum) = (self.roster.live(), self.roster.quorum());
-        let would_crowd = |seat: &Seat| !seat.stage.is_live() && seat.would_crowd(live, quorum);
+        let would_crowd = |seat: &Seat| {
+            !seat.stage.is_live()
+                && (seat.would_crowd(live, quorum)
+                    || self.providers.would_crowd(seat, live, quorum))
+        };
         self.members[number].is_aside && self.seat(number).is_some_and(would_crowd)
     }
 

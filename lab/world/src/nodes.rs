@@ -65,7 +65,7 @@ impl World {
         nodes.all(|(id, node)| node.roster().live() == members && self.is_at_rest(id))
     }
 
-    /// Whether a running node serves, or stands aside from a group in which its machine has `f`
+    /// Whether a running node serves, or stands aside from a group in which its machine or provider has `f`
     /// members, in a fleet that can do without it.
     pub fn is_at_rest(&self, id: Id) -> bool {
         let Some(node) = self.node(id) else { return false };
@@ -73,6 +73,11 @@ impl World {
         let may_stay_aside = |seat: &Seat| {
             seat.would_crowd(roster.live(), roster.quorum())
                 && MachineShare::with(seat, roster.live()).can_be_spread(roster.quorum(), true)
+                || self.config.membership.providers.would_crowd(
+                    seat,
+                    roster.live(),
+                    roster.quorum(),
+                )
         };
         status.is_at_rest()
             && (status.is_serving() || roster.get(&self.peer(id).key).is_some_and(may_stay_aside))

@@ -1,6 +1,7 @@
 //! The state machine that the node embeds. It only routes: each rule lives in a module of its own.
 
 mod agenda;
+mod aside;
 mod levels;
 mod messages;
 mod reach;
@@ -34,7 +35,7 @@ use crate::knocks::Askers;
 use crate::levels::Ascent;
 use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
-use crate::message::{Extent, Need};
+use crate::message::Need;
 use crate::patrol::Patrol;
 use crate::pending::Pending;
 use crate::petitions::{Petitions, admit};
@@ -51,7 +52,7 @@ use crate::trials::Trials;
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
 use crate::whereabouts::Locator;
-use crate::{Action, Departed, Listing, Setup, Standing, Wait, seeking, sightings};
+use crate::{Action, Departed, Hosting, Listing, Setup, Standing, Wait, seeking, sightings};
 
 /// A shorter grace period is stretched to nine of these.
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
@@ -114,6 +115,7 @@ pub struct Membership {
     /// Until when facts that it is finding out hold up its start.
     catches_up_until: Option<Time>,
     stagger: Stagger,
+    hosting: Hosting,
     /// Something has happened that [`Self::settle`] must look at.
     is_unsettled: bool,
     /// Tickets that were found saved in a call that had no store.
@@ -211,6 +213,7 @@ impl Membership {
             catch_ups: 0,
             catches_up_until: Some(now + CATCH_UP_AFTER * 2),
             stagger: Stagger::default(),
+            hosting: Hosting::new(config.providers, config.own_provider),
             is_unsettled: true,
             saved_tickets: Vec::new(),
             standing: Standing::Starting,
@@ -342,21 +345,6 @@ impl Membership {
             away: roster.resident_under(Prefix::ROOT).filter(may_return).copied().collect(),
             long_gone: book.shelved_count(),
         }
-    }
-
-    /// The seats in the zone of `position` that could stand aside, even those that are too old for a
-    /// [`Self::listing`]. Also gives how many facts it read.
-    pub fn standing_aside(&self, position: Position) -> (Vec<Seat>, usize) {
-        let (roster, zone) = (self.roster(), self.roster().zone_prefix(position));
-        let facts = self.context.book.page(Extent::Whole, zone.into(), usize::MAX);
-        // The exact test takes a pass over the whole roster.
-        let machines =
-            BTreeSet::from_iter(roster.live_under(zone.widened(3)).iter().map(Seat::machine));
-        let idle = facts.iter().filter(|it| !it.seat.stage.is_live() && !it.is_retired());
-        let seats = idle.map(|fact| fact.seat).filter(|seat| {
-            machines.contains(&seat.machine()) && seat.would_crowd(roster.live(), roster.quorum())
-        });
-        (seats.collect(), facts.len())
     }
 
     /// Pings a member, so that [`Self::is_silent`] is up to date once [`Self::is_probing`] ends.

@@ -54,6 +54,7 @@ impl Membership {
         for (before, fact) in &adopted {
             if near.is_some_and(|near| near.contains(fact.position())) {
                 self.lookout.outdate();
+                before.inspect(|it| self.hosting.note_change(context.now, &it.seat, &fact.seat));
             }
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
             self.petitions.adopted(context, *before, fact);

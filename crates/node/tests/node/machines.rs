@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_crypto::Hash;
-use thistle_node::{Config, Phase, Status};
+use thistle_node::{Config, Phase, Providers, Status};
 use thistle_overlay::{Position, Prefix, Seat};
 use thistle_protocol::{Message, Notice};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
@@ -248,6 +248,37 @@ fn of_two_that_crowd_a_fleet_with_room_for_one_to_go_only_one_stands_aside() {
         assert_eq!(aside(&world).len(), 1, "seed {seed}");
         assert!(stages.iter().all(|stage| stage.incarnations() == 1), "seed {seed}: {stages:?}");
     }
+}
+
+#[test]
+fn a_provider_of_a_fifth_keeps_to_two_in_a_group_is_evicted_in_turns_and_stalls_nothing() {
+    let is_hosted = |ip| matches!(ip, std::net::IpAddr::V4(ip) if ip.to_bits() % 5 == 2);
+    let mut config = Config::default();
+    config.membership.providers = Providers::new(move |ip| is_hosted(ip).then_some(1));
+    let mut scene =
+        Scene::of(Plan { nodes: 300, config, outputs: Purse::outputs(8), ..Plan::default() });
+    let world = &mut scene.world;
+    let lost =
+        Vec::from_iter(world.nodes().into_iter().filter(|it| is_hosted(world.peer(*it).machine())));
+    let aside = aside(world);
+    assert!(
+        (8..30).contains(&aside.len()) && aside.iter().all(|it| lost.contains(it)),
+        "{aside:?}"
+    );
+    lost.iter().for_each(|node| world.crash(*node));
+    let (start, members) = (world.now(), world.roster().live().len());
+    write_all(&mut scene);
+
+    let world = &mut scene.world;
+    world.run_for(start + 7 * SOON - world.now());
+    let evicted = members - world.roster().live().len();
+    assert!((1..20).contains(&evicted), "{evicted} in the first 25 s");
+    assert!(world.honest_nodes().all(|(_, node)| node.status().stalled.is_empty()));
+    while world.roster().live().len() > 300 - lost.len() {
+        assert!(world.now() - start < 30 * SOON);
+        world.run_for(SOON);
+    }
+    world.settle();
 }
 
 /// Pairs of nodes share 70 machines.

@@ -1,6 +1,6 @@
-//! What `thistle node status` says about nodes that share a machine.
+//! What `thistle node status` says about nodes that share a machine or a provider.
 
-use thistle_node::{Crowding, Phase, Status};
+use thistle_node::{Crowding, Phase, Room, Status};
 use thistle_overlay::Quorum;
 
 pub fn summary(node: &Status) -> String {
@@ -18,12 +18,23 @@ pub fn advice(node: &Status, quorum: Quorum) -> Vec<String> {
     let mut advice = Vec::new();
     if !node.gives_way_to.is_empty() && !matches!(node.phase, Phase::Retiring | Phase::Leaving) {
         let others = Vec::from_iter(node.gives_way_to.iter().map(|peer| peer.address.to_string()));
+        let place =
+            if node.room_at_provider == Some(Room::GivesWay) { "provider" } else { "machine" };
         advice.push(format!(
-            "Keep the node running, or move it to another machine. It stands aside because a group \
-             may have only {} of one machine, and {} are on this one. It keeps its seat, and comes \
+            "Keep the node running, or move it to another {place}. It stands aside because a group \
+             may have only {} of one {place}, and {} are on this one. It keeps its seat, and comes \
              back by itself when there is room.",
             quorum.faults(),
             others.join(", ")
+        ));
+    }
+    if let (Some(provider), Some(Room::CannotSpread), []) =
+        (node.provider, node.room_at_provider, &node.crowded[..])
+    {
+        advice.push(format!(
+            "Provider {provider} has more than {} members of one group, which would stall without \
+             it. The network has too few members or providers to spread them, so move nodes to others.",
+            quorum.faults()
         ));
     }
     // Whoever runs a whole network on a loopback address has no use for this.

@@ -150,6 +150,7 @@ pub fn get_seat(
 
     // Mistakes are cheapest before the price is paid.
     config.check_payout(network.id())?;
+    config.read_providers()?;
     let group = session.block_on(working_group(&client))??;
     thistle_daemon::test_address(config, &network, &group)?;
     let (keyring, home) = (Keyring::beside(&args.wallet)?, home_of(directory, config.address())?);

@@ -86,7 +86,8 @@ struct Away {
 }
 
 pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
-    let network = NodeDirectory::open(directory)?.network()?;
+    let node = NodeDirectory::open(directory)?;
+    let (network, providers) = (node.network()?, node.config().read_providers()?);
     if let Some(why) = control::status(directory)?.node.waiting_for {
         bail!("the members are unknown, since this node has not started: {why}");
     }
@@ -98,7 +99,10 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         show_age(ages.longest().as_secs())
     );
     let (quorum, live_count, long_gone) = (network.quorum(), listing.live.len(), listing.long_gone);
-    let would_crowd = |seat: &&Seat| seat.would_crowd(&listing.live, quorum);
+    let would_crowd = |seat: &&Seat| {
+        seat.would_crowd(&listing.live, quorum)
+            || providers.would_crowd(seat, &listing.live, quorum)
+    };
     let known = listing.live.iter().chain(listing.away.iter().filter(would_crowd));
     let mut seats = BTreeMap::from_iter(known.map(|seat| (seat.key, *seat)));
     let roster = Roster::new(quorum, listing.live.iter().copied());

@@ -22,6 +22,12 @@ pub struct Place {
     /// Where you want to be paid: an address, or an exchange's deposit request. Anyone can ask the node for it
     #[arg(long, value_name = "ADDRESS")]
     payout_address: Option<Deposit>,
+    /// The network's table of providers: an ASN database in the MaxMind DB format
+    #[arg(long, value_name = "FILE", value_parser = |it: &str| std::path::absolute(it))]
+    providers: Option<PathBuf>,
+    /// The number of your provider's autonomous system, if that table lacks your address
+    #[arg(long, value_name = "NUMBER", requires = "providers")]
+    own_provider: Option<u32>,
 }
 
 /// What goes into `node.toml`.
@@ -44,6 +50,7 @@ impl Place {
     pub fn config(&self) -> Config {
         let mut config = Config::new(self.listen);
         config.advertise = self.advertise;
+        (config.providers, config.own_provider) = (self.providers.clone(), self.own_provider);
         config.payout_address = self.payout_address.clone();
         config
     }
@@ -68,6 +75,7 @@ pub struct FoundArgs {
 }
 
 pub fn init(directory: &Path, settings: &Settings, format: Format) -> Result<()> {
+    settings.config().read_providers()?;
     let peer = NodeDirectory::create(directory, &settings.config())?.peer();
     let entry = Founders::new(vec![peer]);
     format.print_after(&format!("the node was made. Its entry is:\n\n{entry}"), &peer, entry)

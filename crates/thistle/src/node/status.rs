@@ -162,6 +162,7 @@ network  {}, {members}
 phase    {:?}, up for {} s
 cells    {cells}
 machines {}
+provider {}
 repair   {} waiting, {} records copied
 spends   {} saved, {} burnt, {} requests refused
 disk     {} MiB used, {} MiB free",
@@ -173,6 +174,7 @@ disk     {} MiB used, {} MiB free",
         node.phase,
         status.uptime_s,
         super::crowding::summary(node),
+        node.provider.map_or("unknown".into(), |provider| provider.to_string()),
         node.repair_backlog,
         counters.copied,
         counters.saved,

@@ -102,6 +102,9 @@ pub struct Args {
     /// Deal the nodes out to this many loopback addresses, each of which stands for a machine.
     #[arg(long, conflicts_with = "sites", value_parser = value_parser!(u16).range(1..))]
     machines: Option<u16>,
+    /// Tell the nodes that the machines which the trace strikes are one provider's.
+    #[arg(long)]
+    provider: bool,
     /// Run the wallets at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
     #[arg(long = "wallet-site", value_name = "SITES", value_parser = addresses)]
     wallet_sites: Vec<Addresses>,
@@ -199,6 +202,7 @@ pub fn run(args: &Args) -> Result<Report> {
         sites: args.sites.concat(),
         machines: shared.into(),
         doomed_sites: machines,
+        has_provider: args.provider,
         token: crate::site::token(),
         ..Plan::new(nodes, outputs)
     };
