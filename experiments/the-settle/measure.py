@@ -93,7 +93,7 @@ def play(lines, options, kinds=False):
         words += ["p99s=" + ",".join(f"{it['final_ms']['p99'] or 0:.0f}" for it in report["series"] if it["final_ms"])]
         words += [f"burn={report['burn_s_max']} repair={report['repair_s_max']}"]
     for name, it in (report.get("real_wallets") or {}).get("ms", {}).items():
-        words += [f"{name.removeprefix('post_')[:6]}={it['p50']:.0f}/{it['max']:.0f}"]
+        words += [f"{name.removeprefix('post_')[:7]}={it['p50']:.0f}/{it['max']:.0f}"]
     return " ".join(words)
 
 

@@ -38,7 +38,7 @@ const SERVED_REPEATS: usize = 2;
 const COMMAND_REPEATS: usize = 4;
 const FUNDS: Amount = Amount(100 * Amount::TOKEN.0);
 
-/// What is timed. The first five last until the shop's events show the payment.
+/// What is timed. The first seven last until the shop's events show the payment.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Row {
@@ -46,6 +46,8 @@ enum Row {
     PostKnownShop,
     PostMintedId,
     PostPreparedId,
+    PostToViewKey,
+    PostOldSeeds,
     Send,
     SendUntilExit,
     Sync,
@@ -184,10 +186,29 @@ fn payment(id: &Value, bill: &Bill) -> Value {
 
 impl Rounds<'_> {
     fn create(&self) -> Result<Folder> {
+        self.make("create", "")
+    }
+
+    /// Releases before 0.5.0 made plain BIP-39 words.
+    fn restore_old_seed(&self) -> Result<Folder> {
+        self.make(
+            "restore",
+            &bip39::Mnemonic::from_entropy(&rand::random::<[u8; 32]>())?.to_string(),
+        )
+    }
+
+    fn watch_new_seed(&self) -> Result<Folder> {
+        let shown = self.create()?.run(&["view-key"])?;
+        self.make("watch", shown["view_key"].as_str().context("no view key was shown")?)
+    }
+
+    fn make(&self, command: &str, input: &str) -> Result<Folder> {
         let name = self.wallets.fetch_add(1, Ordering::Relaxed).to_string();
         let network_file = self.folder.join(format!("{name}.toml"));
         std::fs::write(&network_file, self.stage.fleet.current_network().to_toml())?;
-        Folder::create(self.stage.program, self.folder.join(name), &network_file)
+        persist(|| {
+            Folder::make(self.stage.program, self.folder.join(&name), &network_file, command, input)
+        })
     }
 
     fn note(&self, row: Row, wait: Duration) {
@@ -226,11 +247,17 @@ impl Rounds<'_> {
 
     /// The pairs run side by side, and beside them the payer's command pays one more shop.
     fn serve(&self, bank: &mut Bank, people: &mut People) -> Result<()> {
-        let payers = (0..PAIRS).map(|_| self.create()).collect::<Result<Vec<_>>>()?;
-        bank.pay(&Vec::from_iter(payers.iter().map(|payer| payer.address)), FUNDS)?;
+        let pair = |_| anyhow::Ok((self.create()?, self.create()?, None));
+        let mut pairs = (0..PAIRS).map(pair).collect::<Result<Vec<_>>>()?;
+        pairs.push((self.create()?, self.watch_new_seed()?, Some(Row::PostToViewKey)));
+        pairs.push((self.restore_old_seed()?, self.restore_old_seed()?, Some(Row::PostOldSeeds)));
+        bank.pay(&Vec::from_iter(pairs.iter().map(|(payer, ..)| payer.address)), FUNDS)?;
         thread::scope(|scope| {
-            let pairs = Vec::from_iter(payers.iter().map(|it| scope.spawn(|| self.serve_pair(it))));
-            let mut till = self.open_till()?;
+            let pairs = pairs
+                .iter()
+                .map(|(payer, shop, row)| scope.spawn(|| self.serve_pair(payer, shop, *row)));
+            let pairs = Vec::from_iter(pairs);
+            let mut till = self.open_till(&self.create()?)?;
             thread::sleep(WARM_UP);
             for _ in 0..COMMAND_REPEATS {
                 let (bill, payer) = (till.bill()?, &people.payer);
@@ -246,17 +273,18 @@ impl Rounds<'_> {
         })
     }
 
-    fn open_till(&self) -> Result<Till> {
-        Ok(Till::new(self.create()?.serve(self.stage.fleet.program())?))
+    fn open_till(&self, shop: &Folder) -> Result<Till> {
+        Ok(Till::new(shop.serve(self.stage.fleet.program())?))
     }
 
-    fn serve_pair(&self, payer: &Folder) -> Result<()> {
-        let (mut till, server) = (self.open_till()?, payer.serve(self.stage.fleet.program())?);
+    /// It times each kind of id in turn, or `only` one row.
+    fn serve_pair(&self, payer: &Folder, shop: &Folder, only: Option<Row>) -> Result<()> {
+        let (mut till, server) = (self.open_till(shop)?, payer.serve(self.stage.fleet.program())?);
         thread::sleep(WARM_UP);
         let later = [Row::PostKnownShop, Row::PostMintedId, Row::PostPreparedId];
         let mut payments = Vec::new();
         for row in [Row::PostNewShop].into_iter().chain(later.repeat(SERVED_REPEATS)) {
-            payments.extend(self.post(row, &server.api, &mut till)?);
+            payments.extend(self.post(only.unwrap_or(row), &server.api, &mut till)?);
         }
         for payment in &payments {
             let answer = persist(|| server.api.post("/v1/payments", payment))?;

@@ -1,6 +1,6 @@
 //! A wallet in a folder, and the product's programs that work on it.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -47,8 +47,11 @@ fn with_wallet(mut command: Command, path: &Path, arguments: &[&str]) -> Command
     command
 }
 
-fn run(program: &Path, path: &Path, arguments: &[&str]) -> Result<Value> {
-    let output = with_wallet(Command::new(program), path, arguments).output();
+fn run(program: &Path, path: &Path, arguments: &[&str], input: &str) -> Result<Value> {
+    let (reader, mut writer) = std::io::pipe()?;
+    writer.write_all(input.as_bytes())?;
+    drop(writer);
+    let output = with_wallet(Command::new(program), path, arguments).stdin(reader).output();
     let output = output.with_context(|| format!("cannot start {}", program.display()))?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`{}` failed: {}", arguments[0], complaint.trim());
@@ -57,15 +60,27 @@ fn run(program: &Path, path: &Path, arguments: &[&str]) -> Result<Value> {
 
 impl Folder {
     pub fn create(program: &Path, path: PathBuf, network_file: &Path) -> Result<Self> {
+        Self::make(program, path, network_file, "create", "")
+    }
+
+    /// The same by any `command` that makes a wallet from its `input`.
+    pub fn make(
+        program: &Path,
+        path: PathBuf,
+        network_file: &Path,
+        command: &str,
+        input: &str,
+    ) -> Result<Self> {
         let network_file = network_file.to_str().context("the folder's name is not UTF-8")?;
-        let mut made = run(program, &path, &["create", "--network", network_file])?;
+        run(program, &path, &[command, "--network", network_file], input)?;
+        let mut made = run(program, &path, &["address"], "")?;
         let address = serde_json::from_value(made["address"].take())?;
         Ok(Self { program: program.to_owned(), path, address })
     }
 
     /// The result of a command that must succeed.
     pub fn run(&self, arguments: &[&str]) -> Result<Value> {
-        run(&self.program, &self.path, arguments)
+        run(&self.program, &self.path, arguments, "")
     }
 
     /// The server dies with the calling thread. `lab` is a `thistle-lab` program, which sees to that.
