@@ -105,3 +105,8 @@ Before any cluster, `trace target` ran on one machine: 8 sites of 40 nodes, two 
 | A double spend did not burn in 60 s, though its own group was sound. Its parent's group had two liars and a dead member | The burn's clock stops for that too |
 
 After the first two changes all 6,206 payments became final, every balance was exact and the audit was sound.
+
+## A rehearsal of 0.5.0
+
+**The question.** At the full size's density, 500 nodes on 8 cores and 0.15 payments a second for each node, do the settle, the log and the paced evictions stay within a machine's processors and its link, calm and through a lost machine?
+One machine cannot say: it has no link that fills, and holds an eighth of the nodes that a lost machine needs. Eight are the fewest that keep a machine to 2 members of a group, with one to lose.

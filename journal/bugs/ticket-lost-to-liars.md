@@ -119,6 +119,6 @@ The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second
 |---|---|---|
 | A draw was saved before the upgrade, with fewer than 3 honest holders | Lost | Yes, by the checked proof. `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second` pins it. |
 | One of its groups has 3 members that lie or are lost unheard | Lost once the draw is stale | That group's liars can [keep its cell shut](../../docs/handover.md#stalls) for good, which costs a new join its ticket too. |
-| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost if fewer than 3 honest holders are left when the join resumes, or liars burn it with another old draw | Yes: those three may have saved it with 2 lying deniers, and one have revealed its share, so the proof above applies. The group used to finish it unasked, but all 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
+| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost if fewer than 3 honest holders are left when the join resumes, or liars burn it: with another old draw, or with the waiver that their denials drew once a holder had gone | The burns are not proved unavoidable, though heeding a shown mark would let liars fake one. The first case is: those three may have saved it with 2 lying deniers, and one have revealed its share, so the proof above applies. The group used to finish it unasked, but all 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
 
 Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish its draw, at the old risks. That has not been tried.
