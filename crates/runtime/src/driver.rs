@@ -21,7 +21,7 @@ use crate::{
     now,
     pacing::Pacing,
     random_seed,
-    socket::Socket,
+    socket::{Door, Socket},
     versions::Versions,
     wire::Wire,
 };
@@ -191,6 +191,8 @@ impl Driver {
             deadline.into_iter().chain(self.endpoint.next_transmit_micros().map(Time)).min();
         let received = self.statistics.datagrams_received;
         let woken = self.wait(machine, deadline.into_iter().fold(now() + max_wait, Time::min))?;
+        // Last, so that this turn has all that came before any datagram in it.
+        self.receive(machine, Door::Letterbox)?;
         self.deliver(machine);
         let start = now();
         machine.advance(start);
@@ -216,7 +218,9 @@ impl Driver {
             let wakening =
                 self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(time))?;
             let woken = now();
-            self.receive(machine, wakening.is_readable)?;
+            if wakening.is_readable {
+                self.receive(machine, Door::Main)?;
+            }
             may_go_on =
                 wakening.is_only_readable && self.intake.link.is_some() && self.pilot.is_none();
             if !may_go_on {
@@ -225,12 +229,8 @@ impl Driver {
         }
     }
 
-    fn receive(
-        &mut self,
-        machine: &(impl Machine + ?Sized),
-        is_readable: bool,
-    ) -> std::io::Result<()> {
-        self.socket.receive(is_readable, |address, asked, time, datagram| {
+    fn receive(&mut self, machine: &(impl Machine + ?Sized), door: Door) -> std::io::Result<()> {
+        self.socket.receive(door, |address, asked, time, datagram| {
             self.statistics.datagrams_received += 1;
             self.statistics.bytes_received += datagram.len() as u64;
             match claimed_sender(datagram) {

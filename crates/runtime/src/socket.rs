@@ -28,6 +28,13 @@ const BUFFER_BYTES: usize = 64 * 1024;
 /// The most receive calls in one turn, so that a flood cannot keep the machine from running.
 const CALLS_PER_TURN: usize = 256;
 
+/// Which of the two queues of a port.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Door {
+    Main,
+    Letterbox,
+}
+
 pub(crate) struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
@@ -86,34 +93,15 @@ impl Socket {
     /// this socket has several, and the time the kernel got it.
     pub fn receive(
         &mut self,
-        is_readable: bool,
+        door: Door,
         mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
     ) -> io::Result<()> {
-        let is_wildcard = self.address.ip().is_unspecified();
-        let mut take = |source, asked: Option<IpAddr>, time, datagram: &[u8]| {
-            take(source, asked.filter(|_| is_wildcard), time, datagram)
+        let (udp, state) = match (door, &self.letterbox) {
+            (Door::Main, _) => (&self.udp, &self.state),
+            (Door::Letterbox, Some(letterbox)) => (&letterbox.udp, &letterbox.state),
+            (Door::Letterbox, None) => return Ok(()),
         };
-        if is_readable {
-            Self::drain(&self.udp, &self.state, &mut self.buffers, &mut take)?;
-        }
-        // Last, so that this turn has all that came before any datagram in it.
-        if let Some(letterbox) = &mut self.letterbox {
-            let count =
-                Self::drain(&letterbox.udp, &letterbox.state, &mut self.buffers, &mut take)?;
-            letterbox.note_emptied(count);
-        }
-        Ok(())
-    }
-
-    /// Returns how many buffers were filled.
-    fn drain(
-        udp: &UdpSocket,
-        state: &UdpSocketState,
-        buffers: &mut [u8],
-        take: &mut impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
-    ) -> io::Result<usize> {
-        let mut total = 0;
-        let mut chunks = buffers.chunks_mut(BUFFER_BYTES);
+        let (mut chunks, mut total) = (self.buffers.chunks_mut(BUFFER_BYTES), 0);
         let mut buffers: [IoSliceMut; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut details = [RecvMeta::default(); BUFFERS];
@@ -130,8 +118,9 @@ impl Socket {
                     detail.timestamp.map_or(Duration::ZERO, |at| wall_clock.saturating_sub(at));
                 let arrival = Time(now.0.saturating_sub(age.as_micros() as u64));
                 let source = SocketAddr::new(detail.addr.ip(), detail.addr.port());
+                let asked = detail.dst_ip.filter(|_| self.address.ip().is_unspecified());
                 for datagram in buffer[..detail.len].chunks(detail.stride.max(1)) {
-                    take(source, detail.dst_ip, arrival, datagram);
+                    take(source, asked, arrival, datagram);
                 }
             }
             total += count;
@@ -139,7 +128,10 @@ impl Socket {
                 break;
             }
         }
-        Ok(total)
+        if let (Door::Letterbox, Some(letterbox)) = (door, &mut self.letterbox) {
+            letterbox.note_emptied(total);
+        }
+        Ok(())
     }
 
     /// Makes `ip` the source for peers that have asked no other, if it is this host's.

@@ -13,7 +13,11 @@ use rustix::{
 use thistle_protocol::Time;
 use thistle_transport::Transmit;
 
-use crate::{Statistics, Waker, now, socket::Socket, tunnels::Tunnels};
+use crate::{
+    Statistics, Waker, now,
+    socket::{Door, Socket},
+    tunnels::Tunnels,
+};
 
 /// How a wait ended.
 pub(crate) struct Wakening {
@@ -79,13 +83,13 @@ impl Wire {
     /// See [`Socket::receive`].
     pub fn receive(
         &mut self,
-        is_readable: bool,
+        door: Door,
         mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
     ) -> io::Result<()> {
-        if is_readable {
+        if door == Door::Main {
             self.tunnels.receive(|source, datagram| take(source, None, now(), datagram));
         }
-        self.udp.as_mut().map_or(Ok(()), |udp| udp.receive(is_readable, take))
+        self.udp.as_mut().map_or(Ok(()), |udp| udp.receive(door, take))
     }
 
     pub fn set_home(&mut self, ip: IpAddr) {
