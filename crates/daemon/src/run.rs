@@ -197,10 +197,7 @@ fn serve<H: Hooks>(
         }
         driver.set_home(whereabouts.address.ip());
         introducer.iter().for_each(|introducer| introducer.follow(whereabouts.address));
-        driver.turn(&mut machine, MOST_WAIT).map_err(|error| match error {
-            RuntimeError::Machine(fatal) => stopped(fatal),
-            other => other.into(),
-        })?;
+        turn(&mut driver, &mut machine, MOST_WAIT)?;
         let node = H::node(&mut machine);
         meter.follow(&driver);
         gateway.iter_mut().for_each(|it| it.follow(whereabouts.address.ip(), node.roster()));
@@ -228,12 +225,26 @@ fn serve<H: Hooks>(
             break;
         }
     }
-    // A backup of this run then shows even if it is written back in place.
     if is_marked {
+        // Stamps wake nobody, so some may be unread.
+        turn(&mut driver, &mut machine, Duration::ZERO)?;
+        H::node(&mut machine).close().map_err(stopped)?;
+        // A backup of this run then shows even if it is written back in place.
         directory.mark_store()?;
     }
     tracing::info!("stopped");
     Ok(Some(Exit::Stopped))
+}
+
+fn turn(
+    driver: &mut Driver,
+    machine: &mut impl Machine,
+    wait: Duration,
+) -> Result<(), DaemonError> {
+    driver.turn(machine, wait).map_err(|error| match error {
+        RuntimeError::Machine(fatal) => stopped(fatal),
+        other => other.into(),
+    })
 }
 
 fn stopped(fatal: Fatal) -> DaemonError {

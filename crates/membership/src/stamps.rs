@@ -47,15 +47,15 @@ impl Stamp {
 pub struct Keeper {
     stamps: BTreeMap<PublicKey, Stamp>,
     is_dirty: bool,
-    /// Some author has no stamp on the disk yet, so not even its first disk could be exposed.
-    has_first: bool,
+    /// The node is stopping, or some author has no stamp on the disk, so that not even its first disk could be exposed.
+    is_urgent: bool,
     saved_at: Time,
 }
 
 impl Keeper {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         let stamps = store.load(tables::STAMPS, &[])?.unwrap_or_default();
-        Ok(Self { stamps, is_dirty: false, has_first: false, saved_at: Time(0) })
+        Ok(Self { stamps, is_dirty: false, is_urgent: false, saved_at: Time(0) })
     }
 
     pub fn get(&self, key: &PublicKey) -> Option<Stamp> {
@@ -80,21 +80,25 @@ impl Keeper {
                 self.stamps.remove(&least_useful);
             }
         }
-        self.has_first |= is_first && self.stamps.contains_key(&key);
+        self.is_urgent |= is_first && self.stamps.contains_key(&key);
+    }
+
+    pub fn hurry(&mut self) {
+        self.is_urgent |= self.is_dirty;
     }
 
     /// Whether a stamp must be saved in this turn.
     pub fn must_save(&self) -> bool {
-        self.has_first
+        self.is_urgent
     }
 
     /// Saves once a tick, since an fsync for every stamp would cost more than stamps are worth. From
     /// half a tick on it takes any fsync that is coming anyway. An author's first stamp does not wait.
     pub fn save(&mut self, context: &Context, store: &mut dyn Store) {
         let gap = if store.is_dirty() { context.tick / 2 } else { context.tick };
-        if self.has_first || self.is_dirty && context.now >= self.saved_at + gap {
+        if self.is_urgent || self.is_dirty && context.now >= self.saved_at + gap {
             store.save(tables::STAMPS, &[], &self.stamps);
-            (self.is_dirty, self.has_first, self.saved_at) = (false, false, context.now);
+            (self.is_dirty, self.is_urgent, self.saved_at) = (false, false, context.now);
         }
     }
 

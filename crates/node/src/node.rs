@@ -267,6 +267,12 @@ impl Node {
         self.released_at.is_some_and(|since| has_waited(since) || is_empty_handed())
     }
 
+    /// Saves the neighbours' stamps that were waiting for a write. The last call before a clean stop.
+    pub fn close(&mut self) -> std::result::Result<(), Fatal> {
+        self.shared.membership.save_all(self.shared.records.store_mut());
+        self.commit()
+    }
+
     /// Totals since it started.
     pub fn counters(&self) -> Counters {
         self.shared.counters

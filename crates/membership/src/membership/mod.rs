@@ -449,6 +449,12 @@ impl Membership {
         self.keeper.save(&self.context, store);
     }
 
+    /// The same, with every stamp, for a node that is about to stop.
+    pub fn save_all(&mut self, store: &mut dyn Store) {
+        self.keeper.hurry();
+        self.save_roster(store);
+    }
+
     /// The next thing for the host to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         if self.locator.is_displaced() {

@@ -151,6 +151,25 @@ fn stamps_outlast_a_restart_of_the_whole_fleet() {
 }
 
 #[test]
+fn jurors_that_stop_cleanly_keep_their_latest_stamps() {
+    let mut fleet = Fleet::found(12, 4);
+    fleet.write(3);
+    fleet.run_for(seconds(2));
+    let (old_disk, counter) = (fleet.nodes[3].disk.snapshot(), fleet.nodes[3].counter);
+    fleet.write(3);
+    fleet.run_for(seconds(2));
+    for number in 0..12 {
+        let mut disk = fleet.nodes[number].disk.clone();
+        fleet.act(number, |node, _| node.save_all(&mut disk));
+        fleet.kill(number);
+    }
+    (0..12).filter(|number| *number != 3).for_each(|number| fleet.start(number));
+    fleet.swap_disk(3, old_disk, counter);
+    fleet.run_until(seconds(1), Fleet::is_settled);
+    assert_eq!(fleet.seat(3).stage.incarnations(), 2);
+}
+
+#[test]
 fn a_disk_from_before_a_later_incarnation_starts_a_new_life() {
     let mut fleet = Fleet::found(12, 5);
     let old_disk = fleet.nodes[8].disk.snapshot();
