@@ -98,7 +98,7 @@ impl PublicKey {
         self.point().is_some_and(|point| !point.is_small_order())
     }
 
-    fn point(&self) -> Option<EdwardsPoint> {
+    pub(crate) fn point(&self) -> Option<EdwardsPoint> {
         CompressedEdwardsY(self.0).decompress()
     }
 }

@@ -3,12 +3,9 @@
 //! Nodes that disagreed about one signature would disagree about a spend.
 
 use ed25519_zebra::{VerificationKeyBytes, batch};
-use rand_chacha::{ChaCha8Rng, rand_core::SeedableRng};
 
-use crate::{Hash, PublicKey, Signature, hash};
-
-/// That this key made this signature of this digest.
-pub type Claim = (PublicKey, Hash, Signature);
+use crate::batch::{Claim, all_verify};
+use crate::{Hash, PublicKey, Signature};
 
 impl PublicKey {
     /// Whether `signature` is this key's signature of `digest`.
@@ -26,15 +23,6 @@ pub fn verify_batch(items: &[Claim]) -> Vec<bool> {
         return vec![true; items.len()];
     }
     items.iter().map(|(key, digest, signature)| key.verify(digest, signature)).collect()
-}
-
-fn all_verify(items: &[Claim]) -> bool {
-    let mut verifier = batch::Verifier::new();
-    for (key, digest, signature) in items {
-        verifier.queue(item(key, digest, signature));
-    }
-    // The weights depend on every byte of the batch, so a forger cannot aim at them.
-    verifier.verify(ChaCha8Rng::from_seed(hash("thistle/batch", items).0)).is_ok()
 }
 
 fn item(key: &PublicKey, digest: &Hash, signature: &Signature) -> batch::Item {
