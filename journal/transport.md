@@ -25,7 +25,7 @@ the client's default key exchange was not X25519, as we had assumed. The table h
 
 Datagrams win on every line. They give up forward secrecy, congestion control and retransmission. Callers
 had to resend anyway, since a member may crash, and bulk copying is pulled a page at a time. A second,
-stream transport for bulk was not built.
+stream transport for bulk [came later](streams-and-one-window.md).
 
 ## The cipher
 

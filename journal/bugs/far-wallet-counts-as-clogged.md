@@ -19,4 +19,4 @@ in `lab/sim/tests/narrow.rs`, has 42 payments waiting after 3 minutes, and 190 w
 A process that starts in the middle of a clog knows no quicker answers, and so is only strained: it resends more often than those that ran before. So is one whose answers all stand in equally full queues.
 A choked fleet recovers as before: in 60 to 151 s in five real runs, and in 60 to 141 s in four without this fix.
 
-It is [still open for a path whose delay varies](jitter-counts-as-a-clog.md).
+It stayed for [a path whose delay varies](jitter-counts-as-a-clog.md), whose fix replaced this one and its tests.

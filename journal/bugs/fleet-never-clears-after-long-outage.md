@@ -1,6 +1,6 @@
 # After a long outage, a backlog kept narrow links full
 
-**Found by** an independent tester (a model) that recorded clients' requests, on real processes. It is what [an earlier fix](choked-fleet-stays-choked.md) left. **Open.**
+**Found by** an independent tester (a model) that recorded clients' requests, on real processes. It is what [an earlier fix](choked-fleet-stays-choked.md) left.
 
 **How it showed.** 16 nodes had links of 1 Mbit/s with queues of a second, and 12 served wallets paid 5 times a second. All nodes were down for 300 s, and 1,500 payments piled up.
 Seven to ten minutes after their return, 2,000 to 2,800 waited, and the links stayed full when new payments stopped. A choke of 180 s could do the same. On 10 Mbit/s with short queues
@@ -24,4 +24,7 @@ Wallets stay clogged in those last two runs. Why was not traced. Without ids, a 
 
 **Tried too.** A least window of 1, 2 or 8, places that last 11 s, and a window that doubles in 16 s. None cleared the orders without ids in 7 minutes, and with 8 that backlog grew again.
 
-**Tests.** `a_fleet_on_narrow_links_recovers_from_a_long_outage` and `so_does_one_whose_orders_have_no_ids` both pass, unchanged, since the payer settles and nodes no longer ask each other about parents. The window is still missing, and the run on real processes has not been repeated. They are in `lab/sim/tests/narrow.rs`.
+**Fix.** [One window](../streams-and-one-window.md) now bounds all of a client's requests. In one run of the same shape on real processes, the 1,500 payments had cleared 64 s after the nodes' return, and the balances added up.
+How much of that is owed to the payer's settle was not measured.
+
+**Tests.** `a_fleet_on_narrow_links_recovers_from_a_long_outage` and `so_does_one_whose_orders_have_no_ids` both pass, unchanged, since the payer settles and nodes no longer ask each other about parents. They are in `lab/sim/tests/narrow.rs`.

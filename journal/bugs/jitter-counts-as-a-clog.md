@@ -1,4 +1,4 @@
-# A long path with jitter counts as clogged (open)
+# A long path with jitter counted as clogged
 
 It is what [the fix for a far wallet](far-wallet-counts-as-clogged.md) left. It came with [the fix for choked fleets](choked-fleet-stays-choked.md), which stays, since a fleet that never recovers is worse.
 
@@ -9,9 +9,6 @@ Release 0.3.0 took 6 s, and so does this one without the jitter or without the l
 
 **Cause,** by reading. `has_queued` in `crates/client/src/strain.rs` compares an answer with the quickest of the last 128, so one lucky answer makes the slower ones look queued.
 
-**Fix.** None was tried. A low quantile in place of the quickest would end real clogs too, in which only a few answers are quick. Ending a clog when answers stay as slow although little is sent might work.
-A restart should avoid it, since a new run has never known the short path. That was not run.
+**Fix.** That file is gone. [The window](../streams-and-one-window.md) compares an answer with the mean under a light load, which jitter raises too. The run on real processes was not repeated.
 
-It also stands in the way of [a bound on a clogged client's requests](jittery-path-starves-a-wallet.md).
-
-**Test.** `nor_is_one_that_has_been_long_and_unsteady_for_five_minutes`, in that file, is expected to fail.
+**Tests.** `a_path_that_grows_long_unsteady_or_lossy_holds_nothing_back` and `so_do_those_whose_round_trips_also_vary_by_a_third`.

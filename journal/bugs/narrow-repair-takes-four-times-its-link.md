@@ -37,3 +37,5 @@ Remembering a lag for 16 times its length instead of 4 seemed to cure the long q
 They use `World::narrow`, which models receipts. The transport's own part is `a_member_repeats_only_the_fragments_that_were_lost`. The runs on real processes were not repeated.
 
 **Cost.** A receipt takes 51 bytes, and one that is outdated wastes a repeat. Behind 500 kbit/s and 100 ms a copy still takes nearly three times what the link needs.
+
+**Since then,** [streams](../streams-and-one-window.md) have replaced receipts and spread repeats, and that copy takes 102 s.

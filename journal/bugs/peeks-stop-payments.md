@@ -16,5 +16,8 @@ The first fix gave each subnet 1 MiB and had no total. Three subnets then drew 2
 
 **Cost.** An audit, a restore or a shop gets at most 4 MiB a second from one node, and all together 8, however fast its link is.
 
-**What stays.** About 15 addresses can take all of that, and so hold up replies of over 8 KiB, such as a full archive page. The assured bytes of about 130 would fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.
-`nor_do_they_keep_a_large_one_from_it` is expected to fail.
+**Turns.** That fix was first come, first served, so about 15 addresses could take all of it, and hold up replies of over 8 KiB.
+Now what a subnet draws is a debt, and debts are paid off in equal parts, with an eighth of the rate left over for those that owe nothing. That gives turns without keeping replies in a queue.
+The test is `nor_do_they_keep_a_large_one_from_it`. It asks for just about an equal share, and failed while a quarter was left over.
+
+**What stays.** Fifty subnets that start at once delay others for a moment, and the assured bytes of several hundred would fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.

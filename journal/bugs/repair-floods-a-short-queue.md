@@ -21,3 +21,5 @@ The transport's part is `a_member_repeats_a_long_message_ever_more_slowly_and_ho
 
 **Cost.** A copy over a wide link that loses at random is slower. In single runs of 12,000 items it took 52 s for 43 at 4% loss, and about 125 s for 82 at 10%, which [a later fix](lossy-repair-misses-ten-minutes.md) has lessened.
 A long message that has been repeated often, as during a partition, takes up to 1.5 s to leave.
+
+[Streams](../streams-and-one-window.md) have since replaced the spread repeats and the window of chunks.

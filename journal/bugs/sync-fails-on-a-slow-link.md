@@ -1,4 +1,4 @@
-# A sync fails on a slow link (open)
+# A sync failed on a slow link
 
 **Found by** an independent tester (a model), before 0.5.0 was released.
 
@@ -20,7 +20,10 @@ So small pages and longer waits were not enough: even 21 copies of 4 KiB overflo
 
 **A restore fails too,** behind a queue of 100 ms. A page's fragments add up only within one call, but the fetcher backs off and turns to other members.
 
-**Open.** [A patch](../../experiments/the-settle/slow-links.patch) has all three changes, and asks again at once for a page that a short answer has overtaken. With it 29 of 30 seeds pass for each failure, and 2 of 3 real syncs.
+[A patch](../../experiments/the-settle/slow-links.patch) has all three changes, and asks again at once for a page that a short answer has overtaken. With it 29 of 30 seeds pass for each failure, and 2 of 3 real syncs.
 It adds a timer and several rules, and costs a first large batch some round trips on a fast link, which was not measured. So it is not in use.
 
-**Tests.** `one_sync_collects_and_logs_many_payments` and `one_sync_restores_many_payments` are expected to fail.
+**Fix.** [Streams and one window](../streams-and-one-window.md), with no change to the log. A page that a burst did not bring goes by a stream, and a sync waits for as long as streams move.
+In virtual time the sync takes 28 to 33 s and the restore 6 to 20 s, in 8 runs each.
+
+**Tests.** `one_sync_collects_and_logs_many_payments` and `one_sync_restores_many_payments`.

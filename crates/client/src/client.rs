@@ -2,6 +2,7 @@
 
 use std::cell::{RefCell, RefMut};
 use std::future::{Future, poll_fn};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +22,12 @@ use crate::{Error, Report, RoutesError, Sleep, Task};
 
 /// Long enough to outlast a handover or a restart, and short enough for a person to wait.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
+
+/// A call to one node takes at most so many times its patience on a slow link, since that node may lie.
+const SLOW_CALL_PATIENCES: u32 = 8;
+
+/// How long a busy answer is remembered.
+pub(crate) const BUSY_MEMORY: Duration = Duration::from_secs(10);
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
@@ -175,7 +182,16 @@ impl Client {
                 }
             }
         };
-        self.timeout(self.patience, reply).await.ok_or(Error::Unavailable)
+        let mut reply = pin!(reply);
+        for _ in 0..SLOW_CALL_PATIENCES {
+            let start = self.now();
+            if let Some(reply) = self.timeout(self.patience, &mut reply).await {
+                return Ok(reply);
+            } else if self.links().held_until(call.id, self.quorum().witnesses()) <= Some(start) {
+                break;
+            }
+        }
+        Err(Error::Unavailable)
     }
 
     /// Puts `request` to the group of its address, and gives `step` each reply until it returns a
@@ -198,11 +214,13 @@ impl Client {
     /// Whether `f+1` nodes have lately refused this host as busy, or the links are full. Work that
     /// is done only to save time then costs more than it saves.
     pub fn is_network_busy(&self) -> bool {
-        self.links().strain.were_busy(self.now(), self.quorum().witnesses()) || self.is_strained()
+        let busy_at = self.links().busy.of_as_many_as(self.quorum().witnesses());
+        busy_at.is_some_and(|time| self.now() - time < BUSY_MEMORY) || self.is_strained()
     }
 
     pub(crate) fn is_strained(&self) -> bool {
-        self.links().strain.is_strained(self.now())
+        let links = self.links();
+        links.window.is_congested(self.now()) || links.is_backed_up(self.now())
     }
 
     pub(crate) fn quorum(&self) -> Quorum {

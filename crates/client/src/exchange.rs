@@ -16,14 +16,12 @@ use thistle_overlay::{Group, GroupId, Position, Zone};
 use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off, straggler_due};
 use thistle_protocol::{Level, Levels, Peer, Refusal, Reply, Request, Time, position_of};
 
-use crate::bulk::Load;
-use crate::client::OpenCall;
+use crate::client::{BUSY_MEMORY, OpenCall};
 use crate::holes::PROBE;
 use crate::lane::Lane;
 use crate::lookup::is_plausible;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::queues::Queue;
-use crate::strain::BUSY_MEMORY;
 use crate::{Client, Error, Place, Sleep};
 
 /// The longest that an exchange without its quorum goes without counting its answers again.
@@ -67,8 +65,6 @@ struct Member {
     /// The group changed while its answer was on the way, so it could not be asked again then.
     is_overtaken: bool,
     zone: Option<Box<Zone>>,
-    /// The size of its last answer.
-    bytes: usize,
     /// The lowest level that it serves, if its last reply named one above this release's.
     lowest: Option<Level>,
 }
@@ -85,8 +81,6 @@ pub(crate) struct Exchange {
     queue: Rc<Queue>,
     /// Held until a majority has served the request.
     place: Option<Place>,
-    /// Held until a majority has answered, if the request or its replies are large.
-    load: Option<Load>,
     routes_version: u64,
     regroups: u32,
     refreshed: Option<LocalBoxFuture<'static, ()>>,
@@ -135,7 +129,6 @@ impl Exchange {
         let (lane, routes_version) = (Lane::of(&request), client.routes_version());
         let queue = client.queue(group.id(), lane);
         let place = client.await_turn(&queue, lane).await?;
-        let load = client.await_link(&request).await?;
         if client.routes_version() != routes_version {
             group = client.find_group(address).await?;
         }
@@ -152,7 +145,6 @@ impl Exchange {
             mailbox: Mailbox::default(),
             queue,
             place: Some(place),
-            load,
             routes_version: client.routes_version(),
             regroups: 0,
             refreshed: None,
@@ -273,7 +265,6 @@ impl Exchange {
                     is_asked_again: false,
                     is_overtaken: false,
                     zone: None,
-                    bytes: 0,
                     lowest: None,
                 });
             }
@@ -338,7 +329,6 @@ impl Exchange {
             answered.for_each(|member| member.call.repeat_now());
         }
         if self.stragglers_at.take_if(|due| *due <= now).is_some()
-            && self.load.is_none()
             && !self.queue.is_crowded()
             && !self.client.is_network_busy()
         {
@@ -347,11 +337,14 @@ impl Exchange {
         let is_in_vain = self.is_short()
             && now - self.started >= PROBE
             && self.client.holes().contains(&self.address);
-        // Its patience begins when its request has left.
-        let held = self.members.iter().filter_map(|it| self.client.links().held_until(it.call.id));
-        self.deadline = held
-            .min()
-            .map_or(self.deadline, |until| self.deadline.max(until + self.client.patience));
+        // Its patience begins when its request has got through. Liars alone cannot put that off.
+        let witnesses = self.client.quorum().witnesses();
+        let held = |it: &Member| self.client.links().held_until(it.call.id, witnesses);
+        let mut held = Vec::from_iter(self.members.iter().filter_map(held));
+        held.sort_unstable();
+        if let Some(until) = held.into_iter().nth_back(witnesses - 1) {
+            self.deadline = self.deadline.max(until + self.client.patience);
+        }
         if is_in_vain || now >= self.deadline {
             return Err(if matches!(Lane::of(&self.request), Lane::Read | Lane::Rationed) {
                 Error::Unavailable
@@ -411,15 +404,6 @@ impl Exchange {
         }
     }
 
-    /// Tells the link's window that a majority has answered. Liars alone cannot make replies seem large.
-    fn weigh_bytes(&mut self) {
-        let mut sizes = Vec::from_iter(self.members.iter().map(|member| member.bytes));
-        sizes.sort_unstable();
-        let bytes = sizes[sizes.len() - self.client.quorum().witnesses()];
-        self.client.shared.bulk.note_reply(&self.request, bytes);
-        self.load.take().into_iter().for_each(Load::arrive);
-    }
-
     /// Tells the host if too many members have dropped its level. Liars alone cannot make it seem so.
     fn weigh_level(&mut self, index: usize, reply: &Reply) {
         self.members[index].lowest = None;
@@ -450,7 +434,6 @@ impl Exchange {
             _ if group != GroupId::NONE => member.named = group,
             _ => {}
         }
-        member.bytes = borsh::object_length(&reply).unwrap_or(0);
         member.is_asked_again &= matches!(reply, Reply::Zone(_));
         let from = member.peer;
         let is_overtaken = group != GroupId::NONE && std::mem::take(&mut member.is_overtaken);
@@ -462,7 +445,6 @@ impl Exchange {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
             self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
-            self.weigh_bytes();
         } else if self.answered() + 1 == self.client.quorum().majority()
             && !std::mem::replace(&mut self.has_lacked_one, true)
         {

@@ -9,7 +9,6 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Time, holes};
 
 use crate::accuse::Evidence;
-use crate::bulk::Bulk;
 use crate::executor::Executor;
 use crate::helpers::{Helpers, Job};
 use crate::links::Links;
@@ -36,7 +35,6 @@ pub(crate) struct Shared {
     pub evidence: RefCell<Evidence>,
     pub prices: RefCell<Prices>,
     pub queues: RefCell<Queues>,
-    pub bulk: Bulk,
     pub path: RefCell<Path>,
     pub watches: Cell<u32>,
     pub outdated: Cell<Option<Level>>,
@@ -79,7 +77,6 @@ impl Host {
             evidence: RefCell::default(),
             prices: RefCell::default(),
             queues: RefCell::default(),
-            bulk: Bulk::default(),
             path: RefCell::default(),
             watches: Cell::new(0),
             outdated: Cell::new(None),
@@ -143,7 +140,17 @@ impl Machine for Host {
             self.client.links().receive(self.client.now(), &from.key, delivery);
         } else if let Message::Holes(holes::Message::Hint { id, holes }) = message {
             self.client.hear_holes(from.key, id, holes);
+        } else if let Message::Stream(packet) = message {
+            // Its driver has no streams.
+            self.client
+                .links()
+                .outbox
+                .extend(packet.refusal().map(|it| (from, Message::Stream(it))));
         }
+    }
+
+    fn note_transfer(&mut self, now: Time, peer: &Peer) {
+        self.client.links().transfers.note(now, peer.key);
     }
 
     fn advance(&mut self, now: Time) {

@@ -12,7 +12,6 @@
 mod accuse;
 mod aside;
 mod atlas;
-mod bulk;
 mod certifier;
 mod client;
 mod error;
@@ -23,6 +22,7 @@ mod holes;
 mod host;
 mod inbox;
 mod lane;
+mod latest;
 mod links;
 mod listing;
 mod lookup;
@@ -38,11 +38,11 @@ mod seeds;
 mod settle;
 mod signatures;
 mod slot;
-mod strain;
 pub mod sync;
 mod tally;
 mod toll;
 mod watch;
+mod window;
 mod write;
 
 pub use client::{Backoff, Client};

@@ -3,6 +3,7 @@
 //! Every step costs a lookup in a table, never a pass over the calls.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,14 +11,16 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{GroupId, Peer};
-use thistle_protocol::pace::{LARGE_BYTES, LATE, LONGEST_TIMEOUT, RoundTrip};
+use thistle_protocol::limits::HOLD;
+use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, RoundTrip, SLOW};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
 use crate::Stats;
 use crate::holes::Belief;
 use crate::lane::Lane;
+use crate::latest::Latest;
 use crate::mailbox::{Delivery, Mailbox};
-use crate::strain::Strain;
+use crate::window::{Class, Flight, Load, Window};
 
 /// Nodes' round trips are forgotten when there are this many.
 const MAX_ROUND_TRIPS: usize = 16_384;
@@ -25,12 +28,17 @@ const MAX_ROUND_TRIPS: usize = 16_384;
 const MAX_ECHOES: usize = 1024;
 /// A larger request may travel in fragments, which only a resend of the same bytes completes.
 const UNFRAGMENTED_BYTES: usize = 1300;
+/// A wait for room does not count against a call for this long, even if nothing else is getting on.
+const EXCUSED_WAIT: Duration = Duration::from_secs(8);
+/// A call counts as on its way by a stream for no longer than this, since its node may lie.
+const LONGEST_TRANSFER: Duration = Duration::from_secs(120);
 
 struct Call {
     peer: Peer,
     lane: Lane,
     group: GroupId,
     request: Rc<Request>,
+    request_bytes: usize,
     /// `None` once its operation has ended. It is still timed, or only the fastest members would be.
     mailbox: Option<Mailbox>,
     /// When its last send left, and the age that it gave, unless that has had a reply.
@@ -38,19 +46,30 @@ struct Call {
     /// When it is sent again. Without that it is idle, but further replies are still delivered.
     due: Option<Time>,
     sends: u32,
-    /// When the first send left that has had no reply.
-    first_sent_at: Time,
+    /// What the window counts for it.
+    counted: Option<Flight>,
     /// When the first send left that has had no reply, or only `Busy`.
     unserved_since: Option<Time>,
     is_answered: bool,
     wanted_since: Time,
     /// When its message began to wait for room on the path. Until that has left, it is neither late nor repeated.
     held_since: Option<Time>,
-    /// When the first such message left.
-    released_at: Option<Time>,
+    /// From when until when the first such message waited, if that was long.
+    first_wait: Option<(Time, Time)>,
 }
 
 impl Call {
+    fn waited_ms(&self, now: Time) -> u32 {
+        match self.flight {
+            Some((_, earlier))
+                if self.counted.is_some() && self.request_bytes > UNFRAGMENTED_BYTES =>
+            {
+                earlier
+            }
+            _ => (now - self.wanted_since).as_millis().try_into().unwrap_or(u32::MAX),
+        }
+    }
+
     /// A wait in this host's own queue does not count while that moves.
     fn unserved_since(&self, moved_at: Time) -> Option<Time> {
         Some(
@@ -67,23 +86,30 @@ pub(crate) struct Links {
     by_lane: [RoundTrip; Lane::COUNT],
     /// Large calls that were repeated and then answered, each with the time since its first send.
     echoes: HashMap<(u64, PublicKey), (Lane, Duration)>,
-    /// Each with its call, if that is held.
-    outbox: VecDeque<(Peer, Message, Option<u64>)>,
+    pub outbox: VecDeque<(Peer, Message)>,
+    /// The calls that wait for room, by class.
+    held: [VecDeque<u64>; Class::ALL.len()],
+    pub window: Window,
+    /// The size that replies to each kind of request have lately had.
+    reply_bytes: HashMap<Discriminant<Request>, usize>,
     /// How many bytes the path takes now, if it pushes back and does not drop.
     pub room_bytes: Option<usize>,
     /// When a message last found room.
     moved_at: Time,
-    pub held_up_at: Time,
+    /// The nodes whose streams have moved.
+    pub transfers: Latest,
+    /// The nodes that a slow stream is bringing a call to or from, or that have answered one which had waited long for room.
+    pub getting_on: Latest,
     random: ChaCha8Rng,
-    pub strain: Strain,
+    pub busy: Latest,
     pub stats: Stats,
 }
 
 impl Links {
     pub fn new(random: ChaCha8Rng) -> Self {
-        let (belief, calls, timers, by_node, by_lane, echoes, outbox, strain, stats) =
+        let (belief, calls, timers, by_node, by_lane, echoes, outbox, busy, stats) =
             Default::default();
-        let (room_bytes, moved_at, held_up_at) = Default::default();
+        let (room_bytes, moved_at, transfers, getting_on, held, reply_bytes) = Default::default();
         Self {
             belief,
             calls,
@@ -94,9 +120,13 @@ impl Links {
             outbox,
             room_bytes,
             moved_at,
-            held_up_at,
+            transfers,
+            getting_on,
+            held,
+            window: Window::new(),
+            reply_bytes,
             random,
-            strain,
+            busy,
             stats,
         }
     }
@@ -126,16 +156,17 @@ impl Links {
             lane: Lane::of(request),
             group,
             request: Rc::clone(request),
+            request_bytes: borsh::object_length(&**request).unwrap_or(0),
             mailbox: Some(mailbox.clone()),
             flight: None,
             due: None,
             sends: 0,
-            first_sent_at: now,
+            counted: None,
             unserved_since: None,
             is_answered: false,
             wanted_since: wanted_since.unwrap_or(now),
             held_since: None,
-            released_at: None,
+            first_wait: None,
         };
         self.calls.insert(id, call);
         self.send(now, id);
@@ -145,15 +176,24 @@ impl Links {
     /// Sends a request once, and expects no reply.
     pub fn tell(&mut self, peer: Peer, request: Request) {
         let message = Message::request(self.random.random(), GroupId::NONE, request);
-        self.outbox.push_back((peer, message, None));
+        self.outbox.push_back((peer, message));
         self.stats.requests += 1;
     }
 
     pub fn close(&mut self, id: u64) {
         let call = self.call(id);
         call.mailbox = None;
-        if call.flight.is_none() {
-            self.forget(id);
+        // A write still goes to the members that were outrun, or they would have to copy it.
+        let is_unwanted = matches!(call.lane, Lane::Lookup | Lane::Read | Lane::Wait);
+        if call.flight.is_none() || is_unwanted && call.counted.is_none() {
+            return self.forget(id);
+        }
+        // A member that is down would keep its share of every call in the window.
+        let (counted, node) = (call.counted, (call.peer.key, call.lane));
+        if let Some(flight) = counted
+            && self.by_node.get(&node).is_some_and(RoundTrip::is_silent)
+        {
+            self.window.withdraw(flight);
         }
     }
 
@@ -167,10 +207,34 @@ impl Links {
         self.calls.get(&id).is_some_and(|call| call.flight.is_some())
     }
 
-    /// When the queue last moved, if the call's first send still waits there or has had to.
-    pub fn held_until(&self, id: u64) -> Option<Time> {
-        let call = self.calls.get(&id)?;
-        call.released_at.or(call.held_since.map(|_| self.moved_at))
+    /// Until when a slow link, and not its node, may have kept the call from being answered. That is
+    /// believed only while so many `witnesses` are getting on.
+    pub fn held_until(&self, id: u64, witnesses: usize) -> Option<Time> {
+        let (call, moved_at) = (self.calls.get(&id)?, self.getting_on.of_as_many_as(witnesses));
+        let unsent_since = call.held_since.filter(|_| call.counted.is_none());
+        let wait = unsent_since.map(|since| (since, self.moved_at)).or(call.first_wait);
+        let excuse = |(since, until): (Time, Time)| {
+            until.min(moved_at.unwrap_or(since).max(since) + EXCUSED_WAIT)
+        };
+        self.streamed_at(call).max(wait.map(excuse))
+    }
+
+    /// When a stream last moved that may be carrying this call or its first answer.
+    fn streamed_at(&self, call: &Call) -> Option<Time> {
+        let flight = call.counted.filter(|_| !call.is_answered)?;
+        let span = flight.since..flight.since + LONGEST_TRANSFER;
+        self.transfers.of(&call.peer.key).filter(|time| span.contains(time))
+    }
+
+    fn is_streaming(&self, now: Time, call: &Call) -> bool {
+        self.streamed_at(call).is_some_and(|time| now - time < LONGEST_TIMEOUT)
+    }
+
+    /// Whether short requests have waited a while for room.
+    pub fn is_backed_up(&self, now: Time) -> bool {
+        let mut calls = self.held[Class::Short as usize].iter().filter_map(|id| self.calls.get(id));
+        let first = calls.find_map(|call| call.held_since.filter(|_| call.counted.is_none()));
+        first.is_some_and(|since| now - since > SLOW)
     }
 
     /// Makes the call count as wanted from now on.
@@ -199,10 +263,15 @@ impl Links {
         }
     }
 
-    /// Sends a copy of a first send that has had no reply. That is no timeout, and no sign of strain.
+    /// Sends a copy of a short first send that has had no reply, if there is room. That is no timeout.
     pub fn copy(&mut self, now: Time, id: u64) {
-        if let Call { flight: Some((_, waited_ms)), sends: 1, .. } = *self.call(id) {
-            self.transmit(now, id, waited_ms, true);
+        let call = &self.calls[&id];
+        if call.flight.is_some()
+            && call.sends == 1
+            && !self.load(call).is_long()
+            && self.window.has_room(Class::Short)
+        {
+            self.transmit(now, id, true);
         }
     }
 
@@ -253,38 +322,47 @@ impl Links {
         let (lane, sent_at) = (call.lane, call.flight.take().map(|(sent_at, _)| sent_at));
         // On a lossy path nearly all large calls are repeated, and timeouts would only ever grow.
         // So those are timed from their last send, and corrected if that was not the one answered.
-        let bytes = || {
-            let lengths =
-                [borsh::object_length(&*call.request), borsh::object_length(&delivery.reply)];
-            lengths.into_iter().flatten().sum::<usize>()
-        };
-        let is_guess = call.sends > 1 && bytes() >= LARGE_BYTES;
+        let reply_bytes = borsh::object_length(&delivery.reply).unwrap_or(0);
+        let (load, was_held) = (
+            Load(call.request_bytes, reply_bytes),
+            call.first_wait.is_some_and(|(since, until)| until - since > LATE) && !call.is_answered,
+        );
+        let is_guess = call.sends > 1 && load.is_long();
+        let (counted, kind) = (call.counted.take(), discriminant(&*call.request));
+        if counted.is_some() {
+            // Its repeat need not leave.
+            call.held_since = None;
+        }
         let took = sent_at.filter(|_| call.sends == 1 || is_guess).map(|sent_at| now - sent_at);
-        let waited = now - call.first_sent_at;
+        let waited = now - counted.map_or(now, |flight| flight.since);
         let is_first = !std::mem::replace(&mut call.is_answered, true);
         if lane == Lane::Rationed || delivery.reply != Reply::Refused(Refusal::Busy) {
             call.unserved_since = None;
         }
         let mailbox = call.mailbox.clone();
-        self.strain.earn_resend();
         match (&delivery.reply, sent_at) {
             (Reply::Refused(Refusal::Busy), Some(sent_at)) => {
                 // The node held it for as long as it holds any, so the wait is a sample too.
                 self.round_trip(*from, lane).record(now - sent_at);
                 if lane != Lane::Rationed {
-                    self.strain.met_busy(now, *from);
-                    // One that the others have outrun has delayed nothing.
-                    if is_first && mailbox.is_some() {
-                        self.strain.answered(now, None);
-                    }
+                    self.busy.note(now, *from);
                 }
             }
             // These skip the work whose time is being measured.
             (Reply::Refused(_), _) => {}
             (Reply::Zone(_), _) if lane != Lane::Lookup => {}
             _ => {
-                if is_first && matches!(lane, Lane::Lookup | Lane::Read | Lane::Store) {
-                    self.strain.answered(now, took);
+                if let Some(flight) = counted {
+                    let usual = self.reply_bytes.entry(kind).or_insert(reply_bytes);
+                    *usual = (*usual * 3 + reply_bytes) / 4;
+                    // One that the others have outrun has delayed nothing, and may be a liar's.
+                    let is_telling = is_first
+                        && mailbox.is_some()
+                        && !matches!(lane, Lane::Wait | Lane::Rationed);
+                    self.window.time(now, flight, lane, load, is_telling);
+                    if was_held {
+                        self.getting_on.note(now, *from);
+                    }
                 }
                 if let Some(took) = took {
                     self.record(*from, lane, took);
@@ -297,6 +375,7 @@ impl Links {
                 }
             }
         }
+        counted.into_iter().for_each(|flight| self.window.end(now, flight));
         let Some(mailbox) = mailbox else { return self.forget(id) };
         self.set_timer(id, None);
         mailbox.deliver(delivery);
@@ -304,15 +383,22 @@ impl Links {
 
     /// Resends what is due.
     pub fn advance(&mut self, now: Time) {
+        self.window.advance(now);
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
-            let &mut Call { peer, lane, flight, sends, held_since, .. } = self.call(id);
-            let is_held = held_since.is_some();
+            let &mut Call { peer, lane, flight, held_since, .. } = self.call(id);
+            let call = &self.calls[&id];
+            let is_held = held_since.is_some() || self.is_in_line(now, call);
+            // By then a member that had the call would have said something, even in a stalled cell.
+            let is_overdue = call.counted.is_some_and(|it| now - it.since > HOLD + LATE);
+            if is_overdue && self.load(call).is_long() && self.is_streaming(now, call) {
+                self.getting_on.note(now, peer.key);
+            }
             if let Some((sent_at, _)) = flight.filter(|_| !is_held) {
                 self.round_trip(peer.key, lane).time_out(sent_at, now);
             }
             if self.call(id).mailbox.is_none() {
                 self.forget(id);
-            } else if is_held || flight.is_some() && sends > 1 && !self.strain.may_resend(now) {
+            } else if is_held {
                 self.wait(now, id);
             } else {
                 self.send(now, id);
@@ -320,43 +406,71 @@ impl Links {
         }
     }
 
+    /// Whether a long call is probably still queued on the path, where a repeat would only join it.
+    fn is_in_line(&self, now: Time, call: &Call) -> bool {
+        let is_behind = |flight| self.window.is_behind_others(now, flight, self.timeout(call.lane));
+        self.load(call).is_long() && call.counted.is_some_and(is_behind)
+    }
+
     pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.first().map(|(due, _)| *due)
+        let lapse =
+            self.window.next_lapse().filter(|_| self.held.iter().any(|ids| !ids.is_empty()));
+        self.timers.first().map(|(due, _)| *due).into_iter().chain(lapse).min()
+    }
+
+    /// The class whose first call the window has room for.
+    fn next_class(&self) -> Option<Class> {
+        Class::ALL
+            .into_iter()
+            .find(|it| !self.held[*it as usize].is_empty() && self.window.has_room(*it))
+    }
+
+    fn is_ready(&self) -> bool {
+        !self.outbox.is_empty() || self.next_class().is_some()
     }
 
     pub fn has_output(&self) -> bool {
-        !self.outbox.is_empty() && !self.lacks_room()
+        self.is_ready() && self.room_bytes != Some(0)
     }
 
     pub fn lacks_room(&self) -> bool {
-        !self.outbox.is_empty() && self.room_bytes == Some(0)
+        self.is_ready() && self.room_bytes == Some(0)
     }
 
     pub fn poll_transmit(&mut self, now: Time) -> Option<(Peer, Message)> {
-        loop {
-            let (peer, message, held) = self.outbox.pop_front_if(|_| self.room_bytes != Some(0))?;
-            if held.is_none_or(|id| self.release(now, id)) {
-                let bytes = || borsh::object_length(&message).unwrap_or(0);
-                self.room_bytes = self.room_bytes.map(|room| room.saturating_sub(bytes()));
-                self.moved_at = now;
-                return Some((peer, message));
-            }
+        if self.room_bytes == Some(0) {
+            return None;
         }
+        while self.outbox.is_empty() {
+            let class = self.next_class()?;
+            let id = self.held[class as usize].pop_front()?;
+            self.release(now, id, class);
+        }
+        let (peer, message) = self.outbox.pop_front()?;
+        let bytes = || borsh::object_length(&message).unwrap_or(0);
+        self.room_bytes = self.room_bytes.map(|room| room.saturating_sub(bytes()));
+        self.moved_at = now;
+        Some((peer, message))
     }
 
-    /// Times a held call from now on. Returns false if it has been forgotten meanwhile.
-    fn release(&mut self, now: Time, id: u64) -> bool {
-        let Some(call) = self.calls.get_mut(&id) else { return false };
-        if call.released_at.is_none() && call.held_since.is_some_and(|since| now - since > LATE) {
-            self.held_up_at = now;
+    /// Sends a held call and times it from now on, unless it has been answered or forgotten meanwhile.
+    fn release(&mut self, now: Time, id: u64, class: Class) {
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let Some(since) = call.held_since else { return };
+        if call.counted.is_none() && now - since > SLOW {
+            call.first_wait.get_or_insert((since, now));
         }
         (call.unserved_since, call.held_since) = (call.unserved_since(now), None);
-        call.released_at.get_or_insert(now);
-        if let Some((sent_at, _)) = &mut call.flight {
-            *sent_at = now;
-            self.wait(now, id);
-        }
-        true
+        let waited_ms = call.waited_ms(now);
+        call.flight = Some((now, waited_ms));
+        self.wait(now, id);
+        self.emit(now, id, class);
+    }
+
+    /// What a call and its reply are likely to take on the wire.
+    fn load(&self, call: &Call) -> Load {
+        let reply_bytes = self.reply_bytes.get(&discriminant(&*call.request));
+        Load(call.request_bytes, *reply_bytes.unwrap_or(&0))
     }
 
     fn call(&mut self, id: u64) -> &mut Call {
@@ -379,41 +493,60 @@ impl Links {
     fn send(&mut self, now: Time, id: u64) {
         let call = self.call(id);
         assert!(call.mailbox.is_some(), "nothing is sent for an operation that has ended");
-        let is_large = || borsh::object_length(&*call.request).unwrap_or(0) > UNFRAGMENTED_BYTES;
-        let waited_ms = match call.flight {
-            Some((_, earlier)) if is_large() => earlier,
-            _ => (now - call.wanted_since).as_millis().try_into().unwrap_or(u32::MAX),
-        };
         let is_repeat = call.sends > 0 || call.is_answered;
-        if call.flight.is_none() {
-            call.first_sent_at = now;
-        }
         call.unserved_since.get_or_insert(now);
-        (call.flight, call.sends) = (Some((now, waited_ms)), call.sends.saturating_add(1));
-        self.transmit(now, id, waited_ms, is_repeat);
+        call.sends = call.sends.saturating_add(1);
+        let earlier = call.flight.replace((now, call.waited_ms(now)));
+        self.transmit(now, id, is_repeat);
+        let call = self.call(id);
+        if call.held_since.is_some() {
+            call.flight = earlier.or(call.flight);
+        }
         self.wait(now, id);
     }
 
-    fn transmit(&mut self, now: Time, id: u64, waited_ms: u32, is_repeat: bool) {
-        let held = self.room_bytes.map(|_| id);
-        let (digest, call) = (self.belief.digest(), self.call(id));
+    fn transmit(&mut self, now: Time, id: u64, is_repeat: bool) {
+        let call = &self.calls[&id];
         if call.held_since.is_some() {
             return;
         }
-        call.held_since = held.map(|_| now);
-        let (peer, group, body) = (call.peer, call.group, Request::clone(&call.request));
-        // Only a member of a known group is worth hearing on this.
-        let holes = (group != GroupId::NONE).then_some(digest);
-        self.outbox.push_back((peer, Message::Request { id, group, waited_ms, holes, body }, held));
-        self.stats.requests += 1;
+        let silences = if call.counted.is_some() { call.sends - 1 } else { 0 };
+        let (load, is_streaming) = (self.load(call), self.is_streaming(now, call));
+        let is_doubtful = silences > 1 && !(load.is_long() && is_streaming);
+        let class = if is_doubtful { Class::Doubtful } else { load.class() };
+        if let Some(flight) = call.counted.filter(|_| load.is_long() && !is_doubtful) {
+            // A stream carries it once, however often it is repeated.
+            self.window.withdraw(flight);
+        }
         self.stats.retransmissions += u64::from(is_repeat);
+        let held = &mut self.held[class as usize];
+        if self.room_bytes.is_none() && held.is_empty() && self.window.has_room(class) {
+            return self.emit(now, id, class);
+        }
+        // What has begun is finished before more begins.
+        if silences == 1 {
+            held.push_front(id)
+        } else {
+            held.push_back(id)
+        }
+        self.call(id).held_since = Some(now);
+    }
+
+    fn emit(&mut self, now: Time, id: u64, class: Class) {
+        let call = &self.calls[&id];
+        let (group, body) = (call.group, Request::clone(&call.request));
+        let waited_ms = call.flight.map_or(0, |(_, waited_ms)| waited_ms);
+        // Only a member of a known group is worth hearing on this.
+        let holes = (group != GroupId::NONE).then_some(self.belief.digest());
+        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, holes, body }));
+        self.stats.requests += 1;
+        self.call(id).counted = Some(self.window.send(now, class, self.load(call), call.counted));
     }
 
     /// Jitter keeps the clients that one outage silenced from all returning at once.
     fn wait(&mut self, now: Time, id: u64) {
         let &mut Call { peer, lane, sends, .. } = self.call(id);
         let timeout = self.round_trip(peer.key, lane).timeout(sends.saturating_sub(1));
-        let timeout = self.strain.resend_after(now, timeout);
         let jitter = timeout * self.random.random_range(0..64) / 256;
         self.set_timer(id, Some(now + timeout + jitter));
     }

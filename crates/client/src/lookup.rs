@@ -220,7 +220,7 @@ impl<'a> Search<'a> {
             let doublings = if is_in_touch { wave as u32 } else { 0 };
             let timeout =
                 back_off(client.links().timeout(Lane::Lookup), doublings, LONGEST_TIMEOUT);
-            let timeout = client.links().strain.stretch(client.now(), timeout);
+            let timeout = if client.is_strained() { LONGEST_TIMEOUT } else { timeout };
             let timeout =
                 if wave + 1 == waves.len() { timeout.max(REFRESH_INTERVAL) } else { timeout };
             if let Some(zone) = client.timeout(timeout, self.listen()).await {

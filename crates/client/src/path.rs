@@ -2,12 +2,17 @@
 
 use std::future::Future;
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_protocol::{Peer, Time};
 
 use crate::Client;
 use crate::sync::Notify;
+
+/// Work that is retried in vain can keep a slow link busy too.
+const LONGEST_CARRYING: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Path {
@@ -38,9 +43,21 @@ impl Client {
         self.links().room_bytes = bytes;
     }
 
-    /// When a new request last left that had waited long for room.
-    pub fn last_held_up(&self) -> Time {
-        self.links().held_up_at
+    /// Like [`Self::timeout`], but `limit` starts anew for as long as a slow link is carrying this host's work,
+    /// up to ten minutes.
+    pub async fn timeout_when_still<T>(
+        &self,
+        limit: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut future, end) = (pin!(future), self.now() + LONGEST_CARRYING);
+        loop {
+            let (start, outcome) = (self.now(), self.timeout(limit, &mut future).await);
+            let moved_at = self.links().getting_on.of_as_many_as(self.quorum().witnesses());
+            if outcome.is_some() || moved_at <= Some(start) || self.now() >= end {
+                return outcome;
+            }
+        }
     }
 
     /// Whether requests wait for more.

@@ -32,9 +32,6 @@ const FEW_REQUESTS: usize = 16;
 /// No transaction starts while this many steps of others wait for their groups.
 const MAX_STEPS_HELD_UP: usize = 4;
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
-/// In a clog a transaction is slow and not stuck, so it keeps its place this much longer. The orders
-/// that gather meanwhile share one transaction.
-const CLOG_GRACE: Duration = Duration::from_secs(60);
 /// Unused queues are forgotten when there are this many.
 const SWEEP_AT_QUEUES: usize = 1024;
 
@@ -43,8 +40,6 @@ pub(crate) struct Queue {
     /// Held by the first who waits.
     head: Semaphore,
     window: Cell<Window>,
-    /// How long a place outlasts its time in a clog, if the queue heeds clogs.
-    clog_grace: Option<Duration>,
     /// The places that are taken, by number, and when each lapses.
     places: RefCell<BTreeMap<u64, Time>>,
     entered: Cell<u64>,
@@ -63,20 +58,10 @@ pub struct Place {
 }
 
 impl Queue {
-    fn new(window: Window, clog_grace: Option<Duration>) -> Rc<Self> {
+    fn new(window: Window) -> Rc<Self> {
         let (places, entered, freed, worked_at, works_since) = Default::default();
         let (head, window, quickest) = (Semaphore::new(1), Cell::new(window), Duration::MAX.into());
-        Rc::new(Self {
-            head,
-            window,
-            clog_grace,
-            places,
-            entered,
-            freed,
-            worked_at,
-            works_since,
-            quickest,
-        })
+        Rc::new(Self { head, window, places, entered, freed, worked_at, works_since, quickest })
     }
 
     /// Takes a sign of overload.
@@ -128,16 +113,11 @@ impl Queue {
     async fn await_room(&self, client: &Client, number: u64) {
         loop {
             let now = client.now();
-            let grace = self.clog_grace.filter(|_| client.links().strain.is_clogged(now));
-            // Time alone would widen the window while its head waits.
-            if grace.is_some() {
-                self.halve(now);
-            }
-            let (size, grace) = (self.window.get().size(now), grace.unwrap_or_default());
+            let size = self.window.get().size(now);
             {
                 let mut places = self.places.borrow_mut();
                 if places.len() >= size {
-                    places.retain(|_, lapse| *lapse > now || now - *lapse < grace);
+                    places.retain(|_, lapse| *lapse > now);
                 }
                 if places.len() < size || places.range(..number).count() < size {
                     places.insert(number, now + LONGEST_TIMEOUT);
@@ -200,7 +180,7 @@ impl Default for Queues {
     fn default() -> Self {
         let (requests, held_up) = Default::default();
         Self {
-            transactions: Queue::new(TRANSACTIONS, Some(CLOG_GRACE)),
+            transactions: Queue::new(TRANSACTIONS),
             requests,
             sweep_at: SWEEP_AT_QUEUES,
             held_up,
@@ -219,7 +199,9 @@ impl Client {
         }
         // The one before may be about to find that its groups are full.
         yield_now().await;
-        while Rc::strong_count(&self.shared.queues.borrow().held_up) > MAX_STEPS_HELD_UP {
+        while Rc::strong_count(&self.shared.queues.borrow().held_up) > MAX_STEPS_HELD_UP
+            || self.links().is_backed_up(self.now())
+        {
             self.sleep(LOOK_PERIOD).await;
         }
         queue.take_place(self).await
@@ -232,9 +214,11 @@ impl Client {
             requests.retain(|_, it| Rc::strong_count(it) > 1 || !it.window.get().is_whole(now));
             *sweep_at = SWEEP_AT_QUEUES.max(2 * requests.len());
         }
-        Rc::clone(requests.entry((group, lane)).or_insert_with(|| {
-            Queue::new(if lane == Lane::Store { STORES } else { REQUESTS }, None)
-        }))
+        Rc::clone(
+            requests
+                .entry((group, lane))
+                .or_insert_with(|| Queue::new(if lane == Lane::Store { STORES } else { REQUESTS })),
+        )
     }
 
     /// Waits for a place in a group's queue, for as long as the group keeps answering others.

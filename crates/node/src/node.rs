@@ -101,7 +101,7 @@ impl Node {
             pacer: Pacer::new(config.repair_entries_per_s),
             hauled_cells: Vec::new(),
             strain: Default::default(),
-            flows: Default::default(),
+            pipelines: Default::default(),
             signatures: Signatures::new(),
             handover: None,
             counters: Counters::default(),
@@ -341,6 +341,7 @@ impl Node {
                     shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
                 }
             }
+            Message::Stream(_) => {}
             Message::Holes(message) => self.holes.hear(shared, from, message),
             Message::Replication(replication::Message::Answer {
                 id,
@@ -508,6 +509,10 @@ impl Machine for Node {
             self.holes.heard_from(self.shared.now, &from.key);
         }
         self.guarded(now, |node| node.route(from, message));
+    }
+
+    fn note_transfer(&mut self, now: Time, peer: &Peer) {
+        self.shared.pipelines.note_transfer(now, &peer.key);
     }
 
     fn advance(&mut self, now: Time) {

@@ -13,9 +13,9 @@ use thistle_protocol::replication::Word;
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Sender, Time, position_of};
 
 use crate::escrows::Escrows;
-use crate::flows::Flows;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
+use crate::pipelines::Pipelines;
 use crate::records::Records;
 use crate::reply_shares::ReplyShares;
 use crate::signatures::Signatures;
@@ -42,7 +42,7 @@ pub(crate) struct Shared {
     /// Where a long copy is under way, so that no seal is to be expected soon.
     pub hauled_cells: Vec<Cell>,
     pub strain: Strain,
-    pub flows: Flows,
+    pub pipelines: Pipelines,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     /// When this turn began.

@@ -24,6 +24,7 @@ mod scope;
 mod seeds;
 mod settle;
 pub mod slot;
+pub mod stream;
 mod subnet;
 mod trimmed;
 mod unknown;

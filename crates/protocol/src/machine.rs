@@ -40,6 +40,9 @@ pub trait Machine {
     /// Takes one message from an authenticated sender.
     fn handle(&mut self, now: Time, from: Peer, message: Message);
 
+    /// Takes word that a long message to or from `peer` is getting on, and so is slow and not lost.
+    fn note_transfer(&mut self, _now: Time, _peer: &Peer) {}
+
     /// Does the work that the batch left, and whatever has become due.
     fn advance(&mut self, now: Time);
 
@@ -70,6 +73,10 @@ pub trait Machine {
 impl<M: Machine + ?Sized> Machine for Box<M> {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
         (**self).handle(now, from, message);
+    }
+
+    fn note_transfer(&mut self, now: Time, peer: &Peer) {
+        (**self).note_transfer(now, peer);
     }
 
     fn advance(&mut self, now: Time) {

@@ -11,7 +11,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
     Acknowledgement, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState, Stance,
-    Unknown, handover, holes, reach, replication, trimmed,
+    Unknown, handover, holes, reach, replication, stream, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -55,6 +55,8 @@ pub enum Message {
     Reach(reach::Message),
     /// Word of stalled cells.
     Holes(holes::Message),
+    /// Part of a long message. Drivers deal with it themselves.
+    Stream(stream::Message),
     /// What a driver could not decode. It travels as it is, with no tag, so it stays the last variant.
     Unknown(Unknown),
 }

@@ -106,6 +106,11 @@ impl RoundTrip {
         }
     }
 
+    /// Whether a question has met silence since the last answer.
+    pub fn is_silent(&self) -> bool {
+        self.timeouts > 0
+    }
+
     /// The wait for a question that has been asked `tries` times before.
     pub fn timeout(&self, tries: u32) -> Duration {
         let first = self.estimate.map(|(mean, variation)| mean + (variation * 4).max(LEAST_SLACK));

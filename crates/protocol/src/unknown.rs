@@ -4,7 +4,9 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The first byte of a [`Message::Request`](crate::Message::Request). Its id follows, at every level.
+use crate::Message;
+
+/// The first byte of a [`Message::Request`]. Its id follows, at every level.
 const REQUEST: u8 = 0;
 
 /// The bytes of a message of another [level](crate::Level), or of a malformed one.
@@ -15,6 +17,13 @@ impl Unknown {
     /// Its id, if it is a request, which must then get [`Refusal::Unsupported`](crate::Refusal::Unsupported).
     pub fn request_id(&self) -> Option<u64> {
         self.0.strip_prefix(&[REQUEST])?.first_chunk().map(|id| u64::from_le_bytes(*id))
+    }
+}
+
+impl Message {
+    /// What `bytes` encode, or else [`Self::Unknown`].
+    pub fn decode_any(bytes: &[u8]) -> Self {
+        Self::decode(bytes).unwrap_or_else(|_| Self::Unknown(Unknown(bytes.to_vec())))
     }
 }
 

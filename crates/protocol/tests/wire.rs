@@ -12,6 +12,7 @@ use thistle_protocol::inbox::{Clearance, Countersignature, NoteId, Pass};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::replication::{self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query};
 use thistle_protocol::slot::{Ballot, Promise, Proposal, Slot};
+use thistle_protocol::stream::Step;
 use thistle_protocol::*;
 use thistle_ticket::escrow::{Escrow, Shares, Stamp};
 use thistle_ticket::{DrawReply, DrawRequest};
@@ -355,6 +356,9 @@ impl Samples {
             holes::Message::Hint { id: 1, holes: list() },
         ];
         messages.extend(words.map(Message::Holes));
+        let packet = || vec![0x40, 1, 1];
+        let steps = [Step::Forth(packet()), Step::Back(packet()), Step::Gone, Step::Refused];
+        messages.extend(steps.map(|step| Message::Stream(stream::Message { connection: 7, step })));
         messages.push(Message::request(1, group, Request::HasSeat(self.slot.owner)));
         messages.push(Message::Reply { id: 1, group, body: Reply::HasSeat(true) });
         messages.push(Message::request(1, group, Request::StandingAside(Position(2))));

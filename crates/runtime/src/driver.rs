@@ -7,10 +7,11 @@ use std::{
 
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_protocol::{Machine, Message, Peer, Time, Unknown, limits::MAX_MESSAGE_BYTES, reach};
+use thistle_protocol::{Machine, Message, Peer, Time, limits::MAX_MESSAGE_BYTES, reach};
+use thistle_streams::{Streams, limits::CARRIER_BYTES};
 use thistle_transport::{
     Delivery, Endpoint, Origin, ReceiveError, Remote, Role, SendError, VERSION, claimed_sender,
-    limits::MESSAGE_BYTES,
+    limits::{MESSAGE_BYTES, SINGLE_MESSAGE_BYTES},
 };
 use thistle_tunnel::Pilot;
 
@@ -26,7 +27,7 @@ use crate::{
     wire::Wire,
 };
 
-const _: () = assert!(MAX_MESSAGE_BYTES <= MESSAGE_BYTES);
+const _: () = assert!(MAX_MESSAGE_BYTES <= MESSAGE_BYTES && CARRIER_BYTES <= SINGLE_MESSAGE_BYTES);
 
 /// How long a turn may spend on strangers, each of whom may cost a Diffie-Hellman. After a long
 /// turn they get half as long as it took: the machine refuses better than this drops.
@@ -43,6 +44,7 @@ pub struct Driver {
     /// Only a client that may use gateways has one.
     pub(crate) pilot: Option<Box<Pilot>>,
     endpoint: Endpoint,
+    streams: Streams,
     intake: Intake,
     pacing: Pacing,
     waker: Waker,
@@ -96,6 +98,7 @@ impl Driver {
             socket,
             pilot: None,
             endpoint: Endpoint::new(secret, network.0, role, random_seed()?),
+            streams: Streams::new(random_seed()?),
             intake: Intake::new(),
             pacing: Pacing::new(role),
             waker: Waker::new()?,
@@ -187,8 +190,7 @@ impl Driver {
             // Not on the socket, so that senders need wake nobody.
             std::thread::sleep(self.pacing.pause(now()));
         }
-        let deadline =
-            deadline.into_iter().chain(self.endpoint.next_transmit_micros().map(Time)).min();
+        let deadline = deadline.into_iter().chain(self.streams.next_deadline()).min();
         let received = self.statistics.datagrams_received;
         let woken = self.wait(machine, deadline.into_iter().fold(now() + max_wait, Time::min))?;
         // Last, so that this turn has all that came before any datagram in it.
@@ -265,27 +267,37 @@ impl Driver {
         }
     }
 
-    fn open(&mut self, machine: &mut (impl Machine + ?Sized), now: Time, mut arrival: Arrival) {
+    fn open<M: Machine + ?Sized>(&mut self, machine: &mut M, now: Time, mut arrival: Arrival) {
         let Arrival { from, is_trusted, asked, ref mut bytes, .. } = arrival;
         let received = self.statistics.messages_received;
+        let (statistics, tap) = (&mut self.statistics, &mut self.tap);
+        let mut hand_over = |machine: &mut M, message: Message| {
+            if let Message::Unknown(_) = message {
+                statistics.messages_malformed += 1;
+            } else {
+                statistics.messages_received += 1;
+                tap.iter_mut().for_each(|tap| tap(&message, Some(&from)));
+            }
+            machine.handle(now, from, message);
+        };
+        let mut misplaced = 0;
         let handle = |delivery: Delivery| {
             let (Delivery::Message(bytes) | Delivery::Aside(bytes)) = delivery;
             let is_aside = matches!(delivery, Delivery::Aside(_));
-            match Message::decode(bytes) {
-                Ok(message) if is_aside == matches!(message, Message::Reach(_)) => {
-                    self.statistics.messages_received += 1;
-                    self.tap.iter_mut().for_each(|tap| tap(&message, Some(&from)));
-                    machine.handle(now, from, message);
+            match Message::decode_any(bytes) {
+                message if is_aside != matches!(message, Message::Reach(_)) => misplaced += 1,
+                Message::Stream(packet) => {
+                    if let Some(whole) = self.streams.receive(now, from, is_trusted, packet) {
+                        machine.note_transfer(now, &from);
+                        whole.into_iter().for_each(|message| hand_over(machine, message));
+                    }
                 }
-                Err(_) if !is_aside => {
-                    self.statistics.messages_malformed += 1;
-                    machine.handle(now, from, Message::Unknown(Unknown(bytes.to_vec())));
-                }
-                _ => self.statistics.messages_malformed += 1,
+                message => hand_over(machine, message),
             }
         };
         let origin = Origin { address: from.address, trusted: is_trusted, asked };
         let outcome = self.endpoint.receive(now.0, origin, bytes, handle);
+        self.statistics.messages_malformed += misplaced;
         self.statistics.datagrams_rejected += u64::from(outcome.is_err());
         if let Err(ReceiveError::Version(version)) = outcome {
             self.statistics.datagrams_foreign += 1;
@@ -310,16 +322,9 @@ impl Driver {
             message.encode_into(&mut self.encoded);
             self.statistics.messages_sent += 1;
             self.tap.iter_mut().for_each(|tap| tap(&message, None));
-            let outcome = if let Message::Reach(message) = message {
-                self.send_aside(peer, message)
-            } else {
-                let trusted = machine.trusts(&peer);
-                let to = Remote { key: peer.key, address: peer.address, trusted };
-                self.endpoint.send(now.0, to, &self.encoded)
-            };
-            if let Err(error) = outcome {
-                self.statistics.send_failures += 1;
-                tracing::debug!(peer = %peer.address, %error, "a message was not sent");
+            let is_trusted = machine.trusts(&peer);
+            if !self.streams.take(now, peer, is_trusted, &message, &self.encoded) {
+                self.send(now, peer, is_trusted, message);
             }
             queued_bytes += self.encoded.len();
             if queued_bytes >= FLUSH_BYTES {
@@ -327,10 +332,28 @@ impl Driver {
                 self.flush(now);
             }
         }
+        while let Some((peer, message)) = self.streams.poll_transmit(now) {
+            self.encoded.clear();
+            message.encode_into(&mut self.encoded);
+            self.send(now, peer, machine.trusts(&peer), message);
+        }
         self.flush(now);
     }
 
     /// Sends `message`, which has been encoded.
+    fn send(&mut self, now: Time, peer: Peer, trusted: bool, message: Message) {
+        let outcome = if let Message::Reach(message) = message {
+            self.send_aside(peer, message)
+        } else {
+            let to = Remote { key: peer.key, address: peer.address, trusted };
+            self.endpoint.send(now.0, to, &self.encoded)
+        };
+        if let Err(error) = outcome {
+            self.statistics.send_failures += 1;
+            tracing::debug!(peer = %peer.address, %error, "a message was not sent");
+        }
+    }
+
     fn send_aside(&mut self, to: Peer, message: reach::Message) -> Result<(), SendError> {
         let transmit = self.endpoint.aside(to.key, to.address, &self.encoded)?;
         let send = match message {

@@ -13,7 +13,6 @@ use crate::{
     outbox::{Outbox, Warrant},
     path::Path,
     reassembly::Reassembly,
-    spread::Spread,
 };
 
 /// Whether peers can be expected to trust this endpoint's address.
@@ -58,13 +57,11 @@ pub enum Delivery<'a> {
 
 /// One identity's end of the transport. Times are microseconds on any monotonic clock.
 pub struct Endpoint {
-    role: Role,
     /// It tells peers of other versions its own.
     names_version: bool,
     identity: Identity,
     links: Links,
     outbox: Outbox,
-    spread: Spread,
     from_trusted: Reassembly,
     from_strangers: Reassembly,
 }
@@ -87,10 +84,7 @@ impl Control {
                     (control.challenge, control.urgent) = (Some(token), urgent);
                 }
                 Frame::Proof(token) => control.proof = Some(token),
-                Frame::Message(_)
-                | Frame::Fragment(_)
-                | Frame::Receipt(..)
-                | Frame::Unknown { .. } => {}
+                Frame::Message(_) | Frame::Fragment(_) | Frame::Unknown { .. } => {}
                 Frame::Aside(_) => return Err(ReceiveError::Malformed),
             }
         }
@@ -104,12 +98,10 @@ impl Endpoint {
     /// `seed` must be secret and never used twice with one key, because nonces come from it.
     pub fn new(secret: SecretKey, network: Hash, role: Role, seed: [u8; 32]) -> Self {
         Self {
-            role,
             names_version: role == Role::Node,
             identity: Identity::new(secret, network, seed),
             links: Links::default(),
             outbox: Outbox::new(role),
-            spread: Spread::new(),
             from_trusted: Reassembly::new(),
             from_strangers: Reassembly::new(),
         }
@@ -140,7 +132,7 @@ impl Endpoint {
         if message.len() > MESSAGE_BYTES {
             return Err(SendError::TooLarge(message.len()));
         }
-        if self.outbox.queued_bytes() + self.spread.queued_bytes() + message.len() > OUTBOX_BYTES {
+        if self.outbox.queued_bytes() + message.len() > OUTBOX_BYTES {
             return Err(SendError::Full);
         }
         let slot = self.slot_for(to.key, to.address)?;
@@ -150,22 +142,7 @@ impl Endpoint {
             link.asked = None;
         }
         let rotation = || u64::from_le_bytes(self.identity.random());
-        let is_among_nodes = to.trusted && self.role == Role::Node;
-        let owed = std::mem::take(&mut link.owed_receipts);
-        let write = |frames: &mut Vec<u8>| {
-            // The message may be the question that draws the repeat, so these go first.
-            for (id, message_bytes) in owed {
-                if let Some(held) = self.from_trusted.held((to.key, id, message_bytes)) {
-                    Frame::Receipt(id, held).write(frames);
-                }
-            }
-            let start = frames.len();
-            let held = |id| self.spread.receipt(now_micros, to.key, id);
-            let id = frame::write_message(message, rotation, held, frames);
-            if let Some(id) = id.filter(|_| is_among_nodes) {
-                self.spread.delay(now_micros, to, id, frames, start);
-            }
-        };
+        let write = |frames: &mut Vec<u8>| frame::write_message(message, rotation, frames);
         let is_heard_there = !link.path.is_unheard() && link.path.address == to.address;
         let may_have_moved =
             link.path.address != to.address && !link.path.is_heard_within(now_micros, HELD_MICROS);
@@ -215,21 +192,10 @@ impl Endpoint {
         Ok(self.links.insert(key, keys, address))
     }
 
-    /// The next datagrams to put on the wire. Call it until `None` after sending or receiving, and
-    /// at [`Self::next_transmit_micros`].
+    /// The next datagrams to put on the wire. Call it until `None` after sending or receiving.
     pub fn poll_transmit(&mut self, now_micros: u64) -> Option<Transmit<'_>> {
         self.expire(now_micros);
-        while let Some((to, burst)) = self.spread.pop_due(now_micros) {
-            let Ok(slot) = self.slot_for(to.key, to.address) else { continue };
-            let write = |frames: &mut Vec<u8>| frames.extend(burst);
-            self.outbox.queue((slot, &mut self.links[slot]), to.address, Warrant::Known, write);
-        }
         self.outbox.poll(now_micros, &mut self.identity, &mut self.links)
-    }
-
-    /// When more of a repeated message is due to go out.
-    pub fn next_transmit_micros(&self) -> Option<u64> {
-        self.spread.next_micros()
     }
 
     /// Decrypts a datagram in place, and passes each whole message in it to `deliver`.
@@ -275,15 +241,10 @@ impl Endpoint {
             match frame {
                 Frame::Message(message) => deliver(Delivery::Message(message)),
                 Frame::Fragment(fragment) => {
-                    let whole = reassembly.add(now_micros, sender, &fragment);
-                    if trusted && self.role == Role::Node {
-                        link.hear_fragment((fragment.id, fragment.message_bytes), whole.is_some());
-                    }
-                    if let Some(message) = whole {
+                    if let Some(message) = reassembly.add(now_micros, sender, &fragment) {
                         deliver(Delivery::Message(&message));
                     }
                 }
-                Frame::Receipt(id, held) => self.spread.hear_receipt(sender, id, held),
                 Frame::Challenge { .. }
                 | Frame::Proof(_)
                 | Frame::Aside(_)

@@ -4,7 +4,7 @@ use thistle_crypto::hash;
 
 use crate::{
     ReceiveError, datagram,
-    limits::{DATAGRAM_BYTES, MESSAGE_BYTES, RECEIPTS},
+    limits::{DATAGRAM_BYTES, MESSAGE_BYTES},
     truncated,
 };
 
@@ -15,7 +15,6 @@ const CHALLENGE: u8 = 3;
 const URGENT_CHALLENGE: u8 = 4;
 const PROOF: u8 = 5;
 const ASIDE: u8 = 6;
-const RECEIPT: u8 = 7;
 
 const HEAD_BYTES: usize = 3;
 /// A challenge or a proof. Any other frame fits in a datagram beside one.
@@ -24,28 +23,11 @@ pub(crate) const BODY_BYTES: usize =
     DATAGRAM_BYTES - datagram::OVERHEAD_BYTES - CONTROL_BYTES - HEAD_BYTES;
 pub(crate) const FRAGMENT_BYTES: usize = BODY_BYTES - size_of::<MessageId>() - 4 - 1;
 const _: () = assert!(MESSAGE_BYTES.div_ceil(FRAGMENT_BYTES) <= u8::MAX as usize);
-pub(crate) const RECEIPT_BYTES: usize = HEAD_BYTES + size_of::<MessageId>() + size_of::<Indices>();
-const _: () = assert!(RECEIPTS * RECEIPT_BYTES <= BODY_BYTES);
 
 /// Only a peer that receives at an address can learn that address's token.
 pub(crate) type Token = [u8; 8];
 /// A digest of the whole message, so that the fragments of a resend match those of the original.
 pub(crate) type MessageId = [u8; 16];
-
-/// Some of a message's fragments, a bit for each.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Indices([u8; 32]);
-
-impl Indices {
-    pub fn with(mut self, index: u8) -> Self {
-        self.0[usize::from(index / 8)] |= 1 << (index % 8);
-        self
-    }
-
-    fn contains(&self, index: u8) -> bool {
-        self.0[usize::from(index / 8)] & 1 << (index % 8) != 0
-    }
-}
 
 pub(crate) enum Frame<'a> {
     Message(&'a [u8]),
@@ -58,8 +40,6 @@ pub(crate) enum Frame<'a> {
     Proof(Token),
     /// A message that says nothing about where its sender is. It has its datagram to itself.
     Aside(&'a [u8]),
-    /// The fragments that have come of an incomplete message.
-    Receipt(MessageId, Indices),
     /// One of a later release. It is skipped, and the rest of its datagram counts.
     Unknown {
         kind: u8,
@@ -86,7 +66,6 @@ impl<'a> Frame<'a> {
             Self::Challenge { token, urgent: true } => put(out, URGENT_CHALLENGE, &[token]),
             Self::Proof(token) => put(out, PROOF, &[token]),
             Self::Aside(bytes) => put(out, ASIDE, &[bytes]),
-            Self::Receipt(id, held) => put(out, RECEIPT, &[id, &held.0]),
             Self::Unknown { kind, body } => put(out, *kind, &[body]),
         }
     }
@@ -110,10 +89,6 @@ impl<'a> Frame<'a> {
             }),
             PROOF => body.try_into().ok().map(Self::Proof),
             ASIDE => Some(Self::Aside(body)),
-            RECEIPT => {
-                let (id, held) = body.split_first_chunk()?;
-                Some(Self::Receipt(*id, Indices(held.try_into().ok()?)))
-            }
             _ => Some(Self::Unknown { kind, body }),
         }
     }
@@ -160,32 +135,24 @@ pub(crate) fn fitting(frames: &[u8], room: usize) -> usize {
     taken
 }
 
-/// Appends the frames of a message of at most [`MESSAGE_BYTES`]. Returns its id, if they are fragments.
+/// Appends the frames of a message of at most [`MESSAGE_BYTES`].
 ///
 /// `rotation` picks the fragment that goes first. A queue that is too short for the whole burst
 /// drops its tail, and would drop the same fragments of every resend if the order never changed.
-/// Those that the receiver has said are `held` are left out.
-pub(crate) fn write_message(
-    message: &[u8],
-    rotation: impl FnOnce() -> u64,
-    held: impl FnOnce(MessageId) -> Indices,
-    out: &mut Vec<u8>,
-) -> Option<MessageId> {
+pub(crate) fn write_message(message: &[u8], rotation: impl FnOnce() -> u64, out: &mut Vec<u8>) {
     if message.len() <= BODY_BYTES {
         Frame::Message(message).write(out);
-        return None;
+        return;
     }
     let id = truncated(hash("thistle/transport/message", message));
     let pieces = message.chunks(FRAGMENT_BYTES);
     let count = pieces.len();
     let first = (rotation() % count as u64) as usize;
-    let (held, pieces) = (held(id), pieces.enumerate().cycle().skip(first).take(count));
-    for (index, bytes) in pieces.filter(|(index, _)| !held.contains(*index as u8)) {
+    for (index, bytes) in pieces.enumerate().cycle().skip(first).take(count) {
         let fragment =
             Fragment { id, message_bytes: message.len() as u32, index: index as u8, bytes };
         Frame::Fragment(fragment).write(out);
     }
-    Some(id)
 }
 
 #[cfg(test)]

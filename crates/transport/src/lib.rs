@@ -15,13 +15,11 @@ mod path;
 mod pool;
 mod reassembly;
 mod replay;
-mod spread;
 
 pub use datagram::{QUIET_VERSION, VERSION, claimed_sender};
 pub use endpoint::{Delivery, Endpoint, Origin, Remote, Role};
 pub use error::{ReceiveError, SendError};
 pub use outbox::Transmit;
-pub use spread::spread_gap_micros;
 
 /// The first `N` bytes of a digest.
 fn truncated<const N: usize>(digest: thistle_crypto::Hash) -> [u8; N] {

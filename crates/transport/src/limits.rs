@@ -45,28 +45,6 @@ pub const KEPT_MICROS: u64 = 4_000_000;
 /// The longest that an incomplete message waits for its next fragment: longer than callers' back-off.
 pub const REASSEMBLY_MICROS: u64 = 15_000_000;
 
-/// The most incomplete messages of one peer whose receipts wait for the next message to it. They fit one datagram.
-pub const RECEIPTS: usize = 16;
-
-/// What a receipt adds to a datagram.
-pub const RECEIPT_BYTES: usize = crate::frame::RECEIPT_BYTES;
-
-/// A node repeats a long message in bursts of this many datagrams, which any queue holds.
-pub const SPREAD_BURST_DATAGRAMS: usize = 4;
-
-/// The pause between the bursts of the first repeat, which makes
-/// about 4 Mbit/s. It doubles with each further repeat.
-pub const SPREAD_GAP_MICROS: u64 = 10_000;
-
-/// A repeat takes no longer than this, so it has ended before callers that back off ask again.
-pub const LONGEST_SPREAD_MICROS: u64 = 1_500_000;
-
-/// Repeats that are being spread, over all peers. Beyond this they go at once.
-pub const SPREAD_BYTES: usize = 4 * 1024 * 1024;
-
-/// For the names of long messages that were lately sent: about 8,000. The oldest go first.
-pub const SPREAD_MEMORY_BYTES: usize = 2 * 1024 * 1024;
-
 /// Messages accepted by `send` and not yet taken by `poll_transmit`.
 pub const OUTBOX_BYTES: usize = 32 * 1024 * 1024;
 

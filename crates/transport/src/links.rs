@@ -10,9 +10,8 @@ use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::{
     datagram::{Nonce, PairKeys, VERSION},
-    frame::MessageId,
     frame::Token,
-    limits::{CACHED_PEERS, RECEIPTS, VALIDATION_MICROS},
+    limits::{CACHED_PEERS, VALIDATION_MICROS},
     path::Path,
     replay::ReplayWindow,
     truncated,
@@ -83,8 +82,6 @@ pub(crate) struct Link {
     pub asked: Option<IpAddr>,
     /// The peer's last challenge, until a datagram has carried it back.
     pub proof: Option<Token>,
-    /// The peer's incomplete messages that have grown since their last receipts, with their lengths.
-    pub owed_receipts: Vec<(MessageId, u32)>,
     /// The serial number of the outbox batch that last took a message for this peer.
     pub batch: Option<u64>,
     nonce: Option<Nonce>,
@@ -95,14 +92,6 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Takes a fragment of the peer's `message`. Receipts are owed only for the latest few.
-    pub fn hear_fragment(&mut self, message: (MessageId, u32), is_whole: bool) {
-        let owed = &mut self.owed_receipts;
-        owed.retain(|other| *other != message);
-        owed.extend((!is_whole).then_some(message));
-        owed.drain(..owed.len().saturating_sub(RECEIPTS));
-    }
-
     pub fn next_nonce(&mut self, identity: &mut Identity) -> Nonce {
         let next = self
             .nonce
@@ -154,7 +143,6 @@ impl Links {
             path,
             asked: None,
             proof: None,
-            owed_receipts: Vec::new(),
             batch: None,
             nonce: None,
             probed_until_micros: 0,

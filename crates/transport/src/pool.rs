@@ -31,11 +31,6 @@ impl<K: Copy + Eq + Hash, V> Pool<K, V> {
         Self { entries, by_age, insertions: 0, bytes: 0, limit_bytes, lifetime_micros }
     }
 
-    /// Looking makes an entry no younger.
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.entries.get_mut(key).map(|entry| &mut entry.value)
-    }
-
     pub fn take(&mut self, key: &K) -> Option<V> {
         let entry = self.entries.remove(key)?;
         self.by_age.remove(&entry.age);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use thistle_crypto::PublicKey;
 
 use crate::{
-    frame::{FRAGMENT_BYTES, Fragment, Indices, MessageId},
+    frame::{FRAGMENT_BYTES, Fragment, MessageId},
     limits::{KEPT_MICROS, REASSEMBLY_BYTES, REASSEMBLY_MICROS},
     pool::Pool,
 };
@@ -43,12 +43,6 @@ impl Reassembly {
         let pool = if self.kept.has_room(bytes) { &mut self.kept } else { &mut self.rest };
         pool.put(now_micros, name, pieces, bytes);
         None
-    }
-
-    /// The pieces that have come of a message, while it is incomplete.
-    pub fn held(&mut self, name: Name) -> Option<Indices> {
-        let pieces = self.kept.get_mut(&name).or_else(|| self.rest.get_mut(&name))?;
-        Some(pieces.keys().copied().fold(Indices::default(), Indices::with))
     }
 
     pub fn expire(&mut self, now_micros: u64) {

@@ -52,17 +52,7 @@ impl Host {
         self.endpoint.send(self.now, to.remote(self.trusting), message).unwrap();
     }
 
-    /// All that it has to send. Its clock moves on while a repeat is spread.
     fn output(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
-        let mut output = self.output_now();
-        while let Some(due) = self.endpoint.next_transmit_micros() {
-            self.now = due;
-            output.extend(self.output_now());
-        }
-        output
-    }
-
-    fn output_now(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
         let mut output = Vec::new();
         while let Some(transmit) = self.endpoint.poll_transmit(self.now) {
             assert!(transmit.datagrams().len() <= TRAIN_DATAGRAMS);
@@ -233,90 +223,6 @@ fn a_large_message_passes_a_queue_that_always_drops_the_tail() {
         }
     }
     assert!(receiver.inbox.contains(&pattern(MESSAGE_BYTES)));
-}
-
-#[test]
-fn a_member_repeats_a_long_message_ever_more_slowly_and_holds_up_no_other() {
-    let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
-    let (message, mut spans_ms) = (pattern(44_000), Vec::new());
-    for pause in [0, 1, 1, 1, 1, 1, 1, REASSEMBLY_MICROS] {
-        sender.now += pause;
-        let start = sender.now;
-        sender.send(&receiver, &message);
-        sender.send(&receiver, b"small");
-        for (_, datagram) in sender.output_now() {
-            receiver.receive(sender.address, &datagram).unwrap();
-        }
-        assert!(receiver.inbox.contains(&b"small".to_vec()));
-        sender.flush_to(&mut receiver);
-        assert!(receiver.take().contains(&message));
-        spans_ms.push((sender.now - start) / 1000);
-    }
-    assert_eq!(spans_ms, [0, 90, 180, 360, 720, 1350, 1350, 0]);
-}
-
-/// Two members, of which the second has lost every tenth datagram of `message`, and has asked again.
-fn after_a_receipt(message: &[u8]) -> (Host, Host) {
-    let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
-    for datagram in sender.datagrams_for(&receiver, message).chunks(10).flat_map(|ten| &ten[1..]) {
-        receiver.receive(sender.address, datagram).unwrap();
-    }
-    receiver.send(&sender, b"again");
-    assert_eq!(receiver.flush_to(&mut sender), 1);
-    (sender, receiver)
-}
-
-#[test]
-fn a_member_repeats_only_the_fragments_that_were_lost() {
-    for (bytes, lost) in [(2_000, 1), (44_000, 4), (MESSAGE_BYTES, 24)] {
-        let message = pattern(bytes);
-        let (mut sender, mut receiver) = after_a_receipt(&message);
-        sender.send(&receiver, &message);
-        assert_eq!(sender.flush_to(&mut receiver), lost);
-        assert_eq!(receiver.take(), [message]);
-    }
-}
-
-#[test]
-fn a_receipt_that_is_no_longer_true_costs_one_repeat_and_nobody_else_any() {
-    let message = pattern(44_000);
-    let (mut sender, _) = after_a_receipt(&message);
-    let restarted = Host { trusting: true, ..Host::new(2, 1, Role::Node, NETWORK) };
-    for (mut receiver, sends) in [(Host::member(3), 1), (restarted, 2)] {
-        for _ in 0..sends {
-            sender.send(&receiver, &message);
-            sender.flush_to(&mut receiver);
-        }
-        assert_eq!(receiver.take(), [&message[..]]);
-    }
-}
-
-#[test]
-fn receipts_are_few_and_are_sent_once_and_never_alone() {
-    let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
-    for bytes in 5_000..5_100 {
-        let datagrams = sender.datagrams_for(&receiver, &pattern(bytes));
-        receiver.receive(sender.address, &datagrams[0]).unwrap();
-    }
-    assert!(receiver.output().is_empty());
-    let [first, second] = [(); 2].map(|()| receiver.datagrams_for(&sender, b"hi").concat().len());
-    assert_eq!(first - second, RECEIPTS * RECEIPT_BYTES);
-}
-
-#[test]
-fn a_receipt_is_read_as_documented_and_refused_at_another_length() {
-    let (mut node, message) = (Host::member(2), pattern(10 * 1132));
-    let id = hash("thistle/transport/message", &message[..]);
-    let receipt = |length: u8| {
-        let body = [&id.0[..16], &[0xff, 0x01], &[0; 40]].concat();
-        sealed_in(5, &[&[7, length, 0], &body[..length.into()]].concat())
-    };
-    assert_eq!(node.datagrams_for(&Host::member(1), &message).len(), 10);
-    for length in [0, 16, 47, 49] {
-        assert_eq!(node.receive(address(1), &receipt(length)), Err(ReceiveError::Malformed));
-    }
-    assert_eq!(node.receive(address(1), &receipt(48)), Ok(()));
-    assert_eq!(node.datagrams_for(&Host::member(1), &message).len(), 1);
 }
 
 #[test]

@@ -31,6 +31,10 @@ impl Machine for Piloted<'_> {
         self.host.handle(now, from, message);
     }
 
+    fn note_transfer(&mut self, now: Time, peer: &Peer) {
+        self.host.note_transfer(now, peer);
+    }
+
     fn advance(&mut self, now: Time) {
         self.host.advance(now);
         let client = self.host.client();

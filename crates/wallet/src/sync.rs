@@ -148,11 +148,8 @@ impl Wallet {
     ) -> Result<(), WalletError> {
         while let lowest @ 1.. = left()? {
             let progress = self.until(|| Ok(left()? < lowest));
-            let (client, start) = (self.client(), self.now());
-            // Work that shares a slow connection all ends together.
-            if client.timeout(STALL, progress).await.transpose()?.is_none()
-                && client.last_held_up() <= start
-            {
+            // Work that shares a slow link all ends together.
+            if self.client().timeout_when_still(STALL, progress).await.transpose()?.is_none() {
                 break;
             }
         }

@@ -110,7 +110,7 @@ impl Wallet {
         self.are_fit(&keys)?;
         let answered =
             self.until(|| Ok(!keys.iter().any(|key| self.0.pool.borrow().is_asked(key))));
-        client.timeout(MERGE_PATIENCE, answered).await.transpose()?;
+        client.timeout_when_still(MERGE_PATIENCE, answered).await.transpose()?;
         self.lead().await?;
         self.heed_holes()?;
         let mut fit = Vec::new();
@@ -136,6 +136,6 @@ impl Wallet {
                 || built.as_ref().and_then(|it| wallet.0.transfers.get(&it.id())).is_some();
             wallet.until(|| Ok(!is_open())).await
         });
-        client.timeout(MERGE_PATIENCE, ended).await.unwrap_or(Ok(()))
+        client.timeout_when_still(MERGE_PATIENCE, ended).await.unwrap_or(Ok(()))
     }
 }

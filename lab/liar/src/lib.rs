@@ -113,11 +113,15 @@ impl Machine for Liar {
             (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,
             (Message::Reach(message), _) => scene.reach(message),
             (Message::Membership(bytes), _) => scene.membership(bytes),
-            (Message::Unknown(_), _) => false,
+            (Message::Stream(_) | Message::Unknown(_), _) => false,
         };
         if !is_answered {
             self.node.handle(now, from, message);
         }
+    }
+
+    fn note_transfer(&mut self, now: Time, peer: &Peer) {
+        self.node.note_transfer(now, peer);
     }
 
     fn advance(&mut self, now: Time) {

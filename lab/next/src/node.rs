@@ -49,6 +49,10 @@ impl Machine for NextNode {
         Some((to, if is_packed { pack(&message) } else { message }))
     }
 
+    fn note_transfer(&mut self, now: Time, peer: &Peer) {
+        self.node.note_transfer(now, peer);
+    }
+
     fn advance(&mut self, now: Time) {
         self.node.advance(now);
     }

@@ -41,6 +41,7 @@ impl Kinds {
             Message::Replication(_)
             | Message::Notice(_)
             | Message::Holes(_)
+            | Message::Stream(_)
             | Message::Unknown(_) => Self::RECORDS,
         };
         self.0 & kind != 0

@@ -125,8 +125,7 @@ fn so_does_one_whose_orders_have_no_ids() {
 }
 
 /// No link is full. With two members down, a quorum needs every datagram of the other five.
-#[test]
-fn wallets_whose_paths_grow_long_and_lose_a_little_keep_up() {
+fn keep_up_on_a_long_lossy_path(delay_ms: fn(&mut ChaCha8Rng) -> u64) {
     let (mut market, gap) = (Market::new(7, 0), Duration::from_millis(200));
     market.trade(gap);
     let (nodes, mut random) = (market.world.nodes(), market.random.clone());
@@ -137,10 +136,20 @@ fn wallets_whose_paths_grow_long_and_lose_a_little_keep_up() {
         } else if random.random_bool(0.02) {
             Verdict::Drop
         } else {
-            Verdict::Delay(Duration::from_millis(500))
+            Verdict::Delay(Duration::from_millis(delay_ms(&mut random)))
         }
     });
     (0..18).for_each(|_| market.trade(gap));
     // The orders of 20 s.
     assert!(market.open.get() < 100, "{} payments wait", market.open.get());
+}
+
+#[test]
+fn wallets_whose_paths_grow_long_and_lose_a_little_keep_up() {
+    keep_up_on_a_long_lossy_path(|_| 500);
+}
+
+#[test]
+fn so_do_those_whose_round_trips_also_vary_by_a_third() {
+    keep_up_on_a_long_lossy_path(|random| random.random_range(350..650));
 }

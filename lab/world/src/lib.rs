@@ -1,7 +1,8 @@
 //! Production nodes and clients on a virtual network, clock and disk.
 //!
 //! One thread runs every machine, and all chance comes from [`Plan::seed`], so a run replays
-//! exactly. Messages travel as typed values: the transport is not part of this world.
+//! exactly. Messages travel as typed values: the transport is not part of this world,
+//! though the streams that carry long messages are.
 //! A [`Country`] joins many worlds into one network, on many threads.
 //!
 //! This is a test tool. A script that asks for the impossible, or waits in vain, panics.

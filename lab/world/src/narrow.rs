@@ -1,6 +1,5 @@
 //! Narrow links whose queues drop single datagrams. A message of several arrives once each of its
-//! fragments has, in one send or over several, as in the transport. Between nodes a repeat is spread,
-//! and leaves out what a receipt has named.
+//! fragments has, in one send or over several, as in the transport.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +9,9 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{Hash, hash};
-use thistle_transport::limits::{
-    REASSEMBLY_MICROS, RECEIPT_BYTES, RECEIPTS, SPREAD_BURST_DATAGRAMS,
-};
-use thistle_transport::spread_gap_micros;
+use thistle_transport::limits::{REASSEMBLY_MICROS, SINGLE_MESSAGE_BYTES};
 
-use crate::{Envelope, Id, Verdict, World};
+use crate::{Envelope, Id, World};
 
 /// The transport's room for messages in a datagram, and what a datagram adds to them on the wire.
 const FRAGMENT_BYTES: usize = 1132;
@@ -37,14 +33,9 @@ pub struct Narrow(Rc<RefCell<Queues>>);
 /// A message of several fragments.
 #[derive(Default)]
 struct Long {
-    sends: u32,
     sent_at: Duration,
-    /// The fragments that the receiver has, or will have, and from when.
-    pieces: BTreeMap<usize, Duration>,
-    /// When the receiver last sent a receipt.
-    told_at: Duration,
-    /// When the last one that is still unused arrives, and the fragments that it names.
-    receipt: Option<(Duration, BTreeSet<usize>)>,
+    /// The fragments that the receiver has, or will have.
+    pieces: BTreeSet<usize>,
 }
 
 impl Long {
@@ -66,7 +57,6 @@ struct Queues {
     /// For what each machine sends, and for what it receives.
     links: BTreeMap<Id, [Link; 2]>,
     long: BTreeMap<Name, Long>,
-    nodes: Vec<Id>,
     random: ChaCha8Rng,
     offered_bytes: u64,
     loss: f64,
@@ -79,18 +69,21 @@ impl World {
             width,
             links: machines.iter().map(|id| (*id, Default::default())).collect(),
             long: BTreeMap::new(),
-            nodes: self.nodes(),
             random: ChaCha8Rng::from_rng(&mut self.random),
             offered_bytes: 0,
             loss: 0.0,
         }));
-        let narrow = Narrow(Rc::clone(&queues));
-        self.filter(move |envelope| queues.borrow_mut().carry(envelope));
-        narrow
+        self.wire.narrows.push(Narrow(Rc::clone(&queues)));
+        Narrow(queues)
     }
 }
 
 impl Narrow {
+    /// How long a message takes, unless it is lost.
+    pub(crate) fn carry(&self, envelope: &Envelope) -> Option<Duration> {
+        self.0.borrow_mut().carry(envelope)
+    }
+
     /// Has them also lose this share of the datagrams, at random.
     pub fn lose(&self, share: f64) {
         self.0.borrow_mut().loss = share;
@@ -108,67 +101,32 @@ impl Narrow {
 }
 
 impl Queues {
-    fn carry(&mut self, envelope: &Envelope) -> Verdict {
+    fn carry(&mut self, envelope: &Envelope) -> Option<Duration> {
         let (now, ends) = (envelope.sent_at, [envelope.from, envelope.to]);
         if !ends.iter().any(|id| self.links.contains_key(id)) {
-            return Verdict::Pass;
+            return Some(Duration::ZERO);
         }
         let bytes = envelope.message.encode();
         self.offered_bytes += bytes.len() as u64;
         let count = bytes.len().div_ceil(FRAGMENT_BYTES);
-        let is_among_nodes = ends.iter().all(|id| self.nodes.contains(id));
-        let receipts = if is_among_nodes { self.receipts(now, ends) } else { Vec::new() };
-        let receipt_bytes = receipts.len() * RECEIPT_BYTES;
-        let is_shared = receipt_bytes + bytes.len() <= FRAGMENT_BYTES;
-        if !receipts.is_empty() {
-            let delay =
-                self.pass(now, ends, receipt_bytes + if is_shared { bytes.len() } else { 0 });
-            for (name, pieces) in receipts {
-                if let Some((long, delay)) = self.long.get_mut(&name).zip(delay) {
-                    long.receipt = Some((now + delay, pieces));
-                }
-            }
-            if is_shared {
-                return delay.map_or(Verdict::Drop, Verdict::Delay);
-            }
-        }
-        if count == 1 {
-            return self.pass(now, ends, bytes.len()).map_or(Verdict::Drop, Verdict::Delay);
+        if bytes.len() <= SINGLE_MESSAGE_BYTES {
+            return self.pass(now, ends, bytes.len());
         }
         let name = (envelope.from, envelope.to, hash("thistle/world/message", &bytes));
-        let Long { sends, mut pieces, told_at, mut receipt, .. } =
+        let Long { mut pieces, .. } =
             self.long.remove(&name).filter(|long| long.is_recent(now)).unwrap_or_default();
-        let (_, held) = receipt.take_if(|(arrival, _)| *arrival <= now).unwrap_or_default();
-        let gap = if is_among_nodes { spread_gap_micros(sends, count - held.len()) } else { 0 };
         let (first, mut whole_after) = (self.random.random_range(0..count), None);
         let fragments = bytes.chunks(FRAGMENT_BYTES).enumerate().cycle().skip(first).take(count);
-        let lacking = fragments.filter(|(index, _)| !held.contains(index));
-        for (turn, (index, fragment)) in lacking.enumerate() {
-            let pause = Duration::from_micros(gap) * (turn / SPREAD_BURST_DATAGRAMS) as u32;
-            let Some(delay) = self.pass(now + pause, ends, fragment.len()) else { continue };
-            pieces.entry(index).or_insert(now + pause + delay);
+        for (index, fragment) in fragments {
+            let Some(delay) = self.pass(now, ends, fragment.len()) else { continue };
+            pieces.insert(index);
             if pieces.len() == count {
-                whole_after = Some(pause + delay);
+                whole_after = Some(delay);
                 pieces.clear();
             }
         }
-        self.long.insert(name, Long { sends: sends + 1, sent_at: now, pieces, told_at, receipt });
-        whole_after.map_or(Verdict::Drop, Verdict::Delay)
-    }
-
-    /// What `from` has of each incomplete message of `to` that has grown since it last said.
-    fn receipts(&mut self, now: Duration, [from, to]: [Id; 2]) -> Vec<(Name, BTreeSet<usize>)> {
-        let names = (to, from, Hash([0; 32]))..=(to, from, Hash([u8::MAX; 32]));
-        self.long.extract_if(names.clone(), |_, long| !long.is_recent(now)).for_each(drop);
-        let receipt = |(name, long): (&Name, &mut Long)| {
-            let here = long.pieces.iter().filter(|(_, arrival)| **arrival <= now);
-            let told_at = std::mem::replace(&mut long.told_at, now);
-            let has_grown = here.clone().any(|(_, arrival)| *arrival > told_at);
-            has_grown.then(|| (*name, here.map(|(index, _)| *index).collect()))
-        };
-        let mut receipts = Vec::from_iter(self.long.range_mut(names).filter_map(receipt));
-        receipts.truncate(RECEIPTS);
-        receipts
+        self.long.insert(name, Long { sent_at: now, pieces });
+        whole_after
     }
 
     /// How long a datagram that leaves at `start` takes, unless a queue has no room for it.

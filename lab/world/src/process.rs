@@ -4,10 +4,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use thistle_client::Host;
-use thistle_crypto::{PublicKey, SecretKey};
+use thistle_crypto::{PublicKey, SecretKey, hash};
 use thistle_liar::{Liar, Plot};
-use thistle_protocol::{Machine, Peer};
+use thistle_protocol::{Machine, Message, Peer, Time};
 use thistle_store::MemoryStore;
+use thistle_streams::Streams;
+use thistle_streams::limits::LONG_BYTES;
 use thistle_ticket::Admission;
 
 use crate::Envelope;
@@ -19,6 +21,8 @@ pub struct Process {
     pub directory: Option<Directory>,
     /// `None` while the machine is down.
     pub program: Option<Program>,
+    /// `None` until the program first needs them.
+    pub streams: Option<Box<Streams>>,
     pub clock: Clock,
     /// Messages that have arrived, and wait for the next turn.
     #[expect(clippy::vec_box, reason = "they come in boxes, and are large")]
@@ -70,6 +74,7 @@ impl Process {
             peer,
             directory,
             program: None,
+            streams: None,
             clock: Clock::TRUE,
             arrived: Vec::new(),
             wakes_at: None,
@@ -92,6 +97,33 @@ impl Process {
         *self = Self { clock: self.clock, ..Self::new(self.peer, directory) };
         if let Some(directory) = &self.directory {
             directory.disk.crash();
+        }
+    }
+
+    fn parts(&mut self, now: Time) -> (&mut dyn Machine, &mut Streams) {
+        let new = || Streams::new(hash("thistle/world/streams", &(self.peer, now.0)).0).into();
+        let streams = self.streams.get_or_insert_with(new);
+        (self.program.as_mut().expect("only a running machine has turns").machine(), streams)
+    }
+
+    /// Gives the program a message, as its driver would.
+    pub fn handle(&mut self, now: Time, from: Peer, message: Message) {
+        if let Message::Stream(packet) = message {
+            let (machine, streams) = self.parts(now);
+            if let Some(whole) = streams.receive(now, from, machine.trusts(&from), packet) {
+                machine.note_transfer(now, &from);
+                whole.into_iter().for_each(|message| machine.handle(now, from, message));
+            }
+        } else if let Some(program) = &mut self.program {
+            program.machine().handle(now, from, message);
+        }
+    }
+
+    /// Whether the streams take over a `message` of so many `bytes`.
+    pub fn streams_take(&mut self, now: Time, to: Peer, message: &Message, bytes: usize) -> bool {
+        bytes >= LONG_BYTES && {
+            let (machine, streams) = self.parts(now);
+            streams.take(now, to, machine.trusts(&to), message, &message.encode())
         }
     }
 

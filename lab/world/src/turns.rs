@@ -137,11 +137,10 @@ impl World {
         let now = process.clock.read(self.now);
         let message_time = self.message_times.get(&id).copied().unwrap_or_default();
         let busy_until = self.now + message_time * process.arrived.len() as u32;
-        let machine = process.program.as_mut().expect("only a running machine wakes").machine();
-        for envelope in process.arrived.drain(..) {
-            machine.handle(now, envelope.sender, envelope.message);
-        }
-        machine.advance(now);
+        let mut arrived = std::mem::take(&mut process.arrived);
+        arrived.drain(..).for_each(|it| process.handle(now, it.sender, it.message));
+        process.arrived = arrived;
+        process.program.as_mut().expect("only a running machine wakes").machine().advance(now);
         self.send_all(id);
 
         let process = &mut self.processes[id.0];
@@ -185,7 +184,15 @@ impl World {
     fn send_all(&mut self, id: Id) {
         let poll = |program: &mut Program| program.machine().poll_transmit();
         while let Some((to, message)) = self.processes[id.0].program.as_mut().and_then(poll) {
-            self.transmit(id, to, message);
+            self.transmit(id, to, message, true);
+        }
+        let now = self.processes[id.0].clock.read(self.now);
+        while let Some((to, packet)) =
+            self.processes[id.0].streams.as_mut().and_then(|streams| streams.poll_transmit(now))
+        {
+            self.envelope(id, to, packet)
+                .into_iter()
+                .for_each(|it| self.launch(it, Duration::ZERO));
         }
     }
 
@@ -193,7 +200,9 @@ impl World {
         let process = &mut self.processes[id.0];
         let deadline =
             process.program.as_mut().and_then(|program| program.machine().next_deadline());
-        let due = deadline.map(|deadline| process.clock.when(deadline));
+        let streams = process.streams.as_ref().and_then(|streams| streams.next_deadline());
+        let due =
+            deadline.into_iter().chain(streams).min().map(|deadline| process.clock.when(deadline));
         let is_restless = due.is_some_and(|due| due <= self.now);
         process.restless_turns = if is_restless { process.restless_turns + 1 } else { 0 };
         assert!(

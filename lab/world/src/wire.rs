@@ -8,7 +8,7 @@ use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::{Message, Peer};
 
 use crate::turns::Event;
-use crate::{Id, World};
+use crate::{Id, Narrow, World};
 
 /// How every link behaves.
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +87,7 @@ pub struct Wire {
     isolated: BTreeSet<Id>,
     filters: BTreeMap<Filter, Sieve>,
     filters_made: u64,
+    pub narrows: Vec<Narrow>,
     traffic: Traffic,
 }
 
@@ -135,7 +136,8 @@ impl World {
     }
 
     /// Shows `judge` every message as it is sent, even one that will be lost. Of several filters,
-    /// the oldest that does not pass a message decides.
+    /// the oldest that does not pass a message decides. Only one that all pass may go by a stream,
+    /// whose packets no filter sees.
     pub fn filter(&mut self, judge: impl FnMut(&Envelope) -> Verdict + 'static) -> Filter {
         self.wire.filters_made += 1;
         let filter = Filter(self.wire.filters_made);
@@ -154,7 +156,7 @@ impl World {
 
     /// Sends any message in the name of `from`.
     pub fn send(&mut self, from: Id, to: Id, message: Message) {
-        self.transmit(from, self.peer(to), message);
+        self.transmit(from, self.peer(to), message, false);
     }
 
     /// Puts a message straight into a machine's socket, past every link and filter.
@@ -169,17 +171,27 @@ impl World {
         self.wire.traffic
     }
 
-    pub(crate) fn transmit(&mut self, from: Id, receiver: Peer, message: Message) {
+    pub(crate) fn envelope(&self, from: Id, receiver: Peer, message: Message) -> Option<Envelope> {
+        let to = self.route(receiver.address)?;
+        Some(Envelope { from, to, message, sent_at: self.now, sender: self.peer(from), receiver })
+    }
+
+    pub(crate) fn transmit(
+        &mut self,
+        from: Id,
+        receiver: Peer,
+        message: Message,
+        may_stream: bool,
+    ) {
         let bytes = borsh::object_length(&message).expect("a message has an encoding");
         assert!(
             bytes <= MAX_MESSAGE_BYTES,
             "{from:?} sent {bytes} bytes, which no transport takes"
         );
-        let Some(to) = self.route(receiver.address) else { return };
-        self.wire.traffic.count([self.now.as_micros() as u64, from.0 as u64, to.0 as u64], bytes);
+        let Some(envelope) = self.envelope(from, receiver, message) else { return };
+        let marks = [self.now.as_micros() as u64, from.0 as u64, envelope.to.0 as u64];
+        self.wire.traffic.count(marks, bytes);
 
-        let envelope =
-            Envelope { from, to, message, sent_at: self.now, sender: self.peer(from), receiver };
         let mut decided = None;
         for sieve in self.wire.filters.values_mut() {
             let verdict = (sieve.judge)(&envelope);
@@ -188,14 +200,24 @@ impl World {
             }
         }
         match decided {
-            None | Some((Verdict::Pass, _)) => self.launch(envelope, Duration::ZERO),
+            None | Some((Verdict::Pass, _)) => {
+                let process = &mut self.processes[from.0];
+                let now = process.clock.read(self.now);
+                if !(may_stream && process.streams_take(now, receiver, &envelope.message, bytes)) {
+                    self.launch(envelope, Duration::ZERO);
+                }
+            }
             Some((Verdict::Delay(extra), _)) => self.launch(envelope, extra),
             Some((Verdict::Hold, held)) => held.push(envelope),
             Some((Verdict::Drop, _)) => {}
         }
     }
 
-    fn launch(&mut self, envelope: Envelope, extra: Duration) {
+    pub(crate) fn launch(&mut self, envelope: Envelope, mut extra: Duration) {
+        for narrow in &self.wire.narrows {
+            let Some(delay) = narrow.carry(&envelope) else { return };
+            extra += delay;
+        }
         let Links { loss, duplication, .. } = self.wire.links;
         if self.wire.is_cut(envelope.from, envelope.to) || self.random.random_bool(loss) {
             return;

@@ -20,9 +20,10 @@ use crate::shared::Shared;
 
 /// How long a majority is waited for once the items are here.
 const MAJORITY_PATIENCE: Duration = Duration::from_millis(200);
-/// How often a source is asked. Each answer fills gaps that loss left in the others, and a new source starts afresh.
-/// It doubles with each source that has failed, since the fault may lie with this node's link.
-const TRIES: u32 = 5;
+/// How long a source has. It doubles with each that has failed, since the fault may lie with this node's link.
+const PATIENCE: Duration = Duration::from_secs(6);
+/// It has so many times that while its stream is moving: enough for the largest item on a sixth of 256 kbit/s.
+const TRANSFER_PATIENCES: u32 = 5;
 /// What storing an item costs in listed entries, and what checking its signature adds.
 const STORING_COST: usize = 6;
 const VERIFYING_COST: usize = 16;
@@ -41,7 +42,7 @@ pub(super) enum Outcome {
 pub(super) struct Haul {
     pub id: u64,
     pub source: PublicKey,
-    pub asked_at: Time,
+    asked_at: Time,
     /// Members whose logs have been followed only since after they were asked.
     pub outdated: Vec<PublicKey>,
     cell: Cell,
@@ -51,7 +52,7 @@ pub(super) struct Haul {
     items: Option<(Chunk, Vec<u8>)>,
     due: Time,
     tries: u32,
-    most_tries: u32,
+    patience: Duration,
 }
 
 impl Haul {
@@ -73,57 +74,50 @@ impl Haul {
             items: None,
             due: shared.now,
             tries: 0,
-            most_tries: TRIES << failures,
+            patience: PATIENCE * (1 << failures),
         };
         haul.ask(shared);
         haul
     }
 
-    /// Asks whoever has not answered, and returns whether it had a try left.
+    /// Asks whoever has not answered, and returns whether the source had time left.
     pub fn ask(&mut self, shared: &mut Shared) -> bool {
-        if self.tries == self.most_tries {
+        let is_coming = shared.pipelines.is_transferring(shared.now, &self.source);
+        let patiences = if is_coming { TRANSFER_PATIENCES } else { 1 };
+        if shared.now - self.asked_at >= self.patience * patiences {
             return false;
         }
         for member in self.unheard() {
             let wants_items = member == self.source;
             let query = Query::Chunk { cell: self.cell, after: self.after, wants_items };
-            send(shared, &member, self.id, query);
+            // A repeat costs the link nothing, but has the source read the chunk again.
+            let is_repeat = wants_items && self.tries > 0;
+            if !(is_repeat && shared.pipelines.is_still_at(shared.now, &member, self.asked_at)) {
+                send(shared, &member, self.id, query);
+            }
         }
-        let wait =
-            |(member, _): &(_, _)| shared.flows.resend_page_after(shared.now, member, self.tries);
-        let mut waits = Vec::from_iter(self.words.iter().map(wait));
-        waits.sort_unstable();
-        // Liars cannot stretch this one.
-        let index = waits.len().saturating_sub(shared.network.quorum().witnesses());
-        self.due = shared.now + waits[index];
+        self.due = shared.now + shared.pipelines.resend_after(shared.now, &self.source, self.tries);
         self.tries += 1;
         true
     }
 
-    /// How often its items have been asked for.
-    pub fn tries(&self) -> u32 {
-        self.tries
+    /// Whether it waits for items from `member`.
+    pub fn awaits_items(&self, member: &PublicKey) -> bool {
+        self.items.is_none() && self.source == *member
     }
 
-    /// Takes a member's first answer, and returns whether it brought the items.
-    pub fn hear(
-        &mut self,
-        now: Time,
-        from: PublicKey,
-        chunk: Chunk,
-        items: Option<Vec<u8>>,
-    ) -> bool {
+    /// Takes a member's first answer.
+    pub fn hear(&mut self, now: Time, from: PublicKey, chunk: Chunk, items: Option<Vec<u8>>) {
         let is_as_asked = (chunk.cell, chunk.after) == (self.cell, self.after)
             && (chunk.through.is_none() || chunk.through > chunk.after);
         let asked = self.words.iter_mut().find(|(member, _)| *member == from && is_as_asked);
-        let Some((_, word @ None)) = asked else { return false };
+        let Some((_, word @ None)) = asked else { return };
         if from == self.source {
             let items = items.filter(|items| Chunk::digest_of(items) == chunk.digest);
-            let Some(items) = items else { return false };
+            let Some(items) = items else { return };
             (self.items, self.due) = (Some((chunk, items)), now + MAJORITY_PATIENCE);
         }
         *word = Some(chunk);
-        from == self.source
     }
 
     /// The members that named `chunk`.

@@ -15,7 +15,6 @@ use thistle_protocol::{Time, position_of};
 use super::haul::{Haul, Outcome};
 use super::schedule::Schedule;
 use super::touches;
-use super::window::Window;
 use crate::Result;
 use crate::holdings::Holdings;
 use crate::records::CHUNK_BYTES;
@@ -25,6 +24,9 @@ use crate::shared::Shared;
 const LEAST_NEW_SHARE: usize = 8;
 /// It also stops at a range that has failed this often. The scans then copy that item by item.
 const MAX_FAILURES: u32 = 4;
+/// About 3 MB. One source is asked for a third of that, which its stream holds.
+const MAX_UNDER_WAY: usize = 96;
+const MAX_FROM_ONE: usize = 28;
 /// How many stored chunks a slow member can still be heard on.
 const LATE_CHUNKS: usize = 256;
 /// The most separate ranges that one neighbour's scan of one part may skip.
@@ -90,13 +92,14 @@ impl Part {
 #[derive(Default)]
 pub(super) struct Hauls {
     parts: BTreeMap<Cell, Part>,
-    /// Running parts that wait for room in the window, in order of need.
+    /// Running parts that wait for a source, in order of need.
     queue: VecDeque<Cell>,
     /// Oldest first.
     under_way: Vec<(Cell, Haul)>,
     /// The last stored chunks, each with its question's id and the members that have yet to answer.
     stored: VecDeque<(u64, Chunk, Vec<PublicKey>)>,
-    window: Window,
+    /// The sources of the first in the queue have all that they can be asked for.
+    are_sources_full: bool,
     /// The last few sources that failed. A liar would, so they are asked only for digests.
     passed: Vec<PublicKey>,
     schedule: Schedule,
@@ -211,9 +214,7 @@ impl Hauls {
         items: Option<Vec<u8>>,
     ) -> bool {
         if let Some((_, haul)) = self.under_way.iter_mut().find(|(_, haul)| haul.id == id) {
-            if haul.hear(shared.now, from, chunk, items) {
-                self.window.observe(from, shared.now - haul.asked_at, shared.flows.promptly(&from));
-            }
+            haul.hear(shared.now, from, chunk, items);
             return true;
         }
         let is_late = self.stored.iter().rev().any(|(asked, stored, unheard)| {
@@ -279,26 +280,24 @@ impl Hauls {
         self.has_ended |= !is_running;
     }
 
-    /// Asks again where answers are missing, and fills the window.
+    /// Asks again where answers are missing, and starts on more chunks.
     pub fn advance(&mut self, shared: &mut Shared) {
         let has_failed = |(_, haul): &mut (Cell, Haul)| match haul.outcome(shared) {
             Outcome::Waiting(_) | Outcome::Agreed(_) => false,
-            Outcome::Late => {
-                self.window.miss(shared.now, haul.asked_at, haul.tries());
-                !haul.ask(shared)
-            }
+            Outcome::Late => !haul.ask(shared),
             Outcome::Disputed => true,
         };
         for (cell, haul) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
             self.fail(shared, cell, &haul);
         }
         self.schedule.pacer.begin_turn(shared.now);
+        self.are_sources_full = false;
         while self.next_start().is_some_and(|at| at <= shared.now)
             && let Some(cell) = self.queue.pop_front()
         {
             match self.next_haul(shared, cell) {
                 Some(haul) => self.under_way.push((cell, haul)),
-                None => self.go_on(cell, false),
+                None => self.go_on(cell, self.are_sources_full),
             }
         }
     }
@@ -307,9 +306,10 @@ impl Hauls {
         self.parts.get(cell).map_or(Need::Spare, |part| part.need)
     }
 
-    /// When the first part of the queue may go, if the window has room.
+    /// When the first part of the queue may go, if there is room.
     fn next_start(&self) -> Option<Time> {
-        let first = self.queue.front().filter(|_| self.under_way.len() < self.window.chunks())?;
+        let has_room = self.under_way.len() < MAX_UNDER_WAY && !self.are_sources_full;
+        let first = self.queue.front().filter(|_| has_room)?;
         let is_pressing = self.need(first) == Need::Pressing;
         Some(if is_pressing { self.schedule.pacer.free_at() } else { self.refill_at })
     }
@@ -322,15 +322,23 @@ impl Hauls {
         let is_silent = |key: &PublicKey| shared.membership.is_silent(shared.now, key);
         // A full link loses or delays the pongs of all at once, and that must not end the copy.
         let is_asked = |key: &PublicKey| {
-            *key != shared.key && (!is_silent(key) || shared.flows.is_heard(shared.now, key))
+            *key != shared.key && (!is_silent(key) || shared.pipelines.is_heard(shared.now, key))
         };
         let mut members = Vec::from_iter(group.iter().map(|seat| seat.key).filter(is_asked));
         members.shuffle(&mut shared.rng);
-        // A slow source has more chunks under way, and so is given fewer.
-        let source = *members.iter().min_by_key(|member| {
-            let load = self.under_way.iter().filter(|(_, haul)| haul.source == **member).count();
-            (is_silent(member), self.passed.contains(member), !part.agreeing.contains(member), load)
-        })?;
+        // A slow source has more chunks under way and less room, and so is given fewer.
+        let rank = |member: &PublicKey| {
+            let load = self.under_way.iter().filter(|(_, haul)| haul.awaits_items(member)).count();
+            let is_full = load >= shared.pipelines.pages(member).min(MAX_FROM_ONE);
+            let doubts =
+                (is_silent(member), self.passed.contains(member), !part.agreeing.contains(member));
+            (doubts, is_full, load)
+        };
+        let source = members.iter().copied().min_by_key(rank)?;
+        (_, self.are_sources_full, _) = rank(&source);
+        if self.are_sources_full {
+            return None;
+        }
         self.active_at = shared.now;
         if part.need != Need::Pressing {
             let each = Duration::from_secs(CHUNK_BYTES as u64) / shared.config.refill_bytes_per_s;

@@ -388,13 +388,8 @@ impl Lane {
     }
 
     fn await_answer(&mut self, shared: &Shared, peer: &PublicKey) {
-        let (now, flows) = (shared.now, &shared.flows);
-        let pause = match self.task {
-            Task::Scan(_) => flows.resend_page_after(now, peer, self.tries),
-            _ => flows.resend_after(now, peer, self.tries),
-        };
-        let least = self.awaited_id().map_or(Duration::ZERO, |id| flows.least_pause(peer, id));
-        self.due = now + pause.max(least).max(least_wait(shared, self.is_awaited));
+        let pause = shared.pipelines.resend_after(shared.now, peer, self.tries);
+        self.due = shared.now + pause.max(least_wait(shared, self.is_awaited));
         self.tries = self.tries.saturating_add(1);
     }
 
@@ -452,7 +447,7 @@ impl Lane {
             return Ok(None);
         };
         let wait =
-            shared.flows.resend_after(now, &peer, 0).max(least_wait(shared, self.is_awaited));
+            shared.pipelines.resend_after(now, &peer, 0).max(least_wait(shared, self.is_awaited));
         self.due = errand.ready_at(shared).unwrap_or(now + wait);
         self.tries = 1;
         Ok(None)

@@ -293,7 +293,7 @@ impl Link {
 
     pub fn advance(&mut self, shared: &mut Shared, common: &mut Common) -> Result {
         let (mut index, mut has_room) = (0, false);
-        let most = shared.flows.pages(&self.peer);
+        let most = shared.pipelines.pages(&self.peer);
         let mut pages = self.lanes.iter().filter(|lane| lane.takes_room()).count();
         loop {
             // Looking through the waiting scans is dear, so it is not done for each lane that ends.

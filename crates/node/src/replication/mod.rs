@@ -26,7 +26,6 @@ mod serve;
 mod shortlists;
 mod strays;
 mod sweep;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -71,7 +70,7 @@ const MAX_LINKS: usize = 512;
 
 fn send(shared: &mut Shared, to: &PublicKey, id: u64, query: Query) {
     if let Some(peer) = shared.roster().get(to).map(|seat| seat.peer()) {
-        shared.flows.asked(shared.now, *to, id);
+        shared.pipelines.asked(shared.now, *to, id);
         shared.outbox.send(peer, thistle_protocol::Message::Replication(Message::Query(id, query)));
     }
 }
@@ -250,11 +249,13 @@ impl Replicator {
     }
 
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
-        shared.flows.heard(shared.now, &from.key);
+        shared.pipelines.heard(shared.now, &from.key);
         if let Message::Answer { id, body, .. } = &message {
-            let bytes = borsh::object_length(body).unwrap_or(0);
-            let is_page = matches!(body, Answer::Range { .. } | Answer::Items(_));
-            shared.flows.answered(shared.now, &from.key, *id, bytes, is_page);
+            let is_page = matches!(
+                body,
+                Answer::Range { .. } | Answer::Items(_) | Answer::Chunk { items: Some(_), .. }
+            );
+            shared.pipelines.answered(shared.now, &from.key, *id, is_page);
             self.retries.hear(shared, from.key, *id, body);
             if let Some(link) = self.links.get_mut(&from.key) {
                 link.answered_at = Some(shared.now);
@@ -389,7 +390,7 @@ impl Replicator {
     /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
         self.save_after(shared, SAVE_INTERVAL);
-        shared.flows.forget_old(shared.now);
+        shared.pipelines.forget_old(shared.now);
         self.retries.start(shared, &mut self.common)?;
         self.due = self.due.into_iter().chain(self.retries.due()).min();
         Ok(())

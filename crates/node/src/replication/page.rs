@@ -47,7 +47,7 @@ impl Page {
     pub fn patient_until(&self, shared: &Shared, peer: &PublicKey) -> Time {
         let is_crowded = !self.is_awaited && shared.strain.is_strained(shared.now);
         let least = if self.is_idle || is_crowded { LONG_PATIENCE } else { Duration::ZERO };
-        self.patient_since + shared.flows.resend_after(shared.now, peer, 0).max(least)
+        self.patient_since + shared.pipelines.resend_after(shared.now, peer, 0).max(least)
     }
 
     /// What [`Self::sift`] is about to cost, in items stored.

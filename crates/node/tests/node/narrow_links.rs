@@ -17,24 +17,19 @@ use crate::{item, record};
 /// Linux's usual 1,000 packets.
 const QUEUE_BYTES: u32 = 1_200_000;
 
-/// Lets `node` receive only so fast. Returns the bytes of the answers that have been sent to it.
+/// Gives `node` a link of this speed. Returns the bytes of the answers that have been sent to it.
 fn narrow(world: &mut World, node: Id, kbit_per_s: u32) -> Rc<Cell<u32>> {
-    let (offered, byte_time) = (Rc::new(Cell::new(0)), Duration::from_millis(8) / kbit_per_s);
-    let (tap, mut free_at) = (Rc::clone(&offered), Duration::ZERO);
+    let queue = Duration::from_millis(8) * QUEUE_BYTES / kbit_per_s;
+    world.narrow(&[node], Width { kbit_per_s, queue });
+    let offered = Rc::new(Cell::new(0));
+    let tap = Rc::clone(&offered);
     world.filter(move |envelope| {
-        if envelope.to != node {
-            return Verdict::Pass;
+        if envelope.to == node
+            && matches!(envelope.message, Message::Replication(replication::Message::Answer { .. }))
+        {
+            tap.update(|sum| sum + envelope.message.encode().len() as u32);
         }
-        let bytes = envelope.message.encode().len() as u32;
-        if matches!(envelope.message, Message::Replication(replication::Message::Answer { .. })) {
-            tap.update(|sum| sum + bytes);
-        }
-        let wait = free_at.saturating_sub(envelope.sent_at) + byte_time * bytes;
-        if wait > byte_time * QUEUE_BYTES {
-            return Verdict::Drop;
-        }
-        free_at = envelope.sent_at + wait;
-        Verdict::Delay(wait)
+        Verdict::Pass
     });
     offered
 }

@@ -92,7 +92,6 @@ fn forty_subnets_neither_fill_that_link_nor_keep_a_modest_reply_from_another() {
 }
 
 #[test]
-#[should_panic(expected = "another subnet goes without")] // Known bug: peeks-stop-payments
 fn nor_do_they_keep_a_large_one_from_it() {
     assert_served_beside_forty_subnets(100_000);
 }

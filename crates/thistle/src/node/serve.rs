@@ -5,6 +5,8 @@ use std::path::Path;
 use anyhow::Result;
 use thistle_daemon::{DaemonError, NodeDirectory};
 use thistle_program::output::Format;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 #[derive(clap::Args)]
 pub struct Logs {
@@ -19,10 +21,12 @@ impl Logs {
         let logs =
             tracing_subscriber::fmt().log_internal_errors(false).with_writer(std::io::stderr);
         let logs = logs.with_max_level(self.log).with_target(false);
+        // QUIC would log whatever strangers send it.
+        let own = filter_fn(|event| !event.target().starts_with("quinn_proto"));
         if format.json {
-            logs.json().flatten_event(true).init();
+            logs.json().flatten_event(true).finish().with(own).init();
         } else {
-            logs.init();
+            logs.finish().with(own).init();
         }
     }
 }

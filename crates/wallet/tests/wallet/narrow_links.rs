@@ -11,10 +11,10 @@ use crate::town::{Holder, Town, seeds, settled};
 const PAYMENTS: u64 = 60;
 
 /// A shop that one payout has paid many times, and that has not looked yet.
-fn paid_shop(seed: u64) -> (Town, Holder) {
+fn paid_shop(seed: u64, payments: u64) -> (Town, Holder) {
     let mut town = Town::new(seed, 8, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
-    let rows = rows((0..PAYMENTS).map(|row| (shop.wallet.address(), 1, format!("m{row}"))));
+    let rows = rows((0..payments).map(|row| (shop.wallet.address(), 1, format!("m{row}"))));
     let leave = Leave { again: false, ignore_unfinished: false };
     let payout = run(payer.wallet.clone(), rows, "x".to_owned(), leave, heard(&payer));
     assert!(town.world.block_on(payer.id, payout).unwrap().1.is_none());
@@ -23,8 +23,9 @@ fn paid_shop(seed: u64) -> (Town, Holder) {
 
 fn sync_slowly(town: &mut Town, holder: &Holder, queue_ms: u64) {
     let width = Width { kbit_per_s: 256, queue: Duration::from_millis(queue_ms) };
-    town.world.narrow(&[holder.id], width);
+    let (link, start) = (town.world.narrow(&[holder.id], width), town.world.now());
     let synced = town.try_sync(holder);
+    println!("{queue_ms} ms: {} bytes, {:?}", link.offered_bytes(), town.world.now() - start);
     assert!(synced.is_ok(), "the sync failed behind a queue of {queue_ms} ms");
     assert_eq!(holder.wallet.balance(), settled(PAYMENTS));
 }
@@ -33,25 +34,32 @@ fn sync_slowly(town: &mut Town, holder: &Holder, queue_ms: u64) {
 const QUEUES_MS: [u64; 2] = [350, 1250];
 
 #[test]
-#[should_panic(expected = "the sync failed")] // Known bug: sync-fails-on-a-slow-link
 fn one_sync_collects_and_logs_many_payments() {
     for seed in seeds("NARROW_SEEDS", 0..4) {
         for queue_ms in QUEUES_MS {
-            let (mut town, shop) = paid_shop(seed);
+            let (mut town, shop) = paid_shop(seed, PAYMENTS);
             sync_slowly(&mut town, &shop, queue_ms);
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the sync failed")] // Known bug: sync-fails-on-a-slow-link
 fn one_sync_restores_many_payments() {
     for seed in seeds("NARROW_SEEDS", 0..4) {
         for queue_ms in QUEUES_MS {
-            let (mut town, shop) = paid_shop(seed);
+            let (mut town, shop) = paid_shop(seed, PAYMENTS);
             town.sync(&shop);
             let restored = town.seed_only(2);
             sync_slowly(&mut town, &restored, queue_ms);
         }
     }
+}
+
+/// A gateway gives one wallet 8 Mbit/s, and each of its merges then takes far longer than one alone would.
+#[test]
+fn one_sync_at_a_gateways_rate_finishes_the_merges_of_a_thousand_payments() {
+    let (mut town, shop) = paid_shop(0, 1000);
+    town.world.narrow(&[shop.id], Width { kbit_per_s: 8000, queue: Duration::from_secs(1) });
+    assert_eq!(town.try_sync(&shop).unwrap().unfinished, 0, "the sync left merges behind");
+    assert_eq!(shop.wallet.balance(), settled(1000));
 }

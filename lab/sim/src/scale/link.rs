@@ -166,7 +166,7 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Handover(_) | Message::Notice(_) => "hearings",
         Message::Holes(_) => "stalls",
         Message::Membership(bytes) => wire::Message::decode(bytes).map_or("junk", membership_kind),
-        Message::Unknown(_) => "junk",
+        Message::Stream(_) | Message::Unknown(_) => "junk",
     }
 }
 
