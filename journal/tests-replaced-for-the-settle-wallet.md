@@ -53,3 +53,5 @@ An independent tester (a model) compared the first five rows with the settle's d
 None lets a wallet deny a payment that an honest payer has reported.
 
 The watch-only page's test had come to fake its pending money in the browser, so no test had the API report any. It now has real pending change, left by a copy that died.
+
+The counts of requests are pinned exactly, as before, and what they gained is the price of three homes and a settle. A `send` has since fallen to between 80 and 108, and exits with its receipt.
