@@ -83,7 +83,9 @@ impl Client {
         value: Vec<u8>,
     ) -> Result<Result<(), Outbid>, Error> {
         let work = base_work(value.len());
-        let proposal = Box::new(Proposal::new(self.network().id(), owner, ballot, value));
+        let (network, key) = (self.network().id(), owner.clone());
+        let proposal =
+            self.compute(move || Box::new(Proposal::new(network, &key, ballot, value))).await;
         let owner = owner.public();
         let request = |nonce| Request::Accept { owner, proposal: proposal.clone(), nonce };
         let subject = toll_subject(&owner, ballot);

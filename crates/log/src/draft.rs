@@ -2,6 +2,9 @@
 
 use std::collections::VecDeque;
 
+use futures_channel::oneshot;
+use futures_util::future::try_join_all;
+
 use crate::format::{Item, Link, MAX_PAGE_BYTES, MAX_TAIL_BYTES, Mark, Name, Page};
 
 /// Fewer bytes are cheaper to repeat in each head than to store as a page.
@@ -23,6 +26,8 @@ pub(crate) struct Draft {
     /// How many pages a quorum has, with all before them. Only those may be named.
     pages: u64,
     links: Vec<Link>,
+    /// What those will be, once all that is cut is stored.
+    planned: Vec<oneshot::Receiver<Link>>,
     /// The end of those pages, and the items after it.
     start: Mark,
     items: VecDeque<Item>,
@@ -36,7 +41,22 @@ impl Draft {
     pub fn new(pages: u64, tail: Page) -> Self {
         let (shown, Page { links, start, items }) = (tail.end(), tail);
         let uncut_bytes = items.iter().map(Item::encoded_bytes).sum();
-        Self { pages, links, start, items: items.into(), cuts: VecDeque::new(), uncut_bytes, shown }
+        let known = |link: &Link| {
+            let (sender, receiver) = oneshot::channel();
+            let _ = sender.send(*link);
+            receiver
+        };
+        let planned = links.iter().map(known).collect();
+        Self {
+            pages,
+            links,
+            planned,
+            start,
+            items: items.into(),
+            cuts: VecDeque::new(),
+            uncut_bytes,
+            shown,
+        }
     }
 
     pub fn end(&self) -> u64 {
@@ -52,40 +72,51 @@ impl Draft {
         self.items.push_back(item);
     }
 
-    /// How many of the head's links the next page takes over.
-    fn links_of_next(&self) -> usize {
-        let number = self.pages + self.cuts.len() as u64 + 1;
-        let levels = number.trailing_zeros() / FAN_OUT.trailing_zeros();
-        self.links.len().min(levels as usize * (FAN_OUT as usize - 1))
-    }
-
-    /// Whether there is enough for a page. One with links waits for their names.
-    pub fn can_cut(&self) -> bool {
-        let has_links = (self.pages + self.cuts.len() as u64 + 1).is_multiple_of(FAN_OUT);
-        self.uncut_bytes >= LEAST_PAGE_BYTES && (!has_links || self.cuts.is_empty())
+    /// Whether there is enough for a page. One with links waits for their names, and on a narrow link
+    /// later pages would then go ahead of it. So it is cut early only if the `window` holds them all.
+    pub fn can_cut(&self, window_bytes: usize) -> bool {
+        let next = self.pages + self.cuts.len() as u64 + 1;
+        let waits_for_names = next / FAN_OUT > (self.pages + 1) / FAN_OUT;
+        let under_way = || self.cuts.iter().map(|cut| cut.bytes).sum::<usize>();
+        self.uncut_bytes >= LEAST_PAGE_BYTES
+            && (!waits_for_names || under_way() + MAX_PAGE_BYTES <= window_bytes)
     }
 
     pub fn has_full_page(&self) -> bool {
         self.uncut_bytes >= MAX_PAGE_BYTES
     }
 
-    pub fn cut(&mut self) -> Page {
+    /// Cuts a page. The result has `store` put it away, once the pages that it links to have their names.
+    pub fn cut<S: AsyncFnOnce(Page) -> Name>(
+        &mut self,
+        store: S,
+    ) -> impl Future<Output = Link> + use<S> {
         let start = self.cuts.back().map_or(self.start, |cut| cut.end);
         let uncut = self.items.range((start.entries - self.start.entries) as usize..);
         let items = Vec::from_iter(within(uncut, MAX_PAGE_BYTES).cloned());
-        let bytes = items.iter().map(Item::encoded_bytes).sum();
+        let (bytes, end) = (items.iter().map(Item::encoded_bytes).sum(), start.after(&items));
         self.uncut_bytes -= bytes;
-        let links = self.links[self.links.len() - self.links_of_next()..].to_vec();
-        self.cuts.push_back(Cut { links: links.len(), end: start.after(&items), bytes });
-        Page { links, start, items }
+        let number = self.pages + self.cuts.len() as u64 + 1;
+        let levels = number.trailing_zeros() / FAN_OUT.trailing_zeros();
+        let kept = self.planned.len().saturating_sub(levels as usize * (FAN_OUT as usize - 1));
+        let (links, (named, link)) = (self.planned.split_off(kept), oneshot::channel());
+        self.planned.push(link);
+        self.cuts.push_back(Cut { links: links.len(), end, bytes });
+        async move {
+            let links = try_join_all(links).await.expect("a turn drops all its pages at once");
+            let name = store(Page { links, start, items }).await;
+            let link = Link { name, end: end.entries, bytes: bytes as u32 };
+            let _ = named.send(link);
+            link
+        }
     }
 
     /// A quorum has the oldest page that was cut.
-    pub fn stored(&mut self, name: Name) {
-        let Cut { links, end, bytes } =
+    pub fn stored(&mut self, link: Link) {
+        let Cut { links, end, .. } =
             self.cuts.pop_front().expect("only a page that was cut is stored");
         self.links.truncate(self.links.len() - links);
-        self.links.push(Link { name, end: end.entries, bytes: bytes as u32 });
+        self.links.push(link);
         self.items.drain(..(end.entries - self.start.entries) as usize);
         (self.pages, self.start) = (self.pages + 1, end);
     }

@@ -1,5 +1,6 @@
 //! Storing values that never change: pages, and the pieces of large entries. Each lies in three slots.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
@@ -32,13 +33,20 @@ impl Storer {
         Self(Window::new(MAX_PAGE_BYTES))
     }
 
+    pub fn window_bytes(&self) -> usize {
+        self.0.size()
+    }
+
     /// Stores a value until a quorum has it, however long that takes. Another salt leads to other cells.
     pub async fn store(&self, client: Client, keys: &Keys, value: impl BorshSerialize) -> Name {
         let mut patience = FIRST_PATIENCE;
         loop {
             let room = self.0.enter(borsh::object_length(&value).unwrap_or(MAX_PAGE_BYTES)).await;
             let (name, places, plain) = draw(&client, keys, &value);
-            if put(&client.with_patience(patience), keys, places, &plain, room).await.is_some() {
+            if put(&client.with_patience(patience), keys, places, plain.into(), room)
+                .await
+                .is_some()
+            {
                 return name;
             }
             patience = LONGEST_PATIENCE.min(patience * 2);
@@ -68,13 +76,16 @@ async fn put(
     client: &Client,
     keys: &Keys,
     places: [Place; PLACES],
-    plain: &[u8],
+    plain: Arc<[u8]>,
     room: Room<'_>,
 ) -> Option<()> {
     let write = |place: Place| {
         let (client, key) = (client.clone(), keys.signing_key(&place));
-        let value = sealed::seal(&place.cipher, plain);
-        async move { client.write_register(&key, (BALLOT, BALLOT), value).await == Ok(Ok(())) }
+        let plain = Arc::clone(&plain);
+        async move {
+            let value = client.compute(move || sealed::seal(&place.cipher, &plain)).await;
+            client.write_register(&key, (BALLOT, BALLOT), value).await == Ok(Ok(()))
+        }
     };
     let started = client.now();
     let writes = FuturesUnordered::from_iter(places.map(write));

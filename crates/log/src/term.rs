@@ -13,7 +13,7 @@ use thistle_protocol::Time;
 
 use crate::catch_up::Open;
 use crate::draft::Draft;
-use crate::format::{self, Head, Name, Stage};
+use crate::format::{self, Head, Link, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
 use crate::run::{Run, alarm};
@@ -62,7 +62,7 @@ pub(crate) struct Term<'a> {
     /// This turn's own log, from where it is not known to be decided.
     open: Open,
     flights: VecDeque<Flight<'a>>,
-    pages: FuturesOrdered<LocalBoxFuture<'a, Name>>,
+    pages: FuturesOrdered<LocalBoxFuture<'a, Link>>,
     resting: Option<LocalBoxFuture<'a, ()>>,
     head_due: Time,
     page_due: Time,
@@ -148,8 +148,8 @@ impl<'a> Term<'a> {
             }
             let mut is_woken =
                 self.resting.take_if(|it| it.poll_unpin(context).is_ready()).is_some();
-            while let Poll::Ready(Some(name)) = self.pages.poll_next_unpin(context) {
-                self.draft.stored(name);
+            while let Poll::Ready(Some(link)) = self.pages.poll_next_unpin(context) {
+                self.draft.stored(link);
                 if self.stage == Stage::Resting {
                     self.begin_work(client.now());
                 }
@@ -176,13 +176,14 @@ impl<'a> Term<'a> {
 
     /// Like the three after it, this does what is due, and says when it next has something to do.
     fn cut_pages(&mut self, now: Time) -> Option<Time> {
-        while self.draft.can_cut() {
+        while self.draft.can_cut(self.run.storer.window_bytes()) {
             if now < self.page_due && !self.draft.has_full_page() {
                 return Some(self.page_due);
             }
+            let run = self.run;
             let store =
-                self.run.storer.store(self.run.client(), &self.run.shared.keys, self.draft.cut());
-            self.pages.push_back(store.boxed_local());
+                async move |page| run.storer.store(run.client(), &run.shared.keys, page).await;
+            self.pages.push_back(self.draft.cut(store).boxed_local());
             self.page_due = now + PAGE_GAP;
         }
         None
@@ -232,7 +233,7 @@ impl<'a> Term<'a> {
     fn is_busy(&self) -> bool {
         let has_heads =
             !self.open.entries.is_empty() || !self.flights.is_empty() || self.needs_head();
-        has_heads || !self.pages.is_empty() || self.draft.can_cut()
+        has_heads || !self.pages.is_empty() || self.draft.can_cut(self.run.storer.window_bytes())
     }
 
     fn rest(&mut self, now: Time) -> Option<Time> {

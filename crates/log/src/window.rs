@@ -35,6 +35,10 @@ impl Window {
         Self { least, size, used, quickest, halved_at, head, freed }
     }
 
+    pub fn size(&self) -> usize {
+        self.size.get()
+    }
+
     pub fn used(&self) -> usize {
         self.used.get()
     }

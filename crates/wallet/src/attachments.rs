@@ -97,6 +97,7 @@ impl Wallet {
         // An earlier run may have offered it.
         self.hurry_archive();
         let shown = self.0.books.borrow_mut().awaited_names.entry(name.into()).or_default().clone();
-        self.until_told(&shown, || Ok(self.attachment(name)?.is_some())).await
+        self.until_told(&shown, || Ok(!self.0.books.borrow().awaited_names.contains_key(name)))
+            .await
     }
 }
