@@ -1,7 +1,7 @@
 //! Making, finding and listing invoices. The wallet decides their terms, and the books follow it.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -15,7 +15,6 @@ use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
 use thistle_wallet::{
     Attachment, INVOICE_PREFIX, InvalidPayment, PaymentUri, Terms, Wallet, WalletError,
 };
-use tokio::sync::Mutex;
 
 use crate::access::{Access, Biller};
 use crate::failure::{Code, Failure};
@@ -51,6 +50,18 @@ pub(crate) struct Bill {
     address: WalletAddress,
     memo: String,
     backed_up: bool,
+}
+
+/// The invoices that this run has offered and told nobody of. A repeat after a 503 finds them new.
+///
+/// An async lock would pass through the wallet's queue of tasks for each invoice, one after another.
+#[derive(Clone, Default)]
+pub(crate) struct Unanswered(Arc<Mutex<HashSet<String>>>);
+
+impl Unanswered {
+    fn memos(&self) -> MutexGuard<'_, HashSet<String>> {
+        self.0.lock().expect("no holder panics")
+    }
 }
 
 /// What the answers to one request have in common.
@@ -170,7 +181,7 @@ async fn agree_on(
     wallet: &Wallet,
     name: String,
     offer: Vec<u8>,
-    unanswered: &Mutex<HashSet<String>>,
+    unanswered: &Unanswered,
 ) -> Result<(), WalletError> {
     // A watch-only wallet has no say in the log, and can only give way.
     if wallet.is_watch_only() {
@@ -179,11 +190,9 @@ async fn agree_on(
             Err(error) => return Err(error),
         }
     }
-    let mut offers = unanswered.lock().await;
     if wallet.attach(name.clone(), offer)? {
-        offers.insert(name.clone());
+        unanswered.memos().insert(name.clone());
     }
-    drop(offers);
     if wallet.is_watch_only() { Ok(()) } else { wallet.await_archived(&name).await }
 }
 
@@ -218,7 +227,7 @@ pub(crate) async fn create(
         if look_up(&shop, &reference, left()).await?.is_some() {
             return Ok(());
         }
-        let (name, unanswered) = (memo_of(&reference), Arc::clone(&shop.unanswered));
+        let (name, unanswered) = (memo_of(&reference), shop.unanswered.clone());
         let agreed = shop.wallet.run(async move |wallet, client| {
             let agreed =
                 client.timeout(PATIENCE, agree_on(&wallet, name, offer, &unanswered)).await;
@@ -239,7 +248,7 @@ pub(crate) async fn create(
     let is_same = (terms.amount, terms.lifetime_s) == (amount, expires_in_s);
     // An offer that has won is kept for the request that made it.
     let ends_offer = is_same || !is_ours;
-    let was_unanswered = ends_offer && shop.unanswered.lock().await.remove(&memo_of(&reference));
+    let was_unanswered = ends_offer && shop.unanswered.memos().remove(&memo_of(&reference));
     let is_new = was_unanswered && is_ours;
     if !is_same {
         let amount = terms.amount.map_or("deposits".into(), |it| format!("{} base units", it.0));

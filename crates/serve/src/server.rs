@@ -107,7 +107,7 @@ impl Server {
             clerk: clerk.clone(),
             copied: copied.subscribe(),
             nonce: client.random_bytes(),
-            unanswered: Arc::default(),
+            unanswered: Default::default(),
             doubles: Doubles::default(),
             webhook_error,
         };

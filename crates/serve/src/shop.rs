@@ -1,6 +1,5 @@
 //! What every handler can reach, and the one test of whether the books have every payment.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +8,14 @@ pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
 pub(crate) use thistle_teller::limits::{NETWORK_PATIENCE, page_limit};
 use thistle_wallet::Wallet;
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 
 use crate::access::Tokens;
 use crate::allowance::Allowance;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::Failure;
+use crate::invoices::Unanswered;
 use crate::monitoring::Monitor;
 use crate::names::Doubles;
 
@@ -33,8 +33,7 @@ pub(crate) struct Shop {
     pub copied: watch::Receiver<Copied>,
     /// Follows the terms that this run offers, since another copy may offer the very same.
     pub nonce: [u8; 16],
-    /// The invoices that this run has offered and told nobody of, by memo. A repeat after a 503 finds them new.
-    pub unanswered: Arc<Mutex<HashSet<String>>>,
+    pub unanswered: Unanswered,
     pub doubles: Doubles,
     /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
     pub webhook_error: Option<watch::Receiver<Option<String>>>,
