@@ -11,7 +11,7 @@ use thistle_protocol::Time;
 
 use crate::Client;
 
-/// So many in each period are done on the spot, which is quicker than waking a thread.
+/// Up to so many in each period are done on the spot, which is quicker than waking a thread.
 const OWN_JOBS: u32 = 8;
 const PERIOD: Duration = Duration::from_millis(20);
 /// About a millisecond of work.
@@ -25,15 +25,20 @@ pub(crate) struct Helpers {
     pub hand_over: OnceCell<fn(Job)>,
     /// When the present period ends, and how many jobs it has had.
     period: Cell<(Time, u32)>,
+    busy_until: Cell<Time>,
     gathered: RefCell<Vec<Job>>,
 }
 
 impl Helpers {
     pub fn if_busy(&self, now: Time) -> Option<fn(Job)> {
         let hand_over = *self.hand_over.get()?;
-        self.period
-            .update(|(end, jobs)| if now < end { (end, jobs + 1) } else { (now + PERIOD, 1) });
-        (self.period.get().1 > OWN_JOBS).then_some(hand_over)
+        let (end, jobs) = self.period.get();
+        let (end, jobs) = if now < end { (end, jobs + 1) } else { (now + PERIOD, 1) };
+        self.period.set((end, jobs));
+        if jobs > OWN_JOBS {
+            self.busy_until.set(end + PERIOD);
+        }
+        (now < self.busy_until.get()).then_some(hand_over)
     }
 }
 

@@ -159,7 +159,7 @@ async fn look_up(
         .as_ref()
         .is_some_and(|it| Terms::of(it).ok() != invoice.as_ref().map(|it| it.terms))
     {
-        if !shop.has_copied(0, patience).await? {
+        if !shop.has_terms(patience).await? {
             return Err(Code::Unavailable.because("the books are catching up; repeat this request"));
         }
         invoice = read().await?;
@@ -184,7 +184,7 @@ async fn agree_on(
     unanswered: &Unanswered,
 ) -> Result<(), WalletError> {
     // A watch-only wallet has no say in the log, and can only give way.
-    if wallet.is_watch_only() {
+    if wallet.is_watch_only() && wallet.attachment(&name)?.is_none() {
         match wallet.read_archive().await {
             Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => {}
             Err(error) => return Err(error),
@@ -224,7 +224,8 @@ pub(crate) async fn create(
     let (offer, end) = ([&asked.to_bytes()[..], &shop.nonce].concat(), Instant::now() + PATIENCE);
     let left = || end.saturating_duration_since(Instant::now());
     let agreement = async {
-        if look_up(&shop, &reference, left()).await?.is_some() {
+        let known = reference.clone();
+        if shop.clerk.read(move |books| books.invoice(&known)).await?.is_some() {
             return Ok(());
         }
         let (name, unanswered) = (memo_of(&reference), shop.unanswered.clone());
@@ -312,7 +313,7 @@ pub(crate) async fn list(
     after.as_deref().map(check_reference).transpose()?;
     let (archive, has_all_payments) =
         tokio::try_join!(read_archive(&shop), shop.has_all_payments())?;
-    let has_all_terms = shop.has_copied(0, NETWORK_PATIENCE).await? && archive.is_ok();
+    let has_all_terms = shop.has_terms(NETWORK_PATIENCE).await? && archive.is_ok();
     let after = match after {
         Some(reference) => {
             let found = look_up(&shop, &reference, NETWORK_PATIENCE).await?;

@@ -48,15 +48,15 @@ impl Shop {
     /// The same for the payments to one invoice, or for all.
     pub async fn has_payments(&self, reference: Option<&str>) -> Result<bool, Failure> {
         let memo = reference.map(crate::invoice::memo_of);
-        let last_entry = self.wallet.run(async |wallet, _| {
+        let level = self.wallet.run(async |wallet, _| {
             let has_all = match memo {
                 Some(memo) => wallet.has_receipts_with(&memo, NETWORK_PATIENCE).await,
                 None => wallet.has_all_receipts(NETWORK_PATIENCE).await,
             };
-            has_all.then(|| wallet.entries_made())
+            has_all.then(|| (wallet.entries_made(), wallet.trades_made()))
         });
-        let Some(last_entry) = last_entry.await? else { return Ok(false) };
-        self.has_copied(last_entry, NETWORK_PATIENCE).await
+        let Some(level) = level.await? else { return Ok(false) };
+        Ok(self.has_copied(level, NETWORK_PATIENCE).await)
     }
 
     /// Whether the log has all that only the books had when this run began.
@@ -66,12 +66,16 @@ impl Shop {
         matches!(tokio::time::timeout(NETWORK_PATIENCE, shared).await, Ok(Ok(_)))
     }
 
-    /// Waits until the books have the wallet's terms as it is now, and its payments up to `last_entry`.
-    pub async fn has_copied(&self, last_entry: u64, patience: Duration) -> Result<bool, Failure> {
+    /// Waits until the books have the wallet's terms as it is now.
+    pub async fn has_terms(&self, patience: Duration) -> Result<bool, Failure> {
         let last_trade = self.wallet.ask(Wallet::trades_made).await?;
+        Ok(self.has_copied((0, last_trade), patience).await)
+    }
+
+    async fn has_copied(&self, (last_entry, last_trade): (u64, u64), patience: Duration) -> bool {
         let mut copied = self.copied.clone();
         let level =
             copied.wait_for(|it| it.last_entry >= last_entry && it.last_trade >= last_trade);
-        Ok(matches!(tokio::time::timeout(patience, level).await, Ok(Ok(_))))
+        matches!(tokio::time::timeout(patience, level).await, Ok(Ok(_)))
     }
 }

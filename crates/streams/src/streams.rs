@@ -1,6 +1,7 @@
 //! Which messages go by a connection, and which connection a packet is for.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_protocol::replication::{self, Answer};
@@ -29,13 +30,12 @@ pub struct Streams {
 
 /// What a message shares with its repeats. A repeated question may draw a longer page.
 fn name(to: &PublicKey, message: &Message, bytes: &[u8]) -> u64 {
-    let digest = match message {
-        Message::Replication(replication::Message::Answer { id, .. }) => {
-            hash("thistle/streams/answer", &(to, id))
-        }
-        _ => hash("thistle/streams/message", &(to, bytes)),
-    };
-    u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+    // Two messages of one name only send the second by a stream.
+    let names = foldhash::quality::FixedState::default();
+    match message {
+        Message::Replication(replication::Message::Answer { id, .. }) => names.hash_one((to, id)),
+        _ => names.hash_one((to, bytes)),
+    }
 }
 
 /// Chunks and ranges come by the thousand, and nobody waits for a single one.

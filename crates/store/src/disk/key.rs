@@ -15,8 +15,8 @@ const INLINE_BYTES: usize = 56;
 /// Ordered as its bytes are.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
-    /// The table and the next seven bytes, which settle nearly every comparison.
-    head: u64,
+    /// The table and the next 15 bytes, which settle nearly every comparison, also of serials and of names.
+    head: [u64; 2],
     bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
 
@@ -24,8 +24,10 @@ impl Key {
     pub fn new(table: Table, key: &[u8]) -> Self {
         let mut bytes = SmallVec::from_slice(&[RECORD, table.0]);
         bytes.extend_from_slice(key);
-        let head = std::array::from_fn(|index| bytes.get(1 + index).copied().unwrap_or(0));
-        Self { head: u64::from_be_bytes(head), bytes }
+        let (mut head, length) = ([0; 16], (bytes.len() - 1).min(16));
+        head[..length].copy_from_slice(&bytes[1..=length]);
+        let head = u128::from_be_bytes(head);
+        Self { head: [(head >> 64) as u64, head as u64], bytes }
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::key::Key;
 use crate::Table;
 use crate::frame;
@@ -16,6 +18,18 @@ pub struct Recent {
     /// Where the frame of the next sync starts.
     synced_bytes: usize,
     index: BTreeMap<Key, Option<Range<usize>>>,
+    /// A bit for each key's hash, once the index has outgrown the processor's cache. Most reads find nothing here.
+    filter: Vec<u64>,
+}
+
+const FILTERED_FROM_KEYS: usize = 16_384;
+/// Under a tenth of them are set by a rushed journal.
+const FILTER_BITS: usize = 1 << 21;
+
+/// A word of the filter, and a bit of it.
+fn bit_of(key: &Key) -> (usize, u64) {
+    let bit = xxh3_64(key.bytes()) as usize % FILTER_BITS;
+    (bit / 64, 1 << (bit % 64))
 }
 
 impl Recent {
@@ -33,7 +47,16 @@ impl Recent {
     pub fn write(&mut self, table: Table, key: &[u8], value: Write) {
         self.open_frame();
         let place = frame::push(&mut self.frames, table, key, value);
-        self.index.insert(Key::new(table, key), place);
+        let key = Key::new(table, key);
+        if self.index.len() >= FILTERED_FROM_KEYS {
+            if self.filter.is_empty() {
+                self.filter = vec![0; FILTER_BITS / 64];
+                self.index.keys().map(bit_of).for_each(|(word, bit)| self.filter[word] |= bit);
+            }
+            let (word, bit) = bit_of(&key);
+            self.filter[word] |= bit;
+        }
+        self.index.insert(key, place);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -54,6 +77,12 @@ impl Recent {
 
     /// `None` if the key was not written here.
     pub fn get(&self, key: &Key) -> Option<Write<'_>> {
+        if !self.filter.is_empty()
+            && let (word, bit) = bit_of(key)
+            && self.filter[word] & bit == 0
+        {
+            return None;
+        }
         self.index.get(key).map(|place| self.value(place))
     }
 

@@ -162,12 +162,12 @@ impl Books {
         view: &ViewKeys,
     ) -> Result<(), StoreError> {
         let arrival = Arrival::of(&received.coin, received.memo.clone(), unix_ms);
-        self.record_received(
-            arrival.posting(),
-            coin,
-            received.version != NoteVersion::Three || received.parents.is_none(),
-        )?;
-        self.log_credit(received, view)
+        let may_be_old = received.version != NoteVersion::Three || received.parents.is_none();
+        if !self.record_received(arrival.posting(), coin, may_be_old)? || may_be_old {
+            return self.log_credit(received, view);
+        }
+        self.log_later(Record::Received(Income::new(arrival, received, view)));
+        Ok(())
     }
 
     /// Sees that the log will have a credited payment, before its note is cleared.
