@@ -17,3 +17,5 @@ These were judged on paper.
 - **Earnings come from the wallet,** by the memo in each row of `node members`. A node never learns what was paid. Pay that goes to an exchange bears the exchange's memo, and is not shown.
 
 The unit has not been run under systemd. The tests are in `crates/thistle/tests/commands/many.rs`.
+
+The first `upgrade` skipped every node that had the new program, even one that had failed on it. So each repeat took down the next, as an independent tester (a model) showed. Those nodes now go first, and must work.

@@ -127,6 +127,8 @@ fn an_upgrade_restarts_each_node_once_stalls_no_cell_and_ends_at_the_first_failu
         "{complaint}"
     );
     assert!(!complaint.contains("node n2"), "{complaint}");
+    let again = upgrade(&folder).1.unwrap();
+    assert!(again.contains("node n1 has not come back") && !again.contains("node n2"), "{again}");
     wait_until("the list says why", || {
         String::from_utf8_lossy(&folder.output("nodes list").stdout).contains("n1: It has failed")
     });

@@ -25,6 +25,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// The wait before a node that failed is started again. It doubles, unless the node ran for the longest.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const MOST_ERROR_BYTES: usize = 4096;
 /// A node that takes longer to stop is killed, which loses nothing.
 const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -45,7 +46,7 @@ pub struct Metrics {
 
 struct Process {
     child: Child,
-    /// Passes its log on, and gives the last line.
+    /// Passes its log on, and gives the last line, or the whole last error.
     log: JoinHandle<String>,
     since: Instant,
     stopping_since: Option<Instant>,
@@ -57,10 +58,11 @@ impl Process {
         let mut child = command.spawn().context("cannot start the program")?;
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         let name = name.to_owned();
-        let pass_on = move |_, line: Vec<u8>| {
+        let pass_on = move |kept: String, line: Vec<u8>| {
             let line = String::from_utf8_lossy(&line).into_owned();
             notice!("{}", labelled(&name, &line));
-            line
+            let goes_on = kept.starts_with("error: ") && kept.len() < MOST_ERROR_BYTES;
+            if goes_on { format!("{kept}\n{line}") } else { line }
         };
         let work = move || log.split(b'\n').map_while(Result::ok).fold(String::new(), pass_on);
         let log = thread::Builder::new().spawn(work).inspect_err(|_| _ = child.wait())?;

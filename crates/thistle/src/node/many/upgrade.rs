@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_daemon::{NodeDirectory, control};
-use thistle_node::{CellState, Phase};
+use thistle_node::{CellState, Phase, Status};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{Format, notice};
 
@@ -44,21 +44,33 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         run.program.display()
     );
     let (mut restarted, mut passed) = (Vec::new(), Vec::new());
-    for name in run.nodes.keys() {
-        let launch = folder.read_run()?.nodes.remove(name);
-        let Some(launch) = launch.filter(|it| args.all || it.program != Some(build)) else {
-            continue;
-        };
-        if is_needed(&folder.node(name)) {
+    // Those that have this program must first show that it works, or each repeat would cost another node.
+    let mut nodes = Vec::from_iter(&run.nodes);
+    nodes.sort_by_key(|(_, launch)| (launch.failure.is_none(), launch.program != Some(build)));
+    let patience = Duration::from_secs(args.timeout.into());
+    for (name, _) in nodes {
+        let Some(launch) = folder.read_run()?.nodes.remove(name) else { continue };
+        let (done, path) = (restarted.len(), folder.node(name));
+        let failure =
+            || format!("node {name} has not come back, so none but {done} before it was restarted");
+        if launch.program == Some(build) && launch.failure.is_none() {
+            let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
+            await_start(folder, name, None, patience, is_well).with_context(failure)?;
+            if !args.all {
+                continue;
+            }
+        }
+        if is_needed(&path) {
             passed.push(name.as_str());
             continue;
         }
         notice!("restarting node {name}");
-        restart(folder, name, launch.number, Duration::from_secs(args.timeout.into()))
-            .with_context(|| {
-                let done = restarted.len();
-                format!("node {name} has not come back, so none but {done} before it was restarted")
-            })?;
+        let was_at_rest = control::status(&path).is_ok_and(|it| it.node.is_at_rest());
+        replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
+        await_start(folder, name, Some(launch.number), patience, |it| {
+            it.is_at_rest() || !was_at_rest
+        })
+        .with_context(failure)?;
         restarted.push(name);
     }
     format.print(
@@ -86,26 +98,31 @@ fn is_needed(path: &Path) -> bool {
     look().unwrap_or(false)
 }
 
-/// Returns once the node is as well as it was in its start of that `number`.
-fn restart(folder: &Folder, name: &str, number: u64, patience: Duration) -> Result<()> {
-    let status = || control::status(&folder.node(name)).map(|it| it.node);
-    let (was_at_rest, start) = (status().is_ok_and(|it| it.is_at_rest()), Instant::now());
-    replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
+/// Returns once the node has started and `is_well`, in another launch than the `last`.
+fn await_start(
+    folder: &Folder,
+    name: &str,
+    last: Option<u64>,
+    patience: Duration,
+    is_well: impl Fn(&Status) -> bool,
+) -> Result<()> {
+    let start = Instant::now();
     while start.elapsed() < patience {
-        std::thread::sleep(POLL);
         // One that was leaving may have finished.
         let Some(launch) = folder.read_run()?.nodes.remove(name) else {
             ensure!(folder.try_lock("run")?.is_none(), "`thistle nodes run` has ended");
             return Ok(());
         };
-        if launch.number == number {
-            continue;
-        } else if let Some(failure) = launch.failure {
-            bail!(failure);
+        if Some(launch.number) != last {
+            if let Some(failure) = launch.failure {
+                bail!(failure);
+            }
+            let status = control::status(&folder.node(name));
+            if status.is_ok_and(|it| it.node.phase != Phase::Starting && is_well(&it.node)) {
+                return Ok(());
+            }
         }
-        if status().is_ok_and(|it| it.is_at_rest() || !was_at_rest && it.phase != Phase::Starting) {
-            return Ok(());
-        }
+        std::thread::sleep(POLL);
     }
     bail!("it took longer than --timeout; `thistle nodes list` says what it waits for")
 }
