@@ -30,10 +30,12 @@ Each row is one run of 30 payments, half a second apart, on an AMD EPYC at a loa
 |---|---|---|---|---|---|
 | `opt-level = "s"` | 123 | 401 | 49 | 93 | 102, 90 |
 | `"z"` | 86 | 400 | 45 | 68 | 98, 82 |
-| **`"z"`, and the page is not woken for an order's first second** | 59 | 370 | 30 | 44 | 88, 53 |
+| `"z"`, and the page is not woken for an order's first second | 59 | 370 | 30 | 44 | 88, 53 |
+| **The same, with the three fixes below** | 67 | 390 | 32 | 46 | 87, 52 |
 
 The wait is four round trips, of which the first checks that the log answers, so that a payment made in an outage can be cancelled.
 At first each step of an order woke the page, which then confirmed its balance with the network. A served page does that every second, and here it waits 10 s unless something changes.
+An idle minute took 136, 105 and 286 KB in the runs of the first, third and last rows. The last was not explained.
 
 | WebAssembly | Bytes | With gzip |
 |---|---|---|
@@ -54,7 +56,16 @@ Firefox 157 restored a wallet of Chromium's from a file with only named seeds, p
 
 - The page called a payment sent once the history had it, though its recipient's inbox might still lack the note. A server goes on telling, but a holder who reads "Sent" closes the tab,
   and with that inbox cut off the recipient then saw nothing. Such a payment is now shown as paid and untold until its order ends.
-- The payment in doubt was kept in `localStorage`. After 6 of 30 kills that was seconds old, so the form told of an earlier payment. It is now in the wallet's files, at two more syncs a payment than the numbers above have.
+- The payment in doubt was kept in `localStorage`. After 6 of 30 kills that was seconds old, so the form told of an earlier payment. It is now in the wallet's files, at two more syncs a payment.
+- `bufferedAmount` was taken for the whole queue to the gateway, but it leaves out the kernel's. So the wallet now keeps at most 128 KiB unanswered. Receiving 1,000 coins and paying from 900 took:
+
+| | Payment, s | MB up | Connections |
+|---|---|---|---|
+| Before, in three runs | 67 to 85 | 77 to 88 | 7 to 10 |
+| After, in two | 67 to 70 | 59 | 2 |
+| A served wallet through the same gateway | 64 | 47 | 2 |
+
+What is left is the payment's own size, at the gateway's rate. `send` made the same payment with 15 MB, and why a running wallet sends three times that is not known.
 
 ## Not done
 

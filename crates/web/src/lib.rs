@@ -12,3 +12,4 @@ mod routes;
 mod running;
 mod scan;
 mod storage;
+mod unanswered;

@@ -15,6 +15,7 @@ use thistle_tunnel::{Action, Frame, Line, Pilot, Piloted};
 
 use crate::bindings::Owner;
 use crate::clock::Clock;
+use crate::unanswered::Unanswered;
 
 /// What may wait in a WebSocket. Further requests wait in the host, which does not repeat them there.
 const BUFFER_BYTES: usize = 32 * 1024;
@@ -48,6 +49,7 @@ pub struct Link {
     /// The owner's number for each line.
     sockets: BTreeMap<Line, u32>,
     last_socket: u32,
+    unanswered: Unanswered,
     /// The nodes that have spoken another wire version since any spoke this one, up to enough to believe.
     foreigners: BTreeSet<PublicKey>,
     witnesses: usize,
@@ -72,6 +74,7 @@ impl Link {
             owner,
             sockets: BTreeMap::new(),
             last_socket: 0,
+            unanswered: Unanswered::default(),
             foreigners: BTreeSet::new(),
             witnesses: network.quorum().witnesses(),
             is_outdated: false,
@@ -123,6 +126,7 @@ impl Link {
                 && machine.pilot.line().is_some()
             {
                 self.foreigners.clear();
+                self.unanswered.answered();
                 machine.handle(now, Peer { key, address }, message);
             }
         });
@@ -137,7 +141,7 @@ impl Link {
     pub fn turn(&mut self) -> Option<Duration> {
         let (start, socket) = (self.clock.now(), self.socket());
         let room = socket.map(|it| BUFFER_BYTES.saturating_sub(self.owner.unsent_bytes(it)));
-        self.client().set_room(room);
+        self.client().set_room(room.map(|room| room.min(self.unanswered.room_bytes(start))));
         self.machine().advance(start);
         let now = self.clock.now();
         self.transmit(now, socket);
@@ -158,6 +162,7 @@ impl Link {
         while let Some((Peer { key, address }, message)) = self.machine().poll_transmit() {
             encoded.clear();
             message.encode_into(&mut encoded);
+            socket.inspect(|_| self.unanswered.sent(now, encoded.len()));
             // So is a message that the transport refuses.
             let _ = self.endpoint.send(now.0, Remote { key, address, trusted: true }, &encoded);
         }
