@@ -64,7 +64,7 @@ def measure(payments):
                 print("address,amount,memo", file=rows)
                 for row in range(first, min(payments, first + ROWS_PER_FILE)):
                     print(f"{shop['address']},{amounts[row]},row {row}", file=rows)
-            wallet("payer", "payout", "rows.csv", "--id", f"from {first}", "--results", f"{first}.csv", "--timeout", "900", name="payout")
+            wallet("payer", "payout", "rows.csv", "--id", f"from {first}", "--results", f"{first}.csv", "--again", "--timeout", "900", name="payout")
         headers = {"authorization": "Bearer " + open("shop/shop/full.token").read().strip()}
         ask = urllib.request.Request(server["url"] + "/v1/balance", headers=headers)
         while json.load(urllib.request.urlopen(ask))["spendable"] != total:

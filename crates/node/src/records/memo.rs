@@ -24,7 +24,8 @@ const CHUNKS: usize = 7168;
 const SMALL_INBOX_IDS: usize = 11;
 const SMALL_INBOXES: usize = 1792;
 const LARGE_INBOXES: usize = 16;
-pub(super) const MAX_INBOX_IDS: usize = 8192;
+/// Ten seconds of the busiest shop, whose listings would otherwise walk over all that it has lately cleared.
+pub(super) const MAX_INBOX_IDS: usize = 32_768;
 
 pub(super) struct Memo {
     /// Absence is remembered too.

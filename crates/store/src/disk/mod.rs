@@ -46,7 +46,8 @@ use writer::Writer;
 /// start; a smaller value makes the tree rewrite its records more often.
 const JOURNAL_BYTES: u64 = 2 << 20;
 /// An owner that syncs in the background must not wait for the tree. So its journal grows up to this size while
-/// the last flush is under way, or is younger than [`RUSH`].
+/// the last flush is under way, or is younger than [`RUSH`]. So does that of a busy inbox, whose notes are then
+/// cleared before they reach the tree.
 const RUSHED_JOURNAL_BYTES: u64 = 16 << 20;
 const RUSH: Duration = Duration::from_secs(2);
 /// The block cache. The operating system's cache does the rest, and gives way when memory is short.
@@ -206,7 +207,8 @@ impl DiskStore {
             self.head.record(self.synced)?;
         }
         let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
-        let is_rushed = is_in_background && (!has_flushed || self.turned_at.elapsed() < RUSH);
+        let may_grow = is_in_background || (!self.is_small && self.recent.has_turnover());
+        let is_rushed = may_grow && (!has_flushed || self.turned_at.elapsed() < RUSH);
         let used_bytes = self.journals[self.active].used_bytes();
         if used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
             || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
@@ -214,7 +216,7 @@ impl DiskStore {
             // This waits for the flush before, so the other journal is free to be overwritten. The tree may
             // get the last frame before this journal does, which is as good.
             self.checkpoint()?;
-            let kept_bytes = if is_in_background { used_bytes } else { full };
+            let kept_bytes = if may_grow { used_bytes } else { full };
             self.journals[self.active].reuse(2 * kept_bytes.min(RUSHED_JOURNAL_BYTES))?;
             self.turned_at = Instant::now();
         }

@@ -20,6 +20,7 @@ pub struct Recent {
     index: BTreeMap<Key, Option<Range<usize>>>,
     /// A bit for each key's hash, once the index has outgrown the processor's cache. Most reads find nothing here.
     filter: Vec<u64>,
+    deletions: usize,
 }
 
 const FILTERED_FROM_KEYS: usize = 16_384;
@@ -47,6 +48,7 @@ impl Recent {
     pub fn write(&mut self, table: Table, key: &[u8], value: Write) {
         self.open_frame();
         let place = frame::push(&mut self.frames, table, key, value);
+        self.deletions += usize::from(value.is_none());
         let key = Key::new(table, key);
         if self.index.len() >= FILTERED_FROM_KEYS {
             if self.filter.is_empty() {
@@ -57,6 +59,11 @@ impl Recent {
             self.filter[word] |= bit;
         }
         self.index.insert(key, place);
+    }
+
+    /// Whether records come and go: neither deletions nor other writes are rare.
+    pub fn has_turnover(&self) -> bool {
+        (self.index.len() / 6..self.index.len() * 5 / 6).contains(&self.deletions)
     }
 
     pub fn is_empty(&self) -> bool {
