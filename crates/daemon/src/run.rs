@@ -133,7 +133,7 @@ fn serve<H: Hooks>(
 ) -> Result<Option<Exit>, DaemonError> {
     let started = Instant::now();
     directory.bind(network)?;
-    let store = DiskStore::open(directory.store_path())?;
+    let store = DiskStore::open(directory.store_path())?.heeding_turnover();
     let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;

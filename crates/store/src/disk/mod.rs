@@ -72,6 +72,7 @@ pub struct DiskStore {
     /// The number of the last sync, which the writer may still have.
     synced: u64,
     is_small: bool,
+    heeds_turnover: bool,
     /// The active journal's writes, and the unsynced ones.
     recent: Recent,
     /// The other journal's, until the tree has them.
@@ -97,6 +98,14 @@ impl DiskStore {
     /// filters of tens of millions of records, and takes memory only as it is used.
     pub fn open_large(path: impl AsRef<Path>) -> Result<Self, StoreError> {
         Self::open_as(path.as_ref(), LARGE_CACHE_BYTES)
+    }
+
+    /// Spends up to about 50 MiB more while records are deleted almost as fast as they are written, which keeps
+    /// most of those out of the tree.
+    #[must_use]
+    pub fn heeding_turnover(mut self) -> Self {
+        self.heeds_turnover = true;
+        self
     }
 
     /// Whether the folder `path` holds a store, or what is left of one. An empty mount point does not.
@@ -131,6 +140,7 @@ impl DiskStore {
             turned_at: Instant::now(),
             writer: Writer::default(),
             synced: checkpoint.synced,
+            heeds_turnover: false,
             is_small: cache_bytes == SMALL_CACHE_BYTES,
             recent: Recent::default(),
             flushing: Arc::default(),
@@ -207,7 +217,7 @@ impl DiskStore {
             self.head.record(self.synced)?;
         }
         let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
-        let may_grow = is_in_background || (!self.is_small && self.recent.has_turnover());
+        let may_grow = is_in_background || (self.heeds_turnover && self.recent.has_turnover());
         let is_rushed = may_grow && (!has_flushed || self.turned_at.elapsed() < RUSH);
         let used_bytes = self.journals[self.active].used_bytes();
         if used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
