@@ -46,6 +46,17 @@ fn a_graph_that_splits_and_rejoins_two_hundred_times_is_visited_once() {
 }
 
 #[test]
+fn a_transaction_that_pays_many_of_the_coins_is_read_once() {
+    let mut script = Script::new(1);
+    let mut coins = script.pay(&script.coins, 200);
+    coins.push(script.invent(coins[0].input.source, 3, 1));
+    let verification = script.verify(&coins);
+    let standings = Vec::from_iter(verification.coins.iter().map(|coin| coin.standing));
+    assert_eq!(standings, [vec![Standing::Sound; 200], vec![Standing::Unpaid]].concat());
+    assert!(verification.this_run.single_reads < 210, "{:?}", verification.this_run);
+}
+
+#[test]
 fn a_walk_killed_after_any_round_trip_resumes_where_it_was() {
     let mut script = Script::new(1);
     let tip = [script.chain(&script.coins[0], 3000)];
