@@ -88,13 +88,23 @@ impl Wallet {
         if is_known || (holes.is_empty() && !client.has_had_quorum()) {
             return Ok(());
         }
+        let was_concerned = self.is_concerned_by_holes();
         let before = self.write(|books| books.set_holes(Holes::clone(&holes)))?;
-        if before.cells().iter().any(|cell| !holes.lists(cell)) {
+        if was_concerned && before.cells().iter().any(|cell| !holes.lists(cell)) {
             // What was out of reach may hold notes.
             self.0.freshness.doubt();
         }
         self.coins_changed();
         Ok(())
+    }
+
+    /// Whether a search could find more once a listed cell reopens. A lost machine changes the list for minutes,
+    /// and every online wallet would otherwise search anew each time.
+    fn is_concerned_by_holes(&self) -> bool {
+        !self.0.keys.is_new_seed
+            || self.hides_records()
+            || self.0.claims.count_stalled() + self.0.claims.count_waiting() > 0
+            || self.0.transfers.unsaved().iter().any(|it| !it.is_of_this_run())
     }
 
     /// Whether a stalled cell may hold payments, in or out, that this copy has not counted.

@@ -11,6 +11,7 @@ use thistle_world::Purse;
 
 use crate::completeness::inboxes;
 use crate::hostile::{loosen, post, write};
+use crate::round_trips::count_requests;
 use crate::town::{Holder, Town, named, plain, settled};
 
 fn inbox_of(holder: &Holder) -> Address {
@@ -311,4 +312,21 @@ fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment(
     let restored = town.run_again(&restored);
     town.sync(&restored);
     assert_eq!(restored.wallet.balance(), settled(60));
+}
+
+#[test]
+fn a_cell_that_reopens_sends_only_the_wallets_that_it_concerns_searching() {
+    let mut town = Town::new(1, 60, &[]);
+    let holders = Vec::from_iter((1..=8).map(|name| town.create(name)));
+    holders.iter().for_each(|holder| town.go_online(holder));
+    let (lost, _) = town.make_hole(inbox_of(&holders[0]));
+    holders.iter().for_each(|holder| _ = town.sync(holder));
+    let are_concerned =
+        Vec::from_iter(holders.iter().map(|it| it.wallet.balance().has_stalled_records));
+    assert!(are_concerned[0] && are_concerned.contains(&false));
+    let requests = Vec::from_iter(holders.iter().map(|it| count_requests(&mut town, it.id)));
+    town.reopen(&lost);
+    town.world.run_for(Duration::from_secs(60));
+    let have_searched = requests.iter().map(|it| it.borrow().contains_key("Peek"));
+    assert_eq!(Vec::from_iter(have_searched), are_concerned);
 }

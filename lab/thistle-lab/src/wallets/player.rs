@@ -276,7 +276,9 @@ impl Player {
     async fn check_balances(&self, checks: &Checks) -> usize {
         let check = async |(number, holder): (u32, Rc<Holder>)| {
             let wallet = &holder.wallet;
+            let has_begun = Cell::new(false);
             let settle = async {
+                has_begun.set(true);
                 wallet.go_offline();
                 while wallet.sync().await.is_err() || wallet.balance().pending != Amount::ZERO {
                     self.client.sleep(SYNC_PAUSE).await;
@@ -288,7 +290,8 @@ impl Player {
             let balance = wallet.balance();
             self.tell(Tidings::Balance {
                 wallet: number,
-                spendable: balance.spendable.0,
+                // One that had no time to sync still goes by an old list of stalled cells.
+                spendable: balance.spendable.0 + if has_begun.get() { 0 } else { balance.frozen.0 },
                 pending: balance.pending.0,
             });
             wallet.close();
