@@ -33,6 +33,7 @@ Wrong guesses:
 
 - With 2% loss the first version took 170 s. Cubic seemed to blame, but jitter was reordering each burst, and QUIC takes three overtakers for a loss. With loss told by time alone it fell from 129 s to 18. The step before was to ask a second ahead, not 250 ms.
 - At first any repeat moved a peer's long messages to its stream. But requests are also repeated while a cell changes hands, and payments then took 12.3 round trips, where 10 are allowed. Now the stream itself must find loss or slowness.
+- That was not enough. A tester (a model) found that heavy reordering passed for loss, and kept a busy payer on slow streams for good. The stream must now also find a queue, and a packet is lost only after two round trips.
 - A repeated question costs the link nothing, but its source read 1.6 times the chunks. So it is not repeated while the stream is still at earlier ones.
 
 ## One window

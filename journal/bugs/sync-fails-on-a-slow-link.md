@@ -24,6 +24,6 @@ So small pages and longer waits were not enough: even 21 copies of 4 KiB overflo
 It adds a timer and several rules, and costs a first large batch some round trips on a fast link, which was not measured. So it is not in use.
 
 **Fix.** [Streams and one window](../streams-and-one-window.md), with no change to the log. A page that a burst did not bring goes by a stream, and a sync waits for as long as streams move.
-In virtual time the sync takes 28 to 33 s and the restore 6 to 20 s, in 8 runs each.
+In virtual time the sync takes about 30 s and the restore 5 to 20 s, in 8 runs each.
 
 **Tests.** `one_sync_collects_and_logs_many_payments` and `one_sync_restores_many_payments`.

@@ -220,7 +220,9 @@ impl Client {
 
     pub(crate) fn is_strained(&self) -> bool {
         let links = self.links();
-        links.window.is_congested(self.now()) || links.is_backed_up(self.now())
+        links.window.is_congested(self.now())
+            || links.window.are_nodes_overloaded(self.now())
+            || links.is_backed_up(self.now())
     }
 
     pub(crate) fn quorum(&self) -> Quorum {

@@ -346,6 +346,9 @@ impl Links {
                 self.round_trip(*from, lane).record(now - sent_at);
                 if lane != Lane::Rationed {
                     self.busy.note(now, *from);
+                    if let Some(flight) = counted.filter(|_| mailbox.is_some()) {
+                        self.window.refuse(now, flight);
+                    }
                 }
             }
             // These skip the work whose time is being measured.
@@ -547,6 +550,7 @@ impl Links {
     fn wait(&mut self, now: Time, id: u64) {
         let &mut Call { peer, lane, sends, .. } = self.call(id);
         let timeout = self.round_trip(peer.key, lane).timeout(sends.saturating_sub(1));
+        let timeout = if self.window.are_nodes_overloaded(now) { LONGEST_TIMEOUT } else { timeout };
         let jitter = timeout * self.random.random_range(0..64) / 256;
         self.set_timer(id, Some(now + timeout + jitter));
     }

@@ -26,6 +26,8 @@ const LEAST_LAPSE: Duration = Duration::from_secs(1);
 const LULL: Duration = Duration::from_secs(10);
 /// One late period may be a pause of this host.
 const LATE_PERIODS: u32 = 2;
+/// Nodes that refuse a third of the calls for so many periods, or about 3 s, are overloaded.
+const BUSY_PERIODS: u32 = 8;
 
 /// Sends that must not shut each other out, in the order in which they get room.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +89,7 @@ struct Tally {
     all: usize,
     late: usize,
     resent: usize,
+    refused: usize,
 }
 
 impl Tally {
@@ -118,6 +121,7 @@ pub(crate) struct Window {
     tally: Tally,
     last_tally: Tally,
     late_periods: u32,
+    busy_periods: u32,
 }
 
 impl Window {
@@ -221,19 +225,29 @@ impl Window {
             self.usual[lane][class] = Some(usual.min(LONGEST_TIMEOUT));
         }
         let allowed = allowed(self.usual[lane][class].unwrap_or_default());
-        if self.tally.all == 0 {
-            (self.period_start, self.period) = (now, allowed);
-        }
-        self.period = self.period.max(allowed);
         if took <= allowed || is_telling {
-            self.tally.all += bytes;
-            self.tally.late += if took > allowed { bytes } else { 0 };
-            self.tally.resent += if flight.last_serial > flight.first_serial { bytes } else { 0 };
+            self.count(now, flight, bytes, allowed, took > allowed);
         }
         if took <= allowed {
             // A short queue drops the excess, and leaves the rest prompt. So only what arrives shows room.
             self.widen(load.class(), bytes, FIRST_BYTES + self.tally.all.max(self.last_tally.all));
         }
+    }
+
+    /// Takes a `Busy`. That narrows nothing, since a refused request must return to all members together.
+    pub fn refuse(&mut self, now: Time, flight: Flight) {
+        self.tally.refused += flight.bytes;
+        self.count(now, flight, flight.bytes, self.period.max(SLOW), false);
+    }
+
+    fn count(&mut self, now: Time, flight: Flight, bytes: usize, allowed: Duration, is_late: bool) {
+        if self.tally.all == 0 {
+            (self.period_start, self.period) = (now, allowed);
+        }
+        self.period = self.period.max(allowed);
+        self.tally.all += bytes;
+        self.tally.late += if is_late { bytes } else { 0 };
+        self.tally.resent += if flight.last_serial > flight.first_serial { bytes } else { 0 };
         if now - self.period_start >= self.period {
             self.end_period(now);
         }
@@ -248,12 +262,19 @@ impl Window {
     fn end_period(&mut self, now: Time) {
         let is_late = self.tally.is_late();
         self.late_periods = if is_late { self.late_periods.saturating_add(1) } else { 0 };
+        let is_busy = self.tally.refused * 3 >= self.tally.all;
+        self.busy_periods = if is_busy { self.busy_periods.saturating_add(1) } else { 0 };
         if self.late_periods >= LATE_PERIODS {
             let share = self.period.div_duration_f64(now - self.period_start) / 2.0;
             let carried = (self.tally.all as f64 * share) as usize;
             self.sizes = self.sizes.map(|size| carried.clamp(LEAST_BYTES, size));
         }
         (self.period_start, self.last_tally) = (now, std::mem::take(&mut self.tally));
+    }
+
+    /// Whether nodes have kept refusing much of what was asked.
+    pub fn are_nodes_overloaded(&self, now: Time) -> bool {
+        self.busy_periods >= BUSY_PERIODS && now - self.period_start < LONGEST_TIMEOUT + self.period
     }
 
     /// Whether answers have just been late.

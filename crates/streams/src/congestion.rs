@@ -7,8 +7,8 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, Cubic};
+use quinn_proto::{Connection, RttEstimator};
 
 /// Loss is slight below one byte in this many. A short queue that overflows soon loses more.
 const SLIGHT_ONE_IN: u64 = 16;
@@ -26,6 +26,15 @@ impl ControllerFactory for Factory {
         let cubic = Cubic::new(Arc::default(), now, mtu);
         Box::new(Tolerant { cubic, arrived_bytes: 0, lost_bytes: 0, has_queue: false })
     }
+}
+
+/// Whether the connection's packets stand in a queue on their way.
+pub(crate) fn has_queue(quic: &Connection) -> bool {
+    quic.congestion_state()
+        .clone_box()
+        .into_any()
+        .downcast::<Tolerant>()
+        .is_ok_and(|it| it.has_queue)
 }
 
 #[derive(Clone)]

@@ -48,6 +48,7 @@ fn settings(is_trusted: bool) -> Arc<TransportConfig> {
         .send_fairness(false)
         // Loss is told by time alone, since jitter reorders a burst by far more than three packets.
         .packet_threshold(u32::MAX)
+        .time_threshold(2.0)
         .datagram_receive_buffer_size(None)
         .max_idle_timeout(MEMORY.try_into().ok())
         .initial_rtt(ASSUMED_ROUND_TRIP)

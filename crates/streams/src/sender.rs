@@ -4,6 +4,7 @@ use bytes::Bytes;
 use quinn_proto::{Dir, Event, StreamEvent, StreamId};
 use thistle_protocol::Time;
 
+use crate::congestion::has_queue;
 use crate::connection::Connection;
 use crate::limits::{MEMORY, MESSAGES};
 use crate::table::End;
@@ -48,7 +49,7 @@ impl Sender {
         let bytes: usize = self.pending.iter().map(|it| it.whole.len()).sum();
         let has_room = self.pending.len() < MESSAGES && bytes + message.len() <= most_bytes;
         if self.pending.iter().any(|it| it.name == name) {
-            self.wary_until = now + MEMORY;
+            self.doubt_path(now, &connection.quic);
         } else if has_room {
             self.pushed_bytes += message.len() as u64;
             let whole = Bytes::copy_from_slice(message);
@@ -63,7 +64,7 @@ impl Sender {
         let quic = &mut connection.quic;
         let lost_packets = quic.stats().path.lost_packets;
         if std::mem::replace(&mut self.lost_packets, lost_packets) < lost_packets {
-            self.wary_until = now + MEMORY;
+            self.doubt_path(now, quic);
         }
         while let Some(event) = quic.poll() {
             if let Event::Stream(StreamEvent::Finished { id }) = event {
@@ -80,6 +81,13 @@ impl Sender {
             {
                 break;
             }
+        }
+    }
+
+    /// Takes a loss or a delay. Without a queue the path is wide, and bursts pass it better than a stream.
+    fn doubt_path(&mut self, now: Time, quic: &quinn_proto::Connection) {
+        if has_queue(quic) {
+            self.wary_until = now + MEMORY;
         }
     }
 

@@ -98,7 +98,7 @@ fn only_the_repeat_of_a_long_message_starts_a_connection_which_costs_no_round_tr
     pair.run(MEMORY / 2, |_| Some(DELAY));
     assert_eq!(pair.arrived, [(Time(0) + DELAY, long)]);
     assert!(
-        take(&mut pair.ends[0], pair.now, peer(1), &message(9000)),
+        !take(&mut pair.ends[0], pair.now, peer(1), &message(9000)),
         "the next is not tried as a burst"
     );
     pair.run(MEMORY * 2, |_| Some(DELAY));

@@ -12,7 +12,7 @@ use thistle_wallet::{
     Config, InvalidPayment, Kind, MAX_RECIPIENTS, Payee, Payment, PaymentProof, ProofError,
     Recipient, SendError, WalletError, address_of,
 };
-use thistle_world::Verdict;
+use thistle_world::{Verdict, Width};
 
 use crate::orders::ask_and_give_up;
 use crate::town::{Holder, ROUND_TRIP, Town, named, plain, recipient, request, seed, settled};
@@ -54,6 +54,23 @@ fn a_payment_is_final_in_under_five_round_trips() {
     let times = final_times(&mut town, &payer, &shop, 5, Duration::from_secs(1));
     assert!(times.iter().all(|round_trips| *round_trips < 5.0), "{times:?}");
     assert_eq!(shop.wallet.balance(), settled(5000));
+}
+
+#[test]
+fn a_busy_payer_is_quick_again_soon_after_a_spell_of_loss() {
+    let (mut town, payer, shop) = online_pair();
+    let wide = Width { kbit_per_s: 1_000_000, queue: Duration::from_secs(1) };
+    let (link, client) = (town.world.narrow(&[payer.id], wide), town.world.client(payer.id));
+    town.world.spawn(payer.id, async move {
+        for (seconds, loss) in [(3, 0.05), (10, 0.0)] {
+            client.sleep(Duration::from_secs(seconds)).await;
+            link.lose(loss);
+        }
+    });
+    let times = final_times(&mut town, &payer, &shop, 2500, Duration::from_millis(10));
+    let worst = Vec::from_iter(times.chunks(100).map(|it| it.iter().copied().fold(0.0, f64::max)));
+    println!("round trips, by second: {worst:.0?}");
+    assert!(worst[13..].iter().all(|round_trips| *round_trips < 6.0));
 }
 
 #[test]
