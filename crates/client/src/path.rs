@@ -11,6 +11,8 @@ use thistle_protocol::{Peer, Time};
 use crate::Client;
 use crate::sync::Notify;
 
+/// A slow link serves one node after another, so more than could be liars need only have got on this lately.
+const WITNESSED_FOR: Duration = Duration::from_secs(30);
 /// Work that is retried in vain can keep a slow link busy too.
 const LONGEST_CARRYING: Duration = Duration::from_secs(600);
 
@@ -53,8 +55,10 @@ impl Client {
         let (mut future, end) = (pin!(future), self.now() + LONGEST_CARRYING);
         loop {
             let (start, outcome) = (self.now(), self.timeout(limit, &mut future).await);
-            let moved_at = self.links().getting_on.of_as_many_as(self.quorum().witnesses());
-            if outcome.is_some() || moved_at <= Some(start) || self.now() >= end {
+            let since = |nodes| self.links().getting_on.of_as_many_as(nodes);
+            let is_witnessed =
+                since(self.quorum().witnesses()).is_some_and(|it| start - it < WITNESSED_FOR);
+            if outcome.is_some() || since(1) <= Some(start) || !is_witnessed || self.now() >= end {
                 return outcome;
             }
         }

@@ -195,6 +195,7 @@ impl Hauls {
                 self.schedule.plan(*cell, part.after);
             }
         }
+        self.are_sources_full = false;
         let count = self.parts.len();
         self.parts.retain(|cell, _| cell.without(holdings.cells()).is_empty());
         self.has_ended |= self.parts.len() < count;
@@ -215,6 +216,7 @@ impl Hauls {
     ) -> bool {
         if let Some((_, haul)) = self.under_way.iter_mut().find(|(_, haul)| haul.id == id) {
             haul.hear(shared.now, from, chunk, items);
+            self.are_sources_full &= from != haul.source;
             return true;
         }
         let is_late = self.stored.iter().rev().any(|(asked, stored, unheard)| {
@@ -261,6 +263,7 @@ impl Hauls {
     }
 
     fn fail(&mut self, shared: &Shared, cell: Cell, haul: &Haul) {
+        self.are_sources_full = false;
         self.passed.retain(|source| *source != haul.source);
         self.passed.insert(0, haul.source);
         self.passed.truncate(shared.network.quorum().faults());
@@ -291,7 +294,6 @@ impl Hauls {
             self.fail(shared, cell, &haul);
         }
         self.schedule.pacer.begin_turn(shared.now);
-        self.are_sources_full = false;
         while self.next_start().is_some_and(|at| at <= shared.now)
             && let Some(cell) = self.queue.pop_front()
         {
