@@ -1,6 +1,6 @@
 //! A second socket on a node's port, for datagrams that need not wake it.
 //!
-//! A datagram costs a sleeping process several times what it costs one that is awake. So the kernel sorts
+//! A datagram costs a sleeping process far more than it costs one that is awake. So the kernel sorts
 //! them by their first byte, and the node empties this socket in each turn but does not wait on it.
 
 use std::{io, net::UdpSocket, time::Duration};
