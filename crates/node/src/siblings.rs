@@ -94,7 +94,8 @@ impl Siblings {
         let own = roster.get(&shared.key).filter(|own| own.stage.is_live() == is_live);
         let Some(own) = own.copied() else { return };
         let groups = own.groups_around(roster.live(), quorum);
-        let was_for_provider = room_before == Some(Room::GivesWay);
+        // A restart forgets why the node was out.
+        let was_for_provider = room_before.map_or(!is_live, |room| room == Room::GivesWay);
         let (room, mut preferred) =
             shared.membership.judge_provider(shared.now, (&own, was_for_provider), &groups);
         self.room = Some(room);

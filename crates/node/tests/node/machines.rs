@@ -281,6 +281,27 @@ fn a_provider_of_a_fifth_keeps_to_two_in_a_group_is_evicted_in_turns_and_stalls_
     world.settle();
 }
 
+#[test]
+fn among_fewer_members_a_node_that_starts_outside_does_not_come_in_to_crowd_its_provider() {
+    let is_hosted = |ip| matches!(ip, std::net::IpAddr::V4(ip) if ip.to_bits() % 5 == 2);
+    let mut config = Config::default();
+    config.membership.providers = Providers::new(move |ip| is_hosted(ip).then_some(1));
+    let world = &mut Scene::of(Plan { nodes: 150, config, ..Plan::default() }).world;
+    assert!(aside(world).is_empty());
+    let hosted =
+        Vec::from_iter(world.nodes().into_iter().filter(|it| is_hosted(world.peer(*it).machine())));
+    let stays_out = hosted.iter().any(|&node| {
+        world.crash(node);
+        while world.roster().live().len() == 150 {
+            world.run_for(SOON);
+        }
+        world.restart(node);
+        world.run_for(SOON);
+        aside(world) == [node]
+    });
+    assert!(stays_out);
+}
+
 /// Pairs of nodes share 70 machines.
 fn many_machines() -> Scene {
     Scene::of(Plan { nodes: 140, machines: 70, outputs: Purse::outputs(8), ..Plan::default() })
