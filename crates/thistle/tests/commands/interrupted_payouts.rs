@@ -111,10 +111,17 @@ fn a_copy_with_an_order_under_way_learns_that_a_lost_copy_finished_last_month() 
     let folder = &scene.folder;
     let payout = |name| format!("wallet --dir {name} payout");
     // The office is a backup from the middle of a payout.
+    // Runs differ in their syncs, so one pass through them can step over that moment.
+    let mut sync = 0;
     let has_order = |round| {
         save(&scene, "pay.csv", round, 1);
         let arguments = format!("pay.csv --id r{round}");
-        interrupt(folder, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
+        sync += 1;
+        let Some(mut killed) = interrupt(folder, &arguments, Signal::KILL, sync) else {
+            sync = 0;
+            return false;
+        };
+        killed.wait().unwrap();
         scene.copy("alice", "backup");
         let has_order = folder.run("wallet --dir backup history").contains("waiting");
         folder.run(&format!("{} {arguments}", payout("alice")));
