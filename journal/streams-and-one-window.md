@@ -23,9 +23,9 @@ Simulated seconds, from one run each of `narrow_links.rs`. No client takes part,
 |---|---|---|
 | Chunks: 2 Mbit/s, no limit to the queue; 250 ms; 100 ms | 28; 35; 46 | 25; 25; 25 |
 | Chunks: 500 kbit/s, 100 ms | 298 | 102 |
-| Ranges: 2 Mbit/s, the same three queues | 44; 43; 76 | **48; 45;** 51 |
-| 75 MB at 80 ms, with 2% loss | 87 | 18 |
-| The same with 10% | 405 | **497** |
+| Ranges: 2 Mbit/s, the same three queues | 44; 43; 76 | **49; 49;** 49 |
+| 75 MB at 80 ms, with 2% loss | 87 | 16 |
+| The same with 10% | 405 | **449** |
 
 On real processes behind 1 Mbit/s and 100 ms, an empty node took 115 s where it had taken 183. Over a wide link the same copy is 14.9 MB, or 119 s of that link. Behind 50 ms it took 102 s. Each is one run.
 
@@ -57,6 +57,8 @@ These ran alternately on one 32-core machine, with streams and window together. 
 | `flood` | 11 / 22; 12 / 29 | 12 / 30; (15 / 37) |
 
 The largest node's memory differed by 2.3 MiB at most, outside the starved run of Peak.
+
+The final window has not been timed on an idle machine. Nor has twice the best rate: on a shared one, builds with and without it kept anything from 45 to 108%.
 
 ## What stays
 

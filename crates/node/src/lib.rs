@@ -27,6 +27,7 @@ mod holdings;
 mod holes;
 mod inboxes;
 mod inspection;
+mod marks;
 mod node;
 mod outbox;
 mod pacer;

@@ -10,6 +10,7 @@ use thistle_membership::Membership;
 use thistle_money::{Address, Deposit};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
 use thistle_protocol::replication::Word;
+use thistle_protocol::replication::{self, Query};
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Sender, Time, position_of};
 
 use crate::escrows::Escrows;
@@ -50,6 +51,17 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    /// Puts a question about records to a member.
+    pub fn query(&mut self, to: &PublicKey, id: u64, query: Query) {
+        if let Some(peer) = self.roster().get(to).map(|seat| seat.peer()) {
+            self.pipelines.asked(self.now, *to, id);
+            self.outbox.send(
+                peer,
+                thistle_protocol::Message::Replication(replication::Message::Query(id, query)),
+            );
+        }
+    }
+
     pub fn roster(&self) -> &Roster {
         self.membership.roster()
     }

@@ -11,9 +11,9 @@ use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
 use thistle_rules::backs;
 
 use super::costs::{ITEM_COST, SMALL_QUERY};
-use super::doubts::{self, Testimony};
-use super::{Common, adopt, send};
+use super::{Common, adopt};
 use crate::Result;
+use crate::marks::doubts::{self, Testimony};
 use crate::shared::Shared;
 
 /// The most items in one errand. Verifying and storing them takes a few milliseconds.
@@ -104,12 +104,12 @@ impl Errand {
     /// Asks whoever has not answered.
     pub fn ask(&self, shared: &mut Shared) {
         if self.items.is_none() {
-            send(shared, &self.source, self.id, Query::Fetch(self.to_fetch.clone()));
+            shared.query(&self.source, self.id, Query::Fetch(self.to_fetch.clone()));
         }
         let name = |(key, _, claim): &(Key, _, SpendVersion)| (key.address, ShortId::of(claim.tx));
         let spends: Vec<_> = self.spends.iter().map(name).collect();
         for (witness, _) in self.witnesses.iter().filter(|(_, versions)| versions.is_none()) {
-            send(shared, witness, self.id, Query::Describe(spends.clone()));
+            shared.query(witness, self.id, Query::Describe(spends.clone()));
         }
     }
 

@@ -13,7 +13,7 @@ use thistle_protocol::replication::{Chunk, Entry, Item, Key, Query, SpendVersion
 use thistle_protocol::{Time, position_of};
 use thistle_rules::Grant;
 
-use super::{adopt, send};
+use super::adopt;
 use crate::Result;
 use crate::records::row;
 use crate::shared::Shared;
@@ -93,7 +93,7 @@ impl Haul {
             // A repeat costs the link nothing, but has the source read the chunk again.
             let is_repeat = wants_items && self.tries > 0;
             if !(is_repeat && shared.pipelines.is_still_at(shared.now, &member, self.asked_at)) {
-                send(shared, &member, self.id, query);
+                shared.query(&member, self.id, query);
             }
         }
         self.due = shared.now + shared.pipelines.resend_after(shared.now, &self.source, self.tries);

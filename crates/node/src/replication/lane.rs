@@ -10,7 +10,7 @@ use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, Sp
 use super::errand::Errand;
 use super::page::Page;
 use super::scan::{Extent, Scan};
-use super::{Common, feeds, send};
+use super::{Common, feeds};
 use crate::Result;
 use crate::shared::Shared;
 
@@ -373,7 +373,7 @@ impl Lane {
             (Step::Asking { .. }, _) => {}
         }
         if let Step::Asking { id, query } = &self.step {
-            send(shared, &peer, *id, query.clone());
+            shared.query(&peer, *id, query.clone());
         }
         let is_quiet = shared.now >= self.busy_until
             && matches!(

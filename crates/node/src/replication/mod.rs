@@ -7,23 +7,17 @@
 mod adopt;
 mod arrears;
 mod costs;
-mod doubts;
 mod errand;
 mod feeds;
 mod haul;
 mod hauls;
-mod inquest;
 mod lane;
 mod link;
 mod page;
-mod partings;
-mod recollection;
 mod retries;
-mod rulings;
 mod scan;
 mod schedule;
 mod serve;
-mod shortlists;
 mod strays;
 mod sweep;
 
@@ -38,18 +32,18 @@ use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query};
 use thistle_store::decode;
 
 use self::arrears::{Arrears, Rounds};
-use self::doubts::Doubts;
 use self::hauls::Hauls;
 pub use self::hauls::NEXT_IN_LINE_HASTE;
 use self::link::Link;
 use self::retries::Retries;
-use self::rulings::Rulings;
 pub use self::schedule::planned_copy_time;
 use self::serve::Server;
 pub(crate) use self::strays::Strays;
 pub(crate) use self::sweep::Sweeper;
 use crate::Result;
 use crate::holdings::Holdings;
+use crate::marks::doubts::Doubts;
+use crate::marks::rulings::Rulings;
 use crate::pacer::Pacer;
 use crate::records::{LINKS, Records};
 use crate::shared::Shared;
@@ -67,13 +61,6 @@ const IDLE_ENTRIES_PER_S: u32 = 8000;
 /// The pace of a round's fetching, which is about an eighth of a core.
 const ROUND_ITEMS_PER_S: u32 = 4000;
 const MAX_LINKS: usize = 512;
-
-fn send(shared: &mut Shared, to: &PublicKey, id: u64, query: Query) {
-    if let Some(peer) = shared.roster().get(to).map(|seat| seat.peer()) {
-        shared.pipelines.asked(shared.now, *to, id);
-        shared.outbox.send(peer, thistle_protocol::Message::Replication(Message::Query(id, query)));
-    }
-}
 
 /// What the links of one node have in common.
 struct Common {

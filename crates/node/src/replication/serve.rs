@@ -11,8 +11,9 @@ use thistle_protocol::{Held, Message, Time};
 use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY};
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
-use super::{recollection, strays};
+use super::strays;
 use crate::Result;
+use crate::marks::recollection;
 use crate::shared::Shared;
 
 /// A node may list a zone if it lies within this many bits of it. Farther ones have no use for

@@ -16,8 +16,8 @@ use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion,
 use thistle_protocol::{Mark, Record, ShortId, position_of};
 use thistle_store::{StoreExt, decode};
 
+use super::adopt;
 use super::costs::{ANSWER_BYTES, ITEM_COST};
-use super::{adopt, send};
 use crate::Result;
 use crate::records::{Records, STRAYS};
 use crate::shared::Shared;
@@ -123,7 +123,7 @@ impl Strays {
             self.id = shared.request_id();
         }
         for (member, records) in parcels {
-            send(shared, &member, self.id, Query::Keep(records));
+            shared.query(&member, self.id, Query::Keep(records));
         }
         Ok(())
     }

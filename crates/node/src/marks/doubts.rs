@@ -33,7 +33,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const MAX_TRIES: u8 = 12;
 /// Tries are slow while doubts are many. So it also stops once all of its speaker's have had their
 /// first try for this long.
-pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(130);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(130);
 /// Beyond this many, a doubt holds up a release although it is known to be lone.
 const MAX_LONE: usize = 16 * 1024;
 
@@ -74,7 +74,7 @@ fn scan(records: &Records, from: &[u8], mut visit: impl FnMut(Name, Doubt) -> bo
 }
 
 /// The nodes that could second an earlier word. There are none if it was never given.
-pub(super) fn seconders(records: &Records, name: Name) -> Result<Vec<PublicKey>> {
+pub(crate) fn seconders(records: &Records, name: Name) -> Result<Vec<PublicKey>> {
     let doubt: Option<Doubt> = records.store().load(DOUBTS, &encode(&name))?;
     Ok(doubt.map(|doubt| doubt.groups.concat()).unwrap_or_default())
 }
@@ -87,7 +87,7 @@ fn has_mark(records: &Records, address: &Address, word: &SpendVersion) -> Result
 
 /// What the nodes that were asked about one spend have said.
 #[derive(Default)]
-pub(super) struct Testimony {
+pub(crate) struct Testimony {
     /// Those that have marked it, and in which version.
     pub words: Vec<(PublicKey, SpendVersion)>,
     /// Those that answered, and do not.
@@ -95,7 +95,7 @@ pub(super) struct Testimony {
 }
 
 #[derive(Default)]
-pub(super) struct Doubts {
+pub(crate) struct Doubts {
     /// Where the next retry starts in the table.
     resume_at: Vec<u8>,
     /// The last closed doubt to have had its turn, and how many have had one in this pass.

@@ -15,7 +15,6 @@ use thistle_protocol::{ShortId, Time, position_of};
 use super::inquest::Inquest;
 use super::partings::Partings;
 use super::recollection::{COST, MAX_ASKED, recall};
-use super::send;
 use crate::Result;
 use crate::past_views::Past;
 use crate::records::{Case, Records, SpendName};
@@ -47,7 +46,7 @@ struct Round {
 }
 
 #[derive(Default)]
-pub(super) struct Rulings {
+pub(crate) struct Rulings {
     rounds: VecDeque<Round>,
     partings: Partings,
     /// The seal that the passes last began anew for.
@@ -272,7 +271,7 @@ impl Round {
                 && self.asked.insert(witness)
                 && !shared.has_exited(&witness)
             {
-                send(shared, &witness, self.id, Query::Recall(self.questions.clone()));
+                shared.query(&witness, self.id, Query::Recall(self.questions.clone()));
             }
         }
     }

@@ -11,16 +11,16 @@ use crate::records::MAX_QUESTIONED;
 use crate::shared::Shared;
 
 /// The most spends in one question.
-pub(super) const MAX_ASKED: usize = MAX_QUESTIONED;
+pub(crate) const MAX_ASKED: usize = MAX_QUESTIONED;
 /// What answering for one spend costs, in listed entries.
-pub(super) const COST: usize = 16;
+pub(crate) const COST: usize = 16;
 /// Words prove nothing, so a liar can name any number of speakers. Only the nearest can have been members.
 const MAX_SPEAKERS: usize = 48;
 /// The groups that one answer may name, at 88 bytes each. Later spends wait for another question.
 const MAX_GROUPS: usize = 1024;
 
 /// The first incarnation of this disk, and what it knows of each spend for which it has the asker's view.
-pub(super) fn recall(
+pub(crate) fn recall(
     shared: &Shared,
     asked: &[Question],
 ) -> Result<(Option<Stage>, Vec<Option<Recollection>>)> {
