@@ -7,7 +7,7 @@ use thistle_protocol::Time;
 use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, SpendVersion};
 
-use super::errand::Errand;
+use super::fetch::Fetch;
 use super::page::Page;
 use super::scan::{Extent, Scan};
 use super::{Common, feeds};
@@ -51,7 +51,7 @@ pub(super) enum Progress {
     Followed(Cursor, Vec<Chunk>),
     /// The lane is done, and so is its scan if it had one.
     Finished,
-    /// The lane is done, but this is still to be compared: in parts, and after any haul there.
+    /// The lane is done, but this is still to be compared: in parts, and after any copy of chunks there.
     Deferred(Scan),
 }
 
@@ -94,7 +94,7 @@ fn is_calm(shared: &Shared) -> bool {
     shared.writes_in_flight <= CALM_WRITES && !shared.strain.is_strained(shared.now)
 }
 
-/// An errand asks a whole group, and a poll draws a whole page from each neighbour. On a full link
+/// A fetch asks a whole group, and a poll draws a whole page from each neighbour. On a full link
 /// their repeats would be what keeps the link full.
 fn least_wait(shared: &Shared, is_awaited: bool) -> Duration {
     let is_patient = !is_awaited && shared.strain.is_strained(shared.now);
@@ -173,7 +173,7 @@ impl Lane {
     fn awaited_id(&self) -> Option<u64> {
         match &self.step {
             Step::Asking { id, .. } => Some(*id),
-            Step::Copying(page, _) => page.errand.as_ref().map(|errand| errand.id),
+            Step::Copying(page, _) => page.fetch.as_ref().map(|fetch| fetch.id),
             Step::Resting => self.fed_id,
         }
     }
@@ -210,16 +210,16 @@ impl Lane {
     }
 
     pub fn wake_page(&mut self, now: Time) {
-        if matches!(&self.step, Step::Copying(page, _) if page.errand.is_none()) {
+        if matches!(&self.step, Step::Copying(page, _) if page.fetch.is_none()) {
             self.due = now;
         }
     }
 
     pub fn abandon(self, common: &mut Common) {
         if let Step::Copying(page, _) = self.step
-            && let Some(errand) = page.errand
+            && let Some(fetch) = page.fetch
         {
-            errand.release(common);
+            fetch.release(common);
         }
     }
 
@@ -264,9 +264,9 @@ impl Lane {
                 self.begin_page(now, entries, Goal::Scan { through });
             }
             (Step::Copying(page, _), Answer::Items(items)) => {
-                let errand = page.errand.as_mut()?;
-                errand.hear_items(now, items);
-                self.due = errand.ready_at(shared).unwrap_or(self.due);
+                let fetch = page.fetch.as_mut()?;
+                fetch.hear_items(now, items);
+                self.due = fetch.ready_at(shared).unwrap_or(self.due);
             }
             _ => {}
         }
@@ -301,10 +301,10 @@ impl Lane {
         versions: &[Option<SpendVersion>],
     ) {
         if let Step::Copying(page, _) = &mut self.step
-            && let Some(errand) = &mut page.errand
+            && let Some(fetch) = &mut page.fetch
         {
-            errand.hear_versions(from, versions);
-            self.due = errand.ready_at(shared).unwrap_or(self.due);
+            fetch.hear_versions(from, versions);
+            self.due = fetch.ready_at(shared).unwrap_or(self.due);
         }
     }
 
@@ -332,10 +332,10 @@ impl Lane {
         match (&self.step, self.task) {
             (Step::Copying(..), _) => return self.copy(shared, common, peer, is_hurried),
             (Step::Resting, Task::Scan(scan)) => {
-                if common.hauls.is_running_in(scan.cell) {
+                if common.chunk_copies.is_running_in(scan.cell) {
                     return Ok(Some(Progress::Deferred(scan)));
                 }
-                let rest = match common.hauls.skip(&peer, scan.cell, scan.after) {
+                let rest = match common.chunk_copies.skip(&peer, scan.cell, scan.after) {
                     Some(after) if after == scan.after => Some(scan),
                     skipped => scan.beyond(skipped.flatten()),
                 };
@@ -403,19 +403,17 @@ impl Lane {
     ) -> Result<Option<Progress>> {
         let now = shared.now;
         let Step::Copying(page, goal) = &mut self.step else { return Ok(None) };
-        if let Some(errand) =
-            page.errand.as_ref().filter(|errand| errand.ready_at(shared).is_none())
-        {
+        if let Some(fetch) = page.fetch.as_ref().filter(|fetch| fetch.ready_at(shared).is_none()) {
             if matches!(self.task, Task::Reconsider) && self.tries >= RECONSIDER_TRIES {
                 return Ok(Some(Progress::Finished));
             }
-            errand.ask(shared);
+            fetch.ask(shared);
             self.await_answer(shared, &peer);
             return Ok(None);
         }
         let is_urgent = matches!(goal, Goal::Tail { is_urgent: true, .. });
         if !is_urgent
-            && page.errand.as_ref().is_some_and(Errand::is_bulk)
+            && page.fetch.as_ref().is_some_and(Fetch::is_bulk)
             && !shared.pacer.is_free(now)
         {
             self.due = shared.pacer.free_at();
@@ -437,18 +435,18 @@ impl Lane {
         self.has_news = true;
         if let (Task::Scan(scan), Goal::Scan { through: Some(_) }) = (self.task, goal)
             && lacking >= LEAST_HAULED
-            && scan.haul(&mut common.hauls)
+            && scan.copy_in_chunks(&mut common.chunk_copies)
         {
             return Ok(Some(Progress::Deferred(scan)));
         }
         page.fetch(shared, common, peer, is_urgent)?;
-        let Some(errand) = &page.errand else {
+        let Some(fetch) = &page.fetch else {
             self.due = page.patient_until(shared, &peer);
             return Ok(None);
         };
         let wait =
             shared.pipelines.resend_after(now, &peer, 0).max(least_wait(shared, self.is_awaited));
-        self.due = errand.ready_at(shared).unwrap_or(now + wait);
+        self.due = fetch.ready_at(shared).unwrap_or(now + wait);
         self.tries = 1;
         Ok(None)
     }

@@ -35,7 +35,7 @@ pub(super) struct Link {
     saved: Coverage,
     /// The first follows the log. The rest compare cells, or fetch arrears.
     lanes: Vec<Lane>,
-    /// Parts of long cells and logged chunks, which wait for a lane or for a haul to end.
+    /// Parts of long cells and logged chunks, which wait for a lane or for a copy of chunks to end.
     waiting: Vec<Scan>,
     /// The cursor when no logged chunk was still to be compared. A restart goes on from there.
     settled: Option<Cursor>,
@@ -201,7 +201,7 @@ impl Link {
             let scans = self.lanes.iter().filter_map(Lane::scan).filter(is_alike);
             let running = scans.filter(|scan| scan.extent != Extent::Whole).count();
             let is_free =
-                |scan: &mut Scan| is_alike(scan) && !common.hauls.is_running_in(scan.cell);
+                |scan: &mut Scan| is_alike(scan) && !common.chunk_copies.is_running_in(scan.cell);
             let next = self.waiting.extract_if(.., is_free).take(most.saturating_sub(running));
             self.lanes.extend(next.map(|scan| Lane::new(Task::Scan(scan))));
         }
@@ -214,7 +214,7 @@ impl Link {
         self.lanes.drain(1..).for_each(|lane| lane.abandon(common));
         self.waiting.clear();
         common.arrears.forget(&self.peer);
-        common.hauls.forget(&self.peer);
+        common.chunk_copies.forget(&self.peer);
         self.plan_scans(common);
     }
 

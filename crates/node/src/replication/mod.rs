@@ -6,11 +6,11 @@
 
 mod adopt;
 mod arrears;
+mod chunk_copies;
+mod chunk_copy;
 mod costs;
-mod errand;
 mod feeds;
-mod haul;
-mod hauls;
+mod fetch;
 mod lane;
 mod link;
 mod page;
@@ -32,8 +32,8 @@ use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query};
 use thistle_store::decode;
 
 use self::arrears::{Arrears, Rounds};
-use self::hauls::Hauls;
-pub use self::hauls::NEXT_IN_LINE_HASTE;
+use self::chunk_copies::ChunkCopies;
+pub use self::chunk_copies::NEXT_IN_LINE_HASTE;
 use self::link::Link;
 use self::retries::Retries;
 pub use self::schedule::planned_copy_time;
@@ -82,12 +82,12 @@ struct Common {
     doubts: Doubts,
     /// A link has got further since this was last taken.
     has_grown: bool,
-    /// An errand has ended, which others may have waited for.
+    /// A fetch has ended, which others may have waited for.
     has_fetched: bool,
     last_copied: Time,
     /// Until then this node expects to enter a group at any moment.
     hearing_by: Time,
-    hauls: Hauls,
+    chunk_copies: ChunkCopies,
 }
 
 impl Default for Common {
@@ -106,7 +106,7 @@ impl Default for Common {
             has_fetched: false,
             last_copied: Time(0),
             hearing_by: Time(0),
-            hauls: Hauls::default(),
+            chunk_copies: ChunkCopies::default(),
         }
     }
 }
@@ -170,7 +170,7 @@ impl Replicator {
         let Holdings { close, neighbours, acquaintances, .. } = holdings;
         let (common, held) = (&mut self.common, Vec::from_iter(holdings.cells()));
         let is_changed = held != common.held || *close != common.close;
-        common.hauls.keep_to(shared.now, holdings);
+        common.chunk_copies.keep_to(shared.now, holdings);
         common.awaited.retain(|_, until| *until > shared.now);
         if is_changed {
             common.arrears.keep_to(&held, close);
@@ -267,7 +267,7 @@ impl Replicator {
             Message::Answer { id, log, drops, body: Answer::Chunk { chunk, items } } => {
                 // A chunk that a peer names is left out of the comparison with it.
                 if !self.links.get(&from.key).is_some_and(|link| link.follows_another_log(log))
-                    && self.common.hauls.hear(shared, from.key, id, chunk, items)
+                    && self.common.chunk_copies.hear(shared, from.key, id, chunk, items)
                     && let Some(link) = self.links.get_mut(&from.key)
                 {
                     link.hear_drops(drops);
@@ -321,14 +321,16 @@ impl Replicator {
             self.has_served = !self.has_served;
             let has_worked = match self.has_served {
                 true => self.server.answer_next(shared)?,
-                false => self.common.hauls.store_next(shared, &mut self.common.last_copied)?,
+                false => {
+                    self.common.chunk_copies.store_next(shared, &mut self.common.last_copied)?
+                }
             };
             idle_turns = if has_worked { 0 } else { idle_turns + 1 };
         }
-        self.common.hauls.advance(shared);
+        self.common.chunk_copies.advance(shared);
         shared.hauled_cells.clear();
-        shared.hauled_cells.extend(self.common.hauls.cells());
-        if std::mem::take(&mut self.common.hauls.has_ended) {
+        shared.hauled_cells.extend(self.common.chunk_copies.cells());
+        if std::mem::take(&mut self.common.chunk_copies.has_ended) {
             self.links.values_mut().for_each(|link| link.start_waiting(&self.common));
             self.due = Some(shared.now);
         }
@@ -384,7 +386,8 @@ impl Replicator {
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        let bulk = [self.server.next_deadline(shared), self.common.hauls.next_deadline(shared)];
+        let bulk =
+            [self.server.next_deadline(shared), self.common.chunk_copies.next_deadline(shared)];
         bulk.into_iter().flatten().chain(self.due).chain(self.rulings.next_deadline()).min()
     }
 

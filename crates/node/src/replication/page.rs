@@ -1,4 +1,4 @@
-//! Entries that a neighbour listed, and the errands that fetch those which are lacking.
+//! Entries that a neighbour listed, and the fetches that fetch those which are lacking.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use thistle_protocol::replication::{Cursor, Entry, Kind, Version};
 use super::Common;
 use super::arrears::is_in;
 use super::costs::ANSWER_BYTES;
-use super::errand::{self, Errand};
+use super::fetch::{self, Fetch};
 use crate::Result;
 use crate::shared::Shared;
 
@@ -21,7 +21,7 @@ const LOOKUPS_PER_ITEM: usize = 16;
 
 pub(super) struct Page {
     entries: Vec<Entry>,
-    pub errand: Option<Errand>,
+    pub fetch: Option<Fetch>,
     patient_since: Time,
     /// It holds arrears that nobody waits for.
     pub is_idle: bool,
@@ -31,7 +31,7 @@ pub(super) struct Page {
 
 impl Page {
     pub fn new(now: Time, entries: Vec<Entry>) -> Self {
-        Self { entries, errand: None, patient_since: now, is_idle: false, is_awaited: false }
+        Self { entries, fetch: None, patient_since: now, is_idle: false, is_awaited: false }
     }
 
     /// Leaves to the next round what this page of `peer`'s log lists in a standby's cells.
@@ -52,13 +52,13 @@ impl Page {
 
     /// What [`Self::sift`] is about to cost, in items stored.
     pub fn work(&self) -> usize {
-        self.errand.as_ref().map_or(0, Errand::size) + self.entries.len() / LOOKUPS_PER_ITEM
+        self.fetch.as_ref().map_or(0, Fetch::size) + self.entries.len() / LOOKUPS_PER_ITEM
     }
 
-    /// Stores what the errand brought, and returns how many entries are still lacking.
+    /// Stores what the fetch brought, and returns how many entries are still lacking.
     pub fn sift(&mut self, shared: &mut Shared, common: &mut Common) -> Result<usize> {
-        if let Some(errand) = self.errand.take() {
-            self.entries.extend(errand.finish(shared, common)?);
+        if let Some(fetch) = self.fetch.take() {
+            self.entries.extend(fetch.finish(shared, common)?);
             self.patient_since = shared.now;
         }
         shared.records.remove_held(&mut self.entries);
@@ -74,7 +74,7 @@ impl Page {
         Ok(self.entries.len())
     }
 
-    /// Starts the next errand, unless other lanes are fetching all that is lacking.
+    /// Starts the next fetch, unless other lanes are fetching all that is lacking.
     pub fn fetch(
         &mut self,
         shared: &mut Shared,
@@ -95,7 +95,7 @@ impl Page {
         };
         let batch: Vec<Entry> = self.entries.extract_if(.., is_taken).collect();
         if !batch.is_empty() {
-            self.errand = Some(Errand::start(shared, common, peer, batch, is_urgent)?);
+            self.fetch = Some(Fetch::start(shared, common, peer, batch, is_urgent)?);
         }
         Ok(())
     }
@@ -104,6 +104,6 @@ impl Page {
 fn likely_bytes(entry: &Entry) -> usize {
     match entry.key.kind {
         Kind::Note(_) => NOTE_BYTES,
-        _ => ANSWER_BYTES / errand::MAX_ENTRIES,
+        _ => ANSWER_BYTES / fetch::MAX_ENTRIES,
     }
 }

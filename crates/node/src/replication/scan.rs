@@ -5,8 +5,8 @@ use thistle_overlay::Cell;
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
 use thistle_protocol::replication::{Chunk, Entry, Key, Query};
 
+use super::chunk_copies::ChunkCopies;
 use super::costs::LISTING_COST;
-use super::hauls::Hauls;
 use crate::Result;
 use crate::shared::Shared;
 
@@ -89,9 +89,9 @@ impl Scan {
 
     /// Has the rest copied in chunks, and returns whether that is under way. The cell of a logged
     /// chunk is the neighbour's choice, so it starts nothing.
-    pub fn haul(self, hauls: &mut Hauls) -> bool {
+    pub fn copy_in_chunks(self, chunk_copies: &mut ChunkCopies) -> bool {
         let parts = self.parts().into_iter().filter(|part| !part.is_of_chunk());
-        parts.filter(|part| hauls.start(part.cell, part.after)).count() > 0
+        parts.filter(|part| chunk_copies.start(part.cell, part.after)).count() > 0
     }
 
     /// The question about its next range, and how many entries this node has there.

@@ -16,13 +16,13 @@ use crate::Result;
 use crate::marks::doubts::{self, Testimony};
 use crate::shared::Shared;
 
-/// The most items in one errand. Verifying and storing them takes a few milliseconds.
+/// The most items in one fetch. Verifying and storing them takes a few milliseconds.
 pub(super) const MAX_ENTRIES: usize = 128;
 /// How long witnesses are waited for once the items are here. A mark that is still short of
 /// words by then becomes a doubt.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(300);
 
-pub(super) struct Errand {
+pub(super) struct Fetch {
     pub id: u64,
     source: PublicKey,
     entries: Vec<Entry>,
@@ -39,7 +39,7 @@ pub(super) struct Errand {
     logged: Vec<Vec<(PublicKey, SpendVersion)>>,
 }
 
-impl Errand {
+impl Fetch {
     pub fn start(
         shared: &mut Shared,
         common: &mut Common,
@@ -74,7 +74,7 @@ impl Errand {
         let logged = |(key, ..): &(Key, _, _)| {
             Vec::from_iter(common.arrears.words(*key).filter(|(peer, _)| *peer != source))
         };
-        let mut errand = Self {
+        let mut fetch = Self {
             logged: spends.iter().map(logged).collect(),
             id: shared.request_id(),
             source,
@@ -86,11 +86,11 @@ impl Errand {
             spends,
             witnesses: keys.into_iter().map(|key| (key, None)).collect(),
         };
-        if errand.logged.iter().any(|words| !words.is_empty()) && errand.is_settled(shared) {
-            errand.witnesses.clear();
+        if fetch.logged.iter().any(|words| !words.is_empty()) && fetch.is_settled(shared) {
+            fetch.witnesses.clear();
         }
-        errand.ask(shared);
-        Ok(errand)
+        fetch.ask(shared);
+        Ok(fetch)
     }
 
     pub fn size(&self) -> usize {
@@ -161,7 +161,7 @@ impl Errand {
         self.spends.iter().enumerate().all(is_settled)
     }
 
-    /// When the errand may be finished, unless its items have yet to come.
+    /// When the fetch may be finished, unless its items have yet to come.
     pub fn ready_at(&self, shared: &Shared) -> Option<Time> {
         self.items.as_ref()?;
         let is_ready = self.witnesses.iter().all(|(_, versions)| versions.is_some())
@@ -226,7 +226,7 @@ impl Errand {
             if let Some(record) = record.filter(|record| record.tx == claim.tx) {
                 common.doubts.weigh(shared, address, group, record, &testimony)?;
             } else if claim.is_marked() && !self.to_fetch.contains(key) {
-                // It was held, unmarked, when the errand began. A marked rival has displaced it.
+                // It was held, unmarked, when the fetch began. A marked rival has displaced it.
                 unsent.push(*key);
             }
         }

@@ -12,7 +12,7 @@ use thistle_overlay::Cell;
 use thistle_protocol::replication::{Chunk, Key};
 use thistle_protocol::{Time, position_of};
 
-use super::haul::{Haul, Outcome};
+use super::chunk_copy::{ChunkCopy, Outcome};
 use super::schedule::Schedule;
 use super::touches;
 use crate::Result;
@@ -20,7 +20,7 @@ use crate::holdings::Holdings;
 use crate::records::CHUNK_BYTES;
 use crate::shared::Shared;
 
-/// Hauling stops at a chunk of which less than one item in this many was new.
+/// Copying in chunks stops at a chunk of which less than one item in this many was new.
 const LEAST_NEW_SHARE: usize = 8;
 /// It also stops at a range that has failed this often. The scans then copy that item by item.
 const MAX_FAILURES: u32 = 4;
@@ -31,7 +31,7 @@ const MAX_FROM_ONE: usize = 28;
 const LATE_CHUNKS: usize = 256;
 /// The most separate ranges that one neighbour's scan of one part may skip.
 const MAX_SKIPS: usize = 256;
-/// How long the scans have to use what the hauls found out.
+/// How long the scans have to use what the copies of chunks found out.
 const MEMORY: Duration = Duration::from_secs(120);
 
 /// A standby that is next in line is all that its cell has in reserve, so it refills this much faster.
@@ -90,12 +90,12 @@ impl Part {
 }
 
 #[derive(Default)]
-pub(super) struct Hauls {
+pub(super) struct ChunkCopies {
     parts: BTreeMap<Cell, Part>,
     /// Running parts that wait for a source, in order of need.
     queue: VecDeque<Cell>,
     /// Oldest first.
-    under_way: Vec<(Cell, Haul)>,
+    under_way: Vec<(Cell, ChunkCopy)>,
     /// The last stored chunks, each with its question's id and the members that have yet to answer.
     stored: VecDeque<(u64, Chunk, Vec<PublicKey>)>,
     /// The sources of the first in the queue have all that they can be asked for.
@@ -111,7 +111,7 @@ pub(super) struct Hauls {
     pub has_ended: bool,
 }
 
-impl Hauls {
+impl ChunkCopies {
     /// Starts on `cell` above `after`, unless that has been tried. Returns whether it is running.
     pub fn start(&mut self, cell: Cell, after: Option<Key>) -> bool {
         let is_new = !self.parts.contains_key(&cell);
@@ -170,9 +170,9 @@ impl Hauls {
     /// What `peer` has said is no use to scans that start from a later place in its log.
     pub fn forget(&mut self, peer: &PublicKey) {
         self.parts.values_mut().for_each(|part| drop(part.skips.remove(peer)));
-        for (_, haul) in self.under_way.iter_mut().filter(|(_, haul)| !haul.outdated.contains(peer))
+        for (_, copy) in self.under_way.iter_mut().filter(|(_, copy)| !copy.outdated.contains(peer))
         {
-            haul.outdated.push(*peer);
+            copy.outdated.push(*peer);
         }
         self.stored.iter_mut().for_each(|(.., unheard)| unheard.retain(|member| member != peer));
     }
@@ -214,9 +214,9 @@ impl Hauls {
         chunk: Chunk,
         items: Option<Vec<u8>>,
     ) -> bool {
-        if let Some((_, haul)) = self.under_way.iter_mut().find(|(_, haul)| haul.id == id) {
-            haul.hear(shared.now, from, chunk, items);
-            self.are_sources_full &= from != haul.source;
+        if let Some((_, copy)) = self.under_way.iter_mut().find(|(_, copy)| copy.id == id) {
+            copy.hear(shared.now, from, chunk, items);
+            self.are_sources_full &= from != copy.source;
             return true;
         }
         let is_late = self.stored.iter().rev().any(|(asked, stored, unheard)| {
@@ -230,17 +230,17 @@ impl Hauls {
 
     /// Stores the oldest agreed chunk, and returns whether there was one.
     pub fn store_next(&mut self, shared: &mut Shared, last_copied: &mut Time) -> Result<bool> {
-        let agreed = |(index, (_, haul)): (usize, &(Cell, Haul))| match haul.outcome(shared) {
+        let agreed = |(index, (_, copy)): (usize, &(Cell, ChunkCopy))| match copy.outcome(shared) {
             Outcome::Agreed(chunk) => Some((index, chunk)),
             _ => None,
         };
         let Some((index, chunk)) = self.under_way.iter().enumerate().find_map(agreed) else {
             return Ok(false);
         };
-        let (cell, mut haul) = self.under_way.remove(index);
-        let bytes = haul.bytes();
-        let Some((new, total)) = haul.store(shared)? else {
-            self.fail(shared, cell, &haul);
+        let (cell, mut copy) = self.under_way.remove(index);
+        let bytes = copy.bytes();
+        let Some((new, total)) = copy.store(shared)? else {
+            self.fail(shared, cell, &copy);
             return Ok(true);
         };
         if self.need(&cell) == Need::Pressing {
@@ -249,26 +249,26 @@ impl Hauls {
                 *last_copied = shared.now;
             }
         }
-        let is_current = |member: &PublicKey| !haul.outdated.contains(member);
-        self.stored.push_back((haul.id, chunk, haul.unheard().filter(is_current).collect()));
+        let is_current = |member: &PublicKey| !copy.outdated.contains(member);
+        self.stored.push_back((copy.id, chunk, copy.unheard().filter(is_current).collect()));
         self.stored.drain(..self.stored.len().saturating_sub(LATE_CHUNKS));
         let part = self.parts.entry(cell).or_default();
-        for holder in haul.holders(chunk).filter(is_current) {
+        for holder in copy.holders(chunk).filter(is_current) {
             part.allow_skip(holder, &chunk);
         }
         (part.after, part.is_exhausted) = (chunk.through, chunk.through.is_none());
-        (part.agreeing, part.failures) = (haul.holders(chunk).collect(), 0);
+        (part.agreeing, part.failures) = (copy.holders(chunk).collect(), 0);
         self.go_on(cell, chunk.through.is_some() && new * LEAST_NEW_SHARE >= total);
         Ok(true)
     }
 
-    fn fail(&mut self, shared: &Shared, cell: Cell, haul: &Haul) {
+    fn fail(&mut self, shared: &Shared, cell: Cell, copy: &ChunkCopy) {
         self.are_sources_full = false;
-        self.passed.retain(|source| *source != haul.source);
-        self.passed.insert(0, haul.source);
+        self.passed.retain(|source| *source != copy.source);
+        self.passed.insert(0, copy.source);
         self.passed.truncate(shared.network.quorum().faults());
         let part = self.parts.entry(cell).or_default();
-        (part.agreeing, part.failures) = (haul.most_alike(), part.failures + 1);
+        (part.agreeing, part.failures) = (copy.most_alike(), part.failures + 1);
         let is_hopeful = part.failures < MAX_FAILURES;
         self.go_on(cell, is_hopeful);
     }
@@ -285,20 +285,20 @@ impl Hauls {
 
     /// Asks again where answers are missing, and starts on more chunks.
     pub fn advance(&mut self, shared: &mut Shared) {
-        let has_failed = |(_, haul): &mut (Cell, Haul)| match haul.outcome(shared) {
+        let has_failed = |(_, copy): &mut (Cell, ChunkCopy)| match copy.outcome(shared) {
             Outcome::Waiting(_) | Outcome::Agreed(_) => false,
-            Outcome::Late => !haul.ask(shared),
+            Outcome::Late => !copy.ask(shared),
             Outcome::Disputed => true,
         };
-        for (cell, haul) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
-            self.fail(shared, cell, &haul);
+        for (cell, copy) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
+            self.fail(shared, cell, &copy);
         }
         self.schedule.pacer.begin_turn(shared.now);
         while self.next_start().is_some_and(|at| at <= shared.now)
             && let Some(cell) = self.queue.pop_front()
         {
-            match self.next_haul(shared, cell) {
-                Some(haul) => self.under_way.push((cell, haul)),
+            match self.next_copy(shared, cell) {
+                Some(copy) => self.under_way.push((cell, copy)),
                 None => self.go_on(cell, self.are_sources_full),
             }
         }
@@ -316,7 +316,7 @@ impl Hauls {
         Some(if is_pressing { self.schedule.pacer.free_at() } else { self.refill_at })
     }
 
-    fn next_haul(&mut self, shared: &mut Shared, cell: Cell) -> Option<Haul> {
+    fn next_copy(&mut self, shared: &mut Shared, cell: Cell) -> Option<ChunkCopy> {
         let part = self.parts.get(&cell)?;
         let position = part.after.and_then(|key| cell.next_from(position_of(&key.address)));
         let size = shared.network.quorum().size();
@@ -330,7 +330,7 @@ impl Hauls {
         members.shuffle(&mut shared.rng);
         // A slow source has more chunks under way and less room, and so is given fewer.
         let rank = |member: &PublicKey| {
-            let load = self.under_way.iter().filter(|(_, haul)| haul.awaits_items(member)).count();
+            let load = self.under_way.iter().filter(|(_, copy)| copy.awaits_items(member)).count();
             let is_full = load >= shared.pipelines.pages(member).min(MAX_FROM_ONE);
             let doubts =
                 (is_silent(member), self.passed.contains(member), !part.agreeing.contains(member));
@@ -352,11 +352,11 @@ impl Hauls {
             self.schedule
                 .note_asked(shared.now, self.holdings.close.iter().map(|cell| cell.share()).sum());
         }
-        Some(Haul::start(shared, (cell, part.after), &members, source, part.failures))
+        Some(ChunkCopy::start(shared, (cell, part.after), &members, source, part.failures))
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        let due = |(_, haul): &(Cell, Haul)| match haul.outcome(shared) {
+        let due = |(_, copy): &(Cell, ChunkCopy)| match copy.outcome(shared) {
             Outcome::Waiting(due) => due,
             Outcome::Agreed(_) => shared.pacer.free_at(),
             Outcome::Late | Outcome::Disputed => shared.now,
@@ -389,12 +389,12 @@ mod tests {
     #[test]
     fn a_waiting_scan_finds_its_running_part_without_a_search_of_all_parts() {
         let cells = Vec::from_iter(Prefix::ROOT.parts(15).into_iter().map(Prefix::cell));
-        let mut hauls = Hauls::default();
-        cells.iter().for_each(|cell| assert!(hauls.start(*cell, None)));
+        let mut chunk_copies = ChunkCopies::default();
+        cells.iter().for_each(|cell| assert!(chunk_copies.start(*cell, None)));
         let last = *cells.iter().max().unwrap();
         let search =
             quickest(|| cells.iter().any(|own| black_box(own).intersection(last).is_some()));
-        let lookup = quickest(|| black_box(&hauls).is_running_in(last));
+        let lookup = quickest(|| black_box(&chunk_copies).is_running_in(last));
         assert!(lookup * 10 < search, "{lookup:?}, and {search:?} for a search");
     }
 }

@@ -39,7 +39,7 @@ pub(super) enum Outcome {
     Disputed,
 }
 
-pub(super) struct Haul {
+pub(super) struct ChunkCopy {
     pub id: u64,
     pub source: PublicKey,
     asked_at: Time,
@@ -55,7 +55,7 @@ pub(super) struct Haul {
     patience: Duration,
 }
 
-impl Haul {
+impl ChunkCopy {
     pub fn start(
         shared: &mut Shared,
         (cell, after): (Cell, Option<Key>),
@@ -63,7 +63,7 @@ impl Haul {
         source: PublicKey,
         failures: u32,
     ) -> Self {
-        let mut haul = Self {
+        let mut copy = Self {
             id: shared.request_id(),
             source,
             asked_at: shared.now,
@@ -76,8 +76,8 @@ impl Haul {
             tries: 0,
             patience: PATIENCE * (1 << failures),
         };
-        haul.ask(shared);
-        haul
+        copy.ask(shared);
+        copy
     }
 
     /// Asks whoever has not answered, and returns whether the source had time left.
