@@ -27,7 +27,7 @@ Simulated seconds, from one run each of `narrow_links.rs`. No client takes part,
 | 75 MB at 80 ms, with 2% loss | 87 | 16 |
 | The same with 10% | 405 | **449** |
 
-On real processes behind 1 Mbit/s and 100 ms, an empty node took 115 s where it had taken 183. Over a wide link the same copy is 14.9 MB, or 119 s of that link. Behind 50 ms it took 102 s. Each is one run.
+On real processes behind 1 Mbit/s and 100 ms, an empty node took 115 and 113 s where it had taken 183. Over a wide link those two copies were 14.9 and 11.3 MB, so that is 1.0 and 1.26 times what the link needs.
 
 Wrong guesses:
 

@@ -24,7 +24,7 @@ Wallets stay clogged in those last two runs. Why was not traced. Without ids, a 
 
 **Tried too.** A least window of 1, 2 or 8, places that last 11 s, and a window that doubles in 16 s. None cleared the orders without ids in 7 minutes, and with 8 that backlog grew again.
 
-**Fix.** [One window](../streams-and-one-window.md) now bounds all of a client's requests. In one run of the same shape on real processes, the 1,500 payments had cleared 64 s after the nodes' return, and the balances added up.
+**Fix.** [One window](../streams-and-one-window.md) now bounds all of a client's requests. In two runs of the same shape on real processes, the 1,500 payments had cleared 61 and 64 s after the nodes' return, and the balances added up.
 How much of that is owed to the payer's settle was not measured.
 
 **Tests.** `a_fleet_on_narrow_links_recovers_from_a_long_outage` and `so_does_one_whose_orders_have_no_ids` both pass, unchanged, since the payer settles and nodes no longer ask each other about parents. They are in `lab/sim/tests/narrow.rs`.
