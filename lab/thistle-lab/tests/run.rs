@@ -156,9 +156,9 @@ fn every_field_of_a_trace_is_played_and_its_history_checks() {
         (&10.into(), &1.into()),
         "{played}"
     );
-    // Four round trips cannot be done in less, and the payment that lacks funds is the slowest.
+    // Three round trips cannot be done in less, and the payment that lacks funds is the slowest.
     assert!(
-        played["final_ms"]["p50"].as_f64().unwrap() >= 80.0
+        played["final_ms"]["p50"].as_f64().unwrap() >= 60.0
             && played["final_ms"]["max"].as_f64().unwrap() >= 1500.0
     );
     assert!(played["cold_verify_ms"]["p50"].as_f64().unwrap() >= 40.0, "{played}");

@@ -103,9 +103,13 @@ fn a_payment_is_made_once_wherever_its_gateway_is_killed_or_hangs() {
     block_udp("input", "drop");
     let send = format!("wallet --dir {TREASURY} send {} 1", folder.create_wallet("alice", NETWORK));
     folder.run(&send);
-    let before = forwarded(&folder);
-    folder.run(&send);
-    let whole = forwarded(&folder) - before;
+    let bytes_of_a_send = |_| {
+        let before = forwarded(&folder);
+        folder.run(&send);
+        forwarded(&folder) - before
+    };
+    // Some also store a page of the log.
+    let whole = (0..3).map(bytes_of_a_send).min().unwrap();
     for (fifths, signal) in
         [(1, Signal::KILL), (2, Signal::KILL), (3, Signal::KILL), (2, Signal::STOP)]
     {
@@ -123,8 +127,8 @@ fn a_payment_is_made_once_wherever_its_gateway_is_killed_or_hangs() {
         nodes[used] = start(&folder, &format!("n{used}"));
         folder.wait_until_sealed(&format!("n{used}"));
     }
-    assert_eq!(folder.synced_balance("alice"), 6 * TOKEN);
-    assert_eq!(folder.synced_balance(TREASURY), 4994 * TOKEN);
+    assert_eq!(folder.synced_balance("alice"), 8 * TOKEN);
+    assert_eq!(folder.synced_balance(TREASURY), 4992 * TOKEN);
 }
 
 #[test]
