@@ -110,3 +110,46 @@ After the first two changes all 6,206 payments became final, every balance was e
 
 **The question.** At the full size's density, 500 nodes on 8 cores and 0.15 payments a second for each node, do the settle, the log and the paced evictions stay within a machine's processors and its link, calm and through a lost machine?
 One machine cannot say: it has no link that fills, and holds an eighth of the nodes that a lost machine needs. Eight are the fewest that keep a machine to 2 members of a group, with one to lose.
+
+One run, of `6d3ce312` with [the streams](streams-and-one-window.md) as they were just before `6b096b06`. It had 4,000 nodes on 8 VMs of 8 cores, wallets on 8 of 3, an MTU of 1,500, and took 43 core-hours.
+Tunnels and the VMs' supervisor used about 1.5 cores of each, and the VMs' speeds vary.
+
+    trace target --seed 8 --rate 600 --wallets 300000 | run - --nodes 4000 --threads 2 --rtt-ms 80 --real-wallets --audit --check-s 90
+
+**Calm, they do. Through a lost machine, they do not.**
+
+| Stage | Final a second | p50, ms | p99 | p99.9 | Messages a payment | Node CPU, ms |
+|---|---|---|---|---|---|---|
+| 600 a second for 5 minutes, with churn, 40 liars and a payout | 598 | 264 | 371 | **3,777** | 313 | 46.5 |
+| 501 nodes are destroyed: 5 minutes more | 572 | 2,906 | **230,000** | 422,000 | 1,947 | 61.2 |
+| Then 1,200 a second for a minute | 513 | 32,370 | 171,000 | 178,000 | 2,663 | 70.7 |
+
+Calm, the machines were 71 to 86% busy. A node used 0.7% of a core and 10 fsyncs a second, and nodes and wallets together sent 30 KB a second for each node. The largest node took 110 MiB and 37 MiB of disk.
+So the burst had no room even without the loss. Calm's p99.9 was not traced.
+
+### Why the loss overloaded it
+
+The loss took an eighth of the processors, and put 77 groups beyond the premise, since the lab places liars in pairs. In that stage 43,165 payments waited over 5 s that the lab does not ascribe to those groups.
+
+| Cause | Messages a payment: calm | After the loss | State |
+|---|---|---|---|
+| Each eviction reshapes the list of stalled cells. Every online wallet took that for a reopening, and searched anew | 27 | 468 | Fixed: only a wallet that a listed cell concerns searches. Not run again |
+| A request that shows another list draws two copies of the node's, and lists differ for as long as evictions go on | 0 | 651 | Open. It should fall by about half with the first |
+| Jurors, rosters and handover, for 924 departures. On 7 machines another 140 nodes stood aside, and 38 went out and in three times or more | 3 | 330 | Open |
+| Copying | 65 | 147 | |
+
+On one machine, 400 nodes of which 17% were killed used 40 to 75% more CPU for a payment before any cell was listed, mostly in asking after the dead.
+
+### What the checks found
+
+The run exited 1. No key had two saved spends, and the audit found no fault, but was incomplete.
+
+| Violations | Cause |
+|---|---|
+| 255 spends could not be read, the audit missed 3,860, and a repair did not end. 213 payments never became final | Cells in two places stayed stalled. The history shows that in each, a node left the roster and let a third member of the destroyed machine into a group. Why they did not reopen once those were evicted was not traced |
+| 1,973 of 256,138 balances were wrong, and each of the ten that the report shows was short | That is about the share of wallets with a coin in those cells. It was not checked wallet by wallet |
+| A seat with no ticket | Evictions drew three liars into one group, and 3 s later a key that bought no ticket had a seat there, placed as their puppet is. That is beyond the premise, which the lab does not notice |
+| A burn was not shown by every member within 60 s | It fell in the overload. A quorum read the key as burnt |
+
+**Before the full size:** place liars at random, as the target does, and not in pairs. Find out why nodes go aside and return so often. Give 500 nodes more than 8 cores' worth of room, or cut a node's cost by half.
+Among 80 machines a loss is a tenth of this share, and leaves one dead member in a group.

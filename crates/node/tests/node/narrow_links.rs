@@ -67,9 +67,10 @@ fn restart(world: &mut World, node: Id, addresses: &[Address], limit: Duration) 
     world.now() - start
 }
 
-/// It may take twice as long as the link needs for the bytes that a wide one carries.
-fn keeps_pace(lacks: fn(usize) -> bool) {
-    let (bytes, _) = repair(lacks, 1_000_000, Duration::from_secs(60));
+/// It may take twice as long as the link needs for the bytes that a wide one carries. Those beyond
+/// `most_bytes` earn no time.
+fn keeps_pace(lacks: fn(usize) -> bool, most_bytes: u32) {
+    let bytes = repair(lacks, 1_000_000, Duration::from_secs(60)).0.min(most_bytes);
     for kbit_per_s in [2000, 500] {
         let needed = Duration::from_millis(8) * bytes / kbit_per_s;
         let (offered, took) = repair(lacks, kbit_per_s, needed * 2);
@@ -79,12 +80,12 @@ fn keeps_pace(lacks: fn(usize) -> bool) {
 
 #[test]
 fn a_copy_in_chunks_does_not_flood_its_own_link() {
-    keeps_pace(|_| true);
+    keeps_pace(|_| true, 2_500_000);
 }
 
 #[test]
 fn nor_does_a_comparison_of_ranges() {
-    keeps_pace(|number| number % 10 == 0);
+    keeps_pace(|number| number % 10 == 0, 5_500_000);
 }
 
 /// Has the running nodes fill a slot as large as a page of a payout, which is two chunks' worth.

@@ -1,0 +1,10 @@
+# A large sync on a lossy path is slow, and may exit 1 (open)
+
+**Found by** an independent tester (a model), on real processes at 80 ms with 3% loss.
+
+**How it shows.** A sync of 3,000 payments takes 36 s, or 58 to 63 s if the path also reorders. Before [streams](../streams-and-one-window.md) it took 18 to 22 s. In 2 runs of 5 it exited 1, with a complete balance and about 50 transactions unfinished.
+That also happened in 1 run of 3 before streams. Nothing is lost.
+
+**Cause.** Not traced. The unfinished ones are probably the sync's own merges of small coins. A stream takes loss for congestion, which would explain the time.
+
+**Test.** None shows it yet.
