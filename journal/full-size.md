@@ -146,9 +146,10 @@ The run exited 1. No key had two saved spends, and the audit found no fault, but
 
 | Violations | Cause |
 |---|---|
-| 255 spends could not be read, the audit missed 3,860, and a repair did not end. 213 payments never became final | Cells in two places stayed stalled. The history shows that in each, a node left the roster and let a third member of the destroyed machine into a group. Why they did not reopen once those were evicted was not traced |
+| 255 spends could not be read, and the audit missed 3,860. 213 payments never became final | Cells in two places stayed stalled. The history shows that in each, a node left the roster and let a third member of the destroyed machine into a group. Why they did not reopen once those were evicted was not traced |
 | 1,973 of 256,138 balances were wrong, and each of the ten that the report shows was short | That is about the share of wallets with a coin in those cells. It was not checked wallet by wallet |
 | A seat with no ticket | Evictions drew three liars into one group, and 3 s later a key that bought no ticket had a seat there, placed as their puppet is. That is beyond the premise, which the lab does not notice |
+| Copies were missing 10 minutes after one retirement | Not traced. It fell in the overload |
 | A burn was not shown by every member within 60 s | It fell in the overload. A quorum read the key as burnt |
 
 **Before the full size:** place liars at random, as the target does, and not in pairs. Find out why nodes go aside and return so often. Give 500 nodes more than 8 cores' worth of room, or cut a node's cost by half.
