@@ -34,6 +34,31 @@ That is about 215 µs. The shop takes three times as much in all, and about 280 
 | An async lock around a set of invoices | It was handed on through the wallet's queue of tasks | A plain lock: from 1,650 to 2,120 a second, on 7 busy cores |
 | The inbox's members merged every note into their trees | Five minutes ended 15 s behind, at 2,856 a second, and node CPU had doubled | A journal with many deletions grows to 16 MB, so most notes die there. On a busy machine that about halved what they wrote for a payment |
 
+## The result
+
+`shop --rate 3000 --seconds 300 --nodes 40 --rtt-ms 80`, once, on 32 idle cores at `6b8165b3`. All 900,000 payments were right, and all 600 balances `complete`. The last was answered 3.6 s after the load's end, which makes 2,965 a second.
+
+| From the order until the shop's event, ms | First tenth | Fourth | Seventh | Ninth | Last |
+|---|---|---|---|---|---|
+| Median | 900 | 1,000 | 961 | 1,403 | 2,416 |
+| p99 | 1,247 | 1,439 | 1,519 | 1,904 | 3,488 |
+
+**So the goal of no decay is missed.** No invoice took over 1.3 s, so the wait is on the payer's side. Node CPU for a payment was 1,574 µs, against 770 in a short run, which points to the nodes' stores again. That is not traced.
+
+### Each change alone
+
+`experiments/busy-wallet/switches.patch` takes one out. These are single runs of 8 s, three at once, so differences under 300 ms are noise.
+
+| Without | Billed: median, ms | Paid too | Verdict |
+|---|---|---|---|
+| Nothing | 379 | 1,126 | |
+| The window of 512 | 306 | 6,479 | Needed: 1,220 a second without it |
+| Helper threads | 708 | 1,570 | A gain, for 9% more of the shop's CPU |
+| Listing in parts | 814 | 1,403 | A gain |
+| Syncs beside the wallet | 363 | 937 | None shown on this quick disk |
+| Pages beside one that waits for its links | 342 | 824 | None shown |
+| The look's list of memos; 40 ms between clearances; coins ranked in memory | 349; 349; 368 | 878; 938; 1,052 | None shown in so short a run |
+
 ## Wrong guesses
 
 - **That one thread was the limit.** The 1,090 matches the window of 128 requests. With the disk and the curve arithmetic on other threads, the rate was still 1,010.
