@@ -135,7 +135,7 @@ The loss took an eighth of the processors, and put 77 groups beyond the premise,
 |---|---|---|---|
 | Each eviction reshapes the list of stalled cells. Every online wallet took that for a reopening, and searched anew | 27 | 468 | Fixed: only a wallet that a listed cell concerns searches. Not run again |
 | A request that shows another list draws two copies of the node's, and lists differ for as long as evictions go on | 0 | 651 | Open. It should fall by about half with the first |
-| Jurors, rosters and handover, for 924 departures. On 7 machines another 140 nodes stood aside, and 38 went out and in three times or more | 3 | 330 | Open |
+| Jurors, rosters and handover, for 924 departures. Another 140 nodes ended outside, presumably aside for their machines, and 38 of the liars were evicted and came back three times or more | 3 | 330 | Open |
 | Copying | 65 | 147 | |
 
 On one machine, 400 nodes of which 17% were killed used 40 to 75% more CPU for a payment before any cell was listed, mostly in asking after the dead.
@@ -146,11 +146,12 @@ The run exited 1. No key had two saved spends, and the audit found no fault, but
 
 | Violations | Cause |
 |---|---|
-| 255 spends could not be read, and the audit missed 3,860. 213 payments never became final | Cells in two places stayed stalled. The history shows that in each, a node left the roster and let a third member of the destroyed machine into a group. Why they did not reopen once those were evicted was not traced |
+| 255 spends could not be read, and the audit missed 3,860. 213 payments never became final | Cells in two places stayed stalled. The history shows that in each, a liar's eviction let a third member of the destroyed machine into a group. Why they did not reopen once those were evicted was not traced |
 | 1,973 of 256,138 balances were wrong, and each of the ten that the report shows was short | That is about the share of wallets with a coin in those cells. It was not checked wallet by wallet |
 | A seat with no ticket | Evictions drew three liars into one group, and 3 s later a key that bought no ticket had a seat there, placed as their puppet is. That is beyond the premise, which the lab does not notice |
 | Copies were missing 10 minutes after one retirement | Not traced. It fell in the overload |
+| The real wallets ended at a balance that was not `complete` for 2 minutes | Not traced. That build's lab excused it, since groups were stalled. It now counts |
 | A burn was not shown by every member within 60 s | It fell in the overload. A quorum read the key as burnt |
 
-**Before the full size:** place liars at random, as the target does, and not in pairs. Find out why nodes go aside and return so often. Give 500 nodes more than 8 cores' worth of room, or cut a node's cost by half.
+**Before the full size:** place liars at random, as the target does, and not in pairs. Let no eviction bring a third dead member into a group. Give 500 nodes more than 8 cores' worth of room, or cut a node's cost by half.
 Among 80 machines a loss is a tenth of this share, and leaves one dead member in a group.

@@ -13,7 +13,7 @@ use thistle_protocol::{
     replication::{self, Answer, Entry, Item, Key, Kind, Query, SpendVersion, Version},
 };
 use thistle_store::MemoryStore;
-use thistle_world::{Id, Links, PATIENCE, Plan, Purse, Verdict, World};
+use thistle_world::{Id, Links, PATIENCE, Plan, Purse, Verdict, Width, World};
 
 fn walk<T: 'static>(world: &mut World, work: impl AsyncFnOnce(Walker) -> T + 'static) -> T {
     let id = world.add_client();
@@ -244,4 +244,25 @@ fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
     world.crash(nodes[6]);
     let found = audit(&mut world);
     assert!(found.is_sound() && found.disputed == [key], "{found}");
+}
+
+#[test]
+#[should_panic(expected = "the audit gave up")] // Known bug: audit-gives-up-on-a-narrow-link
+fn an_audit_behind_four_megabits_with_a_short_queue_is_sound() {
+    const COINS: u32 = 1350;
+    let world =
+        &mut World::found(Plan { nodes: 13, outputs: Purse::outputs(COINS), ..Plan::default() });
+    world.settle();
+    let (id, spends) =
+        (world.add_client(), Vec::from_iter((0..COINS).map(|it| world.purse(it).pay(100).0)));
+    for spend in spends {
+        let client = world.client(id);
+        world.block_on(id, async move { client.write_and_settle(&spend).await }).unwrap();
+    }
+    let id = world.add_client();
+    world.narrow(&[id], Width { kbit_per_s: 4000, queue: Duration::from_millis(128) });
+    let walker =
+        Walker::new(world.client(id), Box::new(MemoryStore::new()), world.genesis().clone());
+    let audit = world.block_on(id, async move { walker.unwrap().audit().await }).unwrap();
+    assert_eq!(audit.verdict, AuditVerdict::Sound, "the audit gave up");
 }

@@ -63,3 +63,16 @@ fn one_sync_at_a_gateways_rate_finishes_the_merges_of_a_thousand_payments() {
     assert_eq!(town.try_sync(&shop).unwrap().unfinished, 0, "the sync left merges behind");
     assert_eq!(shop.wallet.balance(), settled(1000));
 }
+
+#[test]
+#[should_panic(expected = "the sync left work")] // Known bug: lossy-sync-leaves-merges
+fn a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished() {
+    for (loss, complaint) in [(0.0, "the control failed"), (0.03, "the sync left work")] {
+        let (mut town, shop) = paid_shop(1, 1000);
+        let wide = Width { kbit_per_s: 1_000_000, queue: Duration::from_secs(1) };
+        town.world.narrow(&[shop.id], wide).lose(loss);
+        let report = town.try_sync(&shop).unwrap();
+        assert_eq!(report.received, 1000);
+        assert_eq!(report.unfinished, 0, "{complaint}");
+    }
+}

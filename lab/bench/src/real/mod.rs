@@ -127,9 +127,9 @@ pub fn run(stage: &Stage, goes_on: impl Fn() -> bool) -> Result<Report> {
         }
         expect_balance(FUNDS.0 - people.paid, || people.payer.run(&["sync"]))
     };
-    let mut error = play().err();
+    let error = play().err();
     let is_stalled =
-        error.take_if(|it| it.is::<GaveUp>() && stage.fleet.has_stalled_groups()).is_some();
+        error.as_ref().is_some_and(|it| it.is::<GaveUp>()) && stage.fleet.has_stalled_groups();
     let violation = error.map(|error| format!("{error:#}"));
     Ok(Report { is_stalled, ..rounds.report(count, violation, &people.requests) })
 }

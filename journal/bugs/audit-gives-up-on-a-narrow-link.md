@@ -1,0 +1,9 @@
+# An audit gives up behind a narrow link (open)
+
+**Found by** an independent tester (a model), on real processes. Release 0.4.0 has it too.
+
+**How it shows.** A first audit of 13 healthy nodes with 1,350 spends, 60 ms away, ends `incomplete` after 35 s if what reaches the auditor is policed at 4 Mbit/s with bursts of 64 KB. Without the limit it is sound in 1 s. No verdict is wrong.
+
+**Cause.** By reading, the sweep lists 16 slices at once, and gives a zone up after 10 steps of 3 s that each start afresh.
+
+**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` is expected to fail.
