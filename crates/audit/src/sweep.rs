@@ -136,8 +136,8 @@ impl Walker {
     async fn until_listed(&self, prefix: Prefix) {
         self.client.sleep(LISTED_PATIENCE).await;
         let listed = async {
-            while !self.client.holes().touches(prefix.cell()) {
-                self.client.holes_changed().await;
+            while !self.client.stalls().touches(prefix.cell()) {
+                self.client.stalls_changed().await;
             }
         };
         let ask = async {

@@ -17,11 +17,11 @@ use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off, straggler_due};
 use thistle_protocol::{Level, Levels, Peer, Refusal, Reply, Request, Time, position_of};
 
 use crate::client::{BUSY_MEMORY, OpenCall};
-use crate::holes::PROBE;
 use crate::lane::Lane;
 use crate::lookup::is_plausible;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::queues::Queue;
+use crate::stalls::PROBE;
 use crate::{Client, Error, Place, Sleep};
 
 /// The longest that an exchange without its quorum goes without counting its answers again.
@@ -322,7 +322,7 @@ impl Exchange {
 
     fn wake(&mut self) -> Result<(), Error> {
         let now = self.client.now();
-        self.weigh_holes();
+        self.weigh_stalls();
         self.alarm = self.alarm.filter(|alarm| *alarm > now);
         if self.doubts_at.take_if(|due| *due <= now).is_some() {
             let answered = self.members.iter().filter(|member| member.named == self.group.id());
@@ -336,7 +336,7 @@ impl Exchange {
         }
         let is_in_vain = self.is_short()
             && now - self.started >= PROBE
-            && self.client.holes().contains(&self.address);
+            && self.client.stalls().contains(&self.address);
         // Its patience begins when its request has got through. Liars alone cannot put that off.
         let witnesses = self.client.quorum().witnesses();
         let held = |it: &Member| self.client.links().held_until(it.call.id, witnesses);
@@ -367,7 +367,7 @@ impl Exchange {
         Ok(())
     }
 
-    fn weigh_holes(&self) {
+    fn weigh_stalls(&self) {
         let (now, quorum) = (self.client.now(), self.client.quorum());
         let is_in_doubt = self.client.links().belief.weigh(now, quorum, &self.group);
         // Liars can answer and withhold their lists. Nothing else would then seek members that have moved.
@@ -423,7 +423,7 @@ impl Exchange {
         if matches!(reply, Reply::Hint(_)) {
             return Some(Answer { from: self.members[index].peer, group, reply });
         }
-        self.weigh_holes();
+        self.weigh_stalls();
         let is_busy = reply == Reply::Refused(Refusal::Busy);
         self.members[index].is_busy = Some(is_busy);
         self.weigh_load();

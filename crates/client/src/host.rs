@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rand::SeedableRng;
 use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use thistle_crypto::PublicKey;
-use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Time, holes};
+use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Time, stalls};
 
 use crate::accuse::Evidence;
 use crate::executor::Executor;
@@ -138,8 +138,8 @@ impl Machine for Host {
             }
             let delivery = Delivery { call: id, group, reply: body };
             self.client.links().receive(self.client.now(), &from.key, delivery);
-        } else if let Message::Holes(holes::Message::Hint { id, holes }) = message {
-            self.client.hear_holes(from.key, id, holes);
+        } else if let Message::Stalls(stalls::Message::Hint { id, stalls }) = message {
+            self.client.hear_stalls(from.key, id, stalls);
         } else if let Message::Stream(packet) = message {
             // Its driver has no streams.
             self.client

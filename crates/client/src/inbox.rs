@@ -17,7 +17,7 @@ use crate::toll::{Tolled, solve};
 use crate::{Client, Error, listing};
 
 /// The inbox that stands in for `inbox` while that is in a stalled cell, and the tweak that leads to it. It
-/// is in the other half of the address space, so that no one hole takes both.
+/// is in the other half of the address space, so that no one stall takes both.
 pub fn spare_inbox(inbox: &PublicKey) -> (Hash, PublicKey) {
     let half = |key: &PublicKey| Address::of(key).0.0[0] >> 7;
     let tweaks = (0..=u8::MAX).map(|counter| hash("thistle/spare-inbox", &(inbox, counter)));
@@ -47,7 +47,7 @@ impl Client {
     /// in a stalled cell, the note goes to its [spare](spare_inbox).
     pub async fn post(&self, inbox: impl Into<Inbox>, note: &Note) -> Result<(), Error> {
         let mut inbox = inbox.into();
-        if self.holes().contains(&inbox.address()) {
+        if self.stalls().contains(&inbox.address()) {
             inbox.key = spare_inbox(&inbox.key).1;
         }
         let inbox = inbox.address();

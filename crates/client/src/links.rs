@@ -16,10 +16,10 @@ use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, RoundTrip, SLOW};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
 use crate::Stats;
-use crate::holes::Belief;
 use crate::lane::Lane;
 use crate::latest::Latest;
 use crate::mailbox::{Delivery, Mailbox};
+use crate::stalls::Belief;
 use crate::window::{Class, Flight, Load, Window};
 
 /// Nodes' round trips are forgotten when there are this many.
@@ -540,8 +540,8 @@ impl Links {
         let (group, body) = (call.group, Request::clone(&call.request));
         let waited_ms = call.flight.map_or(0, |(_, waited_ms)| waited_ms);
         // Only a member of a known group is worth hearing on this.
-        let holes = (group != GroupId::NONE).then_some(self.belief.digest());
-        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, holes, body }));
+        let stalls = (group != GroupId::NONE).then_some(self.belief.digest());
+        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, stalls, body }));
         self.stats.requests += 1;
         self.call(id).counted = Some(self.window.send(now, class, self.load(call), call.counted));
     }

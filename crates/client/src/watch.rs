@@ -204,7 +204,7 @@ impl Feed {
             {
                 let Err(_) = self.listen(exchange).await;
             }
-            if !self.client.holes().contains(&Address::of(&pass.inbox)) {
+            if !self.client.stalls().contains(&Address::of(&pass.inbox)) {
                 backoff = self.client.backoff();
             }
             backoff.wait().await;

@@ -378,7 +378,7 @@ impl<'a> Journey<'a> {
     /// Whether others may hold a signature of the first draw key, which shows `standing`. While the second
     /// key's cell is stalled, one that only liars may hold is the smaller risk.
     fn is_exposed(&self, standing: &Standing, second: &SecretKey) -> bool {
-        let is_stalled = self.client.holes().contains(&Address::of(&second.public()));
+        let is_stalled = self.client.stalls().contains(&Address::of(&second.public()));
         !matches!(standing, Standing::Unsigned)
             || self.latest_form() == Some(Form::Apart) && !is_stalled
     }

@@ -28,7 +28,7 @@ pub(crate) fn can_draw(client: &Client, secret: &SecretKey) -> bool {
 }
 
 fn are_clear(client: &Client, keys: &[SecretKey]) -> bool {
-    keys.iter().all(|key| !client.holes().contains(&Address::of(&key.public())))
+    keys.iter().all(|key| !client.stalls().contains(&Address::of(&key.public())))
 }
 
 /// The result of `work`, which takes no further step once the client's list fails `is_clear`.
@@ -39,7 +39,7 @@ pub(crate) async fn while_clear<T>(
 ) -> Result<T, JoinError> {
     let stalled = async {
         while is_clear() {
-            client.holes_changed().await;
+            client.stalls_changed().await;
         }
     };
     match select(pin!(stalled), pin!(work)).await {

@@ -65,7 +65,7 @@ pub(crate) fn owner(client: &Client, secret: &SecretKey) -> SecretKey {
 }
 
 pub(crate) fn is_clear(client: &Client, secret: &SecretKey) -> bool {
-    !client.holes().contains(&Address::of(&owner(client, secret).public()))
+    !client.stalls().contains(&Address::of(&owner(client, secret).public()))
 }
 
 /// The salt also tells two runs' equal tenancies apart.

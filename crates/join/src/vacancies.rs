@@ -113,7 +113,7 @@ impl Owned<'_> {
 
     fn is_clear(&self, client: &Client) -> bool {
         tenancy::is_clear(client, &self.secret)
-            && !client.holes().contains(&Request::SeatAt(self.position).address())
+            && !client.stalls().contains(&Request::SeatAt(self.position).address())
     }
 
     /// The tenancy is read first. One that begins later then spoils [`Self::take`].

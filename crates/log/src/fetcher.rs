@@ -72,7 +72,7 @@ impl Fetcher {
             asked.map(Result::ok)
         };
         let mut places = keys.page_places(&name);
-        places.sort_by_key(|place| client.holes().contains(&place.address()));
+        places.sort_by_key(|place| client.stalls().contains(&place.address()));
         let singly = places.into_iter().map(|place| ask_one(place).boxed_local());
         let attempts = singly.chain(places.into_iter().map(|place| ask_all(place).boxed_local()));
         let (mut asked, mut timeouts) = (FuturesUnordered::new(), 0);

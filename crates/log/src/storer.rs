@@ -60,12 +60,12 @@ fn draw(
     keys: &Keys,
     value: impl BorshSerialize,
 ) -> (Name, [Place; PLACES], Vec<u8>) {
-    let (holes, mut draws) = (client.holes(), 1);
+    let (stalls, mut draws) = (client.stalls(), 1);
     loop {
         let plain = format::encode(&(&value, client.random_u64()));
         let name = keys.name(&plain);
         let places = keys.page_places(&name);
-        if draws == SALT_DRAWS || !places.iter().any(|place| holes.contains(&place.address())) {
+        if draws == SALT_DRAWS || !places.iter().any(|place| stalls.contains(&place.address())) {
             return (name, places, plain);
         }
         draws += 1;

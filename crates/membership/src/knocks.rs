@@ -1,7 +1,7 @@
 //! Testing another node's address, for oneself or for whoever asks.
 //!
 //! A knock leaves from a port that its recipient has never sent to. So it passes only where a
-//! wallet's request would, and not through a hole that the node's own traffic keeps open.
+//! wallet's request would, and not through a stall that the node's own traffic keeps open.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -11,15 +11,14 @@ use thistle_handover::Handover;
 use thistle_membership::{Action, Membership, Muster, Vigil, Whereabouts};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer, Position, Roster, Seat};
-use thistle_protocol::holes::Holes;
 use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
+use thistle_protocol::stalls::Stalls;
 use thistle_protocol::{Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, Time};
 use thistle_store::{Store, StoreError};
 
 use crate::dealer::Openings;
 use crate::duties::{Duties, save_handover};
 use crate::escrows::Escrows;
-use crate::holes::HoleList;
 use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
@@ -29,6 +28,7 @@ use crate::requests::Requests;
 use crate::shared::Shared;
 use crate::signatures::Signatures;
 use crate::spends::{Purpose, Spends};
+use crate::stalls::StallList;
 use crate::{Counters, Result, Setup, Status};
 
 /// How often caches are halved, so that an idle node gives back what a burst took.
@@ -63,7 +63,7 @@ pub struct Node {
     strays: Strays,
     inboxes: Inboxes,
     openings: Openings,
-    holes: HoleList,
+    stalls: StallList,
     tick_at: Time,
     aged_at: Time,
     /// Since when its records have needed it no more.
@@ -80,7 +80,7 @@ impl Node {
         let Setup { network, secret, address, admission, is_copy, payout, config, seed } = setup;
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
         claim(&mut *store, network.id(), &secret)?;
-        HoleList::prepare(&mut *store)?;
+        StallList::prepare(&mut *store)?;
         let mut records = Records::open(store, network.id())?;
         let membership = thistle_membership::Setup {
             network: network.clone(),
@@ -118,7 +118,7 @@ impl Node {
         };
         let mut node = Self {
             spends: Spends::open(&shared)?,
-            holes: HoleList::open(&shared)?,
+            stalls: StallList::open(&shared)?,
             shared,
             duties: Duties::default(),
             requests: Requests::new(),
@@ -137,9 +137,9 @@ impl Node {
 
     /// The node's state now.
     pub fn status(&self) -> Status {
-        let status = self.own_status().with_listed_stalls(self.holes.known());
+        let status = self.own_status().with_listed_stalls(self.stalls.known());
         let status = status.with_flag_day(self.muster);
-        if self.holes.is_ready() { status } else { status.with_no_cell_sealed() }
+        if self.stalls.is_ready() { status } else { status.with_no_cell_sealed() }
     }
 
     /// Only what the node sees for itself, so that no list of stalled cells feeds on itself.
@@ -179,8 +179,8 @@ impl Node {
     }
 
     /// The cells, anywhere in the network, that it tells wallets are stalled.
-    pub fn holes(&self) -> &Holes {
-        self.holes.listed()
+    pub fn stalls(&self) -> &Stalls {
+        self.stalls.listed()
     }
 
     /// The level whose rules it follows.
@@ -310,14 +310,14 @@ impl Node {
     fn route(&mut self, from: Peer, message: Message) -> Result {
         let Self { shared, duties, requests, spends, .. } = self;
         match message {
-            Message::Request { id, group, waited_ms, holes, body } => {
+            Message::Request { id, group, waited_ms, stalls, body } => {
                 let asker = Asker { peer: from, id, group };
-                if holes.is_some() && !self.holes.is_ready() {
+                if stalls.is_some() && !self.stalls.is_ready() {
                     shared.refuse(&asker, GroupId::NONE, Refusal::NotSealed);
                     return Ok(());
                 }
-                if let Some(digest) = holes {
-                    self.holes.correct(shared, from, id, digest);
+                if let Some(digest) = stalls {
+                    self.stalls.correct(shared, from, id, digest);
                 }
                 let waited = Duration::from_millis(waited_ms.into());
                 requests.take(shared, asker, waited, body);
@@ -342,7 +342,7 @@ impl Node {
                 }
             }
             Message::Stream(_) => {}
-            Message::Holes(message) => self.holes.hear(shared, from, message),
+            Message::Stalls(message) => self.stalls.hear(shared, from, message),
             Message::Replication(replication::Message::Answer {
                 id,
                 body: Answer::Kept(kept),
@@ -375,12 +375,12 @@ impl Node {
             self.tick()?;
         }
         self.duties.advance(&mut self.shared)?;
-        if self.holes.wants_a_look(&self.shared) {
+        if self.stalls.wants_a_look(&self.shared) {
             let status = self.own_status();
-            self.holes.look(&mut self.shared, &status);
+            self.stalls.look(&mut self.shared, &status);
         }
-        if self.shared.is_due(self.holes.next_deadline()) {
-            self.holes.advance(&mut self.shared);
+        if self.shared.is_due(self.stalls.next_deadline()) {
+            self.stalls.advance(&mut self.shared);
         }
         self.shared.writes_in_flight = self.spends.in_flight();
         self.requests.begin_turn(&mut self.shared, self.spends.parents.under_way());
@@ -506,7 +506,7 @@ impl Machine for Node {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
         if self.shared.roster().get_resident(&from.key).is_some() {
             self.shared.membership.heard_from(now.max(self.shared.now), &from);
-            self.holes.heard_from(self.shared.now, &from.key);
+            self.stalls.heard_from(self.shared.now, &from.key);
         }
         self.guarded(now, |node| node.route(from, message));
     }
@@ -546,7 +546,7 @@ impl Machine for Node {
             self.spends.next_deadline(),
             self.openings.next_deadline(),
             self.shared.escrows.next_deadline(),
-            self.holes.next_deadline(),
+            self.stalls.next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

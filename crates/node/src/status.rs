@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
 use thistle_membership::{LevelStatus, Muster, Provider, Room, Whereabouts};
 use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
-use thistle_protocol::holes::Holes;
+use thistle_protocol::stalls::Stalls;
 
 use crate::counters::Counters;
 use crate::duties::Duties;
@@ -200,11 +200,11 @@ impl Status {
         }
     }
 
-    /// Adds the former cells that `holes` touches. Their present members may all answer, and still wait
+    /// Adds the former cells that `stalls` touches. Their present members may all answer, and still wait
     /// for earlier ones, whom a node outside the group does not ask.
-    pub(crate) fn with_listed_stalls(mut self, holes: &Holes) -> Self {
+    pub(crate) fn with_listed_stalls(mut self, stalls: &Stalls) -> Self {
         for (cell, CellStatus { name, .. }) in former_cells(&self.cells) {
-            if holes.touches(cell) && self.stalled.iter().all(|stall| stall.cell != *name) {
+            if stalls.touches(cell) && self.stalled.iter().all(|stall| stall.cell != *name) {
                 self.stalled.push(Stall { cell: name.clone(), silent: Vec::new() });
             }
         }

@@ -25,7 +25,7 @@ pub const MAX_LONG_PAGE_ENTRIES: usize = 4 * MAX_PAGE_ENTRIES;
 /// The most cells that one request or report may name.
 pub const MAX_CELLS: usize = 256;
 /// The most stalled cells in a list. Beyond that the narrowest are left out.
-pub const MAX_HOLES: usize = 1024;
+pub const MAX_STALLS: usize = 1024;
 /// The most past views in one report.
 pub const MAX_REPORT_VIEWS: usize = 128;
 

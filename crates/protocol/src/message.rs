@@ -11,7 +11,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
     Acknowledgement, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState, Stance,
-    Unknown, handover, holes, reach, replication, stream, trimmed,
+    Unknown, handover, reach, replication, stalls, stream, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -27,9 +27,9 @@ pub enum Message {
         /// For how long the sender has wanted this. Members that cannot serve everything serve the
         /// oldest, and so they all serve the same.
         waited_ms: u32,
-        /// The [digest](holes::Holes::digest) of the stalled cells that a client believes in. A node
+        /// The [digest](stalls::Stalls::digest) of the stalled cells that a client believes in. A node
         /// that disagrees also sends its list.
-        holes: Option<u32>,
+        stalls: Option<u32>,
         /// What is asked.
         body: Request,
     },
@@ -54,7 +54,7 @@ pub enum Message {
     /// Tests of an address.
     Reach(reach::Message),
     /// Word of stalled cells.
-    Holes(holes::Message),
+    Stalls(stalls::Message),
     /// Part of a long message. Drivers deal with it themselves.
     Stream(stream::Message),
     /// What a driver could not decode. It travels as it is, with no tag, so it stays the last variant.
@@ -344,7 +344,7 @@ pub enum DecodeError {
 impl Message {
     /// A request that has not had to wait.
     pub fn request(id: u64, group: GroupId, body: Request) -> Self {
-        Self::Request { id, group, waited_ms: 0, holes: None, body }
+        Self::Request { id, group, waited_ms: 0, stalls: None, body }
     }
 
     /// Appends the message's bytes to `buffer`.

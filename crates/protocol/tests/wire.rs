@@ -7,11 +7,11 @@ use thistle_money::{
 };
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
 use thistle_protocol::handover::{self, Ask, Claim, Farewell, Report};
-use thistle_protocol::holes;
 use thistle_protocol::inbox::{Clearance, Countersignature, NoteId, Pass};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::replication::{self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query};
 use thistle_protocol::slot::{Ballot, Promise, Proposal, Slot};
+use thistle_protocol::stalls;
 use thistle_protocol::stream::Step;
 use thistle_protocol::*;
 use thistle_ticket::escrow::{Escrow, Shares, Stamp};
@@ -334,7 +334,7 @@ impl Samples {
             id: 1,
             group,
             waited_ms: 2,
-            holes: Some(3),
+            stalls: Some(3),
             body,
         }));
         messages.extend(self.replies().into_iter().map(|body| Message::Reply {
@@ -348,14 +348,14 @@ impl Samples {
         let same_machine = Notice::SameMachine { proof: Hash([7; 32]), again: true };
         let notices = [Notice::Leaving, Notice::StandingBy { is_ready: true }, same_machine];
         messages.extend(notices.map(Message::Notice));
-        let list = || holes::Holes::new([thistle_overlay::Cell::new(5 << 60, 1 << 60)]);
+        let list = || stalls::Stalls::new([thistle_overlay::Cell::new(5 << 60, 1 << 60)]);
         let words = [
-            holes::Message::Ask,
-            holes::Message::Own(holes::Report { stalled: list(), working: list() }),
-            holes::Message::Rumour(list()),
-            holes::Message::Hint { id: 1, holes: list() },
+            stalls::Message::Ask,
+            stalls::Message::Own(stalls::Report { stalled: list(), working: list() }),
+            stalls::Message::Rumour(list()),
+            stalls::Message::Hint { id: 1, stalls: list() },
         ];
-        messages.extend(words.map(Message::Holes));
+        messages.extend(words.map(Message::Stalls));
         let packet = || vec![0x40, 1, 1];
         let steps = [Step::Forth(packet()), Step::Back(packet()), Step::Gone, Step::Refused];
         messages.extend(steps.map(|step| Message::Stream(stream::Message { connection: 7, step })));

@@ -64,7 +64,7 @@ impl Wallet {
         }
         for transfer in self.0.transfers.unsaved() {
             let change = transfer.change_to_come(&books);
-            match transfer.is_stuck(&books.frost.holes) {
+            match transfer.is_stuck(&books.frost.stalls) {
                 true => shares.frozen += change,
                 false => shares.expect(&transfer.built.plan, change),
             }
@@ -74,9 +74,9 @@ impl Wallet {
 
     /// How many coins of change are on their way back, and their units.
     pub(crate) fn expected_change(&self) -> (usize, u64) {
-        let (pool, holes) = (self.0.pool.borrow(), self.client().holes());
+        let (pool, stalls) = (self.0.pool.borrow(), self.client().stalls());
         let mut unsaved = self.0.transfers.unsaved();
-        unsaved.retain(|it| !it.is_stuck(&holes) && self.since(it.opened_at) < SILENT_AFTER);
+        unsaved.retain(|it| !it.is_stuck(&stalls) && self.since(it.opened_at) < SILENT_AFTER);
         let all = pool.proposals().map(|it| &it.built).chain(unsaved.iter().map(|it| &it.built));
         all.fold((0, 0), |(coins, units), it| {
             (coins + it.change.len(), units.saturating_add(it.plan.change_units()))

@@ -178,7 +178,7 @@ impl Wallet {
     }
 
     fn dispatch(&self, place: Place) -> Result<(), WalletError> {
-        self.heed_holes()?;
+        self.heed_stalls()?;
         let mut batch = self.take_batch(self.budget()?)?;
         let waiting = std::mem::take(&mut batch.waiting);
         if !batch.requests.is_empty() {

@@ -120,8 +120,8 @@ impl Wallet {
         let client = self.client();
         match self.unless_stalled(|| place, client.list_except(inbox, is_known)).await {
             Some(listed) if !self.is_stalled(&place) => Ok(Some(listed?)),
-            // The books must know of the hole, or its end would raise no doubt.
-            _ => self.heed_holes().map(|()| None),
+            // The books must know of the stall, or its end would raise no doubt.
+            _ => self.heed_stalls().map(|()| None),
         }
     }
 

@@ -58,8 +58,8 @@ impl Wallet {
         }
         self.wake();
         self.0.online.rounds.set(Some(self.spawn(async |wallet| {
-            let (holes, notes) = (wallet.follow_holes(), wallet.keep_notes_posted());
-            try_join4(wallet.stay_up_to_date(), holes, wallet.learn_zones(), notes).await.map(drop)
+            let (stalls, notes) = (wallet.follow_stalls(), wallet.keep_notes_posted());
+            try_join4(wallet.stay_up_to_date(), stalls, wallet.learn_zones(), notes).await.map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();

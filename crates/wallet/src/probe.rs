@@ -70,7 +70,7 @@ impl Wallet {
         let own = self.unless_stalled(|| key.address(), finality(client, key));
         let parents = join_all(coin.origin.locks(self.0.keys.network).into_iter().map(settle));
         let (own, parents) = join(own, parents).await;
-        self.heed_holes()?;
+        self.heed_stalls()?;
         let is_at_hand = || self.read(|it| Ok(it.unspent(&key)?.is_some() && !it.is_frozen(&key)));
         if !is_at_hand()? {
             return Ok(false);

@@ -64,7 +64,7 @@ impl<'a> Search<'a> {
         let start = freshness.start();
         let found = self.collect().await;
         self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
-        wallet.heed_holes()?;
+        wallet.heed_stalls()?;
         found.inspect_err(|_| freshness.doubt())?;
         let check = async {
             let lost_orders = &wallet.0.online.may_have_lost_orders;
@@ -101,7 +101,7 @@ impl<'a> Search<'a> {
     pub async fn check_spending(&self) -> Result<(), WalletError> {
         let wallet = self.wallet;
         let (coins, transfers) = join(wallet.check_old_coins(), wallet.check_transfers()).await;
-        coins.and(transfers).and(wallet.heed_holes())
+        coins.and(transfers).and(wallet.heed_stalls())
     }
 
     /// Credits every payment that was final when this began, for a wallet that watches its inboxes. Returns

@@ -25,7 +25,7 @@ impl Wallet {
         if !self.is_online() || self.is_watch_only() {
             return Ok(());
         }
-        self.heed_holes()?;
+        self.heed_stalls()?;
         self.check_old_coins_soon()?;
         let coins = self.read(|books| Ok(books.usable_coins()))?;
         if coins > 0 {
@@ -112,7 +112,7 @@ impl Wallet {
             self.until(|| Ok(!keys.iter().any(|key| self.0.pool.borrow().is_asked(key))));
         client.timeout_when_still(MERGE_PATIENCE, answered).await.transpose()?;
         self.lead().await?;
-        self.heed_holes()?;
+        self.heed_stalls()?;
         let mut fit = Vec::new();
         for (units, key) in coins {
             let is_at_hand =

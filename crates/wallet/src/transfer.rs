@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use thistle_client::sync::Notify;
-use thistle_client::{Error, Holes, Standing};
+use thistle_client::{Error, Stalls, Standing};
 use thistle_money::{Address, Coin, Lock, OneTimeKey, TxId};
 use thistle_protocol::{Refusal, ShortCertificate, Time};
 use thistle_store::{StoreExt, Table};
@@ -80,8 +80,8 @@ impl Transfer {
     }
 
     /// Whether a stalled cell keeps it from being final.
-    pub fn is_stuck(&self, holes: &Holes) -> bool {
-        !holes.is_empty() && !self.is_saved() && self.places.iter().any(|it| holes.contains(it))
+    pub fn is_stuck(&self, stalls: &Stalls) -> bool {
+        !stalls.is_empty() && !self.is_saved() && self.places.iter().any(|it| stalls.contains(it))
     }
 }
 
@@ -149,7 +149,7 @@ impl Wallet {
         let is_done = transfer.is_done.borrow();
         let mut untold = transfer.built.plan.orders.iter().zip(&*is_done).filter(|(_, it)| !**it);
         if !transfer.is_saved() {
-            let is_stuck = transfer.is_stuck(&self.client().holes());
+            let is_stuck = transfer.is_stuck(&self.client().stalls());
             if is_stuck { Waiting::Stalled } else { Waiting::Saving }
         } else if untold.any(|(order, _)| !self.can_reach_recipients(order)) {
             Waiting::Stalled

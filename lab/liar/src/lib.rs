@@ -110,7 +110,7 @@ impl Machine for Liar {
             (Message::Request { id, group, body, .. }, _) => scene.request(*id, *group, body),
             (Message::Handover(step), _) => scene.handover(step),
             (Message::Replication(step), _) => scene.replication(step),
-            (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,
+            (Message::Notice(_) | Message::Stalls(_), _) => tactic == Tactic::Silent,
             (Message::Reach(message), _) => scene.reach(message),
             (Message::Membership(bytes), _) => scene.membership(bytes),
             (Message::Stream(_) | Message::Unknown(_), _) => false,

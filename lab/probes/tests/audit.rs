@@ -7,10 +7,9 @@ use thistle_liar::{Plot, Tactic};
 use thistle_money::{Amount, Lock, Source, Spend};
 use thistle_probes::Scene;
 use thistle_protocol::{
-    Held, Message, Record, Request,
-    holes::Holes,
-    position_of,
+    Held, Message, Record, Request, position_of,
     replication::{self, Answer, Entry, Item, Key, Kind, Query, SpendVersion, Version},
+    stalls::Stalls,
 };
 use thistle_store::MemoryStore;
 use thistle_world::{Id, Links, PATIENCE, Plan, Purse, Verdict, Width, World};
@@ -171,7 +170,7 @@ fn an_audit_passes_over_a_listed_cell_at_once() {
         assert!(took < Duration::from_secs(3), "with {lost} lost it took {took:?}");
         assert_eq!(found.verdict, AuditVerdict::Incomplete);
         let cells = found.unverified.iter().map(|name| name.parse().unwrap());
-        assert!(Holes::new(cells).contains(&address), "{found}");
+        assert!(Stalls::new(cells).contains(&address), "{found}");
     }
 }
 

@@ -82,7 +82,7 @@ pub fn listed_stall(trial: &mut Trial) -> Checked {
     trial.raise_siege()?;
     trial.take_disks(&[one, other]);
     trial.wait_until("script", REPAIR_LIMIT, |trial| {
-        let unaware = trial.world.honest_nodes().find(|(_, node)| node.holes().is_empty());
+        let unaware = trial.world.honest_nodes().find(|(_, node)| node.stalls().is_empty());
         unaware.map(|(id, _)| format!("{id:?} lists no cell"))
     })?;
     trial.remount();

@@ -27,7 +27,7 @@ impl Failure {
             "slow_burn",
             "stuck",
             "unrepaired",
-            "stale_hole",
+            "stale_stall",
             "unavailable",
             "frozen",
             "unpaid",

@@ -21,14 +21,14 @@ impl Trial {
 
     /// A firewall lets in only replies. The node's neighbours get through, and wallets do not.
     pub fn wall(&mut self) -> Option<()> {
-        let (id, mut holes) = (self.running_victim()?, BTreeSet::new());
+        let (id, mut stalls) = (self.running_victim()?, BTreeSet::new());
         self.world.trace(format_args!("wall {id:?}"));
         self.add_filter(move |envelope| {
             let is_knock = matches!(envelope.message, Message::Reach(reach::Message::Knock { .. }));
             if envelope.from == id && !is_knock {
-                holes.insert(envelope.to);
+                stalls.insert(envelope.to);
             }
-            let is_stopped = envelope.to == id && (is_knock || !holes.contains(&envelope.from));
+            let is_stopped = envelope.to == id && (is_knock || !stalls.contains(&envelope.from));
             if is_stopped { Verdict::Drop } else { Verdict::Pass }
         });
         Some(())

@@ -205,9 +205,9 @@ impl Trial {
 
     /// A client that knows only the seeds gets an answer for every key. The history judges it.
     fn read_every_duel(&mut self, conflicts: &[OneTimeKey]) -> Checked {
-        self.wait_until("stale_hole", UNLISTING_LIMIT, |trial| {
-            let (id, node) = trial.world.honest_nodes().find(|(_, it)| !it.holes().is_empty())?;
-            Some(format!("{id:?} lists {:?} as stalled", node.holes()))
+        self.wait_until("stale_stall", UNLISTING_LIMIT, |trial| {
+            let (id, node) = trial.world.honest_nodes().find(|(_, it)| !it.stalls().is_empty())?;
+            Some(format!("{id:?} lists {:?} as stalled", node.stalls()))
         })?;
         let client = self.world.client(self.duels.honest_client).cold();
         let keys: Vec<OneTimeKey> = self.duels.open.iter().map(|duel| duel.key).collect();
@@ -216,7 +216,7 @@ impl Trial {
             client.clone().spawn(async move {
                 // A host that was told of a stall tries that cell once in 3 s, until it hears better.
                 loop {
-                    let was_listed = client.holes().contains(&key.address());
+                    let was_listed = client.stalls().contains(&key.address());
                     match client.read(key).await {
                         Err(_) if was_listed => client.sleep(Duration::from_secs(1)).await,
                         reading => return reading,

@@ -40,7 +40,7 @@ impl Kinds {
             Message::Handover(_) => Self::REPORTS,
             Message::Replication(_)
             | Message::Notice(_)
-            | Message::Holes(_)
+            | Message::Stalls(_)
             | Message::Stream(_)
             | Message::Unknown(_) => Self::RECORDS,
         };

@@ -241,7 +241,7 @@ fn a_read_that_needs_a_member_who_has_moved_finds_it_although_a_majority_has_ans
 
 #[test]
 fn a_member_who_has_moved_is_found_when_a_cell_cannot_be_unlisted_without_its_word() {
-    use thistle_protocol::{Machine, Message, holes};
+    use thistle_protocol::{Machine, Message, stalls};
     let (mut stage, spend, _) = warm();
     let mut seats = Vec::from_iter((0..7).map(seat));
     seats[0].address.set_port(9);
@@ -254,18 +254,18 @@ fn a_member_who_has_moved_is_found_when_a_cell_cannot_be_unlisted_without_its_wo
         let located = stage.run(async move |client| client.locate(key.address()).await);
         located.unwrap().peers.contains(&moved)
     };
-    let hint = |stage: &mut Stage, from: &[thistle_overlay::Seat], holes: holes::Holes| {
+    let hint = |stage: &mut Stage, from: &[thistle_overlay::Seat], stalls: stalls::Stalls| {
         for seat in from {
-            let hint = holes::Message::Hint { id: 0, holes: holes.clone() };
-            stage.host.handle(stage.now, seat.peer(), Message::Holes(hint));
+            let hint = stalls::Message::Hint { id: 0, stalls: stalls.clone() };
+            stage.host.handle(stage.now, seat.peer(), Message::Stalls(hint));
         }
     };
     assert!(!is_found(&mut stage));
-    hint(&mut stage, &seats[1..], holes::Holes::new(["00000000*".parse().unwrap()]));
+    hint(&mut stage, &seats[1..], stalls::Stalls::new(["00000000*".parse().unwrap()]));
     assert!(!is_found(&mut stage));
     // Two liars answer, and keep to their old lists.
-    hint(&mut stage, &seats[3..], holes::Holes::default());
-    assert_eq!(stage.client().holes().cells().len(), 1);
+    hint(&mut stage, &seats[3..], stalls::Stalls::default());
+    assert_eq!(stage.client().stalls().cells().len(), 1);
     assert!(is_found(&mut stage));
 }
 

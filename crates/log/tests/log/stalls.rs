@@ -1,6 +1,6 @@
 //! Cells that do not answer.
 
-use thistle_client::Holes;
+use thistle_client::Stalls;
 use thistle_log::{Error, Outcome, Reading};
 use thistle_world::Plan;
 
@@ -52,8 +52,8 @@ fn pages_keep_out_of_a_listed_cell_and_a_restore_works_beside_it() {
     world.run_for(millis(120_000));
     let (copy, restored) = (Copy::new(world), Copy::new(world));
     copy.confirm(world).unwrap();
-    let holes = Holes::clone(&world.client(copy.id).holes());
-    assert!(holes.contains(&home));
+    let stalls = Stalls::clone(&world.client(copy.id).stalls());
+    assert!(stalls.contains(&home));
     let slots = page_slots(world);
     world.finish(copy.stream(world, 0..20, 1100, millis(50)));
     world.run_for(millis(1000));

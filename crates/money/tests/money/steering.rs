@@ -4,7 +4,7 @@ use thistle_money::*;
 
 use crate::{World, change, entropy, note};
 
-fn in_hole(address: Address) -> bool {
+fn in_stall(address: Address) -> bool {
     address.0.0[0] < 64
 }
 
@@ -18,12 +18,12 @@ fn steering_keeps_payments_settles_and_change_out_of_a_quarter_of_the_space() {
     let mut payees = vec![Payee::Wallet { address, amount: Amount(1), memo: "memo".into() }; 100];
     payees.resize(200, Payee::Own(Amount(1)));
     let source = Source::Lead(world.coins[0].input.key);
-    let steering = alice.steer(world.network, source, &payees, &entropy(2), in_hole).unwrap();
+    let steering = alice.steer(world.network, source, &payees, &entropy(2), in_stall).unwrap();
     let payment =
         alice.pay_steered(world.network, &world.coins, &payees, &entropy(2), &steering).unwrap();
 
     let outputs = payment.assembled.transaction().outputs();
-    assert!(!outputs.iter().any(|output| in_hole(output.key.address())));
+    assert!(!outputs.iter().any(|output| in_stall(output.key.address())));
     for paid in &payment.paid[..100] {
         let Received { coin, version, .. } =
             watcher.receiver(7).open(note(paid), &world.genesis).unwrap();

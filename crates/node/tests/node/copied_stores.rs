@@ -115,7 +115,8 @@ fn a_fleet_that_was_copied_goes_on_at_its_operators_word_however_long_it_has_wai
         assert!(copied < count || world.roster().live().len() == count, "the fleet has shrunk");
         nodes.iter().for_each(|id| world.note_moved(*id));
         let is_open = |world: &World| {
-            world.is_settled() && world.honest_nodes().all(|(_, it)| !it.holes().touches(Cell::ALL))
+            world.is_settled()
+                && world.honest_nodes().all(|(_, it)| !it.stalls().touches(Cell::ALL))
         };
         assert!(world.run_until(30 * SOON, is_open), "{copied} of {count}");
         let pay = |(coin, name): (&Purse, u64)| coin.pay(name).0;

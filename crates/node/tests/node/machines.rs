@@ -100,12 +100,12 @@ fn a_node_that_has_long_stood_aside_learns_that_a_cell_works_again() {
     let proofs =
         drop_all(&mut world, |it| matches!(it, Message::Notice(Notice::SameMachine { .. })));
     world.run_for(SOON);
-    let lists = |world: &World, node: Id| !world.node(node).unwrap().holes().is_empty();
+    let lists = |world: &World, node: Id| !world.node(node).unwrap().stalls().is_empty();
     let lost = world.nodes()[12..15].to_vec();
     lost.iter().for_each(|node| world.crash(*node));
     assert!(world.run_until(9 * SOON, |world| trio(world).iter().all(|it| lists(world, *it))));
 
-    let checks = drop_all(&mut world, |it| matches!(it, Message::Holes(_)));
+    let checks = drop_all(&mut world, |it| matches!(it, Message::Stalls(_)));
     lost.iter().for_each(|node| world.restart(*node));
     world.settle();
     world.lift(proofs);

@@ -78,7 +78,7 @@ fn a_flood_of_junk_spends_is_rationed_and_delays_an_honest_write_only_by_turns()
                 id,
                 group: GroupId::NONE,
                 waited_ms: u32::MAX,
-                holes: None,
+                stalls: None,
                 body,
             };
             nodes.iter().for_each(|node| scene.world.send(flooder, *node, message.clone()));

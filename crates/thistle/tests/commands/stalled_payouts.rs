@@ -285,7 +285,7 @@ impl Stall {
                 let (mut driver, mut host) = Driver::host(&network).unwrap();
                 let client = host.client();
                 let _ = driver.block_on(&mut host, client.peek(*key));
-                hidden.iter().all(|it| client.holes().contains(&Address::of(it)))
+                hidden.iter().all(|it| client.stalls().contains(&Address::of(it)))
             });
         }
     }

@@ -113,7 +113,7 @@ impl Books {
     }
 
     pub fn trust(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
-        if (self.doubted_coins > 0 || !self.frost.holes.is_empty()) && self.is_doubted(key)? {
+        if (self.doubted_coins > 0 || !self.frost.stalls.is_empty()) && self.is_doubted(key)? {
             self.store.delete(UNCHECKED, &key.0.0);
             self.doubted_coins -= u64::from(!self.frost.hides(key));
             if self.frost.hides(key) {

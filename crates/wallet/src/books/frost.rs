@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use thistle_client::Holes;
+use thistle_client::Stalls;
 use thistle_money::{Coin, OneTimeKey};
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, HOLES, UNCHECKED};
+use super::{Books, STALLS, UNCHECKED};
 
 #[derive(Default)]
 pub(crate) struct Frost {
     /// The stalled cells, as last heard.
-    pub holes: Holes,
+    pub stalls: Stalls,
     /// Some coin that is in doubt cannot be checked.
     pub hides_a_doubt: bool,
     /// Coins in doubt that wait for another slot in one. They count as being there themselves.
@@ -22,7 +22,8 @@ pub(crate) struct Frost {
 
 impl Frost {
     pub fn hides(&self, key: &OneTimeKey) -> bool {
-        !self.holes.is_empty() && (self.holes.contains(&key.address()) || self.stuck.contains(key))
+        !self.stalls.is_empty()
+            && (self.stalls.contains(&key.address()) || self.stuck.contains(key))
     }
 
     pub(super) fn take_in(&mut self, coin: &Coin) {
@@ -37,15 +38,15 @@ impl Frost {
 impl Books {
     pub(super) fn load_frost(&mut self) -> Result<(), StoreError> {
         // The flag is unused, and kept for the encoding.
-        (self.frost.holes, _) =
-            self.store.load::<(Holes, bool)>(HOLES, b"list")?.unwrap_or_default();
+        (self.frost.stalls, _) =
+            self.store.load::<(Stalls, bool)>(STALLS, b"list")?.unwrap_or_default();
         self.find_frozen_coins()
     }
 
     /// Returns the list that it replaces.
-    pub fn set_holes(&mut self, holes: Holes) -> Result<Holes, StoreError> {
-        self.store.save(HOLES, b"list", &(&holes, false));
-        let before = std::mem::replace(&mut self.frost.holes, holes);
+    pub fn set_stalls(&mut self, stalls: Stalls) -> Result<Stalls, StoreError> {
+        self.store.save(STALLS, b"list", &(&stalls, false));
+        let before = std::mem::replace(&mut self.frost.stalls, stalls);
         self.frost.stuck.clear();
         self.find_frozen_coins()?;
         Ok(before)
@@ -64,7 +65,7 @@ impl Books {
 
     fn find_frozen_coins(&mut self) -> Result<(), StoreError> {
         self.frost.coins.clear();
-        if !self.frost.holes.is_empty() {
+        if !self.frost.stalls.is_empty() {
             for (_, key) in self.all_coins()? {
                 if let Some(coin) = self.unspent(&key)? {
                     self.frost.take_in(&coin);

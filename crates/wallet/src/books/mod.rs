@@ -71,7 +71,7 @@ const GIVEN_AMOUNTS: Table = Table(60);
 /// A claim's id to when it was first found unpaid, or was logged if that was much later.
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// The stalled cells as last heard.
-const HOLES: Table = Table(25);
+const STALLS: Table = Table(25);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

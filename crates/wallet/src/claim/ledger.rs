@@ -70,7 +70,7 @@ impl Books {
 
     /// A run that tries no claim goes by this.
     pub fn has_hidden_claim(&self) -> bool {
-        !self.frost.holes.is_empty() && self.count(HIDDEN_CLAIMS, 1).ok() != Some(0)
+        !self.frost.stalls.is_empty() && self.count(HIDDEN_CLAIMS, 1).ok() != Some(0)
     }
 
     pub fn park(&mut self, claim: &Claim, since_unix_ms: u64) {

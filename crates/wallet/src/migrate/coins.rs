@@ -110,7 +110,7 @@ impl Wallet {
         }
         self.ensure_imported().await?;
         self.keep_hidden_facts().await?;
-        self.heed_holes()?;
+        self.heed_stalls()?;
         let mut survey = Survey { seen: self.settle_drafts().await?, ..Survey::default() };
         self.finish_old_transfers().await?;
         while self.look_at_next(&mut survey).await? {
@@ -120,10 +120,10 @@ impl Wallet {
             self.post_letters().await?;
         }
         let mut stuck = survey.stuck.take();
-        if !self.client().holes().is_empty() {
+        if !self.client().stalls().is_empty() {
             stuck.extend(survey.strays.take());
         }
-        self.heed_holes()?;
+        self.heed_stalls()?;
         self.write(|books| {
             books.freeze_doubted(stuck)?;
             survey.seen.iter().try_fold(true, |all, key| {

@@ -100,7 +100,7 @@ impl Wallet {
     /// Whether a payment under `id` has to wait for a cell that is known to be stalled, since an earlier
     /// release may have recorded the id there.
     pub fn is_id_stalled(&self, id: &str) -> bool {
-        !self.client().holes().is_empty()
+        !self.client().stalls().is_empty()
             && self.needs_a_look(id) == Ok(true)
             && self.is_stalled(&Address::of(&self.0.keys.owner(&Lasting::Id(id))))
     }

@@ -32,11 +32,11 @@ pub fn has_receipts_with(town: &mut Town, holder: &Holder, memo: &'static str) -
     town.world.block_on(holder.id, async move { wallet.has_receipts_with(memo, LOOK).await })
 }
 
-/// Whether each of `holes` can be made without stalling another of them, or any of `others`.
-pub fn are_apart(town: &Town, holes: &[Address], others: &[Address]) -> bool {
-    let lost = Vec::from_iter(holes.iter().flat_map(|it| town.world.group(*it)[..3].to_vec()));
+/// Whether each of `stalls` can be made without stalling another of them, or any of `others`.
+pub fn are_apart(town: &Town, stalls: &[Address], others: &[Address]) -> bool {
+    let lost = Vec::from_iter(stalls.iter().flat_map(|it| town.world.group(*it)[..3].to_vec()));
     let hits = |it: &Address| lost.iter().filter(|id| town.world.group(*it).contains(id)).count();
-    holes.iter().all(|it| hits(it) == 3) && others.iter().all(|it| hits(it) == 0)
+    stalls.iter().all(|it| hits(it) == 3) && others.iter().all(|it| hits(it) == 0)
 }
 
 /// The first inbox and the spare of one of a wallet's addresses.
@@ -84,20 +84,20 @@ fn a_look_lists_an_address_that_it_learns_of_on_its_way() {
     assert_eq!(first.received().len(), 1, "a final payment is missing");
 }
 
-/// A copy from before a second address, and that address, whose inbox or spare is then in a hole.
+/// A copy from before a second address, and that address, whose inbox or spare is then in a stall.
 fn stall_an_inbox_of_a_later_address(which: usize) -> (Town, Holder, WalletAddress) {
     let mut town = Town::new(1, 100, &[]);
-    let hole = |town: &Town, name| inboxes(town, name, 1)[which];
+    let stall = |town: &Town, name| inboxes(town, name, 1)[which];
     let name =
-        (2..).find(|it| are_apart(&town, &[hole(&town, *it)], &records(&town, *it))).unwrap();
+        (2..).find(|it| are_apart(&town, &[stall(&town, *it)], &records(&town, *it))).unwrap();
     let (first, stale) = (town.create(name), town.restore(name));
     let address = fresh_address(&mut town, &first);
-    town.make_hole(hole(&town, name));
+    town.make_stall(stall(&town, name));
     (town, stale, address)
 }
 
 #[test]
-fn a_stalled_inbox_counts_although_its_address_is_learnt_after_the_hole() {
+fn a_stalled_inbox_counts_although_its_address_is_learnt_after_the_stall() {
     let (mut town, stale, _) = stall_an_inbox_of_a_later_address(0);
     assert!(!look(&mut town, &stale).complete);
     town.sync(&stale);
@@ -133,20 +133,20 @@ fn stall_a_final_payment(which: usize, is_old: bool) -> (Town, Holder, Vec<Id>) 
         let coins =
             [&loose.coin, &received.coin].into_iter().chain(collection.iter().map(|it| &it.coin));
         let mut others = Vec::from_iter(coins.map(|it| it.input.key.address()));
-        let hole = others.remove(which);
-        let lost = town.world.group(hole)[..3].to_vec();
+        let stall = others.remove(which);
+        let lost = town.world.group(stall)[..3].to_vec();
         let is_spared =
             |it: &Address| !lost.iter().all(|node| town.world.group(*it).contains(node));
-        let is_apart = are_apart(&town, &[hole], &others);
-        (is_apart && records(&town, 2).iter().all(is_spared)).then_some((spend, note, hole))
+        let is_apart = are_apart(&town, &[stall], &others);
+        (is_apart && records(&town, 2).iter().all(is_spared)).then_some((spend, note, stall))
     };
-    let (spend, note, hole) = (0..1000).find_map(aim).unwrap();
+    let (spend, note, stall) = (0..1000).find_map(aim).unwrap();
     town.go_online(&lost);
     assert!(write(&mut town, spend));
     post(&mut town, &lost, vec![note]);
     town.wait_for(&lost, 100);
     town.crash(&lost);
-    let (gone, _) = town.make_hole(hole);
+    let (gone, _) = town.make_stall(stall);
     (town, standby, gone)
 }
 

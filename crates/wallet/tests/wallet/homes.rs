@@ -130,8 +130,8 @@ fn and_whichever_is_stalled_for_good() {
         let mut scenes = (2..).map(|name| Scene::new(1, name));
         let mut scene = scenes.find(|it| it.is_spared_by(it.cells()[which])).unwrap();
         let cell = scene.cells()[which];
-        scene.town.make_hole(cell);
-        // A payer that has not heard of the hole may aim a coin at it.
+        scene.town.make_stall(cell);
+        // A payer that has not heard of the stall may aim a coin at it.
         scene.town.sync(&scene.bank);
         scene.town.sync(&scene.first);
         do_everything(scene, &format!("cell {which}"));
@@ -193,12 +193,12 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
     }
 }
 
-/// Three copies, one of them served, collect and give out addresses while holes open and heal.
-/// `HOLE_SEEDS=0..500` searches further.
+/// Three copies, one of them served, collect and give out addresses while stalls open and heal.
+/// `STALL_SEEDS=0..500` searches further.
 #[test]
-fn whichever_home_a_hole_takes_no_copy_calls_a_short_balance_complete_or_repeats_an_address() {
+fn whichever_home_a_stall_takes_no_copy_calls_a_short_balance_complete_or_repeats_an_address() {
     let mut certain = 0;
-    for world_seed in seeds("HOLE_SEEDS", 0..3) {
+    for world_seed in seeds("STALL_SEEDS", 0..3) {
         let mut town = Town::new(world_seed, 40, &[(BANK, 1000); 8]);
         let payer = town.create(BANK);
         let mut copies = [(); 3].map(|()| town.restore(2));
@@ -210,7 +210,7 @@ fn whichever_home_a_hole_takes_no_copy_calls_a_short_balance_complete_or_repeats
                 town.reopen(&std::mem::take(&mut lost));
             }
             if step == 6 || step == 12 {
-                lost = town.make_hole(town.homes(2)[usize::from(place % 3)]).0;
+                lost = town.make_stall(town.homes(2)[usize::from(place % 3)]).0;
             }
             let copy = usize::from(copy % 3);
             if copy > 0 {

@@ -14,13 +14,13 @@ fn slot(town: &Town, id: &str) -> Address {
 }
 
 #[test]
-fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
+fn an_id_in_a_stall_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
     let mut town = Town::new(1, 60, &[(OLD, 1000)]);
     let (payer, shop) = (town.create(OLD), town.create(2));
     let coin = town.world.group(payer.wallet.coins().unwrap()[0].key.address());
     let is_apart = |id: &String| !coin.contains(&town.world.group(slot(&town, id))[0]);
     let id = (0..).map(|number| format!("order-{number}")).find(is_apart).unwrap();
-    let (lost, holes) = town.make_hole(slot(&town, &id));
+    let (lost, stalls) = town.make_stall(slot(&town, &id));
     for _ in 0..2 {
         let error = town.send(&payer, named(&id, &shop, 10)).unwrap_err();
         assert!(error == SendError::IdStalled && !error.is_refusal());
@@ -33,7 +33,7 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
     // An id that the wallet makes has no old slot, wherever that would lie.
     let (mut payer, mut backups) = (town.run_again(&payer), Vec::new());
     let minted = std::iter::repeat_with(|| payer.wallet.new_id().unwrap())
-        .find(|id| holes.contains(&slot(&town, id)));
+        .find(|id| stalls.contains(&slot(&town, id)));
     let payment = Payment { id: minted, ..plain(&shop, 1) };
     let mut sending = town.start(&payer, payment);
     let sent = loop {
@@ -64,9 +64,9 @@ fn a_wallet_that_slept_through_the_end_of_a_stall_calls_no_id_stalled() {
         if is_online {
             town.go_online(&payer);
         }
-        let (lost, holes) = town.make_hole(slot(&town, "first"));
+        let (lost, stalls) = town.make_stall(slot(&town, "first"));
         let ids = (0..).map(|number| format!("order-{number}"));
-        let ids = Vec::from_iter(ids.filter(|id| holes.contains(&slot(&town, id))).take(3));
+        let ids = Vec::from_iter(ids.filter(|id| stalls.contains(&slot(&town, id))).take(3));
         assert_eq!(town.send(&payer, named("first", &shop, 10)), Err(SendError::IdStalled));
 
         town.world.pause(payer.id);
@@ -80,10 +80,10 @@ fn a_wallet_that_slept_through_the_end_of_a_stall_calls_no_id_stalled() {
 }
 
 #[test]
-fn a_cancelled_order_whose_id_is_in_a_hole_is_listed_as_being_refused() {
+fn a_cancelled_order_whose_id_is_in_a_stall_is_listed_as_being_refused() {
     let mut town = Town::new(1, 60, &[(OLD, 1000)]);
     let (payer, shop) = (town.create(OLD), town.create(2));
-    town.make_hole(slot(&town, "rent"));
+    town.make_stall(slot(&town, "rent"));
     assert_eq!(town.send(&payer, named("rent", &shop, 10)), Err(SendError::IdStalled));
     let wallet = payer.wallet.clone();
     let _cancel = town.world.spawn(payer.id, async move { wallet.cancel("rent".into()).await });

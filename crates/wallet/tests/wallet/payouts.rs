@@ -326,7 +326,7 @@ fn a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid
         town.homes(1).into_iter().filter(is_hit).count() == 1
     };
     let home = town.homes(1).into_iter().find(is_alone).unwrap();
-    let (_, holes) = town.make_hole(home);
+    let (_, stalls) = town.make_stall(home);
     let restored = town.seed_only(1);
     let _ = town.try_sync(&restored);
     assert_eq!(
@@ -335,7 +335,7 @@ fn a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid
     );
     let restored = kill(&mut town, &restored);
     let payees = (3..).map(|name| address_of(&seed(name), town.world.network().id()));
-    let mut payees = payees.filter(|it| !holes.contains(&Address::of(&it.inbox_key())));
+    let mut payees = payees.filter(|it| !stalls.contains(&Address::of(&it.inbox_key())));
     let late = (payees.next().unwrap(), 5, "late".to_owned());
     let longer = rows([(shop.wallet.address(), 30, "wages".to_owned()), late]);
     let (results, _) = pay(&mut town, &restored, &longer, "run-17").unwrap();

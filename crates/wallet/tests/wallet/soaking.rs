@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use thistle_client::Holes;
+use thistle_client::Stalls;
 use thistle_money::{Amount, Input, Source};
 use thistle_wallet::Payment;
 
@@ -38,17 +38,17 @@ fn soak(town: &mut Town, holder: &Holder, work: impl FnOnce(&mut Town)) -> [f64;
     town.world.run_for(60 * SECOND);
     town.try_sync(holder).unwrap();
 
-    let holes: Holes = town.world.honest_nodes().next().unwrap().1.holes().clone();
+    let stalls: Stalls = town.world.honest_nodes().next().unwrap().1.stalls().clone();
     let is_there = |coin: &&Input| {
-        holes.contains(&coin.key.address())
-            || matches!(coin.source, Source::Lead(parent) if holes.contains(&parent.address()))
+        stalls.contains(&coin.key.address())
+            || matches!(coin.source, Source::Lead(parent) if stalls.contains(&parent.address()))
     };
     let total: u64 = coins.iter().map(|it| it.amount.0).sum();
     let at_rest: u64 = coins.iter().filter(is_there).map(|it| it.amount.0).sum();
     let balance = holder.wallet.balance();
     let [at_rest, tied] =
         [at_rest, balance.pending.0 + balance.frozen.0].map(|it| it as f64 / total as f64);
-    [holes.cells().iter().map(|cell| cell.share()).sum(), at_rest, tied]
+    [stalls.cells().iter().map(|cell| cell.share()).sum(), at_rest, tied]
 }
 
 /// Money that moves meets the stall with the odds of its share, so `moves` says how often it may move.

@@ -13,7 +13,7 @@ use crate::town::{Town, named, plain, request};
 use crate::troubling_notes::unheard_of;
 
 #[test]
-fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
+fn an_idle_offline_wallet_has_the_list_of_stalls_before_it_proposes() {
     let mut town = Town::new(1, 40, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     // Its change is ready for the next payment.
@@ -21,7 +21,7 @@ fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
     let coin = town.world.group(payer.wallet.coins().unwrap()[0].key.address());
     let mut places = (0..).map(|number| unheard_of(number).address());
     let place = places.find(|it| town.world.group(*it).iter().all(|node| !coin.contains(node)));
-    town.make_hole(place.unwrap());
+    town.make_stall(place.unwrap());
     let (is_proposed, id) = (Rc::new(Cell::new(false)), payer.id);
     let seen = Rc::clone(&is_proposed);
     town.world.filter(move |envelope| {
@@ -33,7 +33,7 @@ fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
     let client = town.world.client(id);
     town.start(&payer, plain(&shop, 1));
     assert!(town.world.run_until(10 * SECOND, |_| is_proposed.get()));
-    assert!(!client.holes().is_empty(), "it paid with no list");
+    assert!(!client.stalls().is_empty(), "it paid with no list");
 }
 
 #[test]

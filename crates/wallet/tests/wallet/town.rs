@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_client::{Holes, Task};
+use thistle_client::{Stalls, Task};
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, OneTimeKey, Source, WalletAddress, WalletKeys};
 use thistle_protocol::{Message, Request};
@@ -246,13 +246,13 @@ const KNOWN_FOR: Duration = Duration::from_secs(120);
 
 impl Town {
     /// Returns who is gone, and the cells that have stalled.
-    pub fn make_hole(&mut self, address: Address) -> (Vec<Id>, Holes) {
+    pub fn make_stall(&mut self, address: Address) -> (Vec<Id>, Stalls) {
         let lost = self.world.group(address)[..3].to_vec();
         lost.iter().for_each(|node| self.world.crash(*node));
         self.world.run_for(KNOWN_FOR);
-        let holes = self.world.honest_nodes().next().unwrap().1.holes().clone();
-        assert!(holes.contains(&address));
-        (lost, holes)
+        let stalls = self.world.honest_nodes().next().unwrap().1.stalls().clone();
+        assert!(stalls.contains(&address));
+        (lost, stalls)
     }
 
     pub fn reopen(&mut self, lost: &[Id]) {

@@ -267,8 +267,8 @@ fn junk_that_is_aimed_at_a_stalled_cell_leaves_a_wallet_complete() {
         let [parent, paid] = [key, junk.output(0)?.0.key].map(|it| town.world.group(it.address()));
         (parent == paid).then_some((key.address(), note))
     };
-    let (hole, note) = (0..100_000).find_map(aim).unwrap();
-    town.make_hole(hole);
+    let (stall, note) = (0..100_000).find_map(aim).unwrap();
+    town.make_stall(stall);
     town.sync(&shop);
     assert_eq!(shop.wallet.balance(), settled(0));
     post(&mut town, &shop, vec![note]);

@@ -18,7 +18,7 @@ fn promise_and_then_stall(town: &mut Town) -> Holder {
     town.attach(&writer, "invoice:a", 1);
     town.attach(&writer, "b", 1);
     leave_a_promise(town, &stale);
-    let (lost, _) = town.make_hole(town.homes(2)[0]);
+    let (lost, _) = town.make_stall(town.homes(2)[0]);
     town.attach(&writer, "c", 1);
     town.reopen(&lost);
     town.sync(&writer);

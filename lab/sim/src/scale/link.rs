@@ -164,7 +164,7 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Reach(_) => "pings",
         Message::Replication(_) => "copying",
         Message::Handover(_) | Message::Notice(_) => "hearings",
-        Message::Holes(_) => "stalls",
+        Message::Stalls(_) => "stalls",
         Message::Membership(bytes) => wire::Message::decode(bytes).map_or("junk", membership_kind),
         Message::Stream(_) | Message::Unknown(_) => "junk",
     }

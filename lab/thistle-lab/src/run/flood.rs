@@ -279,7 +279,7 @@ impl Machine for Hose {
         let due = ((now - self.start).as_secs_f64() * f64::from(self.flood.per_second)) as u64;
         for _ in 0..due.saturating_sub(self.made).min(BURST) {
             let message = Message::Request {
-                holes: None,
+                stalls: None,
                 id: rand::random(),
                 group: self.target.group.id(),
                 // It claims the best place in every queue.

@@ -1,6 +1,6 @@
 //! Old slots in a stalled cell.
 
-use thistle_client::{Holes, spare_inbox};
+use thistle_client::{Stalls, spare_inbox};
 use thistle_money::{Address, Amount, Coin};
 use thistle_store::{MemoryStore, Store, StoreExt, Table};
 use thistle_wallet::{Completion, Past, Payment, SendError, Terms};
@@ -52,8 +52,8 @@ impl Scene {
         scene
     }
 
-    fn hide_place(&mut self, place: u64) -> (Vec<Id>, Holes) {
-        self.town.make_hole(self.alice.place(place))
+    fn hide_place(&mut self, place: u64) -> (Vec<Id>, Stalls) {
+        self.town.make_stall(self.alice.place(place))
     }
 }
 
@@ -169,7 +169,7 @@ fn a_watcher_of_the_first_format_with_no_values_needs_no_page_again() {
     let mut scene = Scene::with_room_for(|alice| alice.place(0));
     let Scene { town, alice, coins, .. } = &mut scene;
     alice.page(town, 0, &[granted(&coins[0], "")], ALL);
-    town.make_hole(alice.place(0));
+    town.make_stall(alice.place(0));
     let watcher = watch_only_on(town, ALICE, alice.store(1, 1, &coins[..1], &[]));
     town.sync(&watcher);
     assert_eq!(watcher.wallet.balance(), settled(600));
@@ -187,7 +187,7 @@ fn a_closed_place_is_a_gap_until_it_is_read_whatever_the_flags_say() {
         if let Some(place) = flagged {
             alice.prepare(town, alice.flags()[0].clone(), place);
         }
-        let (lost, _) = town.make_hole(alice.place(1));
+        let (lost, _) = town.make_stall(alice.place(1));
         let copy = town.restore(ALICE);
         assert!(!copy.wallet.balance().complete, "a page may be hidden");
         assert_eq!(copy.wallet.old_gaps(), Ok(1));
@@ -208,7 +208,7 @@ fn a_stalled_slot_of_an_id_is_never_taken_for_empty_and_freezes_only_its_intents
         &alice.intent(&coins[..1], "rent", bob.wallet.address(), 30),
         &[ALL; 2],
     );
-    let (lost, _) = town.make_hole(id_slot(&alice));
+    let (lost, _) = town.make_stall(id_slot(&alice));
     let copy = town.restore(ALICE);
     let balance = copy.wallet.balance();
     assert_eq!((balance.spendable.0, balance.frozen.0, balance.complete), (400, 600, false));

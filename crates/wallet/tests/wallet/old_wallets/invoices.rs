@@ -28,7 +28,7 @@ fn an_invoice_whose_completing_part_is_hidden_waits_for_it_and_a_new_one_does_no
     alice.page(town, 0, &[billed(memos[0], 1000), granted(&coins[0], memos[0])], ALL);
     alice.page(town, 1, &[granted(&coins[1], memos[0])], ALL);
     alice.page(town, 2, &[], ALL);
-    let (lost, _) = town.make_hole(alice.place(1));
+    let (lost, _) = town.make_stall(alice.place(1));
     let copy = town.restore(ALICE);
     assert_eq!(pasts(&copy, memos), [Past::Unknown, Past::Open]);
 
@@ -134,7 +134,7 @@ fn hide_a_sale(sold: usize, hides_inbox: bool) -> (Town, Vec<Id>, OneTimeKey, Me
         let income = (7_u8, 1_u64, paid.input, 0_u32, MEMOS[0], paid.tweak);
         store.save(Table(11), &0_u64.to_be_bytes(), &(0_u8, income));
         store.sync().unwrap();
-        let (lost, _) = town.make_hole(target);
+        let (lost, _) = town.make_stall(target);
         Some((town, lost, keys[sold], store))
     };
     (1..).find_map(fits).unwrap()
@@ -198,7 +198,7 @@ fn an_unarchived_sale_is_kept_although_the_page_with_its_terms_is_hidden() {
     alice.post(town, &sale);
     alice.collect(town, &sale);
     let paid = alice.keys.view().receiver(0).open(&sale.note(), town.world.network().genesis());
-    let (lost, _) = town.make_hole(alice.place(0));
+    let (lost, _) = town.make_stall(alice.place(0));
     let copy = town.restore(ALICE);
     town.reopen(&lost);
     town.sync(&copy);

@@ -75,7 +75,7 @@ fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
     let carol = town.create(3);
     let longer =
         rows([late, (carol.wallet.address(), 5, "late")].map(|it| (it.0, it.1, it.2.into())));
-    let (lost, _) = town.make_hole(alice.place(1));
+    let (lost, _) = town.make_stall(alice.place(1));
     let copy = town.restore(ALICE);
     for (id, leave) in [(NAME, Leave::default()), (NAME, EVERY_LEAVE), ("slip", EVERY_LEAVE)] {
         assert_eq!(pay(town, &copy, &longer, id, leave), Err(Objection::UnreadPages));
@@ -90,7 +90,7 @@ fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
 fn a_cancel_stops_a_payout_whose_booking_was_hidden_once_its_cell_reopens() {
     let (Scene { mut town, alice, bob, .. }, batch) = with_a_booking_at_place_one(false);
     let town = &mut town;
-    let (lost, _) = town.make_hole(alice.place(1));
+    let (lost, _) = town.make_stall(alice.place(1));
     let canceller = town.restore(ALICE);
     assert_eq!(cancel(town, &canceller, NAME), Cancelled::MayMissBatches);
     town.crash(&canceller);
@@ -146,7 +146,7 @@ fn a_waiver_is_not_taken_for_an_equal_one_that_another_copy_logged_earlier() {
     alice.page(town, 0, &coins.each_ref().map(|coin| granted(coin, "")), ALL);
     alice.page(town, 2, &[], ALL);
     alice.pay(town, &unrecorded);
-    town.make_hole(alice.place(1));
+    town.make_stall(alice.place(1));
     let waive = |town: &mut Town, copy: &Holder| {
         town.ask(copy, async |wallet| wallet.waive_old_doubts().await).unwrap();
     };

@@ -108,7 +108,7 @@ fn a_parent_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
     }
     town.go_online(&shop);
     let parent = loose.coin.input.key.address();
-    let (lost, _) = town.make_hole(parent);
+    let (lost, _) = town.make_stall(parent);
     look(&mut town, &shop);
     town.reopen(&lost);
     assert_eq!(look(&mut town, &shop), settled(0));
@@ -116,8 +116,8 @@ fn a_parent_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
     let kept = [records(&town, OLD), vec![parent, proof.output.key.address()]].concat();
     let elsewhere =
         (0..).map(|it| unheard_of(it).address()).find(|it| are_apart(&town, &[*it], &kept));
-    let (_, holes) = town.make_hole(elsewhere.unwrap());
-    assert!(!holes.contains(&parent));
+    let (_, stalls) = town.make_stall(elsewhere.unwrap());
+    assert!(!stalls.contains(&parent));
     assert_eq!(look(&mut town, &shop), settled(0), "the parent is still taken for stalled");
 }
 

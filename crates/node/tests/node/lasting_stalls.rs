@@ -7,7 +7,7 @@ use thistle_handover::{CellState, CellStatus};
 use thistle_money::{Address, OneTimeKey};
 use thistle_node::{Node, Phase, Status};
 use thistle_overlay::Prefix;
-use thistle_protocol::holes::{Holes, Message as Word};
+use thistle_protocol::stalls::{Message as Word, Stalls};
 use thistle_protocol::{Message, position_of};
 use thistle_store::{MemoryStore, Store, Table};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
@@ -23,7 +23,7 @@ fn is_idle(status: Status) -> bool {
 
 /// Whether every node lists it, but for the idle.
 fn is_listed(world: &World, address: Address) -> bool {
-    world.honest_nodes().all(|(_, node)| node.holes().contains(&address) || is_idle(node.status()))
+    world.honest_nodes().all(|(_, node)| node.stalls().contains(&address) || is_idle(node.status()))
 }
 
 /// Whether `test` comes to hold in time. It is tried four times a second.
@@ -54,7 +54,7 @@ fn await_listing(world: &mut World, address: Address, are_deaf: bool) -> Vec<Id>
     let idle = world.honest_nodes().filter(|(_, node)| are_deaf && is_idle(node.status()));
     let deaf = Vec::from_iter(idle.map(|(id, _)| id));
     let filter = world.filter(move |envelope| match envelope.message {
-        Message::Holes(Word::Own(_) | Word::Rumour(_)) if deaf.contains(&envelope.to) => {
+        Message::Stalls(Word::Own(_) | Word::Rumour(_)) if deaf.contains(&envelope.to) => {
             Verdict::Drop
         }
         _ => Verdict::Pass,
@@ -62,7 +62,7 @@ fn await_listing(world: &mut World, address: Address, are_deaf: bool) -> Vec<Id>
     assert!(comes_true(world, |world| is_listed(world, address)));
     world.run_for(Duration::from_secs(1));
     world.lift(filter);
-    let listers = world.honest_nodes().filter(|(_, node)| node.holes().contains(&address));
+    let listers = world.honest_nodes().filter(|(_, node)| node.stalls().contains(&address));
     let listers = Vec::from_iter(listers.map(|(id, _)| id));
     assert!(!listers.is_empty());
     assert!(!are_deaf || listers.len() < world.honest_nodes().count(), "every node has a list");
@@ -87,7 +87,7 @@ fn a_dead_cell_stays_listed_while_all_nodes_restart() {
         let _reading = world.spawn(client, async move {
             for key in round.into_iter().cycle() {
                 assert!(reader.read(key).await.is_err() || key != dead);
-                assert!(reader.holes().contains(&address), "a dead cell came off a client's list");
+                assert!(reader.stalls().contains(&address), "a dead cell came off a client's list");
             }
         });
         let reads = read_at_intervals(world, keys, BEAT);
@@ -102,11 +102,11 @@ fn a_dead_cell_stays_listed_while_all_nodes_restart() {
             cell.state != CellState::Sealed || lost.iter().all(|it| cell.members.contains(it))
         };
         let is_kept = |(id, node): (Id, &Node)| {
-            node.holes().contains(&address)
+            node.stalls().contains(&address)
                 || !listers.contains(&id) && node.status().cells.iter().all(is_shut)
         };
         let has_lapsed = comes_true(world, |world| {
-            assert!(old.holes().contains(&address), "a dead cell came off a client's list");
+            assert!(old.stalls().contains(&address), "a dead cell came off a client's list");
             !world.honest_nodes().all(is_kept)
         });
         assert!(!has_lapsed, "a dead cell came off a list");
@@ -123,7 +123,7 @@ fn a_cell_is_listed_however_many_members_it_has_lost_and_dropped_when_they_retur
         let (mut scene, address, lost) = lose(count, seed);
         let world = &mut scene.world;
         world.run_for(Duration::from_secs(25));
-        assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()));
+        assert!(world.honest_nodes().all(|(_, node)| node.stalls().is_empty()));
         let is_known = comes_true(world, |world| is_listed(world, address));
         assert!(is_known, "a cell that lost {count} members is not listed");
         assert_stays_listed(world, address);
@@ -131,7 +131,7 @@ fn a_cell_is_listed_however_many_members_it_has_lost_and_dropped_when_they_retur
         lost.iter().for_each(|node| world.restart(*node));
         world.settle();
         world.run_for(Duration::from_secs(22));
-        assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()));
+        assert!(world.honest_nodes().all(|(_, node)| node.stalls().is_empty()));
     }
 }
 
@@ -145,7 +145,7 @@ fn a_cell_is_dropped_when_its_members_return_over_slow_links() {
     lost.iter().for_each(|node| world.restart(*node));
     world.settle();
     world.run_for(Duration::from_secs(22));
-    assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()), "it stays listed");
+    assert!(world.honest_nodes().all(|(_, node)| node.stalls().is_empty()), "it stays listed");
 }
 
 #[test]
@@ -153,10 +153,10 @@ fn members_that_return_on_empty_disks_take_no_cell_off_the_list() {
     let (mut scene, address, lost) = lose(5, 1);
     let world = &mut scene.world;
     assert!(comes_true(world, |world| is_listed(world, address)), "it is not listed");
-    let listers = world.honest_nodes().filter(|(_, node)| node.holes().contains(&address));
+    let listers = world.honest_nodes().filter(|(_, node)| node.stalls().contains(&address));
     let listers = Vec::from_iter(listers.map(|(id, _)| id));
     lost.iter().for_each(|node| world.rollback(*node, MemoryStore::new()));
-    let lists = |world: &World, id: &Id| world.node(*id).unwrap().holes().contains(&address);
+    let lists = |world: &World, id: &Id| world.node(*id).unwrap().stalls().contains(&address);
     assert!(!comes_true(world, |world| !listers.iter().all(|id| lists(world, id))));
 }
 
@@ -181,13 +181,13 @@ fn a_list_comes_with_an_answer_that_waited_for_the_disk() {
             && scene
                 .world
                 .honest_nodes()
-                .all(|it| !it.1.holes().contains(&Address::of(&owner.public())))
+                .all(|it| !it.1.stalls().contains(&Address::of(&owner.public())))
     };
     let owner = (0..).map(Purse::secret).find(is_healthy).unwrap();
     // The datagram that each member sends at once is lost, and so is any for a lookup.
     let mut last_hints = std::collections::BTreeSet::new();
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Holes(Word::Hint { id, .. }) if last_hints.insert((envelope.from, id)) => {
+        Message::Stalls(Word::Hint { id, .. }) if last_hints.insert((envelope.from, id)) => {
             Verdict::Drop
         }
         _ => Verdict::Pass,
@@ -195,7 +195,7 @@ fn a_list_comes_with_an_answer_that_waited_for_the_disk() {
     let client = scene.world.client(scene.client);
     scene.world.block_on(scene.client, async move { client.prepare(&owner, 0).await }).unwrap();
     scene.world.run_for(Duration::from_millis(100));
-    assert!(scene.world.client(scene.client).holes().contains(&address), "the client has no list");
+    assert!(scene.world.client(scene.client).stalls().contains(&address), "the client has no list");
 }
 
 /// Stops all the nodes under a prefix of `depth` bits. Gives addresses all over it.
@@ -216,7 +216,7 @@ fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
         let world = &mut scene.world;
         let addresses = lose_prefix(world, depth, seed);
         world.run_for(Duration::from_secs(25));
-        assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()));
+        assert!(world.honest_nodes().all(|(_, node)| node.stalls().is_empty()));
         let are_listed = |world: &World| addresses.iter().all(|it| is_listed(world, *it));
         assert!(
             (0..50).any(|_| {
@@ -231,14 +231,14 @@ fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
 /// Keys that no node lists.
 fn healthy_keys(world: &World) -> impl Iterator<Item = OneTimeKey> {
     let keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public()));
-    keys.filter(|key| world.honest_nodes().all(|(_, node)| !node.holes().contains(&key.address())))
+    keys.filter(|key| world.honest_nodes().all(|(_, node)| !node.stalls().contains(&key.address())))
 }
 
-async fn list_after_read(client: Client, key: OneTimeKey) -> Holes {
+async fn list_after_read(client: Client, key: OneTimeKey) -> Stalls {
     while client.read(key).await.is_err() {}
     // A list may come just after its answer.
     client.sleep(Duration::from_millis(20)).await;
-    Holes::clone(&client.holes())
+    Stalls::clone(&client.stalls())
 }
 
 /// It takes up to 15 s to notice a silence, but the stall counts from the members' last word.
@@ -262,7 +262,7 @@ fn assert_listed_between(earliest_s: u64, latest_s: u64) {
         world.group(address)[..3].to_vec().into_iter().for_each(|node| world.crash(node));
         world.run_for(Duration::from_secs(earliest_s));
         assert!(
-            world.honest_nodes().all(|(_, node)| node.holes().is_empty()),
+            world.honest_nodes().all(|(_, node)| node.stalls().is_empty()),
             "it is listed early"
         );
         world.run_for(Duration::from_secs(latest_s - earliest_s));
@@ -290,7 +290,7 @@ fn upgrade(world: &mut World, gap: Duration) {
 
 /// Has new clients read healthy keys all through an upgrade and after it. Gives the list of each
 /// that got an answer.
-fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes> {
+fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Stalls> {
     let keys = Vec::from_iter(healthy_keys(world).take(60));
     assert!(dead.iter().all(|address| is_listed(world, *address)));
     let reads = read_at_intervals(world, keys, Duration::from_secs(1));
@@ -304,7 +304,7 @@ fn read_at_intervals(
     world: &mut World,
     keys: Vec<OneTimeKey>,
     interval: Duration,
-) -> Vec<Task<Holes>> {
+) -> Vec<Task<Stalls>> {
     let read = |(key, turn)| {
         let id = world.add_client();
         let client = world.client(id);
@@ -316,7 +316,7 @@ fn read_at_intervals(
     keys.into_iter().zip(1..).map(read).collect()
 }
 
-fn lists_of(mut reads: Vec<Task<Holes>>) -> Vec<Holes> {
+fn lists_of(mut reads: Vec<Task<Stalls>>) -> Vec<Stalls> {
     reads.iter_mut().map(|read| read.try_take().expect("a client is never served")).collect()
 }
 
@@ -348,7 +348,7 @@ fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no
         let juryless =
             Vec::from_iter(world.nodes().into_iter().filter(|it| lacks_jury(world, *it)));
         let is_kept = |(id, node): (Id, &Node)| {
-            dead.iter().all(|it| node.holes().contains(it))
+            dead.iter().all(|it| node.stalls().contains(it))
                 || juryless.contains(&id) && node.status().phase == Phase::Starting
         };
         let has_lapsed = comes_true(world, |it| !it.honest_nodes().all(is_kept));
@@ -357,11 +357,11 @@ fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no
 }
 
 #[test]
-fn an_upgrade_of_a_healthy_network_shows_no_client_a_hole_and_delays_only_one_start() {
+fn an_upgrade_of_a_healthy_network_shows_no_client_a_stall_and_delays_only_one_start() {
     for gap in [0, 300] {
         let mut scene = Scene::of(Plan { nodes: 30, ..Plan::default() });
         let lists = lists_shown(&mut scene.world, &[], Duration::from_millis(gap));
-        assert!(lists.iter().all(Holes::is_empty));
+        assert!(lists.iter().all(Stalls::is_empty));
 
         let Scene { mut world, client } = scene;
         world.nodes().into_iter().for_each(|node| world.restart(node));

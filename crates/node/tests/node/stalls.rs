@@ -4,11 +4,11 @@ use std::cell::Cell as Counter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_client::{Error, Holes};
+use thistle_client::{Error, Stalls};
 use thistle_money::OneTimeKey;
 use thistle_overlay::{Cell, Position};
 use thistle_protocol::Message;
-use thistle_protocol::holes::{Message as Word, Report};
+use thistle_protocol::stalls::{Message as Word, Report};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -29,8 +29,8 @@ impl Scene {
     }
 }
 
-fn all_list(world: &World, test: impl Fn(&Holes) -> bool) -> bool {
-    world.honest_nodes().all(|(_, node)| test(node.holes()))
+fn all_list(world: &World, test: impl Fn(&Stalls) -> bool) -> bool {
+    world.honest_nodes().all(|(_, node)| test(node.stalls()))
 }
 
 #[test]
@@ -41,17 +41,17 @@ fn a_long_stall_reaches_every_node_and_a_new_client_and_is_taken_back_when_it_en
     let healthy = scene.key_apart_from(&lost);
     lost.iter().for_each(|node| scene.world.crash(*node));
     scene.world.run_for(Duration::from_secs(25));
-    assert!(all_list(&scene.world, Holes::is_empty), "a short outage is waited out");
+    assert!(all_list(&scene.world, Stalls::is_empty), "a short outage is waited out");
     scene.world.run_for(KNOWN_WITHIN - Duration::from_secs(25));
-    assert!(all_list(&scene.world, |holes| holes.contains(&key.address())));
+    assert!(all_list(&scene.world, |stalls| stalls.contains(&key.address())));
 
     let (client, restarted) = (scene.client, scene.world.group(healthy.address())[0]);
     // A list shares a datagram with the answer that follows it, so that cannot overtake it.
     scene.world.set_links(Links { jitter: Duration::ZERO, ..Links::default() });
     scene.read(client, healthy).unwrap();
     scene.world.set_links(Links::default());
-    let holes = scene.world.client(client).holes();
-    assert!(holes.contains(&key.address()) && !holes.contains(&healthy.address()));
+    let stalls = scene.world.client(client).stalls();
+    assert!(stalls.contains(&key.address()) && !stalls.contains(&healthy.address()));
     let start = scene.world.now();
     assert_eq!(scene.read(client, key), Err(Error::Unavailable));
     assert!(scene.world.now() - start < Duration::from_secs(3));
@@ -66,26 +66,28 @@ fn a_long_stall_reaches_every_node_and_a_new_client_and_is_taken_back_when_it_en
     scene.world.crash(restarted);
     scene.world.restart(restarted);
     scene.world.run_for(Duration::from_secs(60));
-    assert!(all_list(&scene.world, |holes| holes.contains(&key.address())));
+    assert!(all_list(&scene.world, |stalls| stalls.contains(&key.address())));
 
     lost.iter().for_each(|node| scene.world.restart(*node));
     scene.world.settle();
     scene.world.run_for(Duration::from_secs(30));
-    assert!(all_list(&scene.world, Holes::is_empty));
-    assert!(scene.world.client(client).holes().contains(&key.address()));
+    assert!(all_list(&scene.world, Stalls::is_empty));
+    assert!(scene.world.client(client).stalls().contains(&key.address()));
     scene.read(client, key).unwrap();
     assert!(
-        scene.world.run_until(Duration::from_millis(10), |it| it.client(client).holes().is_empty())
+        scene
+            .world
+            .run_until(Duration::from_millis(10), |it| it.client(client).stalls().is_empty())
     );
 }
 
 #[test]
-fn a_healthy_network_says_nothing_of_holes_even_with_two_members_gone() {
+fn a_healthy_network_says_nothing_of_stalls_even_with_two_members_gone() {
     let mut scene = Scene::new(30);
     let words = Rc::new(Counter::new(0));
     let counted = Rc::clone(&words);
     scene.world.filter(move |envelope| {
-        counted.update(|count| count + u32::from(matches!(envelope.message, Message::Holes(_))));
+        counted.update(|count| count + u32::from(matches!(envelope.message, Message::Stalls(_))));
         Verdict::Pass
     });
     let spend = scene.world.purse(0).pay(100).0;
@@ -97,24 +99,24 @@ fn a_healthy_network_says_nothing_of_holes_even_with_two_members_gone() {
 
 /// Such loss makes most cells look stalled.
 #[test]
-fn a_fleet_that_loses_most_messages_says_little_of_holes_and_forgets_them_afterwards() {
+fn a_fleet_that_loses_most_messages_says_little_of_stalls_and_forgets_them_afterwards() {
     const NODES: usize = 100;
     const LOSSY: Duration = Duration::from_secs(120);
     let world = &mut Scene::new(NODES).world;
     let words = Rc::new(Counter::new(0));
     let counted = Rc::clone(&words);
     world.filter(move |envelope| {
-        counted.update(|count| count + u64::from(matches!(envelope.message, Message::Holes(_))));
+        counted.update(|count| count + u64::from(matches!(envelope.message, Message::Stalls(_))));
         Verdict::Pass
     });
     world.set_links(Links { loss: 0.85, ..Links::default() });
     world.run_for(LOSSY);
-    assert!(!all_list(world, Holes::is_empty), "no cell looked stalled");
+    assert!(!all_list(world, Stalls::is_empty), "no cell looked stalled");
     let each_s = words.get() / NODES as u64 / LOSSY.as_secs();
-    assert!(each_s <= 20, "each node sent {each_s} words of holes a second");
+    assert!(each_s <= 20, "each node sent {each_s} words of stalls a second");
     world.set_links(Links::default());
     world.run_for(Duration::from_secs(45));
-    assert!(all_list(world, Holes::is_empty));
+    assert!(all_list(world, Stalls::is_empty));
 }
 
 #[test]
@@ -123,7 +125,7 @@ fn a_node_lists_a_cell_on_the_word_of_three_of_its_members_and_not_of_two() {
         let mut scene = Scene::new(30);
         let address = scene.world.purse(0).key().address();
         let position = thistle_protocol::position_of(&address);
-        let lie = Holes::new([Cell::new(u64::MAX, position.0)]);
+        let lie = Stalls::new([Cell::new(u64::MAX, position.0)]);
         let (group, nodes) = (scene.world.group(address), scene.world.nodes());
         let strangers = nodes.iter().filter(|node| !group.contains(node));
         let liars: Vec<Id> = group[..liars].iter().chain(strangers.skip(1)).copied().collect();
@@ -131,7 +133,7 @@ fn a_node_lists_a_cell_on_the_word_of_three_of_its_members_and_not_of_two() {
         let (silenced, report) =
             (liars.clone(), Report { stalled: lie.clone(), ..Report::default() });
         scene.world.filter(move |envelope| match &envelope.message {
-            Message::Holes(Word::Own(own))
+            Message::Stalls(Word::Own(own))
                 if own.stalled.is_empty() && silenced.contains(&envelope.from) =>
             {
                 Verdict::Drop
@@ -141,12 +143,12 @@ fn a_node_lists_a_cell_on_the_word_of_three_of_its_members_and_not_of_two() {
         for _ in 0..SOON.as_secs() {
             for liar in &liars {
                 for word in [Word::Rumour(lie.clone()), Word::Own(report.clone())] {
-                    scene.world.deliver(*liar, victim, Message::Holes(word));
+                    scene.world.deliver(*liar, victim, Message::Stalls(word));
                 }
             }
             scene.world.run_for(Duration::from_secs(1));
         }
-        let is_listed = scene.world.node(victim).unwrap().holes().contains(&address);
+        let is_listed = scene.world.node(victim).unwrap().stalls().contains(&address);
         assert_eq!(is_listed, liars.contains(&group[2]));
     }
 }
@@ -160,28 +162,28 @@ fn a_client_lists_a_cell_on_the_word_of_three_members_and_drops_it_on_that_of_fi
     let asked = Rc::new(std::cell::RefCell::new(Vec::new()));
     let noted = Rc::clone(&asked);
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Holes(_) if envelope.to == client => Verdict::Drop,
+        Message::Stalls(_) if envelope.to == client => Verdict::Drop,
         Message::Request { id, .. } if envelope.from == client => {
             noted.borrow_mut().push((envelope.to, id));
             Verdict::Pass
         }
         _ => Verdict::Pass,
     });
-    let lie = Holes::new([Cell::new(u64::MAX, 0)]);
-    let (none, mut believed) = (Holes::default(), Vec::new());
-    for (speakers, holes) in [(2, &lie), (3, &lie), (4, &none), (5, &none)] {
+    let lie = Stalls::new([Cell::new(u64::MAX, 0)]);
+    let (none, mut believed) = (Stalls::default(), Vec::new());
+    for (speakers, stalls) in [(2, &lie), (3, &lie), (4, &none), (5, &none)] {
         let reader = scene.world.client(client);
         let read = scene.world.spawn(client, async move { reader.read(key).await });
         assert!(scene.world.run_until(SOON, |_| asked.borrow().len() >= group.len()));
         for (member, id) in asked.take().into_iter().filter(|it| group[..speakers].contains(&it.0))
         {
             for _ in 0..3 {
-                let hint = Word::Hint { id, holes: holes.clone() };
-                scene.world.deliver(member, client, Message::Holes(hint));
+                let hint = Word::Hint { id, stalls: stalls.clone() };
+                scene.world.deliver(member, client, Message::Stalls(hint));
             }
         }
         scene.world.finish(read).unwrap();
-        believed.push(!scene.world.client(client).holes().is_empty());
+        believed.push(!scene.world.client(client).stalls().is_empty());
     }
     assert_eq!(believed, [false, true, true, false]);
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use rand::RngExt;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Cell, Peer, Position, Prefix, Seat};
-use thistle_protocol::holes::{Holes, Message};
+use thistle_protocol::stalls::{Message, Stalls};
 use thistle_protocol::{Message as Envelope, Time};
 use thistle_store::{Store, StoreExt};
 
@@ -55,7 +55,7 @@ const SAVED_UP: Duration = Duration::from_secs(20);
 /// Bounds the work of one step, since a cell whose members have just been asked costs no question.
 const MAX_CELLS_PER_STEP: usize = 256;
 
-pub(crate) struct HoleList {
+pub(crate) struct StallList {
     own: Own,
     briefing: Briefing,
     /// Those that wait for this node's report.
@@ -67,11 +67,11 @@ pub(crate) struct HoleList {
     leads: Leads,
     questions: Pacer,
     rumours: Pacer,
-    known: Holes,
+    known: Stalls,
     /// It has changed since it was last told.
     is_untold: bool,
     /// What clients are told, and its digest.
-    listed: Holes,
+    listed: Stalls,
     digest: u32,
     hints: Hints,
     looked_at: Time,
@@ -81,18 +81,18 @@ pub(crate) struct HoleList {
     recheck_at: Time,
 }
 
-impl HoleList {
+impl StallList {
     /// Gives a store that has never run an empty list. This precedes its first run.
     pub fn prepare(store: &mut dyn Store) -> Result {
         if !thistle_membership::has_run(store)? {
-            store.save(META, KEY, &Holes::default());
+            store.save(META, KEY, &Stalls::default());
         }
         Ok(())
     }
 
     /// Starts with the list of the last run.
     pub fn open(shared: &Shared) -> Result<Self> {
-        let stored: Option<Holes> = shared.records.store().load(META, KEY)?;
+        let stored: Option<Stalls> = shared.records.store().load(META, KEY)?;
         let mut list = Self {
             own: Own::default(),
             briefing: if stored.is_some() { Briefing::Over } else { Briefing::Due },
@@ -103,9 +103,9 @@ impl HoleList {
             leads: Leads::default(),
             questions: Pacer::saving(QUESTIONS_PER_S, SAVED_UP),
             rumours: Pacer::saving(RUMOURS_PER_S, SAVED_UP),
-            known: Holes::default(),
+            known: Stalls::default(),
             is_untold: false,
-            listed: Holes::default(),
+            listed: Stalls::default(),
             digest: 0,
             hints: Hints::new(),
             looked_at: Time(0),
@@ -118,19 +118,19 @@ impl HoleList {
         Ok(list)
     }
 
-    fn believe(&mut self, known: Holes) {
+    fn believe(&mut self, known: Stalls) {
         // When everything is stalled there is nowhere to steer. That is an outage, to be waited out.
         let share: f64 = known.cells().iter().map(|cell| cell.share()).sum();
-        self.listed = if share >= 1.0 { Holes::default() } else { known.clone() };
+        self.listed = if share >= 1.0 { Stalls::default() } else { known.clone() };
         (self.digest, self.known) = (self.listed.digest(), known);
     }
 
-    pub fn listed(&self) -> &Holes {
+    pub fn listed(&self) -> &Stalls {
         &self.listed
     }
 
     /// The same, but also when it holds the whole space.
-    pub fn known(&self) -> &Holes {
+    pub fn known(&self) -> &Stalls {
         &self.known
     }
 
@@ -143,9 +143,9 @@ impl HoleList {
     pub fn correct(&mut self, shared: &mut Shared, client: Peer, id: u64, digest: u32) {
         if digest != self.digest && self.hints.admit(shared, &self.listed, digest) {
             // One copy goes with an answer that leaves at once, and one with an answer that waits for the disk.
-            let hint = Message::Hint { id, holes: self.listed.clone() };
+            let hint = Message::Hint { id, stalls: self.listed.clone() };
             send(shared, client, hint.clone());
-            shared.outbox.send(client, Envelope::Holes(hint));
+            shared.outbox.send(client, Envelope::Stalls(hint));
         }
     }
 
@@ -168,9 +168,9 @@ impl HoleList {
                     self.step_soon(shared);
                 }
             }
-            Message::Rumour(holes) => {
-                let cells = holes.difference(&self.known).collect();
-                self.follow_up(shared, from.key, cells, Some(holes));
+            Message::Rumour(stalls) => {
+                let cells = stalls.difference(&self.known).collect();
+                self.follow_up(shared, from.key, cells, Some(stalls));
             }
             Message::Hint { .. } => {}
         }
@@ -320,7 +320,7 @@ impl HoleList {
         shared: &mut Shared,
         teller: PublicKey,
         cells: Vec<Cell>,
-        rumour: Option<Holes>,
+        rumour: Option<Stalls>,
     ) {
         if !cells.is_empty() {
             // An answer that comes within a step may be older than the teller's news.
@@ -369,5 +369,5 @@ fn step(shared: &Shared) -> Duration {
 }
 
 fn send(shared: &mut Shared, to: Peer, message: Message) {
-    shared.outbox.send_now(to, Envelope::Holes(message));
+    shared.outbox.send_now(to, Envelope::Stalls(message));
 }

@@ -8,7 +8,7 @@ use thistle_crypto::PublicKey;
 use thistle_handover::{CellState, CellStatus};
 use thistle_overlay::{Cell, Prefix};
 use thistle_protocol::Time;
-use thistle_protocol::holes::{Holes, Report};
+use thistle_protocol::stalls::{Report, Stalls};
 
 use crate::Status;
 use crate::shared::Shared;
@@ -96,7 +96,7 @@ impl Own {
         let long = ailing.iter().filter(|(_, due)| *due <= shared.now);
         self.report = Report {
             stalled: redrawn(shared, long.map(|(cell, _)| *cell)),
-            working: Holes::new(working.into_iter().map(|(cell, _)| cell)),
+            working: Stalls::new(working.into_iter().map(|(cell, _)| cell)),
         };
         self.ailing = ailing;
         has_news
@@ -123,6 +123,6 @@ impl Own {
 }
 
 /// A region in the one form that the roster gives it, however it was cut.
-pub(super) fn redrawn(shared: &Shared, cells: impl IntoIterator<Item = Cell>) -> Holes {
-    Holes::new(shared.roster().redraw(&Vec::from_iter(cells)))
+pub(super) fn redrawn(shared: &Shared, cells: impl IntoIterator<Item = Cell>) -> Stalls {
+    Stalls::new(shared.roster().redraw(&Vec::from_iter(cells)))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use thistle_client::Holes;
+use thistle_client::Stalls;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, OneTimeKey, Source};
 use thistle_wallet::{Balance, Kind, Payee, Payment, Recipient, SendError};
@@ -23,15 +23,15 @@ fn keys_of(holder: &Holder) -> Vec<OneTimeKey> {
 }
 
 #[test]
-fn a_known_hole_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin() {
+fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin() {
     const WALLETS: u32 = 100;
     const GRANT: u64 = 200_000;
     let grants = Vec::from_iter((0..WALLETS).map(|name| (name, GRANT)));
     let mut town = Town::new(1, 100, &grants);
     let mut holders: Vec<Holder> = (0..WALLETS).map(|name| town.create(name)).collect();
     holders.iter().step_by(2).for_each(|holder| town.go_online(holder));
-    let (_, holes) = town.make_hole(keys_of(&holders[0])[0].address());
-    let is_lost = |holder: &Holder| holes.contains(&keys_of(holder)[0].address());
+    let (_, stalls) = town.make_stall(keys_of(&holders[0])[0].address());
+    let is_lost = |holder: &Holder| stalls.contains(&keys_of(holder)[0].address());
     let frozen: Vec<u64> = holders.iter().map(|it| if is_lost(it) { GRANT } else { 0 }).collect();
 
     let mut owned: Vec<u64> = frozen.iter().map(|units| GRANT - units).collect();
@@ -62,7 +62,7 @@ fn a_known_hole_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin(
         }
         assert!(town.world.now() - start < Duration::from_secs(10), "an order was kept waiting");
     }
-    let share: f64 = holes.cells().iter().map(|cell| cell.share()).sum();
+    let share: f64 = stalls.cells().iter().map(|cell| cell.share()).sum();
     println!("{share:.3} of the space is stalled; {} paid, and not {unpaid:?}", paid.len());
     assert!(paid.len() * 100 >= 1500 * 85, "{} were paid", paid.len());
 
@@ -87,8 +87,8 @@ fn a_known_hole_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin(
 }
 
 #[test]
-fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens() {
-    // Keys fall at random, and the scene is a hole that has the parent and neither of the shop's coins.
+fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens() {
+    // Keys fall at random, and the scene is a stall that has the parent and neither of the shop's coins.
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000), (2, 900)]);
         let (payer, shop) = (town.create(1), town.create(2));
@@ -103,7 +103,7 @@ fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when
         is_apart.then_some((town, payer, shop, healthy, parent))
     };
     let (mut town, payer, shop, healthy, parent) = (1..20).find_map(scene).unwrap();
-    let (lost, _) = town.make_hole(parent.address());
+    let (lost, _) = town.make_stall(parent.address());
 
     let shop = town.run_again(&shop);
     let [needed, available, frozen] = [950, 900, 100].map(Amount);
@@ -129,8 +129,8 @@ fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when
 }
 
 #[test]
-fn a_spent_coin_in_a_hole_is_never_counted_as_unspent() {
-    // Keys fall at random, and the scene is a hole that has the coin, and no inbox.
+fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
+    // Keys fall at random, and the scene is a stall that has the coin, and no inbox.
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000)]);
         let (payer, owner) = (town.create(1), town.create(2));
@@ -148,7 +148,7 @@ fn a_spent_coin_in_a_hole_is_never_counted_as_unspent() {
     town.send(&owner, plain(&payer, 40)).unwrap();
     town.sync(&owner);
     town.crash(&owner);
-    let (lost, _) = town.make_hole(coin.address());
+    let (lost, _) = town.make_stall(coin.address());
 
     let restored = town.restore(2);
     // Its change has it for a parent.
@@ -172,7 +172,7 @@ fn a_spent_coin_in_a_hole_is_never_counted_as_unspent() {
 }
 
 #[test]
-fn an_old_payment_whose_collection_is_aimed_at_a_hole_is_not_credited_until_that_reopens() {
+fn an_old_payment_whose_collection_is_aimed_at_a_stall_is_not_credited_until_that_reopens() {
     let mut town = Town::new(1, 60, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);
@@ -200,7 +200,7 @@ fn an_old_payment_whose_collection_is_aimed_at_a_hole_is_not_credited_until_that
         },
     );
     let (spend, note, target) = aimed.unwrap();
-    let (lost, _) = town.make_hole(target);
+    let (lost, _) = town.make_stall(target);
     town.go_online(&shop);
     assert!(write(&mut town, spend));
     post(&mut town, &shop, vec![note]);
@@ -214,11 +214,11 @@ fn an_old_payment_whose_collection_is_aimed_at_a_hole_is_not_credited_until_that
 }
 
 #[test]
-fn an_address_whose_inbox_is_in_a_hole_is_still_paid_and_says_what_it_cannot_know() {
+fn an_address_whose_inbox_is_in_a_stall_is_still_paid_and_says_what_it_cannot_know() {
     let mut town = Town::new(1, 60, &[(1, 1000), (1, 1000), (1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.send(&payer, plain(&shop, 7)).unwrap();
-    let (lost, _) = town.make_hole(inbox_of(&shop));
+    let (lost, _) = town.make_stall(inbox_of(&shop));
     town.send(&payer, plain(&shop, 20)).unwrap();
     town.sync(&shop);
     let partial = |units| Balance { has_stalled_records: true, complete: false, ..settled(units) };
@@ -237,13 +237,13 @@ fn an_address_whose_inbox_is_in_a_hole_is_still_paid_and_says_what_it_cannot_kno
 fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken_back() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
-    let holes = Holes::new(["*".parse().unwrap()]);
+    let stalls = Stalls::new(["*".parse().unwrap()]);
     for node in town.world.nodes() {
-        let hint = thistle_protocol::holes::Message::Hint { id: 0, holes: holes.clone() };
-        town.world.deliver(node, payer.id, thistle_protocol::Message::Holes(hint));
+        let hint = thistle_protocol::stalls::Message::Hint { id: 0, stalls: stalls.clone() };
+        town.world.deliver(node, payer.id, thistle_protocol::Message::Stalls(hint));
     }
     town.world.run_for(Duration::from_secs(1));
-    assert_eq!(*town.world.client(payer.id).holes(), holes);
+    assert_eq!(*town.world.client(payer.id).stalls(), stalls);
     let id = payer.wallet.new_id().unwrap();
     town.go_online(&payer);
     town.go_online(&shop);
@@ -253,13 +253,13 @@ fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken
 }
 
 #[test]
-fn a_bare_key_in_a_hole_is_refused() {
+fn a_bare_key_in_a_stall_is_refused() {
     let mut town = Town::new(1, 60, &[(1, 1000)]);
     let payer = town.create(1);
     let coin = town.world.group(keys_of(&payer)[0].address());
     let mut keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public()));
     let key = keys.find(|key| !coin.contains(&town.world.group(key.address())[0])).unwrap();
-    town.make_hole(key.address());
+    town.make_stall(key.address());
     let recipients =
         vec![Recipient { payee: Payee::Key(key), amount: Amount(5), memo: String::new() }];
     assert_eq!(town.send(&payer, Payment { id: None, recipients }), Err(SendError::Stalled));
@@ -267,13 +267,13 @@ fn a_bare_key_in_a_hole_is_refused() {
 }
 
 #[test]
-fn a_server_that_slept_through_a_hole_at_its_inbox_lists_the_spare() {
+fn a_server_that_slept_through_a_stall_at_its_inbox_lists_the_spare() {
     let mut town = Town::new(1, 100, &[(1, 1000); 6]);
     let (payer, server) = (town.create(1), town.create(2));
     [&payer, &server].into_iter().for_each(|holder| town.go_online(holder));
     town.world.run_for(Duration::from_secs(5));
     town.world.pause(server.id);
-    let lost = town.make_hole(inbox_of(&server)).0;
+    let lost = town.make_stall(inbox_of(&server)).0;
     town.send(&payer, plain(&server, 30)).unwrap();
     town.reopen(&lost);
     town.world.resume(server.id);
@@ -285,7 +285,7 @@ fn a_server_that_slept_through_a_hole_at_its_inbox_lists_the_spare() {
 }
 
 #[test]
-fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment() {
+fn a_restore_ends_although_a_stall_hides_a_home_and_the_first_input_of_a_payment() {
     let scene = |name| {
         let mut town = Town::new(1, 20, &[(name, 600), (name, 400), (name, 50)]);
         let (payer, shop) = (town.create(name), town.create(0));
@@ -302,7 +302,7 @@ fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment(
     town.send(&payer, plain(&shop, 990)).unwrap();
     town.sync(&payer);
     town.crash(&payer);
-    let (lost, _) = town.make_hole(first);
+    let (lost, _) = town.make_stall(first);
 
     let restored = town.restore(payer.name);
     assert_eq!(restored.wallet.balance(), Balance { frozen: Amount(10), ..settled(50) });
@@ -319,7 +319,7 @@ fn a_cell_that_reopens_sends_only_the_wallets_that_it_concerns_searching() {
     let mut town = Town::new(1, 60, &[]);
     let holders = Vec::from_iter((1..=8).map(|name| town.create(name)));
     holders.iter().for_each(|holder| town.go_online(holder));
-    let (lost, _) = town.make_hole(inbox_of(&holders[0]));
+    let (lost, _) = town.make_stall(inbox_of(&holders[0]));
     holders.iter().for_each(|holder| _ = town.sync(holder));
     let are_concerned =
         Vec::from_iter(holders.iter().map(|it| it.wallet.balance().has_stalled_records));

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use thistle_client::{Holes, spare_inbox};
+use thistle_client::{Stalls, spare_inbox};
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Source, Steering};
 
@@ -18,22 +18,22 @@ use crate::plan::Plan;
 use crate::{Wallet, WalletError};
 
 /// A wallet hears of stalled cells only in answers, so its list may be wrong after a longer silence.
-const HOLES_ARE_KNOWN_FOR: Duration = Duration::from_secs(3);
+const STALLS_ARE_KNOWN_FOR: Duration = Duration::from_secs(3);
 /// How long it waits for a fresh list, before it goes by the old one.
 const LIST_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Wallet {
     /// Whether a group has answered lately, so that the client's list is current.
-    fn knows_holes(&self) -> bool {
-        self.client().last_quorum_at().is_some_and(|time| self.since(time) <= HOLES_ARE_KNOWN_FOR)
+    fn knows_stalls(&self) -> bool {
+        self.client().last_quorum_at().is_some_and(|time| self.since(time) <= STALLS_ARE_KNOWN_FOR)
     }
 
     /// Asks some working group, whose answers bring the list, unless that is current.
-    async fn learn_holes(&self) {
+    async fn learn_stalls(&self) {
         let client = self.client().with_patience(LIST_PATIENCE);
         let keys = std::iter::repeat_with(|| PublicKey(client.random_bytes())).take(64);
         let mut open = keys.filter(|key| !self.is_stalled(&Address::of(key)));
-        if !self.knows_holes()
+        if !self.knows_stalls()
             && let Some(key) = open.next()
         {
             let _ = client.peek(key).await;
@@ -41,7 +41,7 @@ impl Wallet {
     }
 
     pub(crate) fn is_stalled(&self, address: &Address) -> bool {
-        self.client().holes().contains(address)
+        self.client().stalls().contains(address)
     }
 
     /// The result of `work`, or `None` once the id [is stalled](Wallet::is_id_stalled). It is begun even
@@ -50,9 +50,9 @@ impl Wallet {
         let stalled = async {
             loop {
                 while !self.is_id_stalled(id) {
-                    self.client().holes_changed().await;
+                    self.client().stalls_changed().await;
                 }
-                self.learn_holes().await;
+                self.learn_stalls().await;
                 if self.is_id_stalled(id) {
                     break;
                 }
@@ -64,8 +64,8 @@ impl Wallet {
     /// Waits until an address is listed. It is derived only if some cell is.
     pub(crate) async fn until_stalled(&self, address: impl Fn() -> Address) {
         let client = self.client();
-        while client.holes().is_empty() || !self.is_stalled(&address()) {
-            client.holes_changed().await;
+        while client.stalls().is_empty() || !self.is_stalled(&address()) {
+            client.stalls_changed().await;
         }
     }
 
@@ -81,16 +81,16 @@ impl Wallet {
 
     /// Freezes and thaws coins by the client's list. Until the client has heard any group, the list of
     /// the last run stands.
-    pub(crate) fn heed_holes(&self) -> Result<(), WalletError> {
+    pub(crate) fn heed_stalls(&self) -> Result<(), WalletError> {
         let client = self.client();
-        let holes = client.holes();
-        let is_known = self.read(|books| Ok(books.frost.holes == *holes))?;
-        if is_known || (holes.is_empty() && !client.has_had_quorum()) {
+        let stalls = client.stalls();
+        let is_known = self.read(|books| Ok(books.frost.stalls == *stalls))?;
+        if is_known || (stalls.is_empty() && !client.has_had_quorum()) {
             return Ok(());
         }
-        let was_concerned = self.is_concerned_by_holes();
-        let before = self.write(|books| books.set_holes(Holes::clone(&holes)))?;
-        if was_concerned && before.cells().iter().any(|cell| !holes.lists(cell)) {
+        let was_concerned = self.is_concerned_by_stalls();
+        let before = self.write(|books| books.set_stalls(Stalls::clone(&stalls)))?;
+        if was_concerned && before.cells().iter().any(|cell| !stalls.lists(cell)) {
             // What was out of reach may hold notes.
             self.0.freshness.doubt();
         }
@@ -100,7 +100,7 @@ impl Wallet {
 
     /// Whether a search could find more once a listed cell reopens. A lost machine changes the list for minutes,
     /// and every online wallet would otherwise search anew each time.
-    fn is_concerned_by_holes(&self) -> bool {
+    fn is_concerned_by_stalls(&self) -> bool {
         !self.0.keys.is_new_seed
             || self.hides_records()
             || self.0.claims.count_stalled() + self.0.claims.count_waiting() > 0
@@ -116,46 +116,48 @@ impl Wallet {
     /// The same for incoming payments with one memo, or with any.
     pub(crate) fn may_hide_payments(&self, memo: Option<&str>) -> bool {
         let books = self.0.books.borrow();
-        let holes = &books.frost.holes;
-        let is_hidden = |number| self.inboxes(number).places.iter().any(|it| holes.contains(it));
+        let stalls = &books.frost.stalls;
+        let is_hidden = |number| self.inboxes(number).places.iter().any(|it| stalls.contains(it));
         // A store that fails here stops the wallet at its next use.
         let hides_inbox =
             || books.address_numbers().ok().is_none_or(|it| it.into_iter().any(is_hidden));
         self.has_gaps()
-            || (!holes.is_empty() && (hides_inbox() || self.0.claims.may_be_final(memo)))
+            || (!stalls.is_empty() && (hides_inbox() || self.0.claims.may_be_final(memo)))
     }
 
     /// Keeps an online wallet's balance in step with the list.
-    pub(crate) async fn follow_holes(&self) -> Result<(), WalletError> {
+    pub(crate) async fn follow_stalls(&self) -> Result<(), WalletError> {
         loop {
-            self.heed_holes()?;
-            self.client().holes_changed().await;
+            self.heed_stalls()?;
+            self.client().stalls_changed().await;
         }
     }
 
     /// Whether each recipient could be told of its coin, and could spend it.
     pub(crate) fn can_reach_recipients(&self, order: &Order) -> bool {
-        let holes = self.client().holes();
+        let stalls = self.client().stalls();
         let can_reach = |to: &Destination| match to {
-            Destination::Key(key) => !holes.contains(&key.address()),
+            Destination::Key(key) => !stalls.contains(&key.address()),
             Destination::Wallet(keys) => {
                 let inbox = keys.address(self.0.keys.network).inbox_key();
-                !holes.contains(&Address::of(&inbox))
-                    || !holes.contains(&Address::of(&spare_inbox(&inbox).1))
+                !stalls.contains(&Address::of(&inbox))
+                    || !stalls.contains(&Address::of(&spare_inbox(&inbox).1))
             }
         };
-        holes.is_empty() || order.lines.iter().all(|line| can_reach(&line.to))
+        stalls.is_empty() || order.lines.iter().all(|line| can_reach(&line.to))
     }
 
     /// Counters that keep the plan's outputs out of every listed cell.
     pub(crate) fn steer(&self, plan: &Plan) -> Option<Steering> {
-        let (holes, keys) = (self.client().holes(), &self.0.keys);
-        if holes.is_empty() {
+        let (stalls, keys) = (self.client().stalls(), &self.0.keys);
+        if stalls.is_empty() {
             return Some(Steering::default());
         }
         let (source, payees) = (Source::Lead(plan.inputs[0].key), plan.payees(keys.network));
-        let holes = &*holes;
-        keys.view.steer(keys.network, source, &payees, &plan.entropy, |it| holes.contains(&it)).ok()
+        let stalls = &*stalls;
+        keys.view
+            .steer(keys.network, source, &payees, &plan.entropy, |it| stalls.contains(&it))
+            .ok()
     }
 }
 

@@ -14,7 +14,7 @@ use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Cell, Group, Quorum};
 use thistle_protocol::Time;
-use thistle_protocol::holes::Holes;
+use thistle_protocol::stalls::Stalls;
 
 use crate::Client;
 use crate::sync::Notify;
@@ -30,10 +30,10 @@ pub(crate) const PROBE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Belief {
-    holes: Rc<Holes>,
+    stalls: Rc<Stalls>,
     digest: u32,
     /// Each node's last list, the newest first.
-    words: VecDeque<(PublicKey, Time, Holes)>,
+    words: VecDeque<(PublicKey, Time, Stalls)>,
     next_probe: Time,
     changed: Notify,
 }
@@ -44,7 +44,7 @@ impl Belief {
     }
 
     /// Takes one node's list. It counts once an exchange [weighs](Self::weigh) a group of that node's.
-    fn hear(&mut self, now: Time, from: PublicKey, list: Holes) {
+    fn hear(&mut self, now: Time, from: PublicKey, list: Stalls) {
         self.words.retain(|(key, ..)| *key != from);
         self.words.truncate(MAX_WORDS - 1);
         self.words.push_front((from, now, list));
@@ -55,8 +55,8 @@ impl Belief {
     pub fn weigh(&mut self, now: Time, quorum: Quorum, group: &Group) -> bool {
         while self.words.pop_back_if(|(_, at, _)| now - *at >= WORD_LASTS).is_some() {}
         let members = self.words.iter().filter(|(key, ..)| group.contains(key));
-        let lists: Vec<&Holes> = members.map(|(.., list)| list).collect();
-        if lists.len() < quorum.witnesses() || lists.iter().all(|list| **list == *self.holes) {
+        let lists: Vec<&Stalls> = members.map(|(.., list)| list).collect();
+        if lists.len() < quorum.witnesses() || lists.iter().all(|list| **list == *self.stalls) {
             return false;
         }
         // Members that have not yet heard of the same changes cut one region in different ways.
@@ -64,11 +64,11 @@ impl Belief {
         let denying = |cell: &Cell| lists.len() - covering(cell);
         let named = lists.iter().flat_map(|list| list.cells());
         let added = named.filter(|cell| covering(cell) >= quorum.witnesses());
-        let kept = self.holes.cells().iter().filter(|it| denying(it) < quorum.majority());
-        let holes = Holes::outermost(added.chain(kept).copied());
-        let is_in_doubt = holes.cells().iter().any(|it| denying(it) >= quorum.witnesses());
-        if holes != *self.holes {
-            (self.digest, self.holes) = (holes.digest(), Rc::new(holes));
+        let kept = self.stalls.cells().iter().filter(|it| denying(it) < quorum.majority());
+        let stalls = Stalls::outermost(added.chain(kept).copied());
+        let is_in_doubt = stalls.cells().iter().any(|it| denying(it) >= quorum.witnesses());
+        if stalls != *self.stalls {
+            (self.digest, self.stalls) = (stalls.digest(), Rc::new(stalls));
             // What other groups said before is older than what has just been believed.
             self.words.retain(|(key, ..)| group.contains(key));
             self.changed.notify_all();
@@ -82,28 +82,28 @@ impl Client {
     /// anything know. An operation in one of them fails within about a second.
     ///
     /// Two copies of a wallet may differ in this, so nothing that they must agree on may depend on it.
-    pub fn holes(&self) -> Rc<Holes> {
-        Rc::clone(&self.links().belief.holes)
+    pub fn stalls(&self) -> Rc<Stalls> {
+        Rc::clone(&self.links().belief.stalls)
     }
 
-    /// Whether any group has answered, so that an empty [`Self::holes`] means that there are none.
+    /// Whether any group has answered, so that an empty [`Self::stalls`] means that there are none.
     pub fn has_had_quorum(&self) -> bool {
         self.routes().working.is_some()
     }
 
-    /// When a group last answered, and so when [`Self::holes`] was last sure to be current.
+    /// When a group last answered, and so when [`Self::stalls`] was last sure to be current.
     pub fn last_quorum_at(&self) -> Option<Time> {
         self.routes().working.as_ref().map(|(_, time)| *time)
     }
 
-    /// Ends at the first change of [`Self::holes`] after this call.
-    pub fn holes_changed(&self) -> impl Future<Output = ()> + Unpin + use<> {
+    /// Ends at the first change of [`Self::stalls`] after this call.
+    pub fn stalls_changed(&self) -> impl Future<Output = ()> + Unpin + use<> {
         self.links().belief.changed.notified()
     }
 
     /// Takes the list that a node sent for call `id`. It may have been overtaken by the answer, and the
     /// exchange have ended: then that was the last group to give a quorum.
-    pub(crate) fn hear_holes(&self, from: PublicKey, id: u64, list: Holes) {
+    pub(crate) fn hear_stalls(&self, from: PublicKey, id: u64, list: Stalls) {
         let last = self.routes().working.clone().filter(|(group, _)| group.contains(&from));
         let mut links = self.links();
         if last.is_some() || links.has_asked(&from, id) {
@@ -119,7 +119,7 @@ impl Client {
     pub(crate) fn may_try(&self, address: &Address) -> bool {
         let confirmed_at = self.routes().working.as_ref().map(|(_, time)| *time);
         let belief = &mut self.links().belief;
-        if !belief.holes.contains(address) {
+        if !belief.stalls.contains(address) {
             return true;
         }
         let is_due = belief.next_probe <= self.now()
@@ -138,7 +138,7 @@ mod tests {
     use super::*;
 
     /// What a client believes once the members of one group have shown these lists.
-    fn believed(lists: &[&[&str]]) -> Holes {
+    fn believed(lists: &[&[&str]]) -> Stalls {
         let seat = |index: u8| Seat {
             key: PublicKey([index; 32]),
             position: Position(index.into()),
@@ -148,26 +148,26 @@ mod tests {
         let (quorum, mut belief) = (Quorum::default(), Belief::default());
         let group = Group::nearest((0..7).map(seat).collect(), Position(0), quorum);
         for (seat, list) in group.members().iter().zip(lists) {
-            belief.hear(Time(0), seat.key, holes(list));
+            belief.hear(Time(0), seat.key, stalls(list));
         }
         belief.weigh(Time(0), quorum, &group);
-        Holes::clone(&belief.holes)
+        Stalls::clone(&belief.stalls)
     }
 
-    fn holes(names: &[&str]) -> Holes {
-        Holes::new(names.iter().map(|name| name.parse().unwrap()))
+    fn stalls(names: &[&str]) -> Stalls {
+        Stalls::new(names.iter().map(|name| name.parse().unwrap()))
     }
 
     #[test]
     fn a_region_is_believed_however_the_members_have_cut_it() {
         let (whole, halves) = (&["00*"][..], &["000*", "001*"][..]);
         let lists = [whole, whole, halves, halves, &["1*"]];
-        assert_eq!(believed(&lists), holes(halves), "the members name it differently");
+        assert_eq!(believed(&lists), stalls(halves), "the members name it differently");
     }
 
     #[test]
-    fn liars_add_no_slivers_of_a_true_hole_and_nothing_beyond_it() {
+    fn liars_add_no_slivers_of_a_true_stall_and_nothing_beyond_it() {
         let (truth, lie) = (&["00*"][..], &["0000*", "0*"][..]);
-        assert_eq!(believed(&[truth, truth, truth, lie, lie]), holes(truth));
+        assert_eq!(believed(&[truth, truth, truth, lie, lie]), stalls(truth));
     }
 }

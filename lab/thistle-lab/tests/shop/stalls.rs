@@ -69,7 +69,7 @@ fn await_listing(market: &Market, wallet: u8, count: usize, hearers: &[&Served])
         let client = host.client().with_patience(Duration::from_secs(1));
         let key = SecretKey::from_seed(&client.random_bytes()).public();
         let _ = driver.block_on(&mut host, client.peek(key)).unwrap();
-        homes.iter().filter(|home| client.holes().contains(home)).count() == count
+        homes.iter().filter(|home| client.stalls().contains(home)).count() == count
     });
     hearers.iter().for_each(|served| drop(served.full.get("/v1/balance").unwrap()));
 }
@@ -227,7 +227,7 @@ fn beside_a_stalled_inbox_a_server_still_knows_which_invoices_and_proofs_it_has(
     let (wallet, lost) = scene.unwrap();
     market.fleet.strike(FaultKind::Kill, &lost).unwrap();
     let shop = market.restore(wallet, "shop");
-    market.wait_until("the hole is listed", || {
+    market.wait_until("the stall is listed", || {
         shop.full.get("/v1/balance").unwrap()["has_stalled_records"] == true
     });
     bill(&shop, "new");

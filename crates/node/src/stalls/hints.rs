@@ -1,6 +1,6 @@
 //! How much of the link the lists that go to clients may take.
 
-use thistle_protocol::holes::Holes;
+use thistle_protocol::stalls::Stalls;
 
 use super::CELLS_PER_DATAGRAM;
 use crate::pacer::Pacer;
@@ -24,12 +24,12 @@ impl Hints {
     }
 
     /// Whether two copies of `list` may go to a client that showed `digest`. If so, they are charged.
-    pub fn admit(&mut self, shared: &Shared, list: &Holes, digest: u32) -> bool {
+    pub fn admit(&mut self, shared: &Shared, list: &Stalls, digest: u32) -> bool {
         let (now, cells) = (shared.now, list.cells().len());
         // A client that has no list at all would pay into any dead cell, so it does not wait.
         let may_wait = cells > SHORT_LIST
             && shared.strain.is_strained(now)
-            && digest != Holes::default().digest();
+            && digest != Stalls::default().digest();
         let pacer = if may_wait { &mut self.bulky } else { &mut self.all };
         let is_free = pacer.is_free(now);
         if is_free {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Cell, Peer};
 use thistle_protocol::Time;
-use thistle_protocol::holes::{Holes, Message, Report};
+use thistle_protocol::stalls::{Message, Report, Stalls};
 
 use super::leads::Lead;
 use super::own::redrawn;
@@ -106,7 +106,7 @@ impl Inquiry {
     }
 
     /// The list that follows `known`. Silence says nothing unless this node `is_in_touch`.
-    pub fn judge(&mut self, shared: &Shared, known: &Holes, is_in_touch: bool) -> Holes {
+    pub fn judge(&mut self, shared: &Shared, known: &Stalls, is_in_touch: bool) -> Stalls {
         let quorum = shared.network.quorum();
         let count = |cell: &Cell, test: &dyn Fn(&PublicKey) -> bool| {
             shared.roster().group(cell.first()).count(test)

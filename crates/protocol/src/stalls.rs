@@ -8,20 +8,20 @@ use thistle_crypto::hash;
 use thistle_money::Address;
 use thistle_overlay::Cell;
 
-use crate::limits::MAX_HOLES;
+use crate::limits::MAX_STALLS;
 use crate::position_of;
 
 /// A set of stalled cells.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
-pub struct Holes(Vec<Cell>);
+pub struct Stalls(Vec<Cell>);
 
-impl Holes {
-    /// The [`MAX_HOLES`] widest of `cells`.
+impl Stalls {
+    /// The [`MAX_STALLS`] widest of `cells`.
     pub fn new(cells: impl IntoIterator<Item = Cell>) -> Self {
         let mut cells = Vec::from_iter(cells);
         cells.sort_unstable_by_key(Self::rank);
         cells.dedup();
-        cells.truncate(MAX_HOLES);
+        cells.truncate(MAX_STALLS);
         Self(cells)
     }
 
@@ -30,7 +30,7 @@ impl Holes {
         let (mut cells, mut kept) = (Vec::from_iter(cells), Self::default());
         cells.sort_unstable_by_key(Self::rank);
         for cell in cells {
-            if kept.0.len() < MAX_HOLES && !kept.covers(cell) {
+            if kept.0.len() < MAX_STALLS && !kept.covers(cell) {
                 kept.0.push(cell);
             }
         }
@@ -84,10 +84,10 @@ impl Holes {
     }
 }
 
-impl BorshDeserialize for Holes {
+impl BorshDeserialize for Stalls {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let cells = Vec::<Cell>::deserialize_reader(reader)?;
-        if cells.len() > MAX_HOLES {
+        if cells.len() > MAX_STALLS {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "too many stalled cells"));
         }
         Ok(Self::new(cells))
@@ -98,9 +98,9 @@ impl BorshDeserialize for Holes {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// Where it has long been stalled.
-    pub stalled: Holes,
+    pub stalled: Stalls,
     /// Where it is sealed, and misses too few members to be stalled.
-    pub working: Holes,
+    pub working: Stalls,
 }
 
 /// What is said of stalled cells.
@@ -111,12 +111,12 @@ pub enum Message {
     /// How the sender stands in its own cells.
     Own(Report),
     /// The sender's whole list. A node that hears it only learns whom to ask.
-    Rumour(Holes),
+    Rumour(Stalls),
     /// The sender's whole list, for a client whose request showed another.
     Hint {
         /// The request's id.
         id: u64,
         /// The list.
-        holes: Holes,
+        stalls: Stalls,
     },
 }

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
 use thistle_protocol::Time;
-use thistle_protocol::holes::Holes;
+use thistle_protocol::stalls::Stalls;
 
 /// Bounds the memory that rumours, which may be false, can take.
 const MAX_TELLERS: usize = 16;
@@ -23,7 +23,7 @@ struct Tale {
 
 /// One node's outdated list must not have the whole fleet ask about all of it. So one cell is tried first.
 enum Trust {
-    Untried(Holes),
+    Untried(Stalls),
     Trying { cell: Cell, is_said_stalled: bool },
     Earned,
 }
@@ -47,7 +47,7 @@ impl Leads {
         rng: &mut ChaCha8Rng,
         teller: PublicKey,
         mut leads: Vec<Lead>,
-        rumour: Option<Holes>,
+        rumour: Option<Stalls>,
     ) {
         // Tellers that arrive first, and cells that are named first, must not keep the others out.
         if self.told.len() == MAX_TELLERS {
@@ -61,7 +61,7 @@ impl Leads {
     }
 
     /// Follows the rumours that `known` bears out so far, and drops those whose trial has ended otherwise.
-    pub fn weigh(&mut self, known: &Holes, is_undecided: impl Fn(Cell) -> bool) {
+    pub fn weigh(&mut self, known: &Stalls, is_undecided: impl Fn(Cell) -> bool) {
         self.told.retain(|_, tale| match tale.trust {
             Trust::Trying { cell, is_said_stalled } if known.touches(cell) == is_said_stalled => {
                 tale.trust = Trust::Earned;
