@@ -9,7 +9,7 @@ The sleeper ruled the spend out, the others took that from it and the liar, and 
 Reading found three more gaps of that kind. An answer named only its first 4 groups, or none if its sender had skipped the asker's earlier view. The members of a missed group were not asked for the next.
 And a marker counted as having stayed, although it might have dropped its records in a missed group.
 
-**Fix.** One rule, in `crates/node/src/marks/inquest.rs`. A group is ruled out once 5 members are clear of its mark, and 5 have given a complete list of groups that are all ruled out too.
+**Fix.** One rule, in `crates/node/src/marks/open_case.rs`. A group is ruled out once 5 members are clear of its mark, and 5 have given a complete list of groups that are all ruled out too.
 A farewell gives no list. Whether a member has stayed follows from its own list.
 
 **Tests.** The script `untold-denial`, with the mutant `farewell-tells`, and `distant-denial`, in which two groups are missed. Without the fix each reads a saved spend as unsaved in 4 seeds of 4.

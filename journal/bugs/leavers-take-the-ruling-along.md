@@ -8,7 +8,7 @@ One mark, two members down and three retirements in a row do the same.
 **Cause.** No ruling is possible while the member is down, and the leavers are released after 15 s all the same. A ruling needs 5 of the old group to list the groups that they have had.
 A farewell lists none, and what the leavers had answered is not kept.
 
-**Fix.** A sealed member stores each leaver's list, in `crates/node/src/marks/partings.rs`, and later rulings count it. The view of that answer was in use, so the leaver's groups had no later successor.
+**Fix.** A sealed member stores each leaver's list, in `crates/node/src/marks/leaver_accounts.rs`, and later rulings count it. The view of that answer was in use, so the leaver's groups had no later successor.
 What an answer says of marks and words is not kept: an old "no word" beside a new farewell could clear a marker. A longer wait alone would only have moved the limit.
 
 **Tests.** `lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired`, and `and_although_all_others_have_restarted_before_it_is_back`. No mutant takes out the conditions under which a list is kept.

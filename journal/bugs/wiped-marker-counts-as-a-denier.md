@@ -8,7 +8,7 @@ The group ruled the last word out, and the spend read as unsaved. That took `f` 
 **Cause.** A ruling took any answer without the mark, from any node with a member's key, for "I never gave it". Reading found two more answers that do not mean that.
 A node that has been released has dropped its marks. One that still has the old view can yet give a mark there, and complete a certificate.
 
-**Fix.** Rulings no longer ride on the questions that pass marks on. They have their own, `Recall`, and their rules are in `crates/node/src/marks/inquest.rs`.
+**Fix.** Rulings no longer ride on the questions that pass marks on. They have their own, `Recall`, and their rules are in `crates/node/src/marks/open_case.rs`.
 An answer counts only in the asker's view, and from the disk that the member had. One from a node that has been outside the group counts only if nobody holds its word.
 
 **Tests.** `nor_is_one_that_has_lost_its_disk`, in `crates/node/tests/node/inherited_marks.rs`. The scripts `wiped-denial`, `dropped-denial`, `unnamed-denial` and `early-denial`,

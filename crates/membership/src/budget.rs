@@ -9,8 +9,8 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::{Time, reach};
 
 use crate::debt::Debt;
-use crate::gossip::FEW_FACTS;
 use crate::message::{Extent, Message, Need, STEP_BITS};
+use crate::spreading::gossip::FEW_FACTS;
 
 /// A sender whose debt would take longer than this to pay off is ignored.
 const MAX_DEBT: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use thistle_crypto::{Hash, PublicKey, Signature, verify_batch};
 use thistle_overlay::{Quorum, RosterPool};
 use thistle_store::{Store, StoreError};
 
-use crate::book::Book;
+use crate::roster::book::Book;
 use crate::tables;
 
 /// A fact has reached everyone long before this many more have been made.

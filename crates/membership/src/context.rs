@@ -11,12 +11,12 @@ use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Quorum, Seat};
 use thistle_protocol::{Time, reach};
 
-use crate::book::Book;
-use crate::fact::{Certificate, Fact, Vouch};
+use crate::adopting::pending::{Entry, Pending};
+use crate::adopting::surroundings::Surroundings;
+use crate::liveness::watch::GRACE_TICKS;
 use crate::message::Message;
-use crate::pending::{Entry, Pending};
-use crate::surroundings::Surroundings;
-use crate::watch::GRACE_TICKS;
+use crate::roster::book::Book;
+use crate::roster::fact::{Certificate, Fact, Vouch};
 use crate::{Action, Commons};
 
 /// A pending fact is dropped after this long. Comparisons find it again, if anyone has adopted it.

@@ -8,11 +8,11 @@ use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::{Acknowledgement, Level};
 use thistle_ticket::Admission;
 
-use crate::fact::{Certificate, Fact, Vouch};
+use crate::adopting::polls::{Agreement, Question};
+use crate::adopting::surroundings::Surroundings;
 use crate::levels::Announcement;
-use crate::polls::{Agreement, Question};
-use crate::stamps::Stamp;
-use crate::surroundings::Surroundings;
+use crate::own_seat::stamps::Stamp;
+use crate::roster::fact::{Certificate, Fact, Vouch};
 
 /// The first byte of every message.
 const VERSION: u8 = 1;

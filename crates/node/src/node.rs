@@ -99,7 +99,7 @@ impl Node {
             key: secret.public(),
             outbox: Outbox::new(secret.public()),
             pacer: Pacer::new(config.repair_entries_per_s),
-            hauled_cells: Vec::new(),
+            cells_in_chunk_copy: Vec::new(),
             strain: Default::default(),
             pipelines: Default::default(),
             signatures: Signatures::new(),

@@ -246,7 +246,9 @@ impl Requests {
             (false, is_member) => is_member && self.held_bytes + bytes <= MAX_HELD_BYTES,
         };
         // Silence for minutes would fill the asker's window here, and hold up this node's other cells.
-        if !is_kept || shared.hauled_cells.iter().any(|cell| cell.contains(position_of(address))) {
+        if !is_kept
+            || shared.cells_in_chunk_copy.iter().any(|cell| cell.contains(position_of(address)))
+        {
             shared.turn_away(asker, address);
             return (is_kept && is_write).then_some((arrival, GroupId::NONE));
         }

@@ -41,7 +41,7 @@ pub(crate) struct Shared {
     /// For repair.
     pub pacer: Pacer,
     /// Where a long copy is under way, so that no seal is to be expected soon.
-    pub hauled_cells: Vec<Cell>,
+    pub cells_in_chunk_copy: Vec<Cell>,
     pub strain: Strain,
     pub pipelines: Pipelines,
     pub rng: ChaCha8Rng,

@@ -14,7 +14,7 @@ use std::{
 use thistle_protocol::{Peer, Subnet, Time};
 use thistle_transport::limits::DATAGRAM_BYTES;
 
-use crate::lane::Lane;
+use crate::bucket::Bucket;
 
 /// The lab's stand-in for a real network. It is asked about each incoming datagram, and returns
 /// how long to delay it, or `None` to drop it.
@@ -23,8 +23,8 @@ pub type Link = Box<dyn FnMut(&Peer) -> Option<Duration> + Send>;
 /// The most datagrams that one turn takes from trusted peers, and from strangers.
 pub(crate) const TRUSTED_PER_TURN: usize = 2_048;
 pub(crate) const STRANGERS_PER_TURN: usize = 2_048;
-/// The most that it takes from one lane, so that a flood does not make every turn long.
-const LANE_PER_TURN: usize = 128;
+/// The most that it takes from one bucket, so that a flood does not make every turn long.
+const BUCKET_PER_TURN: usize = 128;
 /// The most datagrams that wait, from each kind of peer: about 10 MiB each.
 const TRUSTED_WAITING: usize = 8_192;
 const STRANGERS_WAITING: usize = 8_192;
@@ -32,11 +32,11 @@ const STRANGERS_WAITING: usize = 8_192;
 const QUIET_WAITING: usize = 256;
 /// The most datagrams that a [`Link`] delays at once.
 const DELAYED: usize = 262_144;
-/// When a lane holds more than a turn takes, datagrams older than this are dropped: their senders
+/// When a bucket holds more than a turn takes, datagrams older than this are dropped: their senders
 /// are about to repeat them. A slow fsync alone drops nothing.
 const STALE: Duration = Duration::from_millis(250);
 /// Strangers' addresses are hashed into this many queues, which take turns.
-const LANES: usize = u64::BITS as usize;
+const BUCKETS: usize = u64::BITS as usize;
 const SPARE_BUFFERS: usize = 256;
 
 pub(crate) struct Arrival {
@@ -58,11 +58,11 @@ pub(crate) struct Intake {
     /// The link delays nothing by less.
     pub least_delay: Duration,
     trusted: VecDeque<Arrival>,
-    lanes: [Lane<Arrival>; LANES],
-    /// A bit for each lane that is not empty.
-    busy_lanes: u64,
-    next_lane: u32,
-    /// How often this turn has gone round the lanes.
+    buckets: [Bucket<Arrival>; BUCKETS],
+    /// A bit for each bucket that is not empty.
+    busy_buckets: u64,
+    next_bucket: u32,
+    /// How often this turn has gone round the buckets.
     rounds: usize,
     strangers: usize,
     hasher: RandomState,
@@ -79,9 +79,9 @@ impl Intake {
             delays: 0,
             least_delay: Duration::ZERO,
             trusted: VecDeque::new(),
-            lanes: std::array::from_fn(|_| Lane::new()),
-            busy_lanes: 0,
-            next_lane: 0,
+            buckets: std::array::from_fn(|_| Bucket::new()),
+            busy_buckets: 0,
+            next_bucket: 0,
             rounds: 0,
             strangers: 0,
             hasher: RandomState::new(),
@@ -147,13 +147,13 @@ impl Intake {
             self.trusted.push_back(arrival);
             (self.trusted.len() > TRUSTED_WAITING).then(|| self.trusted.pop_front())
         } else {
-            let lane = self.hasher.hash_one(Subnet::of(&arrival.from)) as usize % LANES;
-            self.lanes[lane].push(self.hasher.hash_one(arrival.from.address.port()), arrival);
-            self.busy_lanes |= 1 << lane;
+            let bucket = self.hasher.hash_one(Subnet::of(&arrival.from)) as usize % BUCKETS;
+            self.buckets[bucket].push(self.hasher.hash_one(arrival.from.address.port()), arrival);
+            self.busy_buckets |= 1 << bucket;
             self.strangers += 1;
             (self.strangers > STRANGERS_WAITING).then(|| {
-                let longest = (0..LANES).max_by_key(|&lane| self.lanes[lane].len())?;
-                self.pop_lane(longest, Lane::pop_excess)
+                let longest = (0..BUCKETS).max_by_key(|&bucket| self.buckets[bucket].len())?;
+                self.pop_bucket(longest, Bucket::pop_excess)
             })
         };
         if let Some(oldest) = excess.flatten() {
@@ -170,13 +170,14 @@ impl Intake {
     }
 
     pub fn pop_stranger(&mut self, now: Time) -> Option<Arrival> {
-        while self.busy_lanes != 0 && self.rounds < LANE_PER_TURN {
-            let skipped = self.busy_lanes.rotate_right(self.next_lane).trailing_zeros();
-            let lane = (self.next_lane + skipped) % u64::BITS;
-            let arrival = self.pop_lane(lane as usize, Lane::pop_in_turn)?;
-            if self.lanes[lane as usize].len() < LANE_PER_TURN || now - arrival.time <= STALE {
-                self.rounds += usize::from(self.busy_lanes >> lane <= 1);
-                self.next_lane = (lane + 1) % u64::BITS;
+        while self.busy_buckets != 0 && self.rounds < BUCKET_PER_TURN {
+            let skipped = self.busy_buckets.rotate_right(self.next_bucket).trailing_zeros();
+            let bucket = (self.next_bucket + skipped) % u64::BITS;
+            let arrival = self.pop_bucket(bucket as usize, Bucket::pop_in_turn)?;
+            if self.buckets[bucket as usize].len() < BUCKET_PER_TURN || now - arrival.time <= STALE
+            {
+                self.rounds += usize::from(self.busy_buckets >> bucket <= 1);
+                self.next_bucket = (bucket + 1) % u64::BITS;
                 return Some(arrival);
             }
             self.discard(arrival);
@@ -184,15 +185,15 @@ impl Intake {
         None
     }
 
-    fn pop_lane(
+    fn pop_bucket(
         &mut self,
-        lane: usize,
-        pop: fn(&mut Lane<Arrival>) -> Option<Arrival>,
+        bucket: usize,
+        pop: fn(&mut Bucket<Arrival>) -> Option<Arrival>,
     ) -> Option<Arrival> {
-        let arrival = pop(&mut self.lanes[lane])?;
+        let arrival = pop(&mut self.buckets[bucket])?;
         self.strangers -= 1;
-        if self.lanes[lane].len() == 0 {
-            self.busy_lanes &= !(1 << lane);
+        if self.buckets[bucket].len() == 0 {
+            self.busy_buckets &= !(1 << bucket);
         }
         Some(arrival)
     }
@@ -231,22 +232,22 @@ mod tests {
     }
 
     #[test]
-    fn one_ipv6_site_has_one_lane_and_one_lane_only_part_of_a_turn() {
+    fn one_ipv6_site_has_one_bucket_and_one_bucket_only_part_of_a_turn() {
         let mut intake = Intake::new();
         for number in 0..1000 {
             let address = ([0x2001, 0xdb8, 1, number, 0, 0, 0, number], 1).into();
             intake.push(Peer { address, ..peer(1) }, false, None, Time(0), b"flood");
         }
         intake.begin_turn(Time(0));
-        assert_eq!(from_fn(|| intake.pop_stranger(Time(0))).count(), LANE_PER_TURN);
+        assert_eq!(from_fn(|| intake.pop_stranger(Time(0))).count(), BUCKET_PER_TURN);
         assert_eq!(intake.next_deadline(), Some(Time(0)));
     }
 
     #[test]
     fn a_flood_loses_its_own_oldest_datagrams_and_nobody_elses() {
         let mut intake = Intake::new();
-        let lane = |number| intake.hasher.hash_one(Subnet::of(&peer(number))) as usize % LANES;
-        let bystander = peer((2..).find(|&number| lane(number) != lane(1)).unwrap());
+        let bucket = |number| intake.hasher.hash_one(Subnet::of(&peer(number))) as usize % BUCKETS;
+        let bystander = peer((2..).find(|&number| bucket(number) != bucket(1)).unwrap());
         intake.push(peer(0), true, None, Time(0), b"member");
         intake.push(bystander, false, None, Time(0), b"wallet");
         for time in 0..10_000 {
@@ -279,8 +280,8 @@ mod tests {
     #[test]
     fn stale_datagrams_are_dropped_only_under_overload() {
         let (mut intake, late) = (Intake::new(), Time(0) + 5 * STALE);
-        (0..LANE_PER_TURN).for_each(|_| intake.push(peer(1), false, None, Time(0), b"old"));
-        assert_eq!(strangers(&mut intake, late).len(), LANE_PER_TURN);
+        (0..BUCKET_PER_TURN).for_each(|_| intake.push(peer(1), false, None, Time(0), b"old"));
+        assert_eq!(strangers(&mut intake, late).len(), BUCKET_PER_TURN);
         (0..500).for_each(|_| intake.push(peer(1), false, None, Time(0), b"old"));
         (0..500).for_each(|_| intake.push(peer(1), false, None, late, b"new"));
         let served = strangers(&mut intake, late);

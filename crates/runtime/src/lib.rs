@@ -1,5 +1,6 @@
 //! Drives a [`Machine`](thistle_protocol::Machine) on a real socket and clock, on one thread.
 
+mod bucket;
 mod crowding;
 mod dial;
 mod driver;
@@ -7,7 +8,6 @@ mod error;
 mod helpers;
 mod host;
 mod intake;
-mod lane;
 mod letterbox;
 pub mod metered;
 pub mod names;

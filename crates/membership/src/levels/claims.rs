@@ -7,8 +7,8 @@ use thistle_overlay::Position;
 use thistle_protocol::Level;
 
 use super::Announcement;
-use crate::census::Census;
 use crate::context::Context;
+use crate::liveness::census::Census;
 
 /// The most groups that others can have this node ping in one tick.
 const MOST_ASKED: usize = 32;

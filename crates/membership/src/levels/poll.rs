@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Quorum, Seat};
 
-use crate::census::Census;
 use crate::context::Context;
+use crate::liveness::census::Census;
 
 /// If 90% are ready, one sample in 300 million has 95%.
 const SAMPLE: usize = 1024;

@@ -8,8 +8,8 @@ use thistle_overlay::{Position, Seat};
 use thistle_protocol::Level;
 
 use super::neighbours;
-use crate::census::Census;
 use crate::context::Context;
+use crate::liveness::census::Census;
 
 /// The members that have said in this tick that they are behind, each with its highest level.
 #[derive(Default)]

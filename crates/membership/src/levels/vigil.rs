@@ -14,8 +14,9 @@ use thistle_protocol::reach::{self, Reason};
 use thistle_protocol::{Fatal, Level, Machine, Message, Time};
 
 use super::Announcement;
+use crate::addresses::knocks;
 use crate::context::Context;
-use crate::{knocks, message};
+use crate::message;
 
 /// It is drawn once, since any share of the fleet would pass one of enough samples. If half have come,
 /// one node in 20 million draws two thirds.

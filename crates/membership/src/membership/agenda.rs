@@ -12,7 +12,7 @@ pub(super) struct Agenda {
     /// Zero from a call that may have moved it until the next turn.
     others_due: Time,
     lookout_due: Option<Time>,
-    /// A seat has talked, and the lookout has yet to take that in.
+    /// A seat has talked, and the quick eviction has yet to take that in.
     pub has_heard: bool,
     has_unanswered_pings: bool,
 }
@@ -43,13 +43,13 @@ impl Membership {
 
     /// When [`Self::advance`] must next be called.
     pub fn next_deadline(&self) -> Option<Time> {
-        let (others, lookout) = match self.agenda.others_due {
-            Time(0) => (self.find_due(), self.lookout.next_deadline()),
+        let (others, quick_eviction) = match self.agenda.others_due {
+            Time(0) => (self.find_due(), self.quick_eviction.next_deadline()),
             kept => (kept, self.agenda.lookout_due),
         };
         let deadlines = [
             Some(others),
-            lookout,
+            quick_eviction,
             self.is_unsettled.then_some(self.context.now),
             self.stamper.next_stamp(),
             self.keeper.next_deadline(&self.context),
@@ -62,16 +62,16 @@ impl Membership {
         self.context.now = now;
         self.stamper.stamp_if_due(&mut self.context, self.life.record.held);
         if self.agenda.has_heard {
-            self.lookout.take_in_talk(&self.context, &(&self.absences, &self.petitions));
+            self.quick_eviction.take_in_talk(&self.context, &(&self.absences, &self.petitions));
             (self.agenda.has_heard, self.agenda.lookout_due) =
-                (false, self.lookout.next_deadline());
+                (false, self.quick_eviction.next_deadline());
         }
-        if self.agenda.due() <= now || self.is_unsettled || !self.lookout.is_current() {
+        if self.agenda.due() <= now || self.is_unsettled || !self.quick_eviction.is_current() {
             self.advance_all(now, store)?;
             let has_unanswered_pings = self.silent_members(Time(u64::MAX)).next().is_some();
             self.agenda = Agenda {
                 others_due: self.find_due(),
-                lookout_due: self.lookout.next_deadline(),
+                lookout_due: self.quick_eviction.next_deadline(),
                 has_heard: false,
                 has_unanswered_pings,
             };
@@ -88,7 +88,7 @@ impl Membership {
         let kept = (self.agenda.others_due, self.agenda.lookout_due);
         let before = (kept, self.context.actions.len(), self.standing);
         self.advance_all(now, store)?;
-        let found = (self.find_due(), self.lookout.next_deadline());
+        let found = (self.find_due(), self.quick_eviction.next_deadline());
         let after = (found, self.context.actions.len(), self.standing);
         assert_eq!(before, after, "a part of membership had work, and was not woken");
         Ok(())

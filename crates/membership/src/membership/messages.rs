@@ -5,18 +5,24 @@ use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
 use super::{CATCH_UP_AFTER, Membership};
-use crate::book::{rely_on, save_fact};
+use crate::addresses::knocks;
+use crate::addresses::sightings;
+use crate::adopting::polls;
+use crate::adopting::proof;
+use crate::adopting::references;
+use crate::adopting::rumours::Leeway;
 use crate::context::Context;
-use crate::fact::Fact;
-use crate::gossip::FEW_FACTS;
-use crate::inquiry::Leeway;
+use crate::fetching::pages;
+use crate::fetching::pages::Page;
 use crate::levels::Announcement;
+use crate::liveness::watch::Watch;
 use crate::message::Message;
-use crate::pages::Page;
-use crate::retention::Retention;
-use crate::spread::News;
-use crate::watch::Watch;
-use crate::{knocks, pages, polls, proof, references, seeking, sightings};
+use crate::roster::book::{rely_on, save_fact};
+use crate::roster::fact::Fact;
+use crate::roster::retention::Retention;
+use crate::spreading::forgotten;
+use crate::spreading::gossip::FEW_FACTS;
+use crate::spreading::tree::News;
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -98,7 +104,7 @@ impl Membership {
             _ => false,
         };
         if may_not_know {
-            self.lookout.doubt(self.context.now, &from.key);
+            self.quick_eviction.doubt(self.context.now, &from.key);
             if self.is_absent() {
                 self.context.send(from, &Message::Absent);
             }
@@ -135,14 +141,14 @@ impl Membership {
             }
             Message::Silent { position } => {
                 self.watch.alerted(context, &from.key, position);
-                self.lookout.alerted(context, &from.key, position);
+                self.quick_eviction.alerted(context, &from.key, position);
             }
             Message::Failing { position } => {
-                self.lookout.warnings.hear(context, from.key, position)
+                self.quick_eviction.warnings.hear(context, from.key, position)
             }
             Message::Stamp(stamp) => {
                 self.keeper.keep(context, from.key, stamp);
-                self.lookout.stamped(context.now, &from.key);
+                self.quick_eviction.stamped(context.now, &from.key);
             }
             Message::Recalled { run, stamp } => {
                 if self.stamper.recalled(context, from, run, stamp) {
@@ -177,10 +183,10 @@ impl Membership {
             Message::Listed { prefix, cutoff, facts }
                 if self.gossip.expects(context.now, from.key) =>
             {
-                seeking::unlisted(context, from, prefix, cutoff, &facts);
+                forgotten::unlisted(context, from, prefix, cutoff, &facts);
                 self.inquire(from, facts, true);
             }
-            Message::Seek(positions) => seeking::answer(context, from, &positions),
+            Message::Seek(positions) => forgotten::answer(context, from, &positions),
             Message::SeekOwn => {
                 if let Some(fact) = context.book.get(&from.key) {
                     context.send(from, &Message::Found(vec![fact]));
@@ -226,7 +232,7 @@ impl Membership {
     fn take_pong(&mut self, from: Peer, nonce: u64, levels: Announcement) {
         self.watch.echoed(&from.key, nonce);
         self.patrol.echoed(&from.key, nonce);
-        self.lookout.echoed(&from.key, nonce);
+        self.quick_eviction.echoed(&from.key, nonce);
         if self.ascent.admits(&self.context, levels) {
             self.petitions.echoed(&mut self.context, &mut self.votes, from, nonce);
         }

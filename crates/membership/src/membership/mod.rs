@@ -20,39 +20,41 @@ use thistle_protocol::{Acknowledgement, Network, Time};
 use thistle_store::{Store, StoreError};
 
 use self::agenda::Agenda;
-use crate::absences::{self, Absences};
-use crate::backfill::Backfill;
-use crate::book::save_fact;
-use crate::bootstrap::Bootstrap;
+use crate::addresses::knocks::Askers;
+use crate::addresses::own::Locator;
+use crate::addresses::sightings;
+use crate::addresses::sightings::Sightings;
+use crate::adopting::pending::Pending;
+use crate::adopting::polls::Polls;
+use crate::adopting::references::References;
+use crate::adopting::rumours::Inquiries;
 use crate::budget::Budget;
-use crate::chronicle::neighbourhood;
 use crate::context::Context;
-use crate::equivocation::Reports;
-use crate::fact::Fact;
-use crate::gossip::Gossip;
-use crate::inquiry::Inquiries;
-use crate::knocks::Askers;
+use crate::fetching::backfill::Backfill;
+use crate::fetching::bootstrap::Bootstrap;
 use crate::levels::Ascent;
-use crate::life::{Life, Record};
-use crate::lookout::{Hearsay, Lookout};
+use crate::liveness::absences::{self, Absences};
+use crate::liveness::isolation::Isolation;
+use crate::liveness::patrol::Patrol;
+use crate::liveness::quick_eviction::{Hearsay, QuickEviction};
+use crate::liveness::trials::Trials;
+use crate::liveness::watch::{GRACE_TICKS, Watch};
 use crate::message::Need;
-use crate::patrol::Patrol;
-use crate::pending::Pending;
-use crate::petitions::{Petitions, admit};
-use crate::polls::Polls;
-use crate::provenance::founding_life;
-use crate::references::References;
-use crate::retention::Retention;
-use crate::sightings::Sightings;
-use crate::solitude::Solitude;
-use crate::spread::Spread;
-use crate::stagger::Stagger;
-use crate::stamps::{Keeper, Stamper};
-use crate::trials::Trials;
-use crate::votes::Votes;
-use crate::watch::{GRACE_TICKS, Watch};
-use crate::whereabouts::Locator;
-use crate::{Action, Departed, Hosting, Listing, Setup, Standing, Wait, seeking, sightings};
+use crate::own_seat::life::{Life, Record};
+use crate::own_seat::provenance::founding_life;
+use crate::own_seat::stagger::Stagger;
+use crate::own_seat::stamps::{Keeper, Stamper};
+use crate::roster::book::save_fact;
+use crate::roster::fact::Fact;
+use crate::roster::history::neighbourhood;
+use crate::roster::retention::Retention;
+use crate::spreading::forgotten;
+use crate::spreading::gossip::Gossip;
+use crate::spreading::tree::Spread;
+use crate::voting::equivocation::Reports;
+use crate::voting::petitions::{Petitions, admit};
+use crate::voting::votes::Votes;
+use crate::{Action, Departed, Hosting, Listing, Setup, Standing, Wait};
 
 /// A shorter grace period is stretched to nine of these.
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
@@ -100,8 +102,8 @@ pub struct Membership {
     watch: Watch,
     patrol: Patrol,
     ascent: Ascent,
-    solitude: Solitude,
-    lookout: Lookout,
+    isolation: Isolation,
+    quick_eviction: QuickEviction,
     absences: Absences,
     locator: Locator,
     askers: Askers,
@@ -199,8 +201,12 @@ impl Membership {
             watch: Watch::default(),
             patrol: Patrol::new(&context),
             ascent,
-            solitude: Solitude::default(),
-            lookout: Lookout::new(&context, config.quick_eviction, Trials::load(&context, store)?),
+            isolation: Isolation::default(),
+            quick_eviction: QuickEviction::new(
+                &context,
+                config.quick_eviction,
+                Trials::load(&context, store)?,
+            ),
             absences: Absences::default(),
             locator: Locator::new(context.address),
             askers: Askers::default(),
@@ -376,8 +382,8 @@ impl Membership {
     pub fn heard_from(&mut self, now: Time, from: &Peer) {
         self.agenda.has_heard = true;
         self.watch.heard_from(from);
-        self.lookout.heard_from(now, from);
-        self.solitude.heard_from(&self.context, from);
+        self.quick_eviction.heard_from(now, from);
+        self.isolation.heard_from(&self.context, from);
         self.life.heard_from(&self.context, from.key);
     }
 
@@ -405,7 +411,7 @@ impl Membership {
     }
 
     /// Asks for a new incarnation, unless this life has a live one or has asked already.
-    /// After news of many departures that waits for its [turn](crate::stagger).
+    /// After news of many departures that waits for its [turn](crate::own_seat::stagger).
     pub fn announce(&mut self, now: Time) {
         self.wake(now);
         if !self.stagger.holds_back(&mut self.context) {
@@ -463,7 +469,7 @@ impl Membership {
         self.context.actions.pop_front()
     }
 
-    /// When any part but the stamps and the lookout is next due.
+    /// When any part but the stamps and the quick eviction is next due.
     fn find_due(&self) -> Time {
         let deadlines = [
             self.catch_up,
@@ -531,12 +537,12 @@ impl Membership {
             self.tick(store);
             self.context.book.shelve(store)?;
         }
-        self.lookout.advance(
+        self.quick_eviction.advance(
             &mut self.context,
             &mut self.votes,
             &(&self.absences, &self.petitions),
         );
-        self.lookout.trials.save(&self.context, store);
+        self.quick_eviction.trials.save(&self.context, store);
         self.is_unsettled |= self.catches_up_until.take_if(|end| now >= *end).is_some();
         self.poll();
         self.settle(store);
@@ -553,8 +559,8 @@ impl Membership {
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
         self.patrol.tick(&mut self.context);
         self.tick_levels();
-        self.solitude.tick(&mut self.context, &mut self.watch);
-        self.lookout.outdate();
+        self.isolation.tick(&mut self.context, &mut self.watch);
+        self.quick_eviction.outdate();
         self.absences.tick(&self.context);
         if self.is_absent() {
             absences::tell(&mut self.context);
@@ -565,9 +571,9 @@ impl Membership {
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
         self.sightings.tick(&mut self.context);
-        seeking::concurrence(&mut self.context);
+        forgotten::concurrence(&mut self.context);
         if self.life.drawn().is_none() {
-            seeking::own_seat(&mut self.context);
+            forgotten::own_seat(&mut self.context);
         }
         if is_unanswered || self.needs_contacts() {
             sightings::tell_contact(&mut self.context);
@@ -577,7 +583,7 @@ impl Membership {
             let contact = self.context.any_contact();
             self.compare(contact, Prefix::ROOT);
         }
-        if self.solitude.is_lasting() && self.may_compare_all() {
+        if self.isolation.is_lasting() && self.may_compare_all() {
             for contact in self.context.one_of_each_list() {
                 self.compare(Some(contact), Prefix::ROOT);
             }
@@ -635,7 +641,7 @@ impl Membership {
     /// answers never takes the contacts' word, since old seeds may have passed into other hands.
     fn needs_contacts(&self) -> bool {
         self.standing == Standing::Starting
-            || self.solitude.is_lasting()
+            || self.isolation.is_lasting()
             || self.life.is_ignored(&self.context, GRACE_TICKS)
     }
 

@@ -6,7 +6,8 @@ use thistle_protocol::reach::{Message, Reason};
 use thistle_store::{Store, StoreError};
 
 use super::Membership;
-use crate::{Whereabouts, knocks, message};
+use crate::addresses::knocks;
+use crate::{Whereabouts, message};
 
 impl Membership {
     /// Where the node is, and what is known about that.

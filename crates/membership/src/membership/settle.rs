@@ -3,8 +3,9 @@
 use thistle_store::Store;
 
 use super::{CATCH_UP_AFTER, Membership};
-use crate::chronicle::neighbourhood;
-use crate::{Standing, absences};
+use crate::Standing;
+use crate::liveness::absences;
+use crate::roster::history::neighbourhood;
 
 impl Membership {
     /// Draws the consequences of whatever was adopted, and writes it all to `store`.
@@ -53,7 +54,7 @@ impl Membership {
         let near = context.seat().map(|own| neighbourhood(context.book.roster(), own.position));
         for (before, fact) in &adopted {
             if near.is_some_and(|near| near.contains(fact.position())) {
-                self.lookout.outdate();
+                self.quick_eviction.outdate();
                 before.inspect(|it| self.hosting.note_change(context.now, &it.seat, &fact.seat));
             }
             tracing::debug!(seat = ?fact.seat, "adopted a fact");

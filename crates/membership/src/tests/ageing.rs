@@ -7,8 +7,8 @@ use thistle_overlay::{Position, Prefix, Seat, Stage};
 
 use super::fleet::Fleet;
 use super::wire::seconds;
-use crate::fact::Fact;
 use crate::message::{Extent, Message};
+use crate::roster::fact::Fact;
 use crate::{Membership, Wait};
 
 /// In groups of 4, so that a neighbourhood is about a quarter of them.
@@ -175,7 +175,7 @@ fn a_liar_cannot_hide_an_old_fact_or_a_cutoff_from_a_newcomer() {
         Message::Page { id, facts, .. } if spans[&id].1 == from => {
             let mut facts = facts.unwrap_or_default();
             facts.retain(|fact| fact.seat.stage.is_live());
-            let digest = crate::pages::page_digest(spans[&id].0, 0, &facts);
+            let digest = crate::fetching::pages::page_digest(spans[&id].0, 0, &facts);
             Some(Message::Page { id, cutoff: 0, digest, facts: Some(facts) })
         }
         Message::Compare { .. } => None,
@@ -265,7 +265,7 @@ fn pages_that_lack_a_forgotten_left_fact_do_not_open_the_way_for_its_certificate
             Some(message)
         }
         Message::Page { id, .. } => {
-            let digest = crate::pages::page_digest(spans[&id], 0, &[fact]);
+            let digest = crate::fetching::pages::page_digest(spans[&id], 0, &[fact]);
             Some(Message::Page { id, cutoff: 0, digest, facts: Some(vec![fact]) })
         }
         Message::Facts(_) if to == far => None,

@@ -7,8 +7,8 @@ use thistle_overlay::{Position, Seat};
 
 use super::fleet::Fleet;
 use super::wire::{millis, seconds};
-use crate::fact::{Certificate, Fact};
 use crate::message::Message;
+use crate::roster::fact::{Certificate, Fact};
 
 fn certificate(fleet: &Fleet, signers: &[usize], fact: &Fact) -> Certificate {
     let seats: Vec<Seat> = signers.iter().map(|signer| fleet.seat(*signer)).collect();

@@ -9,7 +9,7 @@ use thistle_overlay::Prefix;
 use super::fleet::Fleet;
 use super::wire::{millis, seconds};
 use crate::message::Message;
-use crate::spread::target;
+use crate::spreading::tree::target;
 
 #[test]
 fn a_burst_of_departures_reaches_a_far_node_in_a_bounded_number_of_bulletins() {

@@ -11,10 +11,10 @@ use thistle_store::{MemoryStore, Store, StoreError, Table};
 
 use super::fleet::{Fleet, Node, departed, founding};
 use super::wire::{address, seconds};
-use crate::book::{Book, save_fact};
-use crate::fact::{Certificate, Fact};
+use crate::fetching::pages::page;
 use crate::message::{Extent, Message, Span};
-use crate::pages::page;
+use crate::roster::book::{Book, save_fact};
+use crate::roster::fact::{Certificate, Fact};
 use crate::tables;
 
 fn left(position: Position) -> Fact {

@@ -8,11 +8,11 @@ use thistle_overlay::{Cell, Position, Roster, Seat, cells};
 
 use super::fleet::Fleet;
 use super::wire::seconds;
-use crate::book::Book;
-use crate::fact::Fact;
+use crate::adopting::polls::Agreement;
+use crate::fetching::pages::page;
 use crate::message::Message;
-use crate::pages::page;
-use crate::polls::Agreement;
+use crate::roster::book::Book;
+use crate::roster::fact::Fact;
 
 const SLEEPER: usize = 39;
 
@@ -125,10 +125,10 @@ fn signers_that_met_only_amid_a_catch_up_are_no_group_also_after_a_restart() {
     absence.fleet.start(SLEEPER);
     absence.fleet.run_until(seconds(30), Fleet::agrees);
     let Absence { fleet, real, .. } = &absence;
-    let chronicle = crate::chronicle::Chronicle::load(&fleet.nodes[SLEEPER].disk).unwrap();
+    let history = crate::roster::history::History::load(&fleet.nodes[SLEEPER].disk).unwrap();
     let mut visits = 0;
     for position in (0..1024).map(|step| Position(step << 54)) {
-        chronicle.find_in_past(fleet.node(SLEEPER).roster(), position, |nearest| {
+        history.find_in_past(fleet.node(SLEEPER).roster(), position, |nearest| {
             assert!(real.contains(&BTreeSet::from_iter(positions(&nearest[..7]))));
             visits += 1;
             None::<()>

@@ -13,9 +13,9 @@ use thistle_store::{MemoryStore, Store};
 use thistle_ticket::{Admission, Draw, DrawReply, DrawRequest, Member, Opening, answer};
 
 use super::wire::{Event, Wire, address, seconds};
-use crate::fact::{Certificate, Fact, Vouch};
+use crate::adopting::surroundings::Surroundings;
 use crate::message::Message;
-use crate::surroundings::Surroundings;
+use crate::roster::fact::{Certificate, Fact, Vouch};
 use crate::{Action, Config, Departed, Membership, Setup, Standing, found};
 
 const PRICE: Amount = Amount(100);

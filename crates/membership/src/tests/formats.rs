@@ -7,12 +7,12 @@ use thistle_store::{MemoryStore, Store, StoreError};
 
 use super::fleet::{founding, secret};
 use super::wire::address;
-use crate::fact::{Fact, Vouch};
-use crate::life::Record;
+use crate::adopting::polls::{Agreement, Question};
+use crate::adopting::surroundings::Surroundings;
 use crate::message::{Extent, Message, Need, Span};
-use crate::polls::{Agreement, Question};
-use crate::stamps::Stamp;
-use crate::surroundings::Surroundings;
+use crate::own_seat::life::Record;
+use crate::own_seat::stamps::Stamp;
+use crate::roster::fact::{Fact, Vouch};
 use crate::{found, tables};
 
 /// One message of every kind that holds only this crate's types.

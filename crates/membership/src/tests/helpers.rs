@@ -7,8 +7,8 @@ use thistle_overlay::Prefix;
 
 use super::fleet::Fleet;
 use super::wire::seconds;
+use crate::fetching::pages::page_digest;
 use crate::message::{Message, Span};
-use crate::pages::page_digest;
 
 const FOUNDERS: usize = 600;
 const SEEDS: usize = 7;

@@ -5,8 +5,8 @@ use thistle_ticket::Admission;
 
 use super::fleet::Fleet;
 use super::wire::{address, millis, seconds};
-use crate::fact::Fact;
 use crate::message::Message;
+use crate::roster::fact::Fact;
 use crate::{Standing, Wait};
 
 /// Sends a petition to every node, from a node that answers pings and does nothing else.

@@ -9,9 +9,9 @@ use thistle_store::{MemoryStore, Store, StoreError, StoreExt};
 
 use super::fleet::Fleet;
 use super::wire::seconds;
-use crate::fact::Fact;
 use crate::levels::{Announcement, Ascent};
 use crate::message::Message;
+use crate::roster::fact::Fact;
 use crate::tables;
 
 const NEXT: Level = Level(Levels::SPOKEN.highest.0 + 1);

@@ -6,9 +6,9 @@ use thistle_overlay::{Position, Prefix, Seat, Stage};
 
 use super::fleet::{Fleet, secret};
 use super::wire::{address, millis, seconds};
-use crate::fact::{Certificate, Fact, Vouch};
+use crate::fetching::pages::page_digest;
 use crate::message::{Extent, Message, Need, Span};
-use crate::pages::page_digest;
+use crate::roster::fact::{Certificate, Fact, Vouch};
 
 fn vouch(fleet: &Fleet, juror: usize, fact: Fact) -> Message {
     Message::Vouch { fact, vouch: fleet.vouch(juror, &fact), again: true }

@@ -10,8 +10,8 @@ use super::fleet::{Fleet, secret};
 use super::reach::forged_occupancy;
 use super::wire::seconds;
 use crate::Action;
-use crate::fact::Fact;
 use crate::message::Message;
+use crate::roster::fact::Fact;
 
 const PUBLIC: &str = "198.51.100.7:7000";
 const THIRD_PARTY: &str = "203.0.113.9:7000";

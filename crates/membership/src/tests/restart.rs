@@ -13,7 +13,7 @@ use thistle_store::Store;
 use super::fleet::Fleet;
 use super::wire::{address, millis, seconds};
 use crate::message::Message;
-use crate::stamps::Stamp;
+use crate::own_seat::stamps::Stamp;
 use crate::{Standing, Wait, tables};
 
 fn life(fleet: &Fleet, number: usize) -> Option<(u64, Option<Stage>)> {

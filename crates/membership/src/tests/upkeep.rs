@@ -15,12 +15,12 @@ use thistle_store::{DiskStore, MemoryStore, Store};
 
 use super::fleet::{Fleet, founding, secret};
 use super::wire::{millis, seconds};
-use crate::book::Book;
+use crate::adopting::surroundings::Surroundings;
 use crate::context::Context;
-use crate::fact::{Fact, Vouch};
 use crate::message::Message;
-use crate::spread::{News, Spread};
-use crate::surroundings::Surroundings;
+use crate::roster::book::Book;
+use crate::roster::fact::{Fact, Vouch};
+use crate::spreading::tree::{News, Spread};
 use crate::{Action, Config, Membership, Setup, found};
 
 const FULL_SCALE: usize = 40_000;

@@ -33,7 +33,7 @@ const ROLL_CALL: Duration = Duration::from_secs(3);
 /// lying neighbour can plant the others for nothing.
 const MAX_FOLLOWED: usize = 64;
 
-struct Errand {
+struct FollowedDraw {
     opening: Opening,
     holders: BTreeSet<PublicKey>,
     /// Those that have answered in this roll call, and the earliest that it ends.
@@ -46,23 +46,23 @@ struct Errand {
 
 #[derive(Default)]
 pub(crate) struct Openings {
-    errands: BTreeMap<Address, Errand>,
+    draws: BTreeMap<Address, FollowedDraw>,
     patient_until: Time,
 }
 
 impl Openings {
     pub fn next_deadline(&self) -> Option<Time> {
-        self.errands.values().map(|errand| errand.retry.due).min()
+        self.draws.values().map(|draw| draw.retry.due).min()
     }
 
     /// A view has changed or a cell has sealed, so holders may be about to go.
     pub fn wake(&mut self, now: Time) {
         self.patient_until = now + PATIENCE;
-        self.errands.values_mut().for_each(|errand| errand.retry.hurry(now));
+        self.draws.values_mut().for_each(|draw| draw.retry.hurry(now));
     }
 
     pub fn has_any(&self, shared: &Shared) -> bool {
-        !self.errands.is_empty() || !shared.escrows.held.is_empty() || shared.records.has_tickets()
+        !self.draws.is_empty() || !shared.escrows.held.is_empty() || shared.records.has_tickets()
     }
 
     #[inline(never)]
@@ -74,20 +74,19 @@ impl Openings {
             }
         }
         let (now, mut finished) = (shared.now, Vec::new());
-        for (address, errand) in self.errands.iter_mut().filter(|(_, it)| it.retry.due <= now) {
+        for (address, draw) in self.draws.iter_mut().filter(|(_, it)| it.retry.due <= now) {
             if shared.is_member(address) && shared.sealed_group(address).is_none() {
                 self.patient_until = shared.now + PATIENCE;
             }
-            errand.retry.longest =
-                if now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
-            errand.retry.fires(now);
-            if !errand.run(shared, address)? {
+            draw.retry.longest = if now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
+            draw.retry.fires(now);
+            if !draw.run(shared, address)? {
                 finished.push(*address);
             }
         }
         finished.iter().for_each(|address| self.finish(shared, address));
-        let unopened = self.errands.iter().filter(|_| shared.now < self.patient_until);
-        let awaited = unopened.map(|(address, errand)| (*address, errand.holders.clone()));
+        let unopened = self.draws.iter().filter(|_| shared.now < self.patient_until);
+        let awaited = unopened.map(|(address, draw)| (*address, draw.holders.clone()));
         shared.records.await_shares(awaited.collect());
         Ok(())
     }
@@ -95,16 +94,16 @@ impl Openings {
     /// Starts on the draw at `address`, or hurries. Returns whether it is followed.
     fn follow(&mut self, shared: &mut Shared, address: Address) -> Result<bool> {
         let Some(record) = shared.records.spend(&address)? else { return Ok(false) };
-        if let Some(errand) = self.errands.get_mut(&address).filter(|it| it.tx == record.tx) {
-            errand.retry.hurry(shared.now);
+        if let Some(draw) = self.draws.get_mut(&address).filter(|it| it.tx == record.tx) {
+            draw.retry.hurry(shared.now);
             return Ok(true);
         }
         let ticket = record.held.transaction().and_then(|it| ticket_in(&shared.network, it));
-        let has_room = record.is_marked() || self.errands.len() < MAX_FOLLOWED;
+        let has_room = record.is_marked() || self.draws.len() < MAX_FOLLOWED;
         let Some(ticket) = ticket.filter(|it| has_room && !it.is_waiver()) else {
             return Ok(false);
         };
-        let errand = Errand {
+        let draw = FollowedDraw {
             holders: ticket.draw.holders(),
             answered: BTreeSet::new(),
             call_ends: shared.now + ROLL_CALL,
@@ -113,38 +112,36 @@ impl Openings {
             request_id: shared.request_id(),
             retry: Retry::new(shared.now, FIRST_PAUSE, LONGEST_PAUSE),
         };
-        self.errands.insert(address, errand);
+        self.draws.insert(address, draw);
         Ok(true)
     }
 
     fn finish(&mut self, shared: &mut Shared, address: &Address) {
-        self.errands.remove(address);
+        self.draws.remove(address);
         shared.records.strike_ticket(address);
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, reply: DrawReply) -> Result {
-        let errand = self.errands.iter_mut().find(|(_, errand)| errand.request_id == id);
-        let Some((&address, errand)) = errand else { return Ok(()) };
-        if errand.holders.contains(&from.key) {
-            errand.answered.insert(from.key);
+        let draw = self.draws.iter_mut().find(|(_, draw)| draw.request_id == id);
+        let Some((&address, draw)) = draw else { return Ok(()) };
+        if draw.holders.contains(&from.key) {
+            draw.answered.insert(from.key);
             shared.records.roll_mut(address).insert(from.key);
         }
         let (genesis, quorum) = (shared.network.genesis(), shared.network.quorum());
         let price = shared.network.rules().ticket_price;
         // The record may have been dropped since the question, and nothing is kept without it.
-        if let Some(admission) = errand.opening.hear(&from.key, reply, genesis, quorum, price)
+        if let Some(admission) = draw.opening.hear(&from.key, reply, genesis, quorum, price)
             && shared.records.is_marked(&address)?
         {
-            shared
-                .records
-                .add_admission(Key::of_admission(address, errand.tx), admission.into())?;
+            shared.records.add_admission(Key::of_admission(address, draw.tx), admission.into())?;
             self.finish(shared, &address);
         }
         Ok(())
     }
 }
 
-impl Errand {
+impl FollowedDraw {
     /// Takes up the draw's write, or asks for its shares. Returns whether there is more to do.
     fn run(&mut self, shared: &mut Shared, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);

@@ -12,8 +12,8 @@ use thistle_overlay::{Cell, Stage};
 use thistle_protocol::replication::{Query, Question, Recollection};
 use thistle_protocol::{ShortId, Time, position_of};
 
-use super::inquest::Inquest;
-use super::partings::Partings;
+use super::leaver_accounts::LeaverAccounts;
+use super::open_case::OpenCase;
 use super::recollection::{COST, MAX_ASKED, recall};
 use crate::Result;
 use crate::past_views::Past;
@@ -36,19 +36,19 @@ const MAX_ROUNDS: usize = 32;
 /// The most nodes that one round asks. A liar can name any.
 const MAX_WITNESSES: usize = 128;
 
-/// One question, and the inquests that its answers have yet to end.
+/// One question, and the open cases that its answers have yet to end.
 struct Round {
     id: u64,
     asked_at: Time,
     questions: Vec<Question>,
     asked: BTreeSet<PublicKey>,
-    inquests: Vec<Option<Inquest>>,
+    open_cases: Vec<Option<OpenCase>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Rulings {
     rounds: VecDeque<Round>,
-    partings: Partings,
+    leaver_accounts: LeaverAccounts,
     /// The seal that the passes last began anew for.
     sealed_at: Option<Time>,
     /// When the next step of a pass is due, and where it starts unless it is the first.
@@ -82,7 +82,7 @@ impl Rulings {
     /// long passes, for as long as each brings a ruling. Cases that arise after a seal need none.
     pub fn awaits(&self, leaver: &PublicKey, now: Time) -> bool {
         let is_long = self.steps.max(self.last_steps) > LONG_PASS_STEPS;
-        is_long && !self.is_stuck || self.partings.awaited(now).any(|key| key == leaver)
+        is_long && !self.is_stuck || self.leaver_accounts.awaited(now).any(|key| key == leaver)
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
@@ -116,7 +116,7 @@ impl Rulings {
     fn step(&mut self, shared: &mut Shared) -> Result {
         let first = self.resume_at.take();
         let is_waiting = |key| shared.handover.as_ref().is_some_and(|it| it.is_handing_over(key));
-        if self.partings.awaited(shared.now).any(is_waiting) {
+        if self.leaver_accounts.awaited(shared.now).any(is_waiting) {
             self.pause = Duration::ZERO;
         }
         let mut cases =
@@ -143,7 +143,7 @@ impl Rulings {
                 self.is_pass_clean &= !shared.is_member(address);
                 open.push(case);
             } else if is_over || is_settled(shared, address) {
-                self.partings.forget(shared, &case.spend)?;
+                self.leaver_accounts.forget(shared, &case.spend)?;
             }
         }
         let is_sealed =
@@ -157,15 +157,15 @@ impl Rulings {
             return Ok(());
         }
         let recent = self.rounds.iter().filter(|round| shared.now - round.asked_at < REPEAT_GAP);
-        let asked = recent.flat_map(|round| round.inquests.iter().flatten());
-        let asked = BTreeSet::from_iter(asked.map(|inquest| inquest.question.spend));
+        let asked = recent.flat_map(|round| round.open_cases.iter().flatten());
+        let asked = BTreeSet::from_iter(asked.map(|open_case| open_case.question.spend));
         cases.retain(|case| !asked.contains(&case.spend));
         if cases.is_empty() || !self.make_room(shared.now) {
             return Ok(());
         }
         let past = Past::load(shared)?;
         let open = |case: Case| -> Result<_> {
-            Ok(Inquest::new(shared, case, &past, shared.records.partings(&case.spend)?))
+            Ok(OpenCase::new(shared, case, &past, shared.records.leaver_accounts(&case.spend)?))
         };
         // Liars can lengthen a shortlist, so a case is also taken up from its start.
         let (mut whole, mut continued) = (Vec::new(), Vec::new());
@@ -189,13 +189,13 @@ impl Rulings {
             || self.rounds.pop_front_if(|it| now - it.asked_at >= REPEAT_GAP).is_some()
     }
 
-    fn start_round(&mut self, shared: &mut Shared, inquests: Vec<Inquest>) -> Result {
-        shared.pacer.charge(shared.now, COST * inquests.len());
-        let questions = Vec::from_iter(inquests.iter().map(|inquest| inquest.question));
+    fn start_round(&mut self, shared: &mut Shared, open_cases: Vec<OpenCase>) -> Result {
+        shared.pacer.charge(shared.now, COST * open_cases.len());
+        let questions = Vec::from_iter(open_cases.iter().map(|open_case| open_case.question));
         let (id, (since, own)) = (shared.request_id(), recall(shared, &questions)?);
-        let (inquests, asked) =
-            (inquests.into_iter().map(Some).collect(), BTreeSet::from([shared.key]));
-        self.rounds.push_back(Round { id, asked_at: shared.now, questions, asked, inquests });
+        let (open_cases, asked) =
+            (open_cases.into_iter().map(Some).collect(), BTreeSet::from([shared.key]));
+        self.rounds.push_back(Round { id, asked_at: shared.now, questions, asked, open_cases });
         self.hear(shared, shared.key, id, since, own)
     }
 
@@ -209,34 +209,34 @@ impl Rulings {
     ) -> Result {
         let is_awaited = |round: &&mut Round| round.id == id && round.asked.contains(&from);
         let Some(round) = self.rounds.iter_mut().find(is_awaited) else { return Ok(()) };
-        for (place, answer) in round.inquests.iter_mut().zip(spends) {
-            let (Some(inquest), Some(answer)) = (place.as_mut(), answer) else { continue };
-            inquest.hear(shared, from, since, answer);
-            let Question { spend, view, .. } = inquest.question;
+        for (place, answer) in round.open_cases.iter_mut().zip(spends) {
+            let (Some(open_case), Some(answer)) = (place.as_mut(), answer) else { continue };
+            open_case.hear(shared, from, since, answer);
+            let Question { spend, view, .. } = open_case.question;
             let Some(case) = shared.records.case(spend)? else { continue };
             // A late answer must not undo what was found in a later view.
             if shared.roster().view(position_of(&spend.0)).digest() != view {
                 *place = None;
-            } else if save_progress(shared, inquest, case)? == Some(view) {
+            } else if save_progress(shared, open_case, case)? == Some(view) {
                 *place = None;
                 self.is_pass_idle &= shared.sealed_group(&spend.0).is_none();
-                self.partings.forget(shared, &spend)?;
+                self.leaver_accounts.forget(shared, &spend)?;
             } else {
-                self.partings.note(shared, inquest)?;
+                self.leaver_accounts.note(shared, open_case)?;
             }
         }
         round.ask_new_witnesses(shared);
-        self.rounds.retain(|round| round.inquests.iter().any(Option::is_some));
+        self.rounds.retain(|round| round.open_cases.iter().any(Option::is_some));
         Ok(())
     }
 }
 
-/// Stores what `inquest` has found so far. Returns the view before which the spend is now ruled out.
-fn save_progress(shared: &mut Shared, inquest: &Inquest, case: Case) -> Result<Option<Hash>> {
+/// Stores what `open_case` has found so far. Returns the view before which the spend is now ruled out.
+fn save_progress(shared: &mut Shared, open_case: &OpenCase, case: Case) -> Result<Option<Hash>> {
     let Case { spend, unsaved_before: before } = case;
-    let found = inquest.finding(shared, before).or(before);
+    let found = open_case.finding(shared, before).or(before);
     let known = shared.records.shortlist(&spend)?;
-    let mut shortlist = inquest.shortlist(shared, known, found);
+    let mut shortlist = open_case.shortlist(shared, known, found);
     let unsaved_before = shortlist.take_if(|it| it.sets.is_empty()).map(|it| it.view).or(found);
     if unsaved_before != before {
         shared.records.save_case(Case { spend, unsaved_before });
@@ -265,8 +265,8 @@ fn is_open(shared: &Shared, &Case { spend: (address, _), unsaved_before }: &Case
 
 impl Round {
     fn ask_new_witnesses(&mut self, shared: &mut Shared) {
-        let inquests = self.inquests.iter().flatten();
-        for witness in Vec::from_iter(inquests.flat_map(|it| it.witnesses(shared.roster()))) {
+        let open_cases = self.open_cases.iter().flatten();
+        for witness in Vec::from_iter(open_cases.flat_map(|it| it.witnesses(shared.roster()))) {
             if self.asked.len() < MAX_WITNESSES
                 && self.asked.insert(witness)
                 && !shared.has_exited(&witness)

@@ -14,7 +14,7 @@ use thistle_protocol::ShortId;
 use thistle_protocol::replication::{Item, Key, Kind, Shortlist, Word};
 use thistle_store::{StoreExt, decode};
 
-use super::{HEARSAY, ITEMS, PARTINGS, Records, SHORTLISTS, encode, misfiled, row};
+use super::{HEARSAY, ITEMS, LEAVER_ACCOUNTS, Records, SHORTLISTS, encode, misfiled, row};
 use crate::Result;
 
 /// The most spends that wait to be asked about, in one question. A reader that is turned away comes again.
@@ -139,26 +139,26 @@ impl Records {
         Ok(())
     }
 
-    pub fn parting<T: BorshDeserialize>(
+    pub fn leaver_account<T: BorshDeserialize>(
         &self,
         spend: &SpendName,
         leaver: &PublicKey,
     ) -> Result<Option<T>> {
-        self.store.load(PARTINGS, &encode(&(spend, leaver)))
+        self.store.load(LEAVER_ACCOUNTS, &encode(&(spend, leaver)))
     }
 
-    pub fn save_parting(
+    pub fn save_leaver_account(
         &mut self,
         spend: &SpendName,
         leaver: &PublicKey,
         it: &impl BorshSerialize,
     ) {
-        self.store.save(PARTINGS, &encode(&(spend, leaver)), it);
+        self.store.save(LEAVER_ACCOUNTS, &encode(&(spend, leaver)), it);
     }
 
-    fn parting_rows(&self, spend: &SpendName) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    fn leaver_rows(&self, spend: &SpendName) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
         let (prefix, mut rows) = (encode(spend), Vec::new());
-        self.store.scan(PARTINGS, &prefix, &mut |key, value| {
+        self.store.scan(LEAVER_ACCOUNTS, &prefix, &mut |key, value| {
             if !key.starts_with(&prefix) {
                 return ControlFlow::Break(());
             }
@@ -168,19 +168,21 @@ impl Records {
         Ok(rows)
     }
 
-    pub fn partings<T: BorshDeserialize>(
+    pub fn leaver_accounts<T: BorshDeserialize>(
         &self,
         spend: &SpendName,
     ) -> Result<BTreeMap<PublicKey, T>> {
         let read = |(key, value): (Vec<u8>, Vec<u8>)| {
-            let (_, leaver): (SpendName, _) = decode(PARTINGS, &key)?;
-            Ok((leaver, decode(PARTINGS, &value)?))
+            let (_, leaver): (SpendName, _) = decode(LEAVER_ACCOUNTS, &key)?;
+            Ok((leaver, decode(LEAVER_ACCOUNTS, &value)?))
         };
-        self.parting_rows(spend)?.into_iter().map(read).collect()
+        self.leaver_rows(spend)?.into_iter().map(read).collect()
     }
 
-    pub fn forget_partings(&mut self, spend: &SpendName) -> Result {
-        self.parting_rows(spend)?.iter().for_each(|(key, _)| self.store.delete(PARTINGS, key));
+    pub fn forget_leaver_accounts(&mut self, spend: &SpendName) -> Result {
+        self.leaver_rows(spend)?
+            .iter()
+            .for_each(|(key, _)| self.store.delete(LEAVER_ACCOUNTS, key));
         Ok(())
     }
 

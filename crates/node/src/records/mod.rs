@@ -56,7 +56,7 @@ pub(crate) const KEPT_SPENDS: Table = Table(8);
 pub(crate) const STRAYS: Table = Table(12);
 const HEARSAY: Table = Table(13);
 /// What leavers have said of their groups, by spend and leaver.
-const PARTINGS: Table = Table(15);
+const LEAVER_ACCOUNTS: Table = Table(15);
 /// Who must yet be heard about a spend with words.
 const SHORTLISTS: Table = Table(24);
 

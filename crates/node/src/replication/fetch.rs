@@ -188,7 +188,7 @@ impl Fetch {
         let mut unsent = self.to_fetch.split_off(items.len());
         let is_held =
             |address: &Address| common.held.iter().any(|cell| cell.contains(position_of(address)));
-        // Another lane may have brought the same, and then it need not be verified again.
+        // Another page copy may have brought the same, and then it need not be verified again.
         let mut wanted = BTreeSet::new();
         for entry in self.entries.iter().filter(|entry| is_held(&entry.key.address)) {
             wanted.extend(shared.records.lacks(entry)?.then_some(entry.key));

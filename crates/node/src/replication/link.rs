@@ -9,7 +9,7 @@ use thistle_store::StoreExt;
 
 use super::Common;
 use super::arrears::Arrears;
-use super::lane::{Lane, Progress, Task};
+use super::page_copy::{PageCopy, Progress, Task};
 use super::scan::{Extent, Scan};
 use crate::Result;
 use crate::records::LINKS;
@@ -34,8 +34,8 @@ pub(super) struct Link {
     coverage: Coverage,
     saved: Coverage,
     /// The first follows the log. The rest compare cells, or fetch arrears.
-    lanes: Vec<Lane>,
-    /// Parts of long cells and logged chunks, which wait for a lane or for a copy of chunks to end.
+    page_copies: Vec<PageCopy>,
+    /// Parts of long cells and logged chunks, which wait for a page copy or for a copy of chunks to end.
     waiting: Vec<Scan>,
     /// The cursor when no logged chunk was still to be compared. A restart goes on from there.
     settled: Option<Cursor>,
@@ -57,7 +57,7 @@ impl Link {
             saved: coverage.clone(),
             settled: coverage.cursor,
             coverage,
-            lanes: vec![Lane::new(Task::Tail)],
+            page_copies: vec![PageCopy::new(Task::Tail)],
             waiting: Vec::new(),
             is_hurried: false,
             chased: None,
@@ -92,7 +92,7 @@ impl Link {
     }
 
     fn unfinished(&self) -> impl Iterator<Item = Scan> {
-        self.lanes.iter().filter_map(Lane::scan).chain(self.waiting.iter().copied())
+        self.page_copies.iter().filter_map(PageCopy::scan).chain(self.waiting.iter().copied())
     }
 
     fn has_scanned(&self, cell: Cell) -> bool {
@@ -113,7 +113,11 @@ impl Link {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.lanes.iter().filter(|lane| !(self.is_full && lane.needs_room())).map(Lane::due).min()
+        self.page_copies
+            .iter()
+            .filter(|page_copy| !(self.is_full && page_copy.needs_room()))
+            .map(PageCopy::due)
+            .min()
     }
 
     /// Returns whether that gave the link something to do.
@@ -124,7 +128,7 @@ impl Link {
             return false;
         }
         self.is_hurried = true;
-        self.lanes[0].hurry(now);
+        self.page_copies[0].hurry(now);
         true
     }
 
@@ -136,18 +140,19 @@ impl Link {
     }
 
     pub fn poll_now(&mut self, now: Time) {
-        self.lanes[0].ask_now(now);
+        self.page_copies[0].ask_now(now);
     }
 
     pub fn poll_by(&mut self, time: Time) {
-        self.lanes[0].rest_until_at_most(time);
+        self.page_copies[0].rest_until_at_most(time);
     }
 
     /// Fetches the arrears that are due, a page at a time.
     pub fn start_batch(&mut self, now: Time, arrears: &mut Arrears) {
-        if !self.lanes.iter().any(Lane::is_batch) {
+        if !self.page_copies.iter().any(PageCopy::is_batch) {
             let entries = arrears.take_due(&self.peer);
-            self.lanes.extend((!entries.is_empty()).then(|| Lane::of(Task::Batch, now, entries)));
+            self.page_copies
+                .extend((!entries.is_empty()).then(|| PageCopy::of(Task::Batch, now, entries)));
         }
     }
 
@@ -158,15 +163,17 @@ impl Link {
         let held = common.held.clone();
         let is_dropped = |scan: Scan| !scan.cell.without(held.iter().copied()).is_empty();
         let mut dropped = Vec::from_iter(self.waiting.extract_if(.., |scan| is_dropped(*scan)));
-        for lane in self.lanes.extract_if(.., |lane| lane.scan().is_some_and(is_dropped)) {
-            dropped.extend(lane.scan());
-            lane.abandon(common);
+        for page_copy in
+            self.page_copies.extract_if(.., |page_copy| page_copy.scan().is_some_and(is_dropped))
+        {
+            dropped.extend(page_copy.scan());
+            page_copy.abandon(common);
         }
         // What is left of any other scan is planned afresh.
         let chunks = dropped.into_iter().filter(Scan::is_of_chunk);
         self.waiting.extend(chunks.flat_map(|scan| scan.within(&held)));
         // A page that is still to be cut would leave out the new cells, behind their scans' backs.
-        self.is_hurried |= self.lanes[0].ask_afresh(shared.now);
+        self.is_hurried |= self.page_copies[0].ask_afresh(shared.now);
         self.plan_scans(common);
         self.start_batch(shared.now, &mut common.arrears);
         if self.coverage.cells != self.saved.cells {
@@ -190,7 +197,7 @@ impl Link {
                 self.unfinished().filter(|scan| !scan.is_of_chunk()).map(|scan| scan.cell);
             let missing = cell.without(self.coverage.cells.iter().copied().chain(scanned));
             let scan = |cell| Task::Scan(Scan { cell, after: None, extent: Extent::Whole });
-            self.lanes.extend(missing.into_iter().map(scan).map(Lane::new));
+            self.page_copies.extend(missing.into_iter().map(scan).map(PageCopy::new));
         }
         self.start_waiting(common);
     }
@@ -198,12 +205,12 @@ impl Link {
     pub fn start_waiting(&mut self, common: &Common) {
         for (is_pressing, most) in [(true, PARTS_AT_ONCE), (false, IDLE_PARTS_AT_ONCE)] {
             let is_alike = |scan: &Scan| common.is_pressing(&self.peer, scan.cell) == is_pressing;
-            let scans = self.lanes.iter().filter_map(Lane::scan).filter(is_alike);
+            let scans = self.page_copies.iter().filter_map(PageCopy::scan).filter(is_alike);
             let running = scans.filter(|scan| scan.extent != Extent::Whole).count();
             let is_free =
                 |scan: &mut Scan| is_alike(scan) && !common.chunk_copies.is_running_in(scan.cell);
             let next = self.waiting.extract_if(.., is_free).take(most.saturating_sub(running));
-            self.lanes.extend(next.map(|scan| Lane::new(Task::Scan(scan))));
+            self.page_copies.extend(next.map(|scan| PageCopy::new(Task::Scan(scan))));
         }
     }
 
@@ -211,7 +218,7 @@ impl Link {
     fn start_afresh(&mut self, common: &mut Common, cursor: Cursor, drops: u64) {
         self.coverage = Coverage { cursor: Some(cursor), cells: Vec::new(), drops };
         self.settled = Some(cursor);
-        self.lanes.drain(1..).for_each(|lane| lane.abandon(common));
+        self.page_copies.drain(1..).for_each(|page_copy| page_copy.abandon(common));
         self.waiting.clear();
         common.arrears.forget(&self.peer);
         common.chunk_copies.forget(&self.peer);
@@ -250,29 +257,32 @@ impl Link {
     ) {
         // An older copy of a disk has the same log. None of its reports would count under the newer one's drops.
         let is_from_new_disk = self.follows_another_log(log) || drops < self.coverage.drops;
-        let Some(lane) = self.lanes.iter_mut().find(|lane| lane.awaits(id)) else { return };
+        let Some(page_copy) = self.page_copies.iter_mut().find(|page_copy| page_copy.awaits(id))
+        else {
+            return;
+        };
         if is_from_new_disk && !matches!(answer, Answer::Start(_)) {
             // Its empty hands would pass for a copy of the old disk, whose report may yet count.
-            self.lanes.drain(..).for_each(|lane| lane.abandon(common));
-            self.lanes.push(Lane::new(Task::Tail));
+            self.page_copies.drain(..).for_each(|page_copy| page_copy.abandon(common));
+            self.page_copies.push(PageCopy::new(Task::Tail));
             (self.coverage, self.settled) = (Coverage::default(), None);
             common.arrears.forget(&self.peer);
             return self.waiting.clear();
         }
-        if let Some(waited) = lane.waited(shared) {
+        if let Some(waited) = page_copy.waited(shared) {
             shared.strain.answered(shared.now, waited);
         }
-        let progress = lane.hear(shared, id, self.coverage.cursor, answer);
+        let progress = page_copy.hear(shared, id, self.coverage.cursor, answer);
         self.hear_drops(drops);
         let Some(Progress::Restart(cursor)) = progress else { return };
         self.start_afresh(common, cursor, drops);
         if self.is_hurried {
-            self.lanes[0].hurry(shared.now);
+            self.page_copies[0].hurry(shared.now);
         }
     }
 
     pub fn is_catching_up(&self) -> bool {
-        self.answered_at.is_some() && self.lanes[0].is_catching_up()
+        self.answered_at.is_some() && self.page_copies[0].is_catching_up()
     }
 
     pub fn hear_versions(
@@ -282,54 +292,55 @@ impl Link {
         id: u64,
         versions: &[Option<SpendVersion>],
     ) {
-        for lane in self.lanes.iter_mut().filter(|lane| lane.awaits(id)) {
-            lane.hear_versions(shared, from, versions);
+        for page_copy in self.page_copies.iter_mut().filter(|page_copy| page_copy.awaits(id)) {
+            page_copy.hear_versions(shared, from, versions);
         }
     }
 
     pub fn wake_pages(&mut self, now: Time) {
-        self.lanes.iter_mut().for_each(|lane| lane.wake_page(now));
+        self.page_copies.iter_mut().for_each(|page_copy| page_copy.wake_page(now));
     }
 
     pub fn advance(&mut self, shared: &mut Shared, common: &mut Common) -> Result {
         let (mut index, mut has_room) = (0, false);
         let most = shared.pipelines.pages(&self.peer);
-        let mut pages = self.lanes.iter().filter(|lane| lane.takes_room()).count();
+        let mut pages = self.page_copies.iter().filter(|page_copy| page_copy.takes_room()).count();
         loop {
-            // Looking through the waiting scans is dear, so it is not done for each lane that ends.
-            if index == self.lanes.len() && std::mem::take(&mut has_room) {
+            // Looking through the waiting scans is dear, so it is not done for each page copy that ends.
+            if index == self.page_copies.len() && std::mem::take(&mut has_room) {
                 self.start_waiting(common);
             }
             self.is_full = pages >= most;
-            let Some(lane) = self.lanes.get_mut(index) else { return Ok(()) };
-            if self.is_full && lane.needs_room() {
+            let Some(page_copy) = self.page_copies.get_mut(index) else { return Ok(()) };
+            if self.is_full && page_copy.needs_room() {
                 index += 1;
                 continue;
             }
             let cursor = self.coverage.cursor;
-            pages -= usize::from(lane.takes_room());
-            let progress = lane.advance(shared, common, self.peer, cursor, &mut self.is_hurried)?;
-            pages += usize::from(progress.is_none() && lane.takes_room());
+            pages -= usize::from(page_copy.takes_room());
+            let progress =
+                page_copy.advance(shared, common, self.peer, cursor, &mut self.is_hurried)?;
+            pages += usize::from(progress.is_none() && page_copy.takes_room());
             match progress {
                 Some(Progress::Followed(cursor, chunks)) => self.follow(common, cursor, &chunks),
                 Some(Progress::Finished) => {
-                    let lane = self.lanes.remove(index);
-                    if let Some(scan) = lane.scan().filter(|scan| !scan.is_of_chunk()) {
+                    let page_copy = self.page_copies.remove(index);
+                    if let Some(scan) = page_copy.scan().filter(|scan| !scan.is_of_chunk()) {
                         self.coverage.cells.push(scan.cell);
                         self.trim_cells(&common.held);
                         // A scan can take minutes, so a restart must not have to repeat it.
                         self.save(shared, common);
                     }
-                    if lane.is_batch() {
+                    if page_copy.is_batch() {
                         common.arrears.settle(&self.peer);
                         self.start_batch(shared.now, &mut common.arrears);
                     }
-                    lane.abandon(common);
+                    page_copy.abandon(common);
                     (common.has_grown, has_room) = (true, true);
                     continue;
                 }
                 Some(Progress::Deferred(scan)) => {
-                    self.lanes.remove(index).abandon(common);
+                    self.page_copies.remove(index).abandon(common);
                     self.waiting.extend(scan.parts());
                     has_room = true;
                     continue;
@@ -352,7 +363,7 @@ impl Link {
     }
 
     pub fn close(&mut self, shared: &mut Shared, common: &mut Common) {
-        self.lanes.drain(..).for_each(|lane| lane.abandon(common));
+        self.page_copies.drain(..).for_each(|page_copy| page_copy.abandon(common));
         common.arrears.forget(&self.peer);
         if self.saved != Coverage::default() {
             shared.records.store_mut().delete(LINKS, &self.peer.0);

@@ -11,9 +11,9 @@ mod chunk_copy;
 mod costs;
 mod feeds;
 mod fetch;
-mod lane;
 mod link;
 mod page;
+mod page_copy;
 mod retries;
 mod scan;
 mod schedule;
@@ -328,8 +328,8 @@ impl Replicator {
             idle_turns = if has_worked { 0 } else { idle_turns + 1 };
         }
         self.common.chunk_copies.advance(shared);
-        shared.hauled_cells.clear();
-        shared.hauled_cells.extend(self.common.chunk_copies.cells());
+        shared.cells_in_chunk_copy.clear();
+        shared.cells_in_chunk_copy.extend(self.common.chunk_copies.cells());
         if std::mem::take(&mut self.common.chunk_copies.has_ended) {
             self.links.values_mut().for_each(|link| link.start_waiting(&self.common));
             self.due = Some(shared.now);

@@ -43,7 +43,7 @@ impl Page {
         });
     }
 
-    /// How long it waits for another lane that is fetching the same items, perhaps from a liar.
+    /// How long it waits for another page copy that is fetching the same items, perhaps from a liar.
     pub fn patient_until(&self, shared: &Shared, peer: &PublicKey) -> Time {
         let is_crowded = !self.is_awaited && shared.strain.is_strained(shared.now);
         let least = if self.is_idle || is_crowded { LONG_PATIENCE } else { Duration::ZERO };
@@ -74,7 +74,7 @@ impl Page {
         Ok(self.entries.len())
     }
 
-    /// Starts the next fetch, unless other lanes are fetching all that is lacking.
+    /// Starts the next fetch, unless other page copies are fetching all that is lacking.
     pub fn fetch(
         &mut self,
         shared: &mut Shared,
@@ -82,7 +82,7 @@ impl Page {
         peer: PublicKey,
         is_urgent: bool,
     ) -> Result {
-        // Another lane's source may lie, or hold a different version, and each such turn would
+        // Another page copy's source may lie, or hold a different version, and each such turn would
         // cost a seal one more round trip.
         let is_one_answer = self.entries.iter().map(likely_bytes).sum::<usize>() <= ANSWER_BYTES;
         let is_patient =

@@ -9,8 +9,8 @@ use thistle_rules::{Passed, Vouched};
 use thistle_ticket::waiver_before;
 
 use super::kept::{Kept, Row};
-use super::parting::Parting;
 use super::read::{Role, Subject};
+use super::showing::Showing;
 use super::{ParentChecks, Purpose, parents};
 use crate::draws;
 use crate::outbox::Asker;
@@ -46,7 +46,7 @@ pub(super) enum Step {
         takers: u64,
     },
     /// It can get no record. Those who still wait are then told that a parent is burnt.
-    Parting(Parting),
+    Showing(Showing),
 }
 
 /// A client that waits for a write.
@@ -126,23 +126,23 @@ impl Attempt {
     pub fn persist(&mut self, shared: &mut Shared, address: &Address, kept: &mut Kept) -> bool {
         let is_due = self.keep_at().is_some_and(|keep_at| keep_at <= shared.now);
         let waits_for_others =
-            matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. } | Step::Parting(_));
+            matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. } | Step::Showing(_));
         if is_due && !self.keep(shared, kept) && waits_for_others {
             // Junk that waits for others must not take the places of new writes.
             self.tell_waiters(shared, GroupId::NONE, &Refusal::Busy);
             return false;
         }
-        if self.expires <= shared.now && !matches!(self.step, Step::Parting(_)) {
+        if self.expires <= shared.now && !matches!(self.step, Step::Showing(_)) {
             // A draw holds no money, and its signature could only burn its replacement.
             if self.row.is_none() || draws::is_draw(&self.spend) {
                 return false;
             }
             self.waiters.clear();
-            self.step = Step::Parting(Parting::new(shared));
+            self.step = Step::Showing(Showing::new(shared));
         }
-        let Step::Parting(parting) = &mut self.step else { return true };
+        let Step::Showing(showing) = &mut self.step else { return true };
         let pause = if self.row.is_some() { FORWARD_PAUSE } else { POSTPONED_PAUSE };
-        let is_done = parting.is_done(shared, self.spend.key, self.checked.signed, pause);
+        let is_done = showing.is_done(shared, self.spend.key, self.checked.signed, pause);
         if is_done {
             let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
             self.tell_waiters(shared, group, &Refusal::ParentBurnt);
@@ -161,7 +161,7 @@ impl Attempt {
         let due = match self.step {
             Step::Postponed { until }
             | Step::Forwarded { again_at: until, .. }
-            | Step::Parting(Parting { again_at: until, .. }) => until,
+            | Step::Showing(Showing { again_at: until, .. }) => until,
             _ => self.expires,
         };
         let keep_at = self.keep_at().filter(|keep_at| *keep_at > now);
@@ -188,7 +188,7 @@ impl Attempt {
         }
         let now = shared.now;
         match &mut self.step {
-            Step::Parting(_) => true,
+            Step::Showing(_) => true,
             Step::Forwarded { takers, .. }
                 if takers.count_ones() as usize >= shared.network.quorum().witnesses() =>
             {

@@ -10,8 +10,8 @@ use thistle_rules::{Grant, Passed, Pledge, Vouched};
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Writer};
 use super::kept::{Kept, Row};
 use super::parents::{ParentChecks, Verdict};
-use super::parting::Parting;
 use super::settles::has_settle;
+use super::showing::Showing;
 use crate::shared::Shared;
 use crate::{Result, draws};
 
@@ -49,7 +49,7 @@ impl Flight {
     /// The request ids under which its spends are being passed on.
     pub fn forward_ids(&self) -> impl Iterator<Item = u64> {
         self.attempts.iter().filter_map(|attempt| match attempt.step {
-            Step::Forwarded { id, .. } | Step::Parting(Parting { id, .. }) => Some(id),
+            Step::Forwarded { id, .. } | Step::Showing(Showing { id, .. }) => Some(id),
             _ => None,
         })
     }
@@ -59,7 +59,7 @@ impl Flight {
         for attempt in &mut self.attempts {
             match &mut attempt.step {
                 Step::Forwarded { id, takers, .. } if *id == answered => *takers |= 1 << index,
-                Step::Parting(parting) if parting.id == answered => parting.hear(group, index),
+                Step::Showing(showing) if showing.id == answered => showing.hear(group, index),
                 _ => {}
             }
         }
@@ -104,7 +104,7 @@ impl Flight {
         let attempt = &mut self.attempts[index];
         attempt.vouched.retain(|known| !certified.contains(known));
         attempt.vouched.extend(certified);
-        if attempt.expires <= shared.now && matches!(attempt.step, Step::Parting(_)) {
+        if attempt.expires <= shared.now && matches!(attempt.step, Step::Showing(_)) {
             attempt.step = Step::Unchecked;
         }
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);
@@ -152,7 +152,7 @@ impl Flight {
         attempt.step = Step::Postponed { until: shared.now + pause };
         if refusal == Refusal::ParentBurnt {
             // Of all lasting refusals, only this can meet a true spend whose rival is saved.
-            attempt.step = Step::Parting(Parting::new(shared));
+            attempt.step = Step::Showing(Showing::new(shared));
         } else if refusal.is_lasting() {
             attempt.tell_waiters(shared, group, &refusal);
             if !attempt.refuse(shared.now) || self.hand_to_twin(index) {
@@ -176,7 +176,7 @@ impl Flight {
         let (tx, row, expires) =
             (self.attempts[index].tx(), self.attempts[index].row, self.attempts[index].expires);
         let mut kept = self.attempts.iter_mut().filter(|it| it.row.is_some() && it.row != row);
-        let twin = kept.find(|it| it.tx() == tx && !matches!(it.step, Step::Parting(_)));
+        let twin = kept.find(|it| it.tx() == tx && !matches!(it.step, Step::Showing(_)));
         twin.map(|twin| twin.expires = twin.expires.max(expires)).is_some()
     }
 

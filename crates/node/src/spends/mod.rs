@@ -6,10 +6,10 @@ mod held_checks;
 mod herald;
 mod kept;
 mod parents;
-mod parting;
 mod read;
 mod repeats;
 mod settles;
+mod showing;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

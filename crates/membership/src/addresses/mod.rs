@@ -1,0 +1,6 @@
+//! Where nodes can be reached, and which of them share a provider.
+
+pub mod knocks;
+pub mod own;
+pub mod providers;
+pub mod sightings;

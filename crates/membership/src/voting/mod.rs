@@ -1,0 +1,6 @@
+//! How a seat's jury makes a fact.
+
+pub mod equivocation;
+pub mod jury;
+pub mod petitions;
+pub mod votes;
