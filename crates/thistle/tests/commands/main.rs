@@ -4,8 +4,6 @@
 mod advice;
 mod audit;
 mod cold;
-mod demo;
-mod devnet;
 #[cfg(target_os = "linux")]
 mod disk_faults;
 mod embedded;
