@@ -44,6 +44,7 @@ An idle minute took 136, 105 and 286 KB in the runs of the first, third and last
 | **`"z"`** | 3.34 MB | 1.36 MB |
 
 `"z"` was no slower that these runs could show, since the cryptography keeps level 3. Most of the code is the wallet's async functions and the generics that they instantiate.
+Unlocking took 0.6 s until a confirmed balance, and 64 MiB for the passphrase. A payment from 900 coins took 70 s and 50 MB, at a gateway's default rate.
 Restoring 66 payments took 0.65 s, with the passphrase.
 
 ## Kills
