@@ -5,7 +5,7 @@ The window is the wait for the eviction, and not the copy. No rule inside a grou
 must be made rare. The rate goes with the square of the window, and 2 a year needs 4.9 s.
 
 **Method.** [`experiments/evictions`](../experiments/evictions) runs the product's nodes on the virtual network at 80 ms, with the lookout and without, on one seed
-unless it says otherwise. [The docs](../docs/lost-disks.md) have today's figures. To check that its window is the one that matters, it also destroys two more members of a group some time after the first:
+unless it says otherwise. To check that its window is the one that matters, it also destroys two more members of a group some time after the first:
 
 | Two more are lost after | 3 s | 4 s | 5 s | 40 s | 55 s |
 |---|---|---|---|---|---|
@@ -66,6 +66,15 @@ Two tests that had passed by the luck of their seeds failed once the pings had r
 
 - Non-members whose whole jury had moved took over 60 s to return in 6 of 80 runs, since they asked the seeds only after a grace period. They now ask after one tick, and take nobody's word for it.
 - With standbys, a pile of 2,000 writes on a narrow link took 418 s to over 600 to drain, against 230 to 540 without. Errands were repeated every 2 s into a queue of 4 s. Waiting 6 s on a full link gave 244 to 303 on six seeds.
+
+| The grace period applies if | So that these evict nobody |
+|---|---|
+| Over 1 of the 64 does not answer | A partition, or a mass restart |
+| Its machine has over 1 in 256 of the members, and none of 3 others there answers | A machine that stalls or reboots |
+| The juror has held 3 such trials in a row. It gets one back for every 15 s that it runs, and none by a restart | Full or very lossy links |
+| It has been evicted twice without half an hour of calm | A node that keeps stalling |
+| It has talked from another IP address | A move |
+| The juror started under 45 s ago, and has never heard it | Nodes that start one after another |
 
 ## Stepping out first
 
