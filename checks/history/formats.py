@@ -1,4 +1,4 @@
-"""The hashes and signatures of docs/money.md and docs/history.md. Keys and hashes are hex."""
+"""The hashes and signatures of docs/money.md and docs/protocol.md. Keys and hashes are hex."""
 
 import hashlib
 from collections.abc import Sequence
