@@ -89,6 +89,30 @@ A certificate has no date, so only the left fact refused it. The plan was to dro
 
 The date takes the top half of the count of incarnations, so every stored fact and signature stays as it was.
 
+| Rule | Why it is safe |
+|---|---|
+| Wherever it may have forgotten anything, no certificate, vouch, bulletin or word of 3 makes a member of a seat that the node does not hold as live, if the fact is dated before its horizon. | Dates only grow with stages. So every fact that a forgotten one would have refused is dated before the horizon. |
+| Such a fact is adopted if 5 members of the seat's own group say that they hold it. | They forget nothing there, so 3 honest neighbours must still take the seat for a member. A true incarnation with a stale date reaches everyone this way, and a node whose request has grown that old asks again with a new date. |
+| Rosters are compared by their current facts, and by the old ones too where both nodes keep them. | Comparisons only find rumours. |
+| If a peer's list lacks a member, the node asks that peer and the seat's neighbours for its left fact. | Being left out removes nobody, so no group is thinned or invented. The left fact needs the usual proof, or else the word of 3 neighbours that are still pending and a [poll](../docs/membership.md#the-order-of-facts) of nodes to which it is old. |
+| A first roster is the current facts. Each page names the date from which it is complete, and the latest becomes the horizon. | That date is part of the digest on which 3 seeds agree. |
+| A node fetches the old facts of its district, and of whatever it adds to it, zone by zone, on 3 equal digests from the zone's group. | Facts that come late only move a view forwards. Those of its first district count as part of its first roster. Everywhere else the first rule goes on holding. A newcomer waits for them before it takes part, for as long as a page comes every 5 s. |
+| Once there are old facts, a roster takes a proven fact at a new position even if it has the key at another. | A ticket is bound to its key, but a founder has had none, and a jury that has forgotten it will sell it one. Its two seats count as two members, of which at least one is faulty. |
+| A node that knows neither its seat nor its position asks 64 members for its own fact at every tick. | The answer is a rumour. At full scale it takes a minute or two. |
+
+## An idle node at three ages
+
+`thistle-lab idle --seconds 60 --departed D`, once on each of three AMD EPYC VMs with 4 cores, with 42 real nodes among 40,000 and their stores in memory:
+
+| Departures | Age at 3% an hour | Old facts on disk | Largest node | CPU | First roster | Its old facts |
+|---|---|---|---|---|---|---|
+| 0 | | 0 | 19.7 to 20.1 MiB | 0.10 to 0.16% | 0.9 to 1.3 s | 0 |
+| 10 million | A year | 39,079 | 21.7 to 21.9 MiB | 0.11 to 0.16% | 0.9 to 1.4 s | 9,773 |
+| 50 million | 5 years | 195,217 | 21.8 to 22.0 MiB | 0.11 to 0.14% | 1.6 s | 48,736 |
+
+The lab gives the nodes the state that these rules would have left, and does not play the departures. No member near them changes. Each receives 1.05 and sends 0.95 KB/s at any age,
+and restarts within 0.35 s. A node that has just fetched its first roster takes 32 to 36 MiB. The first roster was fetched over loopback.
+
 ## Wrong guesses
 
 - **That a founder would find its seat beside its saved neighbours.** A random schedule wiped one that had none. It now asks around.

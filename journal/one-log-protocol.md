@@ -45,6 +45,19 @@ so it beat the one that had waited longer, which then had to bid again.
 This counts the time in which a copy has nothing decided. An entry at the end of a backlog can wait for two turns: up to 8 s was seen before these changes,
 while the client's window for large requests was still growing.
 
+## Figures
+
+These are from simulated nodes, so they count round trips and no CPU time. `cargo test -p thistle-log --test log` checks a bound on each.
+
+| Case | Result |
+|---|---|
+| An entry at a leader; a reading; a new command's entry | 1 round trip and 14 requests; the same; 2 round trips |
+| 3,000 entries of 150 bytes a second, at round trips of 2, 80 and 250 ms | The slowest takes about 20 ms, 0.3 s and 2.2 s, and under one request. |
+| The longest wait for a turn, among three busy copies at 250 ms | 2.5 s, or 4.8 s if each writes 200 entries a second |
+| That of a sound copy, beside two that lose 40% each way | 3.9 s at 2 ms, and 4.8 s at 250 ms |
+| A restore of 600 small pages at 100 ms | 0.7 s |
+| A link of 1 Mbit/s that loses 2% | It reads 2 MB in about 45 s, and writes 200 KB in about 100 s, since each byte goes to 21 members |
+
 ## What is left
 
 - At 250 ms a copy carries about 500 KB a second. Every 8th page waits for the others, and the client allows 4 MiB of large requests, for 21 copies of each byte.

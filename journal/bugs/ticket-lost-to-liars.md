@@ -78,7 +78,16 @@ A later one gets a saved draw on as little as one honest word, and cannot tell t
 ## The waiver
 
 The first of those attempts had failed because a later group could deny a saved draw. Members now [abstain](saved-spend-denied-after-a-handover.md) until they have ruled that out, under a burn too. So it was built, with
-[these rules](../../docs/tickets.md#waivers). The draw bears its form, and the ticket does not, so new joins read nothing more. Nothing is reshared.
+the rules below. The draw bears its form, and the ticket does not, so new joins read nothing more. Nothing is reshared.
+
+| Rule | Why |
+|---|---|
+| An earlier release's draw gets a first-hand mark only from a member that holds an escrow of its key. | Liars alone cannot have it saved. |
+| Once 5 members deny it, the joiner writes a *waiver*: a draw of nothing, which members record and never mark. | No draw is saved beside a waiver. |
+| The joiner then draws with its *second key*, which follows from the first and has its own group. | The liars' signatures cannot burn that key. |
+| A member marks that draw only if the first key is *void*: 5 of its members hold the waiver or a burn, have no mark, and do not [abstain](../../docs/protocol.md#after-a-change-of-view). | No draw was saved there, and none can be. |
+| A draw that cannot be denied for 2 minutes is finished through an escrow, if 3 holders approve it. While the second key's cell is stalled, a stale one that no member shows is replaced at the first key. | A waiver would lose the ticket. |
+| A member that has a burnt key's admission never calls it void. | An earlier release may have lost its marks. |
 
 **No second pick.** Suppose that 5 members call the first key void, and 5 save a draw there.
 
