@@ -86,7 +86,7 @@ On this VM even the smallest costs about 60 µs, where the floor reckons 30 and 
 | [10 million records](../docs/performance.md#history): repaired in 5 minutes, restarted in 5 s | Met | Since standbys, only 3 million have been run. |
 | The same: p99 within 1.5 times calm | **Missed** | All members read each chunk at the same moment, and the copiers' merges share the machine. Their shares are not known. |
 | 350 bytes a record on disk | Met for spends, **missed** with slots | Wallets' archive pages stay for ever. |
-| [An idle node](../docs/performance.md#scale): 20 MiB, 0.1% of a core, 3 KB/s, its roster in 10 s | Met for traffic and the roster at any age; **missed** for CPU, and for memory once the network is old | [Up to 22 MiB and 0.16%](../docs/membership.md#old-left-facts). The store of old left facts and the latest departures take about 2 MiB. |
+| [An idle node](../docs/performance.md#scale): 20 MiB, 0.1% of a core, 3 KB/s, its roster in 10 s | Met for traffic and the roster at any age; **missed** for CPU, and for memory once the network is old | [Up to 22 MiB and 0.16%](old-networks.md#an-idle-node-at-three-ages). The store of old left facts and the latest departures take about 2 MiB. |
 | A payment's cost is flat as the fleet grows | Met for messages and bytes, **not shown** for CPU | Probably cache misses in the simulator, and a crowded machine in real runs. |
 | [A cold check](../docs/performance.md#commands) within 20% at any depth; 10,000 ancestors in 10 s; an audit of 20,000 spends a second | Met; the audit only on loopback | At 80 ms it waits for round trips too. Under load on 8 cores, it shares them with the nodes. |
 | [The full size](../docs/performance.md#the-full-size): 6,000 spends a second for 10 minutes, p99 1 s, burns in 60 s, repair in 10 minutes, a balanced audit | Met | |
