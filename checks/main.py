@@ -3,22 +3,26 @@
 import argparse
 import json
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from copies import runs as copies
 from history.check import check
 from history.events import History, HistoryError
 from lab import runs
+from town import runs as town
 from user import drive
 from verdict import Verdict
 
 EXAMPLES_PER_RULE = 3
-Job = runs.Run | drive.Session | copies.Story
+Job = runs.Run | drive.Session | copies.Story | town.Day
 
 
 def report(name: str, verdict: Verdict) -> bool:
@@ -30,20 +34,30 @@ def report(name: str, verdict: Verdict) -> bool:
     return not verdict.violations
 
 
-def play(job: Job, programs: Path, released: Path | None, seed: int) -> bool:
+def play(job: Job, programs: Path, seed: int) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"thistle-check-{job.name}-"))
     start_s = time.monotonic()
     if isinstance(job, runs.Run):
         verdict = runs.play(job, programs / "thistle-lab", folder, seed)
     elif isinstance(job, copies.Story):
         verdict = copies.play(job, programs / "thistle", folder, seed)
+    elif isinstance(job, town.Day):
+        verdict = town.play(job, programs / "thistle", folder, seed)
     else:
-        verdict = drive.play(job, programs / "thistle", released, folder, seed)
+        verdict = drive.play(job, programs / "thistle", folder, seed)
     verdict.counts["seconds"] = round(time.monotonic() - start_s)
     if verdict.violations:
         return report(f"{job.name}, kept in {folder}", verdict)
     shutil.rmtree(folder)
     return report(job.name, verdict)
+
+
+def upgrades(released: Path) -> list[Job]:
+    version = subprocess.check_output([released, "--version"], text=True).split()[1]
+    return [
+        replace(drive.UPGRADE, name=f"upgrade-{version}", released=released),
+        town.upgrade(released, version),
+    ]
 
 
 def check_file(path: Path) -> bool:
@@ -63,25 +77,25 @@ def main() -> bool:
     parser.add_argument("--seed", type=int, default=1, help="fixes workloads and victims, but not timing")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants about 2 cores")
     parser.add_argument("--programs", type=Path, required=True, help="where thistle and thistle-lab are")
-    parser.add_argument("--released", type=Path, help="an earlier release's thistle; adds the run `upgrade`")
+    parser.add_argument(
+        "--released", type=Path, nargs="+", default=[], help="earlier releases' thistle; each adds two runs"
+    )
     parser.add_argument("--history", type=Path, help="check this recorded history, and play nothing")
     options = parser.parse_args()
     if options.history:
         return check_file(options.history)
     short: list[Job] = [*drive.SHORT, *runs.SHORT]
-    every: list[Job] = [*drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
-    released = options.released.resolve() if options.released else None
-    every += [drive.UPGRADE] if released else []
+    every = [job for released in options.released for job in upgrades(released.resolve())]
+    every += [*town.LONG, *drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
     jobs = every if options.long else short
     if options.only:
         by_name = {job.name: job for job in every}
         if unknown := set(options.only) - by_name.keys():
             parser.error(f"no run is named {sorted(unknown)}; there are {list(by_name)}")
         jobs = [by_name[name] for name in options.only]
-    with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(
-            pool.map(lambda job: play(job, options.programs.resolve(), released, options.seed), jobs)
-        )
+    # Threads would share one interpreter, and so slow each other's clients.
+    with ProcessPoolExecutor(options.jobs) as pool:
+        results = list(pool.map(partial(play, programs=options.programs.resolve(), seed=options.seed), jobs))
     print(f"{sum(results)} of {len(results)} runs kept every promise")
     return all(results)
 

@@ -49,6 +49,12 @@ class Story:
         self.audit_in_split(55, 40)
         self.record[-1].update({"start_s": (at_s := self.record[-2]["start_s"] + after_s), "end_s": at_s + 1})
 
+    def audit_in_relapse(self, calm_s: float) -> None:
+        """It ends 25 s into a split that began `calm_s` after one of 55 s."""
+        self.quick_audit(24)
+        end_s = self.record[-2]["start_s"] - calm_s
+        self.record.insert(0, {**self.record[-2], "start_s": end_s - 55, "end_s": end_s})
+
     def pay(self, key: str) -> Entry:
         pays = [{"memo": "rent", "to": "ann", "amount": 30}]
         return self.add("send", {"owner": "treasury", "pays": pays}, {"key": key})
@@ -82,6 +88,7 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("supply", lambda s: s.audit_in_split(55, 40, code=0)),
     ("supply", lambda s: s.quick_audit(25)),
     ("supply", lambda s: s.quick_audit(76)),
+    ("supply", lambda s: s.audit_in_relapse(21)),
     ("denial", lambda s: s.add("audit", {}, s.audit | {"spends": 1})),
     ("honest_burn", lambda s: s.audit.update(burnt_keys=1)),
     ("quorum", lambda s: s.add("fault", {"no_quorum": True}, None).update({"start_s": 0.7})),
@@ -112,6 +119,12 @@ def test_a_file_with_five_members_is_fresh() -> None:
 def test_a_repeat_that_names_the_same_key_breaks_nothing() -> None:
     story = Story()
     story.pay("k1")
+    assert story.rules() == set()
+
+
+def test_a_cell_that_stalls_again_at_once_is_still_listed() -> None:
+    story = Story()
+    story.audit_in_relapse(19)
     assert story.rules() == set()
 
 

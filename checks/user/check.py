@@ -167,14 +167,16 @@ def audits(books: Books) -> Violations:
 
 def _met_long_outage(books: Books, entry: Entry) -> bool:
     """Whether it ran out of patience in one fault that can stop a group, or met cells that were listed."""
-    for fault in books.answers("fault"):
+    listed_until_s = -math.inf
+    for fault in filter(can_stop_a_group, books.faults):
         until_s = min(fault["end_s"], entry["end_s"])
         has_waited = until_s - max(fault["start_s"], entry["start_s"]) >= AUDIT_PATIENCE_S
-        is_listed = (
-            until_s - fault["start_s"] >= LISTED_AFTER_S and entry["start_s"] < fault["end_s"] + RELISTED_S
-        )
-        if can_stop_a_group(fault) and (has_waited or is_listed):
+        # A cell that stalls again before it is off the list stays on it.
+        listed_s = fault["start_s"] + (0 if fault["start_s"] < listed_until_s else LISTED_AFTER_S)
+        if has_waited or (listed_s <= until_s and entry["start_s"] < fault["end_s"] + RELISTED_S):
             return True
+        if listed_s <= fault["end_s"]:
+            listed_until_s = fault["end_s"] + RELISTED_S
     return False
 
 

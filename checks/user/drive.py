@@ -40,8 +40,8 @@ class Session:
     """Pairs of further owners, who pay each other most of what they have."""
     storm: storms.Storm | None = None
     """In place of one of each fault."""
-    is_upgraded: bool = False
-    """An earlier release makes the network, the wallets, and the savers' first payments and backups."""
+    released: Path | None = None
+    """This earlier release makes the network, the wallets, and the savers' first payments and backups."""
     drills: tuple[Drill, ...] = ()
     """They run side by side, and need root."""
     is_founded_by_hand: bool = False
@@ -91,19 +91,19 @@ LONG = [
     _drilled("first-disks", 7, outages.power_on_with_old_disks, is_founded_by_hand=True),
     _drilled("dead-cell", 24, outages.restart_beside_a_dead_cell),
 ]
-UPGRADE = Session("upgrade", 12, 2, 1, 0, savers=3, storm=storms.disks, is_upgraded=True)
+UPGRADE = Session("upgrade", 12, 2, 1, 0, savers=3, storm=storms.disks)
 
 
-def play(session: Session, path: Path, released: Path | None, folder: Path, seed: int) -> Verdict:
+def play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
     """A namespace belongs to a thread, so each session gets a new one."""
     with ThreadPoolExecutor(1) as thread:
-        return thread.submit(_play, session, path, released, folder, seed).result()
+        return thread.submit(_play, session, path, folder, seed).result()
 
 
-def _play(session: Session, path: Path, released: Path | None, folder: Path, seed: int) -> Verdict:
+def _play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
     program = Program(path, folder, Wires() if session.partition_s or session.drills else None)
-    if session.is_upgraded and released:
-        program.path, program.is_released = released, True
+    if session.released:
+        program.path, program.is_released = session.released, True
     fleet = Fleet(program, random.Random(seed))
     market = Market(program, seed, session.has_early_ids)
     try:
@@ -118,7 +118,7 @@ def _play(session: Session, path: Path, released: Path | None, folder: Path, see
         savers = [Savers(thrifty[at : at + 4], f"{seed} {at}") for at in range(0, len(thrifty), 4)]
         for pair in savers:
             pair.begin()
-        if session.is_upgraded:
+        if session.released:
             # The stores then hold left facts and past views too.
             fleet.join()
             fleet.retire()

@@ -38,10 +38,11 @@ class Fleet:
         self._liars: list[int] = []
         self._kept: list[int] = []
 
-    def found(self, size: int) -> None:
+    def found(self, size: int, *options: str) -> None:
         """Lets `devnet` make the network, then runs its nodes as our own children."""
         log = self._program.folder / "devnet.log"
-        with self._program.start(["devnet", "--dir=net", f"--nodes={size}", *TERMS], log) as devnet:
+        command = ["devnet", "--dir=net", f"--nodes={size}", *TERMS, *options]
+        with self._program.start(command, log) as devnet:
             try:
                 wait_for("the devnet to be ready", lambda: "ready" in log.read_text())
             finally:
@@ -125,6 +126,17 @@ class Fleet:
         self._program.path, self._program.is_released = path, False
         self._start(everyone)
         self.settle()
+
+    @contextmanager
+    def upgraded_without(self, absent: list[int], path: Path) -> Iterator[None]:
+        """The caller has picked them to stall a group. They miss the flag day, and upgrade afterwards."""
+        everyone = self._pick(None)
+        self._kill(everyone)
+        self._program.path, self._program.is_released = path, False
+        self._start(number for number in everyone if number not in absent)
+        with self._fault("stall", absent):
+            yield
+        self._start(absent)
 
     def return_kept_disks(self) -> None:
         if kept := self._kept:

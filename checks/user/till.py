@@ -25,7 +25,15 @@ PORTS = itertools.count(7420)
 
 
 class Till:
-    def __init__(self, holder: Holder, seed: str, minted: dict[str, str], refusals: dict[str, str]) -> None:
+    def __init__(
+        self,
+        holder: Holder,
+        seed: str,
+        minted: dict[str, str],
+        refusals: dict[str, str],
+        daily_tokens: int = 0,
+    ) -> None:
+        """With `daily_tokens`, its requests bear a token that has that limit."""
         self.holder = holder
         self.minted = minted
         """The shop's own database: the id of each order that does not go by its name."""
@@ -36,6 +44,7 @@ class Till:
         self._draw = random.Random(seed)
         self._port = next(PORTS)
         self._token = ""
+        self._daily_tokens = daily_tokens
         self._secrets: set[bytes] = set()
         self._is_up = threading.Event()
         self._posts = threading.Condition()
@@ -87,7 +96,9 @@ class Till:
             return self._call("events?limit=1")[0] != KILLED
 
         wait_for(f"{self.holder.folder} to serve", answers)
-        self._token = (self._shop / "full.token").read_text().strip()
+        self._token = (
+            (self._shop / ("limited.token" if self._daily_tokens else "full.token")).read_text().strip()
+        )
         secret = (self._shop / "webhook.secret").read_text().strip()
         self._secrets.add(base64.b64decode(secret.removeprefix("whsec_")))
         self._is_up.set()
@@ -146,6 +157,7 @@ class Till:
             f"--listen=127.0.0.1:{self._port}",
             f"--webhook=http://127.0.0.1:{self._receiver.server_port}/",
         ]
+        options += [f"--daily-limit=limited={self._daily_tokens}"] if self._daily_tokens else []
         return self._program.start(
             ["wallet", f"--dir={folder}", "serve", *options], self._program.folder / f"{folder}.log"
         )

@@ -46,6 +46,10 @@ class Wires:
         drops = [f"meta mark {self.group(a)} udp dport @ports{self.group(b)} drop" for a, b in links]
         return self._drop(drops)
 
+    def forbid_udp(self, hosts: Iterable[str]) -> AbstractContextManager[None]:
+        """Drops all their datagrams, also to hosts that come later."""
+        return self._drop([f"meta mark {self.group(host)} meta l4proto udp drop" for host in hosts])
+
     def lose(self, percent: int) -> AbstractContextManager[None]:
         """Drops that share of all datagrams."""
         return self._drop([f"meta l4proto udp numgen random mod 100 < {percent} drop"])
