@@ -15,7 +15,7 @@ use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
 use thistle_protocol::replication::Cursor;
 
 use crate::asking::Asking;
-use crate::territory::{Patch, Territory};
+use crate::territory::{Patch, Say, Territory};
 use crate::{Action, Context, Me};
 
 /// How long an asker is told of changes. It asks again before this is over.
@@ -29,6 +29,8 @@ struct Asker {
     peer: Peer,
     ask: Ask,
     expires: Time,
+    /// It has asked before in this round.
+    is_impatient: bool,
     /// The territory's version and the drops when it was last considered, unless it has asked since.
     considered: Option<(u64, u64)>,
     /// The drops and claims last sent, unless it has asked since.
@@ -73,18 +75,24 @@ impl Answering {
         let has_room = zones.len() < MAX_ZONES_PER_ASKER || zones.contains_key(&ask.zone);
         if has_room && ask.sealable.len() <= MAX_CELLS {
             let expires = context.now + SUBSCRIPTION;
-            zones
-                .insert(ask.zone, Asker { peer: from, ask, expires, considered: None, told: None });
+            let is_impatient = zones.get(&ask.zone).is_some_and(|old| old.ask.id == ask.id);
+            let (considered, told) = (None, None);
+            zones.insert(
+                ask.zone,
+                Asker { peer: from, ask, expires, is_impatient, considered, told },
+            );
         }
+    }
+
+    /// What `key` has lately asked about the zone of `ask`, in the same view.
+    fn like(&self, key: &PublicKey, ask: &Ask) -> Option<&Ask> {
+        Some(&self.askers.get(key)?.get(&ask.zone)?.ask).filter(|it| it.view == ask.view)
     }
 
     /// How many other members of `patch` say, in the view of `ask`, that binding claims would let them
     /// seal there. A liar could say so in every view.
     fn could_seal(&self, patch: &Patch, ask: &Ask) -> usize {
-        patch.group.count(|key| {
-            let asker = self.askers.get(key).and_then(|zones| zones.get(&ask.zone));
-            asker.is_some_and(|it| it.ask.view == ask.view && patch.touches(&it.ask.sealable))
-        })
+        patch.group.count(|key| self.like(key, ask).is_some_and(|it| patch.touches(&it.sealable)))
     }
 
     /// Sends each asker in the same view its report, unless it already has it.
@@ -106,7 +114,15 @@ impl Answering {
             let is_current = considered.is_some_and(|(version, _)| version == territory.version());
             if !is_current && territory.view_of(ask.zone).is_some_and(|it| it.digest() == ask.view)
             {
-                territory.speak(ask.zone, |patch| {
+                let is_present = |patch: &Patch| {
+                    let present = patch.group.members().iter().filter(|seat| {
+                        seat.position == me.position
+                            || self.like(&seat.key, ask).is_some()
+                            || asking.has_heard(ask.zone, seat.position)
+                    });
+                    present.count() >= context.roster.quorum().majority()
+                };
+                territory.speak(ask.zone, is_present, |patch| {
                     self.could_seal(patch, ask) + usize::from(asking.could_seal(patch))
                         >= context.roster.quorum().witnesses()
                 });
@@ -126,6 +142,15 @@ impl Answering {
                 || !holds_left(context.roster, &asker.peer.key, &asker.ask)
             {
                 continue;
+            }
+            let awaits = |it: &Patch| it.awaits_group() && it.group.contains(&asker.peer.key);
+            if territory.in_zone(asker.ask.zone).any(awaits) {
+                // As a rule the rest of its group ask within moments, and the report then binds.
+                asker.considered = None;
+                let is_ready = |it: &Patch| awaits(it) && it.duty.say == Say::Ready;
+                if !asker.is_impatient && territory.in_zone(asker.ask.zone).any(is_ready) {
+                    continue;
+                }
             }
             let mut report = report(context, since, sealed_at, territory, asker);
             // The node has answered nobody in this zone since then. The rest of its log is about

@@ -145,6 +145,11 @@ impl Asking {
         })
     }
 
+    /// Whether the node at `seat` has reported in the present view of `zone`.
+    pub fn has_heard(&self, zone: Prefix, seat: Position) -> bool {
+        self.rounds.get(&zone).is_some_and(|round| round.hearings.contains_key(&seat))
+    }
+
     /// Whether binding claims would let this node seal some of `patch`.
     pub fn could_seal(&self, patch: &Patch) -> bool {
         patch.is_member

@@ -37,6 +37,9 @@ pub(crate) struct Duty {
     /// it can ever be sealed after its base, and its farewell may stand in for it.
     pub parted_as: Option<Stage>,
     pub say: Say,
+    /// How many views have passed since its last seal in which a custodian was ready, and did not speak.
+    #[borsh(skip)]
+    pub passed: usize,
 }
 
 /// What a node has said in its current view. A view in which it has neither voted nor reported is not
@@ -60,6 +63,7 @@ impl Duty {
             is_released: false,
             parted_as: None,
             say: Say::Spoken,
+            passed: 0,
         }
     }
 
@@ -67,6 +71,7 @@ impl Duty {
         if self.view == *view {
             return;
         }
+        self.passed += usize::from(self.is_custodian && self.say == Say::Ready);
         let outgoing = std::mem::replace(&mut self.view, view.clone());
         if std::mem::replace(&mut self.say, Say::Silent) != Say::Spoken {
             return;
@@ -81,11 +86,12 @@ impl Duty {
     fn restarted(&self) -> Self {
         let owed = if self.owed.is_empty() { vec![self.view.clone()] } else { self.owed.clone() };
         let say = if self.say == Say::Ready { Say::Spoken } else { self.say };
-        Self { owed, say, view: self.view.clone(), ..*self }
+        Self { owed, say, passed: 0, view: self.view.clone(), ..*self }
     }
 
     pub fn seal(&mut self) {
         self.owed.clear();
+        self.passed = 0;
         self.say = Say::Spoken;
         self.has_base = true;
         self.is_custodian = true;
@@ -95,6 +101,7 @@ impl Duty {
     /// From now on the node points to the group that took its records.
     pub fn release(&mut self, left: Option<Stage>) {
         self.parted_as = left;
+        self.passed = 0;
         self.say = Say::Spoken;
         self.owed = vec![self.view.clone()];
         self.has_base = true;
@@ -138,6 +145,11 @@ impl Patch {
 
     pub fn is_binding(&self) -> bool {
         self.duty.say == Say::Spoken
+    }
+
+    /// Whether others rely on its records, and it has yet to bind itself in the present view.
+    pub fn awaits_group(&self) -> bool {
+        self.duty.is_custodian && !self.is_binding()
     }
 
     pub fn has_parted(&self) -> bool {
@@ -200,19 +212,30 @@ impl Territory {
 
     /// Must come before any seal, release or report.
     ///
-    /// A node that owes over `f` views reports in another only once that can end in a seal. Or a stalled
+    /// A node that owes or has let pass over `f` views reports in another only once that can end in a seal. Or a stalled
     /// cell would come to owe views whose members have all gone, and more views than a report holds.
     pub fn begin_turn(&mut self, quorum: Quorum) {
         for Patch { duty, .. } in &mut self.patches {
-            if duty.say == Say::Silent && duty.owed.len() <= quorum.faults() {
+            if duty.say == Say::Silent && duty.owed.len() + duty.passed <= quorum.faults() {
                 (duty.say, self.is_unsaved) = (Say::Ready, true);
             }
         }
     }
 
     /// Must come before a report on `zone`. A silent duty speaks only if it `is_wanted`.
-    pub fn speak(&mut self, zone: Prefix, is_wanted: impl Fn(&Patch) -> bool) {
+    ///
+    /// A custodian speaks only once a majority of the group `is_present` in the view. Otherwise it could come
+    /// to owe a view that no majority can ever give a hearing, as when an eviction draws in a dead node.
+    pub fn speak(
+        &mut self,
+        zone: Prefix,
+        is_present: impl Fn(&Patch) -> bool,
+        is_wanted: impl Fn(&Patch) -> bool,
+    ) {
         for patch in self.patches.iter_mut().filter(|patch| patch.zone == zone) {
+            if patch.awaits_group() && !is_present(patch) {
+                continue;
+            }
             if patch.duty.say == Say::Silent {
                 if !is_wanted(patch) {
                     continue;

@@ -304,15 +304,30 @@ fn a_leaver_stays_for_a_stalled_cell_although_only_a_sleeper_owes_a_view_with_it
     assert!(world.nodes[leaver].is_gone, "it stays for ever");
 }
 
-/// The evictions of a lost machine draw two liars into one group, and they say nothing. This pins
+/// A member is evicted just after a machine was lost, and the next in line was on that machine too.
+/// No group that ever worked has lost two disks, so nothing may freeze.
+#[test]
+fn a_cell_reopens_although_an_eviction_drew_a_second_dead_member_into_its_group() {
+    let [evicted, dead, drawn_in] = [0, 1, 4];
+    let mut world = found(&[0, 0x10, 0x20, 0x30, 0x40, 0x50, 0x60], 7);
+    save(&mut world, &[evicted, dead, 2]);
+    let (awake, mut facts) = ([evicted, 2, 3, 5, 6], Vec::new());
+    for node in [evicted, dead, drawn_in] {
+        facts.push(world.leave(node, false));
+        convene(&mut world, &awake, &facts);
+    }
+    assert!(world.unsealed(ADDRESS).is_none() && holds_spend(&world, 6), "the cell stays shut");
+}
+
+/// The evictions of a lost machine draw two liars into one group. They answer once, and then no more. This pins
 /// a limit: had they been honest and cut off, they could have saved a spend with one liar.
 #[test]
 fn a_cell_stays_shut_if_evictions_once_drew_in_silent_liars_until_one_of_them_answers() {
     let mut world = found(&[0, 0x10, 0x20, 0x30, 0x40, 0x50], 6);
     world.liars.extend([4, 5]);
-    world.liars_talk = false;
     let mut facts = vec![world.leave(0, false), world.leave(1, false)];
-    convene(&mut world, &[2, 3], &facts);
+    convene(&mut world, &[1, 2, 3, 4, 5], &facts);
+    world.liars_talk = false;
     facts.extend([world.enter(0), world.enter(1)]);
     convene(&mut world, &[0, 1, 2, 3], &facts);
     assert!((0..4).all(|node| !world.nodes[node].is_sealed(ADDRESS)), "a view went unheard");
