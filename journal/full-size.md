@@ -155,3 +155,8 @@ The run exited 1. No key had two saved spends, and the audit found no fault, but
 
 **Before the full size:** place liars at random, as the target does, and not in pairs. Let no eviction bring a third dead member into a group. Give 500 nodes more than 8 cores' worth of room, or cut a node's cost by half.
 Among 80 machines a loss is a tenth of this share, and leaves one dead member in a group.
+
+## A second rehearsal: the true skew
+
+**The question.** The first rehearsal scaled the skew down with the fleet. Can one shop take 1,800 payments a second, one payer make 300, and another pay 40,000 rows, when nearly every request goes to
+another node, through one machine's link? On one machine, with 100 nodes, requests share datagrams. The smallest fleet that carries that load has about 32 machines.

@@ -183,7 +183,12 @@ impl Fleet {
                 sound.iter().filter_map(|number| state.seat(*number)).map(|seat| seat.position);
             let present = state.premise(&seeds, &[]);
             let positions = Vec::from_iter(positions.filter(|node| present.has_room(*node)));
-            let picked = state.premise_after_doom(&seeds, &[]).pick(&positions, wanted);
+            let mut premise = state.premise_after_doom(&seeds, &[]);
+            let picked = if self.0.plan.is_scattered {
+                positions.iter().flat_map(|node| premise.pick(&[*node], 1)).take(wanted).collect()
+            } else {
+                premise.pick(&positions, wanted)
+            };
             let picked = picked.into_iter().filter_map(|position| state.roster.at(position));
             // Striking a node that already counts as faulty adds nothing to its groups.
             let again =

@@ -60,6 +60,8 @@ pub struct Plan {
     pub seed: u64,
     /// Lets faults other than lying exceed `f` in a group.
     pub beyond_premise: bool,
+    /// Victims are drawn at random within the premise, and not so that they meet in groups.
+    pub is_scattered: bool,
     /// Nodes join and retire at once, without waiting their turn.
     pub is_hasty: bool,
     /// Each incarnation makes a date, so that left facts grow old at once.
@@ -74,7 +76,7 @@ pub struct Plan {
     pub sites: Vec<SocketAddr>,
     /// Without sites, deal the nodes out to this many loopback addresses. With 0, each has its own.
     pub machines: usize,
-    /// How many of the sites or machines [`Fleet::strike_machines`] may strike.
+    /// How many of the sites or machines [`Fleet::strike_machines`] may strike. Sites that share an address go first.
     pub doomed_sites: usize,
     /// The nodes get a table in which those are one provider's.
     pub has_provider: bool,
@@ -96,6 +98,7 @@ impl Plan {
             joiners: 0,
             seed: 0,
             beyond_premise: false,
+            is_scattered: false,
             is_hasty: false,
             is_aged: false,
             has_outsiders: false,
@@ -174,6 +177,10 @@ impl Fleet {
         let machines = plan.sites.len().max(plan.machines);
         let mut doomed = Vec::from_iter(0..machines);
         doomed.shuffle(&mut ChaCha8Rng::seed_from_u64(plan.seed));
+        let ip_of = |rank: &usize| plan.sites.get(*rank).map(SocketAddr::ip);
+        let size_of =
+            |rank: &usize| plan.sites.iter().filter(|it| Some(it.ip()) == ip_of(rank)).count();
+        doomed.sort_by_cached_key(|rank| std::cmp::Reverse(size_of(rank)));
         doomed.truncate(plan.doomed_sites);
         let mut hosted = Vec::new();
         if plan.has_provider {

@@ -12,6 +12,9 @@ use thistle_wallet::Seed;
 use crate::wallets::{Cue, Encoded};
 use thistle_lab::trace::Trace;
 
+/// The payer of more rows at once gets a thread to itself, or other wallets would queue behind them.
+const WIDE_PAYOUT: usize = 2000;
+
 /// A wallet that the trace uses.
 pub struct Part {
     pub seed: Hash,
@@ -78,6 +81,9 @@ fn share_out(trace: &Trace, threads: usize) -> Vec<(u32, usize)> {
     {
         for wallet in to.iter().flat_map(|(wallet, _)| [from, *wallet]) {
             *work.entry(wallet).or_default() += 1;
+        }
+        if to.len() > WIDE_PAYOUT {
+            *work.entry(from).or_default() += trace.payments.len() as u64;
         }
     }
     let mut wallets = Vec::from_iter(work);

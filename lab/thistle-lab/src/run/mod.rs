@@ -78,6 +78,9 @@ pub struct Args {
     /// Let faults other than `lie` strike more than f members of a group.
     #[arg(long)]
     beyond_premise: bool,
+    /// Draw victims at random within the premise. Otherwise they are put together, f to a group.
+    #[arg(long)]
+    scattered: bool,
     /// Make nodes join and retire at once, without waiting their turn.
     #[arg(long)]
     hasty: bool,
@@ -195,6 +198,7 @@ pub fn run(args: &Args) -> Result<Report> {
         joiners: joins.map(|action| Fleet::share(nodes, action.fraction)).sum(),
         seed: args.seed,
         beyond_premise: args.beyond_premise,
+        is_scattered: args.scattered,
         is_hasty: args.hasty,
         is_aged: args.aged,
         has_outsiders: args.real_wallets,
