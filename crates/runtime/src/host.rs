@@ -56,7 +56,6 @@ impl Driver {
     fn piloted_host(wire: Wire, network: &Network) -> Result<(Self, Host), RuntimeError> {
         let has_udp = wire.udp.is_some();
         let (mut driver, host) = Self::host_on(wire, network)?;
-        host.set_helpers(crate::helpers::hand_over);
         driver.pilot = Some(Box::new(Pilot::new(network, has_udp, host.client().random_u64())));
         Ok((driver, host))
     }
@@ -66,6 +65,7 @@ impl Driver {
         let mut driver = Self::on(wire, secret, network.id(), Role::Client)?;
         driver.versions = Versions::of_client(network);
         let host = Host::new(network, driver.key(), random_seed()?, now());
+        host.set_helpers(crate::helpers::hand_over);
         let waker = driver.waker();
         host.set_waker(move || waker.wake());
         drop(host.client().spawn(names::follow(host.client(), names::system)));

@@ -13,8 +13,9 @@ pub const MESSAGE_BYTES: usize = 256 * 1024;
 /// takes in one segmented send.
 pub const TRAIN_DATAGRAMS: usize = 53;
 
-/// Peers whose keys are cached, at about 330 bytes each. A miss costs one Diffie-Hellman.
-pub const CACHED_PEERS: usize = 16_384;
+/// Peers whose keys are cached, at about 330 bytes each. A miss costs one Diffie-Hellman, and
+/// a busy wallet talks to every node of a network of 40,000.
+pub const CACHED_PEERS: usize = 49_152;
 
 /// How many times its own traffic an unvalidated address may be sent.
 pub const AMPLIFICATION: usize = 3;
