@@ -6,6 +6,7 @@
 
 mod age_scripts;
 mod aside;
+mod burst_scripts;
 mod churn;
 mod denial_scripts;
 mod disk_scripts;

@@ -14,6 +14,7 @@ use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::age_scripts::{CROWD, long_stall, old_certificates};
+use crate::burst_scripts::{BULLETINS, LEAVES_CAST, bulletins};
 use crate::denial_scripts::{
     distant_denial, dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial,
     sleepers_denial, unnamed_denial, untold_denial, wiped_denial,
@@ -155,6 +156,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "chosen-facts", cast: 6, liar: 4, play: chosen_facts },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },
+    Script { name: BULLETINS, cast: LEAVES_CAST, liar: 3, play: bulletins },
 ];
 
 /// The founders' positions: the extras far from `coin`'s address, and then the cast in its row.

@@ -142,6 +142,7 @@ impl Shape {
             script: Some(script),
             quorum,
             founders: EXTRAS + script.cast,
+            acts_large: script.name == crate::burst_scripts::BULLETINS,
             is_aged: script.cast == crate::age_scripts::CROWD,
             has_heirs: false,
             liars: 1,

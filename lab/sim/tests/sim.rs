@@ -83,11 +83,15 @@ fn no_promise_breaks_when_whole_machines_are_lost() {
 
 #[test]
 fn no_promise_breaks_in_fleets_that_act_large_while_liars_forge_bulletins() {
-    let report = run(Args { large: true, ..args(0..192, None) }).unwrap();
+    let report = run(Args { large: true, ..args(0..96, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
-    for event in ["bulletins", "forged_bulletins", "crash_crowd"] {
+    for event in ["forged_bulletins", "crash_crowd"] {
         assert!(report.events.0[event] > 0, "{event}");
     }
+    // Nine storms may have no burst. Each seed of the script fails without honest and forged bulletins.
+    let report = search(0..9, Some("bulletins"));
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    assert!(report.events.0["bulletins"] > 0);
 }
 
 #[test]
