@@ -25,7 +25,7 @@ open are the [known issues](../docs/known-issues.md). Most belong to a family wi
 | Handover | [A cell that stayed shut](bugs/cell-stays-shut-with-five-disks-back.md), [a farewell](bugs/farewell-excused-wrongly.md), [empty joiners](bugs/joiners-enter-empty-after-a-cut.md) |
 | Reads, burns and proofs | [A weakened mark](bugs/liar-weakens-a-mark.md), [too few denials](bugs/final-proof-denied-beside-liars.md), [a child after a burn](bugs/child-saved-after-parent-read-burnt.md), [a returning member's resend](bugs/returning-member-waits-for-a-resend.md), [an overtaken answer](bugs/overtaken-answer-waits-for-a-timer.md), [a farewell that hid a group](bugs/farewell-hides-a-missed-group.md), [leavers that took a ruling along](bugs/leavers-take-the-ruling-along.md), [a missed view](bugs/missed-view-leaves-a-spend-undecided.md), [a lossy retirement](bugs/lossy-retirement-leaves-spends-undecided.md), [newcomers that abstained](bugs/newcomers-abstain-for-good.md), [two hasty losses](bugs/oracle-forgives-before-a-ruling.md), [a loss before a mark](bugs/oracle-misses-an-earlier-loss.md), [a dropped half](bugs/double-spend-answered-but-never-burns.md), [false origins](bugs/liar-blocks-a-settle.md), [a voided proof](bugs/recipient-voids-a-final-proof.md), [a false proof](bugs/proof-of-a-payment-nobody-made.md) |
 | Stalled cells | [A restart](bugs/restart-unlists-dead-cell.md), [a leaver](bugs/retire-hides-the-stall.md), [five down](bugs/five-down-never-listed.md), [a swallowed send](bugs/listed-cell-swallowed-a-send.md), [listed late](bugs/stall-listed-late.md), [a skipped check](bugs/strained-node-skips-a-check.md), [a woken server](bugs/woken-server-reports-an-old-stall.md), [an upgraded node](bugs/upgraded-node-says-it-serves.md), [late answers](bugs/late-answers-keep-a-cell-listed.md), [private movers](bugs/five-private-movers-stall.md), [a hidden address](bugs/new-payments-never-reach-hidden-address.md) |
-| Tickets and joins | [Two copies](bugs/unseated-copies-both-run.md), [a dead name](bugs/dead-name-holds-up-other-seeds.md), [a second wallet for a join of 0.1.0](bugs/first-release-join-pays-twice.md), [a listed cell](bugs/join-pays-into-listed-cell.md), [a draw that liars kept](bugs/ticket-lost-to-liars.md), [an orphaned draw](bugs/ticket-lost-when-its-only-holder-returns.md), [members refused as strangers](bugs/members-refused-their-shares.md) |
+| Tickets and joins | [An early leave](bugs/early-leave-retires-the-seat.md), [two copies](bugs/unseated-copies-both-run.md), [a dead name](bugs/dead-name-holds-up-other-seeds.md), [a second wallet for a join of 0.1.0](bugs/first-release-join-pays-twice.md), [a listed cell](bugs/join-pays-into-listed-cell.md), [a draw that liars kept](bugs/ticket-lost-to-liars.md), [an orphaned draw](bugs/ticket-lost-when-its-only-holder-returns.md), [members refused as strangers](bugs/members-refused-their-shares.md) |
 | Cancels and repeats | [Paid after a cancel](bugs/paid-after-cancel.md), [paid by a cancel](bugs/cancel-pays-the-other-order.md), [a repeat that paid again](bugs/send-all-repeat-pays-again.md), [a dropped correction](bugs/corrected-send-is-dropped.md) |
 | Notes and balances | [A copied note](bugs/note-copied-to-other-inbox-destroys-payment.md), [the view key](bugs/view-key-deletes-payments.md), [a parked note](bugs/balance-complete-with-parked-note.md), [the end of guards](bugs/stuck-beside-a-hole.md) |
 | Payouts | [Takeovers](bugs/takeover-of-paused-run-pays-twice.md), [a refused run](bugs/refused-run-pays-the-wrong-row.md), [months](bugs/late-row-disarms-repeat-guard.md), [a stray quote](bugs/stray-quote-swallows-a-row.md), [a synced copy](bugs/synced-copy-disarms-takeover.md), [a stalled half](bugs/half-stall-refuses-every-id.md), [a claim with no booking](bugs/claim-without-booking-skips-rows.md) |

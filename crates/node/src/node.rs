@@ -236,7 +236,7 @@ impl Node {
     }
 
     fn depart(&mut self, keeps_seat: bool) {
-        self.shared.membership.set_keeps_seat(keeps_seat);
+        self.shared.membership.set_keeps_seat(keeps_seat, self.shared.records.store_mut());
         self.shared.records.note_retiring();
         (self.tick_at, self.released_at) = (Time(0), None);
     }

@@ -331,8 +331,8 @@ impl Membership {
     }
 
     /// Sets that, durably with this turn.
-    pub fn set_keeps_seat(&mut self, keeps_seat: bool) {
-        self.is_unsettled |= std::mem::replace(&mut self.life.keeps_seat, keeps_seat) != keeps_seat;
+    pub fn set_keeps_seat(&mut self, keeps_seat: bool, store: &mut dyn Store) {
+        self.is_unsettled |= self.life.set_keeps_seat(keeps_seat, store);
     }
 
     /// The seat at `position`, however long ago it left, and whether it was retired.

@@ -76,7 +76,6 @@ pub struct Life {
     saved: Option<Record>,
     /// Its departure leaves the seat unretired, for another disk to take.
     pub keeps_seat: bool,
-    saved_keeps_seat: bool,
     /// `saved` only stands in for the record on the disk, which stays until this life has something to keep.
     is_provisional: bool,
     /// A valid ticket, and the position that it drew.
@@ -109,7 +108,6 @@ impl Life {
             record: Record { has_run: true, ..record },
             saved,
             keeps_seat,
-            saved_keeps_seat: keeps_seat,
             is_provisional: doubted.is_some(),
             ticket,
             wants_incarnation: record.claim.is_some(),
@@ -125,6 +123,12 @@ impl Life {
         let Record { id: life, since, .. } = self.record;
         let (retiring, is_provisional) = (self.is_leaving(), self.is_provisional());
         Standing::Placed { position, life, since, retiring, is_provisional }
+    }
+
+    /// Saves at once, since the record waits for a roster. Returns whether that is news.
+    pub fn set_keeps_seat(&mut self, keeps_seat: bool, store: &mut dyn Store) -> bool {
+        store.save(tables::LIFE, KEEPS_SEAT, &keeps_seat);
+        std::mem::replace(&mut self.keeps_seat, keeps_seat) != keeps_seat
     }
 
     pub fn is_provisional(&self) -> bool {
@@ -336,9 +340,6 @@ impl Life {
 
     /// Returns whether a provisional life has just taken the place of the stored one.
     pub fn save(&mut self, store: &mut dyn Store) -> bool {
-        if std::mem::replace(&mut self.saved_keeps_seat, self.keeps_seat) != self.keeps_seat {
-            store.save(tables::LIFE, KEEPS_SEAT, &self.keeps_seat);
-        }
         if self.saved.replace(self.record) == Some(self.record) {
             return false;
         }

@@ -8,7 +8,7 @@ use thistle_node::{Config, Phase};
 use thistle_overlay::Stage;
 use thistle_protocol::position_of;
 use thistle_store::MemoryStore;
-use thistle_world::{Id, Plan, Purse, World};
+use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene, record};
 
@@ -278,6 +278,22 @@ fn an_empty_disk_that_is_told_to_retire_serves_while_the_fleet_cannot_spare_it()
     let is_whole = |world: &World| sealed_members(world, spend.address()) == 7;
     assert!(scene.world.run_until(LONG, is_whole), "the leaver fills a place and is idle");
     assert!(record(&scene.world, leaver, spend.address()).is_some_and(|it| it.is_marked()));
+}
+
+#[test]
+fn a_node_that_is_told_to_leave_before_it_has_a_roster_keeps_its_seat_through_a_restart() {
+    let mut world = Scene::new(9).world;
+    let leaver = world.nodes()[8];
+    let wall = world.filter(move |it| if it.to == leaver { Verdict::Drop } else { Verdict::Pass });
+    world.wipe(leaver);
+    world.leave(leaver);
+    world.run_for(Duration::from_secs(1));
+    assert!(world.node(leaver).unwrap().roster().live().is_empty());
+    world.restart(leaver);
+    world.lift(wall);
+    assert!(world.run_until(LONG, |world| world.has_retired(leaver)));
+    world.inherit(leaver);
+    assert!(becomes_a_member(&mut world, leaver), "the seat was retired");
 }
 
 /// A founder leaves, three of its neighbours are lost for good, and an empty disk starts on its seat.
