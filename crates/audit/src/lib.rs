@@ -14,6 +14,7 @@ mod cache;
 mod command;
 mod error;
 mod fault;
+mod fetch;
 mod judge;
 mod listing;
 mod picture;

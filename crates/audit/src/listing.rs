@@ -16,7 +16,7 @@ use thistle_overlay::{Cell, Peer, Position, Prefix, Zone, cells};
 use thistle_protocol::{Reply, Request, Scanned};
 
 /// A member that has nothing to offer is asked again after this long.
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A member is asked for no more while this many of its records wait for slower members.
 const MAX_WAITING_RECORDS: usize = 512;
 
@@ -29,7 +29,7 @@ pub(crate) enum Reach {
 }
 
 /// What the members of one address's group listed there.
-pub(crate) type Reports = Vec<Scanned>;
+pub(crate) type Reports = Vec<(Peer, Scanned)>;
 
 struct Member {
     peer: Peer,
@@ -180,7 +180,7 @@ impl<'a> Listing<'a> {
             while let Some((address, record)) =
                 member.waiting.pop_front_if(|(address, _)| Reach::Through(*address) <= self.reach)
             {
-                passed.entry(address).or_default().push(record);
+                passed.entry(address).or_default().push((member.peer, record));
             }
         }
         passed.into_values().collect()

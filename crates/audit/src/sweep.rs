@@ -13,10 +13,11 @@ use thistle_client::Client;
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Address, Compact, Lock, OneTimeKey, TxId};
 use thistle_overlay::{Position, Prefix, Zone};
-use thistle_protocol::Mark;
+use thistle_protocol::{Mark, Scanned};
 
 use crate::{
     Error, Walker,
+    fetch::{Agreed, Fetch},
     listing::{Listing, Reach, Reports},
     reader::READ_WINDOW,
 };
@@ -34,10 +35,12 @@ const LISTED_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 10;
 /// Even a listing that moves looks its zone up this often: former members list nothing, but readily.
 const ZONE_LIFETIME: Duration = Duration::from_secs(30);
-/// A single read costs about as much as listing this many whole spends.
+/// A single read costs about as much as listing and fetching this many spends.
 const SPENDS_PER_READ: usize = 8;
 /// Fewer records than this say too little about which kind of listing is cheaper.
 const MIN_SAMPLE: usize = 16;
+/// Agreed spends gather until there are enough to keep all members of a zone sending.
+const FETCH_BATCH: usize = 384;
 /// Spends gather until there are enough to be worth waking the other cores to verify.
 const MAX_UNVERIFIED: usize = 2048;
 
@@ -63,15 +66,15 @@ impl Walker {
         slice: Prefix,
         unverified: &RefCell<Vec<Compact>>,
     ) -> Result<(), Error> {
-        // Keys alone are listed while the cache has nearly all of them, and whole spends otherwise.
+        // Keys alone are listed while the cache has nearly all of them, and digests too otherwise.
         let mut is_brief = true;
         let (mut position, mut reach) = (slice.first(), Reach::Start);
         let (mut routed_at, mut stalls) = (self.client.now(), 0);
-        let mut doubtful = Vec::new();
+        let (mut doubtful, mut fetch) = (Vec::new(), Fetch::new(&self.client));
         loop {
             let Ok(zone) = zone(&self.client, position).await else {
                 self.give_up_on(slice);
-                return self.read_all(&mut doubtful).await;
+                break;
             };
             let prefix = Prefix::of(position, zone.prefix.depth().max(slice.depth()));
             let mut listing = Listing::new(&self.client, &zone, prefix, reach, is_brief);
@@ -95,7 +98,10 @@ impl Walker {
                     is_brief = false;
                     break;
                 }
-                doubtful.extend(self.absorb(news, unverified)?);
+                doubtful.extend(self.absorb(news, &mut fetch)?);
+                if fetch.len() >= FETCH_BATCH {
+                    doubtful.extend(self.fetch_all(&fetch, unverified).await?);
+                }
                 // An undecided spend takes a whole time-out, so those of many pages wait together.
                 if doubtful.len() >= READS_PER_SLICE {
                     self.read_all(&mut doubtful).await?;
@@ -123,12 +129,12 @@ impl Walker {
                 Reach::Through(address) => {
                     position = Position::of(&address.0).clamp(position, prefix.last())
                 }
-                Reach::End if prefix.last() == slice.last() => {
-                    return self.read_all(&mut doubtful).await;
-                }
+                Reach::End if prefix.last() == slice.last() => break,
                 Reach::End => (position, reach) = (Position(prefix.last().0 + 1), Reach::Start),
             }
         }
+        doubtful.extend(self.fetch_all(&fetch, unverified).await?);
+        self.read_all(&mut doubtful).await
     }
 
     /// Ends after [`LISTED_PATIENCE`], or later, if part of `prefix` is listed as stalled. Only a request
@@ -153,12 +159,12 @@ impl Walker {
         let cache = self.cache();
         let mut news = Vec::new();
         for reports in passed {
-            let key = reports[0].key;
-            if reports[0].settles.is_some() {
-                news.extend((cache.settled(key)? != reports[0].settles).then_some(reports));
-            } else if (reports.iter().any(|report| report.mark != Mark::None)
+            let (_, Scanned { key, settles, .. }) = reports[0];
+            if settles.is_some() {
+                news.extend((cache.settled(key)? != settles).then_some(reports));
+            } else if (reports.iter().any(|(_, report)| report.mark != Mark::None)
                 && !cache.has_saved(key)?)
-                || (reports.iter().any(|report| report.is_burnt) && !cache.is_burnt(key)?)
+                || (reports.iter().any(|(_, report)| report.is_burnt) && !cache.is_burnt(key)?)
             {
                 news.push(reports);
             }
@@ -166,16 +172,13 @@ impl Walker {
         Ok(news)
     }
 
-    /// Caches each spend that a majority lists alike, marked and unburnt. Returns all other keys.
-    fn absorb(
-        &self,
-        news: Vec<Reports>,
-        unverified: &RefCell<Vec<Compact>>,
-    ) -> Result<Vec<Doubtful>, Error> {
+    /// Leaves to `fetch` each spend that a majority lists alike, marked and unburnt. Returns all other keys.
+    fn absorb(&self, news: Vec<Reports>, fetch: &mut Fetch) -> Result<Vec<Doubtful>, Error> {
         let quorum = self.client.network().quorum();
         let majority = quorum.majority();
         let mut doubtful: Vec<Doubtful> = Vec::new();
-        for mut reports in news {
+        for listed in news {
+            let reports = Vec::from_iter(listed.iter().map(|(_, report)| report));
             let key = reports[0].key;
             let marks =
                 |counts: fn(Mark) -> bool| reports.iter().filter(|it| counts(it.mark)).count();
@@ -190,24 +193,35 @@ impl Walker {
             } else if marks(|mark| matches!(mark, Mark::AfterSettles(_))) >= quorum.witnesses() {
                 self.cache_mut().put_after_settles(key)?;
             }
-            let copies = |spend| {
-                reports
-                    .iter()
-                    .filter(|other| {
-                        other.mark != Mark::None
-                            && !other.is_burnt
-                            && other.spend.as_ref() == Some(spend)
-                    })
-                    .count()
+            let listers = |digest| {
+                let is_alike = move |it: &Scanned| {
+                    it.mark != Mark::None && !it.is_burnt && it.digest == Some(digest)
+                };
+                listed.iter().filter(move |(_, it)| is_alike(it)).map(|&(peer, _)| peer)
             };
-            let chosen = reports.iter().position(|report| {
-                report
-                    .spend
-                    .as_ref()
-                    .is_some_and(|spend| spend.key() == report.key && copies(spend) >= majority)
-            });
-            let is_burnt = reports.iter().any(|report| report.is_burnt);
-            match chosen.and_then(|index| reports.swap_remove(index).spend) {
+            let mut digests = reports.iter().filter_map(|it| it.digest);
+            match digests.find(|&digest| listers(digest).count() >= majority) {
+                Some(digest) => fetch.push(Agreed {
+                    key,
+                    digest,
+                    listers: listers(digest).collect(),
+                    is_burnt: reports.iter().any(|report| report.is_burnt),
+                }),
+                None => doubtful.push((key, None)),
+            }
+        }
+        Ok(doubtful)
+    }
+
+    /// Fetches the agreed spends for the cache. Returns the keys that need a read all the same.
+    async fn fetch_all(
+        &self,
+        fetch: &Fetch<'_>,
+        unverified: &RefCell<Vec<Compact>>,
+    ) -> Result<Vec<Doubtful>, Error> {
+        let mut doubtful = Vec::new();
+        for (Agreed { key, is_burnt, .. }, spend) in fetch.run().await {
+            match spend {
                 Some(spend) if !is_burnt => unverified.borrow_mut().push(spend),
                 agreed => {
                     if !self.cache().has_saved(key)? {

@@ -35,7 +35,9 @@ impl Lane {
             | Request::Accept { .. }
             | Request::Post { .. }
             | Request::Clear(..) => Self::Store,
-            Request::Scan { .. } | Request::Draw(_) | Request::Accuse(_) => Self::Rationed,
+            Request::Scan { .. } | Request::Spends(_) | Request::Draw(_) | Request::Accuse(_) => {
+                Self::Rationed
+            }
             _ => Self::Read,
         }
     }

@@ -194,6 +194,7 @@ impl Requests {
             }
             Request::Draw(_)
             | Request::Scan { .. }
+            | Request::Spends(_)
             | Request::Accuse(_)
             | Request::StandingAside(_)
                 if !self.strangers.is_free(shared.now) =>
@@ -203,6 +204,11 @@ impl Requests {
             Request::Draw(request) => {
                 self.strangers.charge(shared.now, DRAW_COST_ITEMS);
                 dealer::answer(shared, spends, address, request)?
+            }
+            Request::Spends(keys) => {
+                let (reply, read) = scan::spends(shared, keys)?;
+                self.strangers.charge(shared.now, read);
+                shared.within_share(asker, reply)
             }
             Request::Scan { prefix, after, is_brief } => {
                 let (reply, read) = scan::page(shared, *prefix, *after, *is_brief)?;

@@ -1,8 +1,9 @@
 //! Lists settles, and marked and burnt spends, for an auditor.
 
 use thistle_crypto::Hash;
-use thistle_money::Address;
+use thistle_money::{Address, OneTimeKey};
 use thistle_overlay::Prefix;
+use thistle_protocol::limits::MAX_FETCHED_SPENDS;
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Reply, Scanned};
 
@@ -13,6 +14,8 @@ use crate::shared::Shared;
 const PAGE_BYTES: usize = 32 * 1024;
 /// A large item counts as one more for each so many bytes.
 const BYTES_PER_ITEM: usize = 1024;
+/// Finding an item costs more than reading on to the next.
+const ITEMS_PER_LOOKUP: usize = 4;
 
 /// The page above `after`, and how many items were read for it.
 pub(crate) fn page(
@@ -29,12 +32,13 @@ pub(crate) fn page(
         if let (Kind::Spend, Item::Spend(record)) = (key.kind, item)
             && (record.is_marked() || record.rival.is_some())
         {
+            let spend = (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten();
             let scanned = Scanned {
                 key: record.held.key(),
                 settles: record.held.is_settle().then_some(record.tx),
                 mark: record.held.mark(),
                 is_burnt: record.rival.is_some(),
-                spend: (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten(),
+                digest: spend.as_ref().map(Scanned::digest_of),
             };
             bytes += borsh::object_length(&scanned).unwrap_or(0);
             records.push(scanned);
@@ -43,6 +47,22 @@ pub(crate) fn page(
     })?;
     let (resume_after, sealed_in) = (through.map(|key| key.address), sealed_in(shared, prefix));
     Ok((Reply::Scanned { records, resume_after, sealed_in }, read))
+}
+
+/// A page of the spends of `keys`, and how many items were read for it.
+pub(crate) fn spends(shared: &Shared, keys: &[OneTimeKey]) -> Result<(Reply, usize)> {
+    let (mut spends, mut bytes, mut read) = (Vec::new(), 0, 0);
+    for key in keys.iter().take(MAX_FETCHED_SPENDS) {
+        read += ITEMS_PER_LOOKUP;
+        let record = shared.records.spend(&key.address())?;
+        let Some(spend) = record.and_then(|record| record.held.compact()) else { break };
+        bytes += borsh::object_length(&spend).unwrap_or(0);
+        spends.push(spend);
+        if bytes >= PAGE_BYTES {
+            break;
+        }
+    }
+    Ok((Reply::Spends(spends), read + bytes / BYTES_PER_ITEM))
 }
 
 /// The roster may name a node that is no member, such as one on an empty store.

@@ -38,3 +38,6 @@ pub const WATCH: Duration = Duration::from_secs(60);
 pub const BASE_WORK: u64 = 128;
 
 const _: () = assert!(MAX_SLOT_VALUE_BYTES + 4096 <= MAX_MESSAGE_BYTES);
+
+/// Spends that a node sends for one [`crate::Request::Spends`].
+pub const MAX_FETCHED_SPENDS: usize = 32;

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Address, BurnProof, Deposit, Hint, Lock, Note, OneTimeKey, Signed, Spend};
+use thistle_money::{
+    Address, BurnProof, Compact, Deposit, Hint, Lock, Note, OneTimeKey, Signed, Spend,
+};
 use thistle_overlay::{GroupId, Peer, Position, Prefix, Seat, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
@@ -161,7 +163,7 @@ pub enum Request {
         prefix: Prefix,
         /// Only addresses above this one.
         after: Option<Address>,
-        /// Leave the spends themselves out.
+        /// Leave the digests out.
         is_brief: bool,
     },
     /// Shows that one incarnation acknowledged two transactions at one address, so that it is
@@ -205,6 +207,8 @@ pub enum Request {
     },
     /// Any node answers with [`Reply::RosterSum`].
     RosterSum,
+    /// The spends that one node has listed for these keys. Gets [`Reply::Spends`].
+    Spends(Vec<OneTimeKey>),
 }
 
 impl Request {
@@ -242,6 +246,7 @@ impl Request {
             | Self::Introduce
             | Self::RosterSum
             | Self::Scan { .. }
+            | Self::Spends(_)
             | Self::StandingAside(_) => Address(Hash::default()),
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),
@@ -328,6 +333,8 @@ pub enum Reply {
     Hint(Box<Hint>),
     /// The sum of the sender's whole roster.
     RosterSum(u128),
+    /// The spends of the first keys that were asked for, up to a page's size or one that is not held.
+    Spends(Vec<Compact>),
 }
 
 /// Why bytes are not a message.

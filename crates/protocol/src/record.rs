@@ -1,6 +1,7 @@
 //! What a member holds at the address of a spent key or of a settled lock.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::{Hash, hash};
 use thistle_money::{
     Address, BurnProof, Compact, Lock, OneTimeKey, Signed, Spend, Transaction, TxId,
 };
@@ -240,11 +241,16 @@ pub struct Scanned {
     pub mark: Mark,
     /// It signed two transactions.
     pub is_burnt: bool,
-    /// That spend, if it is marked, unless the scan is brief.
-    pub spend: Option<Compact>,
+    /// The digest of that spend, if it is marked, unless the scan is brief.
+    pub digest: Option<Hash>,
 }
 
 impl Scanned {
+    /// Covers every byte of `spend`.
+    pub fn digest_of(spend: &Compact) -> Hash {
+        hash("thistle/scanned", spend)
+    }
+
     /// Where it lies.
     pub fn address(&self) -> Address {
         self.settles.map_or_else(|| self.key.address(), |tx| Lock { key: self.key, tx }.address())

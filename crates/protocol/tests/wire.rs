@@ -137,6 +137,7 @@ impl Samples {
             Request::Clear(Box::new(self.clearance.clone()), Some(Box::new(countersignature))),
             Request::Payout,
             Request::Draw(Box::new(DrawRequest::Deal { key: owner })),
+            Request::Spends(vec![spend.key]),
             Request::Scan {
                 prefix: Prefix::of(Position(u64::MAX), 3),
                 after: Some(address),
@@ -156,7 +157,7 @@ impl Samples {
             settles: Some(record.tx),
             mark: Mark::Passed(Some(ShortId::of(record.tx))),
             is_burnt: false,
-            spend: Some(spend.compact()),
+            digest: Some(Scanned::digest_of(&spend.compact())),
         };
         let refusals = [
             Refusal::Invalid(SpendError::WrongNetwork),
@@ -183,6 +184,7 @@ impl Samples {
             Reply::Notes(Vec::new()),
             Reply::Payout(None),
             Reply::Draw(Box::new(DrawReply::Approved(vec![true], Default::default()))),
+            Reply::Spends(vec![spend.compact()]),
             Reply::Scanned {
                 records: vec![scanned],
                 resume_after: Some(spend.address()),

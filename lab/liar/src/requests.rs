@@ -96,6 +96,7 @@ impl Scene<'_> {
                 return Some([none].into_iter().chain(hint).collect());
             }
             Request::Take { .. } => Reply::Notes(Vec::new()),
+            Request::Spends(_) => Reply::Spends(Vec::new()),
             Request::Scan { prefix, .. } => {
                 let sealed_in = Some(self.roster.zone(prefix.first()).digest());
                 Reply::Scanned { records: self.false_scan(*prefix), resume_after: None, sealed_in }

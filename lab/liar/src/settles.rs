@@ -67,7 +67,7 @@ impl Scene<'_> {
             settles: Some(tx),
             mark: Mark::Passed(None),
             is_burnt: false,
-            spend: None,
+            digest: None,
         };
         let mut records = Vec::from_iter(self.offers.after(0).filter(is_listed).map(list));
         records.sort_by_key(Scanned::address);

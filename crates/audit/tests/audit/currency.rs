@@ -218,7 +218,7 @@ fn two_liars_can_neither_hide_nor_add_a_spend_nor_hold_the_audit_up() {
                 1 => (*records, *resume_after) = (Vec::new(), None),
                 2 => *records = vec![scanned(&fake, false); 7],
                 3 => records.iter_mut().for_each(|record| {
-                    (record.is_burnt, record.spend) = (true, fake.held.compact())
+                    (record.is_burnt, record.digest) = (true, scanned(&fake, false).digest)
                 }),
                 4 => *resume_after = Some(after.unwrap_or(Address(Default::default()))),
                 _ => *resume_after = Some(Address(thistle_crypto::Hash([255; 32]))),
@@ -231,6 +231,46 @@ fn two_liars_can_neither_hide_nor_add_a_spend_nor_hold_the_audit_up() {
             .unwrap();
         assert_sound(&audit, 2 * COIN);
         assert_eq!((audit.spends, audit.burnt_keys), (1641, 0), "tactic {tactic}");
+    }
+}
+
+#[test]
+fn a_spend_that_its_group_lists_alike_is_sent_once() {
+    let mut script = Script::new(2);
+    economy(&script);
+    let reads = script.audit().this_run.single_reads as usize;
+    assert!(reads < 160 && script.spends_sent <= 1641 + 6 * reads, "{}", script.spends_sent);
+}
+
+#[test]
+fn members_that_list_a_spend_and_then_send_another_or_none_change_no_verdict() {
+    for (tactic, all_lie) in (0..5).flat_map(|tactic| [(tactic, false), (tactic, true)]) {
+        let mut script = Script::new(2);
+        economy(&script);
+        let liars = script.two_members();
+        script.lie = Box::new(move |seat, _, mut reply| {
+            if let Reply::Spends(spends) = &mut reply
+                && (all_lie || liars.contains(&seat.position))
+            {
+                match tactic {
+                    0 => return None,
+                    1 => return Some(Reply::Refused(thistle_protocol::Refusal::Busy)),
+                    2 => spends.clear(),
+                    3 => spends.reverse(),
+                    _ => spends.iter_mut().for_each(|spend| match spend {
+                        Compact::Lead { signature, .. } => signature.0[0] ^= 1,
+                        Compact::Other { signed, .. } => signed.tx.0.0[0] ^= 1,
+                    }),
+                }
+            }
+            Some(reply)
+        });
+        let audit = script.audit();
+        assert_sound(&audit, 2 * COIN);
+        assert_eq!(audit.spends, 1641, "tactic {tactic}");
+        let (took, reads) = (script.now - Time(0), audit.this_run.single_reads);
+        let is_cheap = took < Duration::from_secs(5) && reads < 160;
+        assert!(all_lie || is_cheap, "tactic {tactic}: {took:?}, {reads} reads");
     }
 }
 

@@ -215,10 +215,16 @@ impl Script {
                     .take(PAGE_RECORDS)
                     .map(|(_, record)| scanned(record, is_brief))
                     .collect();
-                self.spends_sent += records.iter().filter(|record| record.spend.is_some()).count();
                 let resume_after = records.get(PAGE_RECORDS - 1).map(|last| last.address());
                 let sealed_in = Some(self.roster.zone(prefix.first()).digest());
                 (GroupId::NONE, Reply::Scanned { records, resume_after, sealed_in })
+            }
+            Request::Spends(ref keys) => {
+                let held = self.records.borrow();
+                let spends = keys.iter().map_while(|key| held.get(&key.address())?.held.compact());
+                let spends = Vec::from_iter(spends.take(PAGE_RECORDS / 2));
+                self.spends_sent += spends.len();
+                (GroupId::NONE, Reply::Spends(spends))
             }
             _ => panic!("a walk sent {request:?}"),
         };
@@ -237,6 +243,6 @@ pub fn scanned(record: &Record, is_brief: bool) -> Scanned {
         settles: record.held.is_settle().then_some(record.tx),
         mark: record.held.mark(),
         is_burnt: record.rival.is_some(),
-        spend,
+        digest: spend.as_ref().map(Scanned::digest_of),
     }
 }
