@@ -246,7 +246,6 @@ fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
 }
 
 #[test]
-#[should_panic(expected = "the audit gave up")] // Known bug: audit-gives-up-on-a-narrow-link
 fn an_audit_behind_four_megabits_with_a_short_queue_is_sound() {
     const COINS: u32 = 1350;
     let world =
