@@ -91,9 +91,9 @@ def double(listed: list[Any], row: dict[str, Any]) -> None:
 
 
 def completion(record: Record) -> dict[str, Any]:
-    events: list[dict[str, Any]]
     events = last(record, "events", lambda it: it["about"].get("last"))["answer"]["events"]
-    return next(event for event in events if event["completes_invoice"])
+    event: dict[str, Any] = next(it for it in events if it["completes_invoice"])
+    return event
 
 
 PLANTS: dict[str, Callable[[Record], object]] = {
