@@ -154,7 +154,17 @@ async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time
         client.sleep(BURN_PAUSE).await;
     };
     game.fleet.record(Event::Burn { key: key.0, from_us: from.0, until_us: client.now().0, done });
-    _ = client.read(key).await;
+    // Members may hold the proof before they serve again, or just before another fault.
+    while client.read(key).await.is_err() {
+        if game.fleet.is_stalled(position_of(&key.address()))
+            && !game.is_ending.load(Ordering::SeqCst)
+        {
+            from = client.now();
+        } else if client.now() - from > limit {
+            return;
+        }
+        client.sleep(BURN_PAUSE).await;
+    }
 }
 
 async fn time_repair(game: &Game, client: &Client, change: &Change) {
