@@ -123,7 +123,36 @@ def payout_command():
                 devnet.terminate()
 
 
+def reported(words):
+    return json.loads(call("thistle-lab", words).stdout.splitlines()[-1])
+
+
+def saturate(options):
+    it = reported(f"saturate --nodes 7 --seconds 5 {options}")
+    shares = {name: share for name, share in (it.get("offered") or {}).items() if name.startswith("share")}
+    return f"v={it['violations']} {it['spends_per_s']:.0f}/s cpu_us={it['node_cpu_us_per_spend']:.0f} {shares}"
+
+
+def shop(seconds):
+    it = reported(f"shop --rate 3000 --seconds {seconds} --nodes 40 --rtt-ms 80")
+    rate = it.get("sent_per_s") or it["received_per_s"]
+    tenths = ",".join(f"{median:.0f}" for median, _ in it.get("final_ms_by_tenth", []))
+    more = f"tenths={tenths} incomplete={it.get('incomplete_balances')}"
+    return f"v={it['violations']} {it['payments_offered']} {rate:.0f}/s {waits(it['final_ms'])} {more}"
+
+
+def walk(spends):
+    report = reported(f"walk --spends {spends}")
+    checks = ",".join(f"{it['ms']['p50']:.2f}" for it in report["cold_checks"])
+    runs = (f"{it['name']}@{it['rtt_ms']}={it['seconds']}s/{it['spends_read']}" for it in report["runs"])
+    return f"v={report['violations']} checks={checks} " + ", ".join(runs)
+
+
 LOADS = {
+    "saturate": lambda: saturate(""),
+    "overload": lambda: saturate("--offer 2"),
+    "shop": lambda: shop(20),
+    "walk": lambda: walk(100_000),
     "peak": lambda: play(trace("peak --seed 720"), "--nodes 200", kinds=True),
     "short": lambda: play(trace("peak --seed 721 --seconds 30"), "--nodes 200 --check-s 5", kinds=True),
     "half": lambda: play(trace("peak --seed 722 --seconds 30 --rate 400"), "--nodes 200 --check-s 5"),
