@@ -38,6 +38,8 @@ impl Model {
     pub const DAYS: u32 = 365;
     /// The force that it assumes.
     pub const FORCED_OUT: u8 = 10;
+    /// The random networks behind its figures. At 40,000 nodes each takes a core about a second.
+    pub const TRIALS: u64 = 31;
 
     /// For each quorum, the medians over `trials` random networks.
     pub fn medians(&self, quorums: &[Quorum], trials: u64) -> Vec<Tickets> {

@@ -8,9 +8,6 @@ use thistle_money::Amount;
 
 use crate::genesis::Terms;
 
-/// Random networks behind each figure. Nine take a few seconds, and give a rough median.
-const TRIALS: u64 = 9;
-
 /// The network that the founders expect. It is used only for the figures, and is not stored.
 #[derive(clap::Args)]
 pub struct Plan {
@@ -53,7 +50,7 @@ impl Plan {
         let outlook = |nodes: usize| {
             let model =
                 Model { nodes, churn_per_hour, days: Model::DAYS, forced_out: Model::FORCED_OUT };
-            let capture_tickets = model.medians(&[quorum], TRIALS)[0].both;
+            let capture_tickets = model.medians(&[quorum], Model::TRIALS)[0].both;
             let left = (terms.supply.0 / price).saturating_sub((nodes - founders) as u64);
             let at_worst = left as f64 / (nodes as f64 * churn_per_hour * 24.0);
             Outlook {

@@ -38,7 +38,7 @@ pub struct Args {
     #[command(flatten)]
     windows: freeze::Windows,
     /// Random networks over which the median is taken.
-    #[arg(long, default_value_t = 31, value_parser = value_parser!(u64).range(1..=255))]
+    #[arg(long, default_value_t = Model::TRIALS, value_parser = value_parser!(u64).range(1..=255))]
     trials: u64,
 }
 

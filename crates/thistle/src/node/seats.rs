@@ -140,7 +140,8 @@ pub fn list(args: &Args, format: Format) -> Result<()> {
         lines.push(format!("{key} {sentence}"));
         rows.push(json!({"key": key, "position": seat.position, "state": name}));
     }
-    lines.push(format!("{} seats in {}", rows.len(), keyring.path().display()));
+    let seats = if rows.len() == 1 { "seat" } else { "seats" };
+    lines.push(format!("{} {seats} in {}", rows.len(), keyring.path().display()));
     format.print(&json!({"seats": rows}), lines.join("\n"))
 }
 

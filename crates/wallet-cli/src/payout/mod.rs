@@ -34,7 +34,7 @@ pub struct Args {
     /// Check the file and show the totals, but pay nothing
     #[arg(long)]
     dry_run: bool,
-    /// Show which rows their recipients have collected, and start no payment
+    /// Show which rows are final (`collected`), and start no payment
     #[arg(long, conflicts_with = "dry_run")]
     status: bool,
     /// A name for this payout, such as the month

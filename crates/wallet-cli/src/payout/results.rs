@@ -88,12 +88,17 @@ impl<'s> Printer<'s> {
         let mut report = self.sheet.collection(results);
         let results = std::mem::take(&mut report.results);
         let Collection { rows, collected, uncollected, unpaid, unknown, .. } = report;
+        let rows = counted(rows);
         let summary = format!(
-            "{rows} rows: {collected} collected, {uncollected} paid but not collected, \
+            "{rows}: {collected} collected, {uncollected} paid but not collected, \
              {unpaid} unpaid, {unknown} unknown."
         );
         self.print(&report, &results, &summary, self.path.as_deref())?;
-        ensure!(unknown == 0, "the state of {unknown} rows cannot be known now; try again later");
+        ensure!(
+            unknown == 0,
+            "the state of {} cannot be known now; try again later",
+            counted(unknown)
+        );
         Ok(())
     }
 
@@ -146,10 +151,15 @@ impl<'s> Printer<'s> {
     }
 }
 
+fn counted(rows: usize) -> String {
+    format!("{rows} {}", if rows == 1 { "row" } else { "rows" })
+}
+
 fn summary(report: &Report) -> String {
     let Report { rows, total, paid, already_paid, unpaid, unpaid_total, spendable, .. } = report;
+    let rows = counted(*rows);
     format!(
-        "{rows} rows, {total} tokens: {paid} paid now, {already_paid} paid before, {unpaid} to pay \
+        "{rows}, {total} tokens: {paid} paid now, {already_paid} paid before, {unpaid} to pay \
          ({unpaid_total} tokens).\nSpendable: {spendable} tokens"
     )
 }
