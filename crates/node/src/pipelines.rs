@@ -108,3 +108,70 @@ impl Pipelines {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const PEER: PublicKey = PublicKey([1; 32]);
+    const ROUND_TRIP: Duration = Duration::from_millis(80);
+    const CHUNKS: u32 = 5000;
+
+    struct Copied {
+        took: Duration,
+        slowest_answer: Duration,
+        most_asked: usize,
+    }
+
+    /// Asks as far ahead as it may, of a neighbour whose link takes `each` to carry a chunk.
+    fn copy(pipelines: &mut Pipelines, each: Duration) -> Copied {
+        let (mut now, mut link_free_at, mut asked) = (Time(0), Time(0), VecDeque::new());
+        let (mut ids, mut slowest_answer, mut most_asked) = (0..CHUNKS.into(), Duration::ZERO, 0);
+        loop {
+            for id in ids.by_ref().take(pipelines.pages(&PEER).saturating_sub(asked.len())) {
+                pipelines.asked(now, PEER, id);
+                link_free_at = link_free_at.max(now + ROUND_TRIP / 2) + each;
+                asked.push_back((id, now, link_free_at + ROUND_TRIP / 2));
+            }
+            most_asked = most_asked.max(asked.len());
+            let Some((id, asked_at, answered_at)) = asked.pop_front() else {
+                return Copied { took: now - Time(0), slowest_answer, most_asked };
+            };
+            now = answered_at;
+            slowest_answer = slowest_answer.max(now - asked_at);
+            pipelines.answered(now, &PEER, id, true);
+        }
+    }
+
+    #[test]
+    fn it_fills_a_long_path_and_leaves_little_waiting_on_a_narrow_one() {
+        let wide = copy(&mut Pipelines::default(), Duration::from_micros(400));
+        assert_eq!(wide.most_asked, MOST_PAGES);
+        // It doubles in each round trip until then.
+        let round_trips = CHUNKS.div_ceil(MOST_PAGES as u32) + MOST_PAGES.ilog2() + 1;
+        assert!(wide.took <= ROUND_TRIP * round_trips, "{:?}", wide.took);
+
+        for each in [4, 40, 400].map(Duration::from_millis) {
+            let Copied { took, slowest_answer, .. } = copy(&mut Pipelines::default(), each);
+            assert!(took <= (each * CHUNKS).mul_f64(1.1), "the link of {each:?} idles: {took:?}");
+            assert!(slowest_answer <= 3 * AHEAD, "{slowest_answer:?} on the link of {each:?}");
+        }
+    }
+
+    #[test]
+    fn each_slow_page_halves_it_down_to_one_and_for_that_neighbour_alone() {
+        let (mut pipelines, other) = (Pipelines::default(), PublicKey([2; 32]));
+        for peer in [PEER, other] {
+            (0..100).for_each(|id| pipelines.asked(Time(0), peer, id));
+            (0..20).for_each(|id| pipelines.answered(Time(0) + ROUND_TRIP, &peer, id, true));
+        }
+        let sizes = (20..).zip([false, true, true, true, true, true, true]).map(|(id, is_page)| {
+            pipelines.answered(Time(0) + 2 * AHEAD, &PEER, id, is_page);
+            pipelines.pages(&PEER)
+        });
+        assert_eq!(Vec::from_iter(sizes), [21, 11, 6, 3, 2, 1, 1]);
+        assert_eq!(pipelines.pages(&other), 21);
+    }
+}

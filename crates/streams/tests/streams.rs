@@ -122,6 +122,35 @@ fn messages_arrive_once_through_loss_and_reordering_and_a_run_repeats_exactly() 
 }
 
 #[test]
+fn a_slow_long_message_holds_up_no_short_one() {
+    let (mut pair, long, short) = (Pair::new(), message(200_000), message(LONG_BYTES - 10));
+    // Each packet meets a longer queue than the last.
+    let (mut delay, mut turns) = (DELAY, 0);
+    while pair.arrived.is_empty() {
+        pair.send(&long);
+        assert!(!repeat(&mut pair.ends[0], pair.now, peer(1), &short), "it waits in the stream");
+        pair.run(DELAY, |_| {
+            delay += DELAY / 20;
+            Some(delay)
+        });
+        turns += 1;
+        assert!(turns < 1000, "the long one never arrives");
+    }
+    assert!(turns > 20, "the long one was not slow");
+    assert!(take(&mut pair.ends[0], pair.now, peer(1), &message(9000)), "bursts are still trusted");
+}
+
+#[test]
+fn a_gap_in_one_message_holds_up_no_later_one() {
+    let (mut pair, first, second) = (Pair::new(), message(5000), message(LONG_BYTES));
+    [&first, &second].into_iter().for_each(|it| pair.send(it));
+    let mut packets = 0..;
+    pair.run(MEMORY, |_| (packets.next() != Some(2)).then_some(DELAY));
+    assert_eq!(pair.arrived[0], (Time(0) + DELAY, second));
+    assert_eq!(pair.arrived[1].1, first);
+}
+
+#[test]
 fn a_message_to_a_peer_that_has_restarted_or_has_no_streams_goes_as_a_burst() {
     for has_streams in [true, false] {
         let (mut pair, long) = (Pair::new(), message(9000));
