@@ -3,6 +3,20 @@
 An independent reviewer (a model), who wrote none of these changes, judged each test that had been changed after a failure. "Read" marks a verdict that rests on reading alone.
 A second reviewer (a model) then checked the doubtful ones by experiment, mostly by taking the fix out again.
 
+## Changed for 0.5.0
+
+| Test | Verdict |
+|---|---|
+| `a_payment_is_made_once_wherever_its_gateway…`, whose cuts are fifths of the smallest of three sends | As strict (read). It had measured one send, which may also store a page, so a cut could fall after the payment. It still requires that the payer runs at each cut, and exact balances. |
+| The lab's floor on `final_ms`, 60 ms for 80 | As strict (read). It shows that the delay is injected, and is again the payment's round trips, now three, of 20 ms. |
+| `round_trips.rs`, since [two heads](two-heads.md) | Stricter (read): each count and wait fell, and none became a bound. Its command does not really exit, so it cannot show what a lost last head does. [Real processes](the-last-test.md) did. |
+| `copies-one-home`, which queues one folder's commands at a stall's onset | Looser in one way (read): a command need no longer end in time behind another that rightly waits in its folder. Copies still race, and the bounds and later rounds are unchanged. |
+| The chunk window's two tests, which were deleted | Restored in `pipelines.rs`: a long path fills, a narrow one stays busy, and each slow page halves the window. The old bound of 8 chunks is now 3 s of work, since chunks wait at their sender and not in the link. |
+| `a_member_repeats_a_long_message…_and_holds_up_no_other`, which was deleted | Restored as `a_slow_long_message_holds_up_no_short_one` and `a_gap_in_one_message_holds_up_no_later_one`. A message of 4 KiB or more may now wait behind a longer one. |
+| `a_cell_stays_shut_if_evictions_once_drew_in_silent_liars…`, whose liars now answer once | As strict (read). Its assertions are the same, and the limit that it pins has narrowed. |
+| The bulletins' storms, which need no longer have an honest bulletin | As strict (read). They have their first seeds again, and a script requires honest and forged bulletins in each of its own. |
+| `checks/user` excuses an audit in a short stall that follows a listed one | Looser (read), but only if it begins within the 20 s for which a cell may stay listed. |
+
 ## Changed for 0.4.0
 
 | Test | Verdict |
