@@ -160,3 +160,7 @@ Among 80 machines a loss is a tenth of this share, and leaves one dead member in
 
 **The question.** The first rehearsal scaled the skew down with the fleet. Can one shop take 1,800 payments a second, one payer make 300, and another pay 40,000 rows, when nearly every request goes to
 another node, through one machine's link? On one machine, with 100 nodes, requests share datagrams. The smallest fleet that carries that load has about 32 machines.
+
+## The full size of 0.5.0
+
+**The question.** Do 40,000 nodes hold the target's load through the loss of a machine of 500? No smaller fleet has its routes, keys and rosters.

@@ -66,6 +66,8 @@ struct Stage {
     slow_elsewhere: usize,
     /// Without the former.
     final_ms_within_premise: Option<Percentiles>,
+    /// The same, for all recipients but the one that is paid most often.
+    final_ms_without_top_shop: Option<Percentiles>,
     per_payment: Price,
 }
 
@@ -130,15 +132,22 @@ impl Course {
             offered.partition_point(|it| begun.get(stage).is_none_or(|(at, _)| it.at < *at))
         };
         let breaches = game.breaches.lock().expect("no holder panics");
+        let mut receipts = BTreeMap::<u32, usize>::new();
+        trace.payments.iter().for_each(|it| *receipts.entry(it.to[0].0).or_default() += 1);
+        let top_shop = receipts.into_iter().max_by_key(|(_, count)| *count).map(|(shop, _)| shop);
         let stage = |mark: usize| {
             let payments = first_payment(mark - 1)..first_payment(mark);
             let wait = |index| score.final_wait(trace, index).unwrap_or(never);
             let is_within = |it: &usize| wait(*it) <= SLOW || !breaches.touch(game, &score, *it);
-            let within = Vec::from_iter(payments.clone().filter(is_within).map(wait));
+            let within = Vec::from_iter(payments.clone().filter(is_within));
+            let others = within.iter().filter(|it| Some(trace.payments[**it].to[0].0) != top_shop);
+            let final_ms_without_top_shop = Percentiles::of(others.copied().map(wait).collect());
+            let within = Vec::from_iter(within.into_iter().map(wait));
             Stage {
                 slow_beyond_premise: payments.len() - within.len(),
                 slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
                 final_ms_within_premise: Percentiles::of(within),
+                final_ms_without_top_shop,
                 name: trace.stages[mark - 1].1.clone(),
                 flow: marks[mark + 1].tally.flow_since(
                     &marks[mark].tally,

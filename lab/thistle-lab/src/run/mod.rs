@@ -223,6 +223,13 @@ pub fn run(args: &Args) -> Result<Report> {
     fleet.stop();
     scribe.finish()?;
     let (figures, course, real_wallets) = figures?;
+    if !args.sites.is_empty() {
+        // The check of a large history takes many minutes, and could run out of memory.
+        say(format_args!(
+            "unchecked: {}",
+            serde_json::to_string(&(&figures, &course, &real_wallets))?
+        ));
+    }
     say(format_args!("the nodes are stopped; checking the history"));
     let mut verdict = check_lines(crate::open(history)?)?;
     say(format_args!("{} events are checked", verdict.events));
