@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
-use thistle_overlay::{Cell, Group, Quorum};
+use thistle_overlay::{Cell, Group, GroupId, Quorum};
 use thistle_protocol::Time;
 use thistle_protocol::stalls::Stalls;
 
@@ -22,6 +22,9 @@ use crate::sync::Notify;
 /// How long a member's word counts. An idle wallet hears from each member of its inbox's group sooner.
 const WORD_LASTS: Duration = Duration::from_secs(45);
 const MAX_WORDS: usize = 64;
+/// No cell is dropped this soon after a change. While news spreads, a busy host hears groups disagree all the
+/// time, and each change makes work for its wallets.
+const CHANGE_LASTS: Duration = Duration::from_secs(3);
 /// A host that has heard no group for this long lets one operation try a listed cell, whose members
 /// will say if it has reopened.
 const PROBE_GAP: Duration = Duration::from_secs(3);
@@ -35,6 +38,8 @@ pub(crate) struct Belief {
     /// Each node's last list, the newest first.
     words: VecDeque<(PublicKey, Time, Stalls)>,
     next_probe: Time,
+    kept_until: Time,
+    changed_by: Option<GroupId>,
     changed: Notify,
 }
 
@@ -64,11 +69,18 @@ impl Belief {
         let denying = |cell: &Cell| lists.len() - covering(cell);
         let named = lists.iter().flat_map(|list| list.cells());
         let added = named.filter(|cell| covering(cell) >= quorum.witnesses());
+        // The group that brought the change may take it back at once.
+        let may_drop = now >= self.kept_until || self.changed_by == Some(group.id());
+        let denying = |cell: &Cell| if may_drop { denying(cell) } else { 0 };
         let kept = self.stalls.cells().iter().filter(|it| denying(it) < quorum.majority());
         let stalls = Stalls::outermost(added.chain(kept).copied());
         let is_in_doubt = stalls.cells().iter().any(|it| denying(it) >= quorum.witnesses());
         if stalls != *self.stalls {
             (self.digest, self.stalls) = (stalls.digest(), Rc::new(stalls));
+            self.changed_by = may_drop.then(|| group.id());
+            if may_drop {
+                self.kept_until = now + CHANGE_LASTS;
+            }
             // What other groups said before is older than what has just been believed.
             self.words.retain(|(key, ..)| group.contains(key));
             self.changed.notify_all();
@@ -137,16 +149,19 @@ mod tests {
 
     use super::*;
 
-    /// What a client believes once the members of one group have shown these lists.
-    fn believed(lists: &[&[&str]]) -> Stalls {
+    fn group(first: u8) -> Group {
         let seat = |index: u8| Seat {
             key: PublicKey([index; 32]),
             position: Position(index.into()),
             address: ([127, 0, 0, 1], 1).into(),
             stage: Stage::SEATED,
         };
-        let (quorum, mut belief) = (Quorum::default(), Belief::default());
-        let group = Group::nearest((0..7).map(seat).collect(), Position(0), quorum);
+        Group::nearest((first..first + 7).map(seat).collect(), Position(0), Quorum::default())
+    }
+
+    /// What a client believes once the members of one group have shown these lists.
+    fn believed(lists: &[&[&str]]) -> Stalls {
+        let (quorum, mut belief, group) = (Quorum::default(), Belief::default(), group(0));
         for (seat, list) in group.members().iter().zip(lists) {
             belief.hear(Time(0), seat.key, stalls(list));
         }
@@ -163,6 +178,21 @@ mod tests {
         let (whole, halves) = (&["00*"][..], &["000*", "001*"][..]);
         let lists = [whole, whole, halves, halves, &["1*"]];
         assert_eq!(believed(&lists), stalls(halves), "the members name it differently");
+    }
+
+    #[test]
+    fn groups_that_disagree_change_a_busy_hosts_belief_only_every_few_seconds() {
+        let (mut belief, mut changes) = (Belief::default(), 0);
+        for ms in 0..9000 {
+            let (now, before, group) = (Time(ms * 1000), belief.digest, group(ms as u8 % 2 * 7));
+            let list = stalls(if ms % 2 == 0 { &["00*"] } else { &[] });
+            for seat in group.members().iter().filter(|_| list.digest() != before) {
+                belief.hear(now, seat.key, list.clone());
+            }
+            belief.weigh(now, Quorum::default(), &group);
+            changes += u32::from(belief.digest != before);
+        }
+        assert!((3..=6).contains(&changes), "{changes} changes");
     }
 
     #[test]

@@ -89,7 +89,7 @@ impl Books {
         } else if let Some(ranks) = self.ranks.get_mut() {
             ranks.insert((input.amount.0, input.key));
         }
-        self.frost.take_in(coin);
+        self.frost.take_in(coin, self.totals.unspent_coins);
         if may_be_old && self.may_have_old_slot(&input.key)? {
             self.doubt(&input.key)?;
         }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_client::Stalls;
-use thistle_money::{Coin, OneTimeKey};
+use thistle_money::{Coin, MAX_INPUTS, OneTimeKey};
+use thistle_overlay::Position;
+use thistle_protocol::position_of;
 use thistle_store::{StoreError, StoreExt};
 
 use super::{Books, STALLS, UNCHECKED};
@@ -18,6 +20,17 @@ pub(crate) struct Frost {
     stuck: BTreeSet<OneTimeKey>,
     /// The unspent coins whose key or some parent is in one, with their amounts.
     pub coins: BTreeMap<OneTimeKey, u64>,
+    /// Where each unspent coin's key and parents lie, once a cell has been listed. A lost machine changes the
+    /// list for minutes, and a shop cannot read a million coins each time. Spent coins linger here.
+    places: Option<Vec<(Position, OneTimeKey)>>,
+}
+
+/// [`Frost::places`] is dropped once it is longer than this, and than all unspent coins could make it.
+const FEW_PLACES: u64 = 4096;
+
+/// The keys whose cells a spend of the coin needs.
+fn needs(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
+    coin.origin.summary.iter().flat_map(|summary| &summary.keys).chain([&coin.input.key])
 }
 
 impl Frost {
@@ -26,10 +39,18 @@ impl Frost {
             && (self.stalls.contains(&key.address()) || self.stuck.contains(key))
     }
 
-    pub(super) fn take_in(&mut self, coin: &Coin) {
-        let parents = coin.origin.summary.iter().flat_map(|summary| &summary.keys);
-        let is_frozen = parents.chain([&coin.input.key]).any(|key| self.hides(key));
-        if is_frozen {
+    /// Takes one more of so many `unspent` coins.
+    pub(super) fn take_in(&mut self, coin: &Coin, unspent: u64) {
+        self.places
+            .take_if(|it| it.len() as u64 > FEW_PLACES.max(unspent * (MAX_INPUTS as u64 + 1)));
+        if let Some(places) = &mut self.places {
+            places.extend(needs(coin).map(|key| (position_of(&key.address()), coin.input.key)));
+        }
+        self.judge(coin);
+    }
+
+    fn judge(&mut self, coin: &Coin) {
+        if needs(coin).any(|key| self.hides(key)) {
             self.coins.insert(coin.input.key, coin.input.amount.0);
         }
     }
@@ -40,7 +61,7 @@ impl Books {
         // The flag is unused, and kept for the encoding.
         (self.frost.stalls, _) =
             self.store.load::<(Stalls, bool)>(STALLS, b"list")?.unwrap_or_default();
-        self.find_frozen_coins()
+        self.find_frozen_coins(&Stalls::default())
     }
 
     /// Returns the list that it replaces.
@@ -48,7 +69,7 @@ impl Books {
         self.store.save(STALLS, b"list", &(&stalls, false));
         let before = std::mem::replace(&mut self.frost.stalls, stalls);
         self.frost.stuck.clear();
-        self.find_frozen_coins()?;
+        self.find_frozen_coins(&before)?;
         Ok(before)
     }
 
@@ -60,16 +81,28 @@ impl Books {
                 self.frost.stuck.insert(key);
             }
         }
-        if self.frost.stuck.len() > before { self.find_frozen_coins() } else { Ok(()) }
+        if self.frost.stuck.len() == before {
+            return Ok(());
+        }
+        self.frost.places = None;
+        self.find_frozen_coins(&Stalls::default())
     }
 
-    fn find_frozen_coins(&mut self) -> Result<(), StoreError> {
-        self.frost.coins.clear();
-        if !self.frost.stalls.is_empty() {
+    /// Those that were frozen by the list `before` are known.
+    fn find_frozen_coins(&mut self, before: &Stalls) -> Result<(), StoreError> {
+        let mut suspects = BTreeSet::from_iter(std::mem::take(&mut self.frost.coins).into_keys());
+        let Frost { stalls, places, .. } = &self.frost;
+        if let Some(places) = places {
+            for cell in stalls.cells().iter().filter(|cell| !before.covers(**cell)) {
+                suspects.extend(places.iter().filter(|(at, _)| cell.contains(*at)).map(|it| it.1));
+            }
+            for key in suspects {
+                self.unspent(&key)?.inspect(|coin| self.frost.judge(coin));
+            }
+        } else if !stalls.is_empty() {
+            self.frost.places = Some(Vec::new());
             for (_, key) in self.all_coins()? {
-                if let Some(coin) = self.unspent(&key)? {
-                    self.frost.take_in(&coin);
-                }
+                self.unspent(&key)?.inspect(|it| self.frost.take_in(it, self.totals.unspent_coins));
             }
         }
         let doubted = self.range::<OneTimeKey>(UNCHECKED, &[], usize::MAX)?;
