@@ -122,12 +122,17 @@ The scripts `waived-draw`, `late-waiver` and `inherited-waiver` try for a second
 
 **Cost.** A group no longer finishes by itself an old draw that had 1 or 2 marks at the upgrade. Junk words delay each release, by at least 2 passes at 640 words a second.
 
+Liars could still deny a draw until its waiver had burnt it. [The pardon](../draw-pardon.md) ends that, and replaces finishing an old draw through an escrow.
+
 ## What is left
 
-| At the first key | Outcome | Must it be so? |
-|---|---|---|
-| A draw was saved before the upgrade, with fewer than 3 honest holders | Lost | Yes, by the checked proof. `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second` pins it. |
-| One of its groups has 3 members that lie or are lost unheard | Lost once the draw is stale | That group's liars can [keep its cell shut](../../docs/handover.md#stalls) for good, which costs a new join its ticket too. |
-| A draw had 1 or 2 honest marks at the upgrade. With liars and members lost unheard they are 3 in one group | Lost if fewer than 3 honest holders are left when the join resumes, or liars burn it: with another old draw, or with the waiver that their denials drew once a holder had gone | The burns are not proved unavoidable, though heeding a shown mark would let liars fake one. The first case is: those three may have saved it with 2 lying deniers, and one have revealed its share, so the proof above applies. The group used to finish it unasked, but all 7 restarted during its write, which is [beyond what a draw bears](../../docs/tickets.md#limits). |
+A draw is *in doubt* if the members that marked it before the upgrade, the liars and those lost unheard are 3 in one group. Those three may be honest, and have saved it with 2 lying deniers.
 
-Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for longer than a joiner waits, which then tries to finish its draw, at the old risks. That has not been tried.
+| At the first key | Why it is lost | Test, in `old_draws.rs` |
+|---|---|---|
+| A draw is saved or in doubt, and has fewer than 3 honest holders | [The checked proof](#draws-of-earlier-releases): it cannot be opened, and one of the three may have revealed its share. | `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second`, `nor_does_one_with_an_honest_mark_and_too_few_honest_holders_while_liars_are_silent` |
+| Two draws are in doubt | The same two silent members may have saved and revealed the first, or the second, and the others hear the same in both runs. Whichever draw the joiner gets is a second pick in one of them. | `of_two_draws_with_an_honest_mark_each_neither_is_opened_while_liars_are_silent` |
+
+A group with 3 members that lie or are lost can also [stay shut](../../docs/handover.md#stalls), which costs a new join its ticket too.
+
+Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for long, while its holders go. That has not been tried.

@@ -1,11 +1,6 @@
 //! The steps of a join. Each starts from what the network shows, so any can be the first.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeMap,
-    fmt,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, fmt, time::Duration};
 
 use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
@@ -16,7 +11,8 @@ use thistle_protocol::{Peer, Refusal, Time};
 use thistle_store::{Store, StoreError};
 use thistle_ticket::escrow::{Escrow, STEP};
 use thistle_ticket::{
-    Admission, AdmissionError, Draw, Form, Ticket, check_coin, draw_secret, payment, second_secret,
+    Admission, AdmissionError, Draw, DrawRequest, Form, Ticket, check_coin, draw_secret, payment,
+    second_secret,
 };
 use thistle_wallet::{SendError, Wallet};
 
@@ -28,7 +24,7 @@ use crate::{
     progress::{Funds, Order, Progress},
     rounds::{self, Stamps},
     stalls::{avoids_stalls, can_draw, while_clear},
-    waiving::waive,
+    waiving,
 };
 
 /// How long the first attempt at a draw waits for the last members. Each further attempt waits
@@ -141,8 +137,8 @@ struct Journey<'a> {
     report: &'a mut dyn FnMut(Step),
     /// The draws that a majority has refused as stale, with when it first and last did.
     refused: RefCell<BTreeMap<TxId, (Time, Time)>>,
-    /// When it first failed to waive its draw key, since the group was last out of reach.
-    undenied_since: Cell<Option<Time>>,
+    /// Since when the first key has been void but for one draw.
+    pardonable_since: Option<Time>,
     /// Of the draw that this run has just made, until it is used.
     approval: RefCell<Option<Approval>>,
 }
@@ -157,7 +153,7 @@ struct Approval {
 
 /// What can be done with a draw that no member is known to have.
 enum Prospect {
-    /// It can be sent, through an escrow unless it is in the form of release 0.1.0.
+    /// It can be sent, through an escrow unless it is a pardon or in the form of release 0.1.0.
     Good(Option<Approval>),
     /// Too few members answer to tell.
     Unknown,
@@ -197,7 +193,7 @@ impl<'a> Journey<'a> {
             report,
             refused: RefCell::default(),
             approval: RefCell::default(),
-            undenied_since: Cell::default(),
+            pardonable_since: None,
         }
     }
 
@@ -243,10 +239,7 @@ impl<'a> Journey<'a> {
     async fn look(&mut self, key: OneTimeKey, step: Step) -> Result<Standing, JoinError> {
         loop {
             (self.report)(step);
-            let Some(reading) = unless_final(self.client.read(key).await)? else {
-                self.undenied_since.take();
-                continue;
-            };
+            let Some(reading) = unless_final(self.client.read(key).await)? else { continue };
             if self.orders.catch_up().await? {
                 let tx = |spend: Compact| spend.signed(self.client.network().id()).tx;
                 return Ok(match reading {
@@ -274,16 +267,25 @@ impl<'a> Journey<'a> {
         let (mut is_ticket_burnt, mut has_waived) = (false, false);
         loop {
             let mut approval = None;
-            has_waived |= matches!(self.latest_form(), Some(Form::Second(_)));
+            has_waived |= self.latest_form().and_then(Form::waived_key).is_some();
             let (draw_key, form) = place_of_draw(&drawer, has_waived.then_some(&second));
             let standing = self.look(if is_paid { draw_key } else { self.key() }, step).await?;
             let is_exposed = is_paid && !has_waived && self.is_exposed(&standing, &second);
             if is_exposed && self.must_waive(&standing) {
                 has_waived = self.waive(funds.coin, &drawer).await?;
-                if has_waived || !self.shows_draw(&standing) {
-                    backoff.wait().await;
-                    continue;
-                }
+                backoff.wait().await;
+                continue;
+            }
+            // The second key's members may have forgotten the plea since this draw was ordered.
+            if is_paid
+                && matches!(
+                    (self.latest_form(), &standing),
+                    (Some(Form::Second(_)), Standing::Unsigned)
+                )
+                && !self.plead(funds.coin, &drawer).await?
+            {
+                backoff.wait().await;
+                continue;
             }
             let standing = match standing {
                 Standing::Pending(tx) if self.needs_escrow(&tx) => Standing::Unsigned,
@@ -291,7 +293,8 @@ impl<'a> Journey<'a> {
             };
             let is_saved = matches!(standing, Standing::Saved(_));
             let is_apart = self.latest_form().is_some_and(|form| form != Form::Digest);
-            let is_usable = |order: &&Order| !has_waived || order.ticket.form == form;
+            let is_usable =
+                |order: &&Order| !has_waived || order.ticket.form.waived_key().is_some();
             let order = match standing {
                 Standing::Saved(tx) if tx == paid => {
                     is_paid = true;
@@ -362,7 +365,7 @@ impl<'a> Journey<'a> {
             if is_saved || self.write(&spend).await? {
                 step = Step::Opening;
                 (self.report)(step);
-                if let Some(admission) = rounds::open(self.client, order).await {
+                if let Some(admission) = self.open(order, &drawer).await? {
                     return Ok(admission);
                 }
             }
@@ -383,26 +386,54 @@ impl<'a> Journey<'a> {
             || self.latest_form() == Some(Form::Apart) && !is_stalled
     }
 
-    /// Whether an exposed key is best given up, however fresh its draw. Two signatures can burn it.
+    /// Whether an exposed key can only be given up, however fresh its draw.
     fn must_waive(&self, standing: &Standing) -> bool {
-        let has_two = self.latest_form() == Some(Form::Apart) && self.orders.draws().len() > 1;
         match standing {
             Standing::Saved(_) => false,
             Standing::Burnt(_) => true,
-            _ => has_two || self.is_waiver(standing),
+            _ => self.latest_form() == Some(Form::Apart) || self.is_waiver(standing),
         }
     }
 
     /// Returns whether the key of `drawer` is now void.
-    async fn waive(&self, coin: Input, drawer: &SecretKey) -> Result<bool, JoinError> {
+    async fn waive(&mut self, coin: Input, drawer: &SecretKey) -> Result<bool, JoinError> {
         let waiver = self.sign_draw(&Ticket::waiver(coin, drawer.public()), drawer)?;
-        let is_void = waive(self.client, &waiver, &self.orders.draws()).await?;
-        self.undenied_since.update(|since| since.or(Some(self.client.now())).filter(|_| !is_void));
-        Ok(is_void)
+        Ok(waiving::close(self.client, &waiver).await? && self.plead(coin, drawer).await?)
     }
 
-    fn shows_draw(&self, standing: &Standing) -> bool {
-        !matches!(standing, Standing::Unsigned) && !self.is_waiver(standing)
+    /// The same, once it has its waiver. If it stays in doubt, a pardon is ordered. That comes last,
+    /// since liars may be among the draw's few holders, and the second key is then spent.
+    async fn plead(&mut self, coin: Input, drawer: &SecretKey) -> Result<bool, JoinError> {
+        if waiving::plead(self.client, coin, drawer, None).await {
+            self.pardonable_since = None;
+            return Ok(true);
+        }
+        let now = self.client.now();
+        match waiving::find_pardon(self.client, drawer, self.orders.all()).await {
+            Some(pardon) if now - *self.pardonable_since.get_or_insert(now) > MARKING => {
+                self.orders.propose(&pardon.encode()).await?;
+            }
+            Some(_) => {}
+            None => self.pardonable_since = None,
+        }
+        Ok(false)
+    }
+
+    /// Opens the draw of a saved `order`, or the one that it pardons.
+    async fn open(
+        &self,
+        order: &Order,
+        drawer: &SecretKey,
+    ) -> Result<Option<Admission>, JoinError> {
+        let Some(tx) = order.ticket.form.pardoned() else {
+            return Ok(rounds::open(self.client, order).await);
+        };
+        let order = self.orders.with_ticket(tx).ok_or(JoinError::KeyUsed)?;
+        let request = DrawRequest::Restore(self.sign_draw(&order.ticket, drawer)?.into());
+        if !rounds::tell_group(self.client, drawer.public(), request).await {
+            return Ok(None);
+        }
+        Ok(rounds::open(self.client, order).await)
     }
 
     /// A draw key signs nothing else that is not an order.
@@ -413,8 +444,7 @@ impl<'a> Journey<'a> {
     /// Whether a `draw` that members show cannot be finished by its write alone.
     fn needs_escrow(&self, draw: &TxId) -> bool {
         let is_refused = |(first, last): &(Time, Time)| *last - *first >= COPYING;
-        self.latest_form() == Some(Form::Apart) && self.orders.draws().last() == Some(draw)
-            || self.refused.borrow().get(draw).is_some_and(is_refused)
+        self.refused.borrow().get(draw).is_some_and(is_refused)
     }
 
     /// Of the latest order. An approval that is not of this very moment is asked for again, since
@@ -423,6 +453,9 @@ impl<'a> Journey<'a> {
         let Some(Order { ticket: Ticket { draw, form, .. }, .. }) = self.orders.latest() else {
             return Prospect::Stale;
         };
+        if form.pardoned().is_some() {
+            return Prospect::Good(None);
+        }
         let quorum = self.client.network().quorum();
         let Located { group, peers, .. } = loop {
             if let Ok(located) = self.client.locate(OneTimeKey(draw.key).address()).await {
@@ -435,9 +468,7 @@ impl<'a> Journey<'a> {
         let needs_spares =
             *form != Form::Digest && !self.approval.borrow().as_ref().is_some_and(is_new);
         let spares = if needs_spares { quorum.faults() } else { 0 };
-        // One that cannot be waived is the ticket's last chance.
-        let is_last = self.undenied_since.get().is_some_and(|it| self.client.now() - it > MARKING);
-        if !is_last && !draw.stays_fresh(&group, quorum, spares) {
+        if *form == Form::Apart || !draw.stays_fresh(&group, quorum, spares) {
             return Prospect::Stale;
         } else if *form == Form::Digest {
             return Prospect::Good(None);
@@ -450,9 +481,7 @@ impl<'a> Journey<'a> {
         }
         let all = draw.dealings.len();
         let answers = rounds::approve(self.client, draw.clone(), &peers, all, GRACE).await;
-        let least = if is_last { quorum.witnesses() } else { quorum.majority() };
-        if answers.stamps.len() >= quorum.majority() && answers.counts.iter().all(|it| *it >= least)
-        {
+        if answers.counts.iter().all(|it| *it >= quorum.majority()) {
             let (draw, stamps, at) = (draw.clone(), answers.stamps, self.client.now());
             Prospect::Good(Some(Approval { draw, group: peers, stamps, at }))
         } else if answers.stamps.len() >= quorum.majority() {

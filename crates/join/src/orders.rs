@@ -34,10 +34,8 @@ impl<'a> Orders<'a> {
         self.decided.last()
     }
 
-    /// The transactions that fix their draws.
-    pub fn draws(&self) -> Vec<TxId> {
-        let network = self.client.network().id();
-        self.decided.iter().flat_map(|it| it.ticket.transaction(network).id(network)).collect()
+    pub fn all(&self) -> &[Order] {
+        &self.decided
     }
 
     /// The order whose draw `tx` fixes.

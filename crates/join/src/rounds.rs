@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use thistle_client::Client;
 use thistle_crypto::PublicKey;
-use thistle_money::Address;
+use thistle_money::{Address, OneTimeKey};
 use thistle_protocol::{Peer, Reply, Request};
 use thistle_ticket::escrow::{Escrow, Shares, Stamp};
 use thistle_ticket::{Admission, Dealing, Draw, DrawReply, DrawRequest, Opening};
@@ -133,19 +133,31 @@ pub(crate) async fn approve(
 pub(crate) async fn entrust(client: &Client, escrow: Escrow, group: &[Peer]) -> bool {
     let is_trustee = |peer: &&Peer| escrow.trustees().any(|key| key == peer.key);
     let trustees = Vec::from_iter(group.iter().filter(is_trustee).copied());
+    tell(client, &trustees, DrawRequest::Entrust(escrow.into(), Shares::new())).await
+}
+
+/// Returns whether `2f+1` of the group at `key` have taken `request`.
+pub(crate) async fn tell_group(client: &Client, key: PublicKey, request: DrawRequest) -> bool {
+    // The read brings the routes up to date.
+    match (client.read(OneTimeKey(key)).await, client.locate(Address::of(&key)).await) {
+        (Ok(_), Ok(group)) => tell(client, &group.peers, request).await,
+        _ => false,
+    }
+}
+
+async fn tell(client: &Client, peers: &[Peer], request: DrawRequest) -> bool {
     let (mut takers, majority) = (0, client.network().quorum().majority());
-    let request = DrawRequest::Entrust(escrow.into(), Shares::new());
-    gather(client, &trustees, request, Duration::ZERO, |_, reply| {
-        takers += usize::from(reply == DrawReply::Entrusted);
+    gather(client, peers, request, Duration::ZERO, |_, reply| {
+        takers += usize::from(reply == DrawReply::Taken);
         takers >= majority
     })
     .await;
     takers >= majority
 }
 
-/// Gets a saved ticket's admission from its group, or else from the shares of its holders.
-pub(crate) async fn open(client: &Client, order: &Order) -> Option<Admission> {
-    let (network, address) = (client.network(), Address::of(&order.ticket.draw.key));
+/// The group of an order's draw, and its holders outside that.
+async fn keepers(client: &Client, order: &Order) -> Vec<Peer> {
+    let address = Address::of(&order.ticket.draw.key);
     let mut peers = client.locate(address).await.map(|group| group.peers).unwrap_or_default();
     let nearby = client.zone(address).await.map(|zone| zone.seats).unwrap_or_default();
     for holder in &order.holders {
@@ -154,6 +166,20 @@ pub(crate) async fn open(client: &Client, order: &Order) -> Option<Admission> {
             peers.push(newest.map_or(*holder, |seat| seat.peer()));
         }
     }
+    peers
+}
+
+/// Whether `f+1` holders of each secret say that they have a good share, or the draw has been opened.
+pub(crate) async fn can_open(client: &Client, order: &Order) -> bool {
+    let (draw, peers) = (&order.ticket.draw, keepers(client, order).await);
+    let answers = approve(client, draw.clone(), &peers, draw.dealings.len(), Duration::ZERO).await;
+    answers.counts.iter().all(|count| *count >= client.network().quorum().witnesses())
+        || open(client, order).await.is_some()
+}
+
+/// Gets a saved ticket's admission from its group, or else from the shares of its holders.
+pub(crate) async fn open(client: &Client, order: &Order) -> Option<Admission> {
+    let (network, peers) = (client.network(), keepers(client, order).await);
     let (genesis, price) = (network.genesis(), network.rules().ticket_price);
     let (mut opening, mut admission) = (Opening::new(order.ticket.clone()), None);
     let request = DrawRequest::Reveal(order.ticket.clone());

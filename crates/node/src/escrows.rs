@@ -32,10 +32,6 @@ impl Escrows {
         Stamp { run: self.run, milliseconds: (now - Time(0)).as_millis() as u64 }
     }
 
-    pub fn holds(&self, address: &Address) -> bool {
-        self.held.keys().any(|(at, _)| at == address)
-    }
-
     pub fn next_deadline(&self) -> Option<Time> {
         self.held.values().map(|held| held.retry.due).min()
     }

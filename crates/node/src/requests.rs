@@ -17,7 +17,7 @@ use crate::pacer::Pacer;
 use crate::roster_check::RosterCheck;
 use crate::shared::Shared;
 use crate::spends::{self, Spends, Writer};
-use crate::{Result, dealer, scan, slots};
+use crate::{Result, dealer, draws, scan, slots};
 
 /// The most parent checks that one turn takes ahead of the backlog.
 const MAX_ARRIVED: usize = 8192;
@@ -288,6 +288,7 @@ fn serve_sealed(
         request,
         Request::Read(_)
             | Request::ReadSpend(..)
+            | Request::ReadBeside(..)
             | Request::Peek(_)
             | Request::List { .. }
             | Request::Take { .. }
@@ -313,6 +314,7 @@ fn serve_sealed(
         }
         (Request::Read(_), _) => read(shared, &address, None)?,
         (Request::ReadSpend(_, tx), _) => read(shared, &address, Some(tx))?,
+        (Request::ReadBeside(_, draw), _) => draws::read_beside(shared, &address, draw)?,
         (Request::Prepare { owner, promise, nonce }, _) => {
             slots::offer(shared, Slot { owner, promised: Some(promise), accepted: None }, nonce)?
         }

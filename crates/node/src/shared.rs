@@ -114,7 +114,7 @@ impl Shared {
     /// Whether it lacks a mark at `address` that an earlier group may have saved, and so must not deny it.
     pub fn abstains(&mut self, address: &Address) -> Result<bool> {
         let view = self.sealed_view(address);
-        self.records.question_cases(address, view)
+        self.records.question_cases(address, view, None)
     }
 
     pub fn is_member(&self, address: &Address) -> bool {

@@ -209,6 +209,8 @@ pub enum Request {
     RosterSum,
     /// The spends that one node has listed for these keys. Gets [`Reply::Spends`].
     Spends(Vec<OneTimeKey>),
+    /// [`Self::Read`], as if nobody had marked this draw. Any sign of another gets [`Reply::Doubted`].
+    ReadBeside(Address, ShortId),
 }
 
 impl Request {
@@ -223,6 +225,7 @@ impl Request {
             Self::Locate(address)
             | Self::Read(address)
             | Self::ReadSpend(address, _)
+            | Self::ReadBeside(address, _)
             | Self::Check(address)
             | Self::AwaitSettle(address)
             | Self::Hint { inbox: address, .. }

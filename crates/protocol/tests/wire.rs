@@ -15,7 +15,7 @@ use thistle_protocol::stalls;
 use thistle_protocol::stream::Step;
 use thistle_protocol::*;
 use thistle_ticket::escrow::{Escrow, Shares, Stamp};
-use thistle_ticket::{DrawReply, DrawRequest};
+use thistle_ticket::{DrawReply, DrawRequest, Plea};
 
 fn secret(index: u8) -> SecretKey {
     SecretKey::from_seed(&[index; 32])
@@ -378,6 +378,11 @@ impl Samples {
         let escrow = Escrow::new(&secret(10), quorum, coin, &self.spend, &stamps);
         let entrust = Request::Draw(Box::new(DrawRequest::Entrust(escrow.into(), Shares::new())));
         messages.push(Message::request(1, group, entrust));
+        let plea = Plea::new(self.network.id(), coin, &secret(10), Some(self.record.tx));
+        let steps = [DrawRequest::Plead(plea), DrawRequest::Restore(self.spend.clone().into())];
+        messages.extend(steps.map(|it| Message::request(1, group, Request::Draw(it.into()))));
+        let beside = Request::ReadBeside(self.spend.address(), ShortId::of(self.record.tx));
+        messages.push(Message::request(1, group, beside));
         messages
     }
 }

@@ -1,11 +1,11 @@
 //! The grounds for a mark.
 
 use thistle_crypto::PublicKey;
-use thistle_money::{Checked, Spend, TxId};
+use thistle_money::{Address, Checked, NetworkId, Spend, TxId};
 use thistle_overlay::Quorum;
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{Mark, ShortId};
-use thistle_ticket::{is_waiver, waiver_before};
+use thistle_ticket::{Ticket, Waived, is_waiver};
 
 use crate::{Vouched, Vouches};
 
@@ -17,7 +17,7 @@ pub struct Passed {
 }
 
 impl Passed {
-    /// Unless some parent of `spend`, which is `checked`, is not among `vouched`. A second key's draw also
+    /// Unless some parent of `spend`, which is `checked`, is not among `vouched`. A second key's spend also
     /// needs the [first key's waiver](crate::Word::of_waiver) there.
     pub fn new(spend: &Spend, checked: &Checked, vouched: &[Vouched]) -> Option<Self> {
         let tx = checked.signed.tx;
@@ -25,8 +25,8 @@ impl Passed {
             return Some(Self { tx, mark: Mark::Passed(None) });
         };
         let is_vouched = |address| vouched.contains(&Vouched { address, tx: paying });
-        let is_void = |(address, tx)| vouched.contains(&Vouched { address, tx });
-        if !waiver_before(spend).is_none_or(is_void) {
+        let is_void = |Waived { address, tx, .. }| vouched.contains(&Vouched { address, tx });
+        if !Waived::before(spend).is_none_or(is_void) {
             return None;
         }
         let mark = match spend.inputs()[0].is_of_draw() {
@@ -65,6 +65,14 @@ impl Grant {
     /// For a spend that a majority has been heard to speak for.
     pub fn saved(vouched: Vouched) -> Self {
         Self { tx: vouched.tx, mark: Mark::Saved }
+    }
+
+    /// For the draw of `ticket`, if it is its pardon that is `vouched`. It then counts as saved.
+    pub fn pardoned(network: NetworkId, ticket: &Ticket, vouched: Vouched) -> Option<Self> {
+        let id = |ticket: &Ticket| ticket.transaction(network).id(network).ok();
+        let pardon = ticket.pardon(network)?;
+        let needed = Vouched { address: Address::of(&pardon.draw.key), tx: id(&pardon)? };
+        (vouched == needed).then_some(Self { tx: id(ticket)?, mark: Mark::Saved })
     }
 
     /// For the mark of `claim`, if `f+1` members of one known group [back](backs) it, since one of them

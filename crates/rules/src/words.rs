@@ -81,6 +81,11 @@ impl Vouched {
     pub fn address(&self) -> Address {
         self.address
     }
+
+    /// Its transaction.
+    pub fn tx(&self) -> TxId {
+        self.tx
+    }
 }
 
 /// The words on one spend, each with the group that its speaker named.

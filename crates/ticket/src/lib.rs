@@ -29,4 +29,4 @@ pub use draw::{Draw, Opening};
 pub use member::{DrawRefusal, DrawReply, DrawRequest, Member, answer};
 pub use sharing::Share;
 pub use ticket::{Form, Ticket, draw_secret, payment};
-pub use waiver::{is_waiver, second_secret, waiver_before};
+pub use waiver::{Plea, Waived, is_waiver, second_secret};

@@ -2,11 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{PublicKey, SecretKey};
-use thistle_money::{Address, NetworkId, TxId};
+use thistle_money::{Address, NetworkId, Spend, TxId};
 use thistle_overlay::Quorum;
 
 use crate::escrow::{Escrow, Shares, Stamp};
-use crate::{Admission, Dealing, Draw, Share, Ticket};
+use crate::{Admission, Dealing, Draw, Plea, Share, Ticket};
 
 /// What a joiner asks of the group at its draw key's address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,10 @@ pub enum DrawRequest {
     Reveal(Ticket),
     /// Asks a trustee to see that a sealed draw is written. Other trustees add the shares that they have.
     Entrust(Box<Escrow>, Shares),
+    /// Asks a member at a second key to check the first, and to remember that it passed.
+    Plead(Plea),
+    /// Asks a member to take this draw as saved, now that its pardon is.
+    Restore(Box<Spend>),
 }
 
 /// A member's answer. Lists follow the order of the request's dealings.
@@ -37,8 +41,8 @@ pub enum DrawReply {
     Refused(DrawRefusal),
     /// In place of shares: the draw has been opened, and the member keeps the result.
     Opened(Admission),
-    /// It has taken the escrow.
-    Entrusted,
+    /// It has taken the escrow, the plea or the pardoned draw.
+    Taken,
 }
 
 /// Why a member takes no part.
@@ -56,9 +60,9 @@ pub enum DrawRefusal {
     /// The saved spend of the draw's key fixes another draw.
     #[error("the key was spent on something other than this draw")]
     OtherTicket,
-    /// The escrow is too old or not for this node, or its ticket is not known to be saved.
-    #[error("this node will not take the escrow now; ask again, or have the draw approved again")]
-    NotEntrusted,
+    /// An escrow is too old or not for this node, or what the request rests on has yet to pass its check.
+    #[error("this node will not take that now; ask again, or have the draw approved again")]
+    NotTaken,
 }
 
 /// What a node knows at [`DrawRequest::address`].
@@ -85,6 +89,8 @@ impl DrawRequest {
         match self {
             Self::Deal { key } => Address::of(key),
             Self::Entrust(escrow, _) => Address::of(&escrow.key()),
+            Self::Plead(plea) => Address::of(&plea.second),
+            Self::Restore(spend) => spend.address(),
             Self::Approve(draw) | Self::Reveal(Ticket { draw, .. }) => Address::of(&draw.key),
         }
     }
@@ -100,8 +106,10 @@ pub fn answer(request: &DrawRequest, member: &Member) -> DrawReply {
         DrawRequest::Deal { .. } => Err(DrawRefusal::NotInGroup),
         DrawRequest::Approve(draw) => shares(draw, member)
             .map(|shares| DrawReply::Approved(shares.iter().map(Option::is_some).collect(), now)),
-        // It takes a memory, which only a node has.
-        DrawRequest::Entrust(..) => Err(DrawRefusal::NotEntrusted),
+        // These take a memory, which only a node has.
+        DrawRequest::Entrust(..) | DrawRequest::Plead(_) | DrawRequest::Restore(_) => {
+            Err(DrawRefusal::NotTaken)
+        }
         DrawRequest::Reveal(ticket) => match saved {
             None => Err(DrawRefusal::NotSaved),
             Some(saved) if ticket.transaction(network).id(network) == Ok(saved) => {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use thistle_money::{
-    Amount, Effect, Input, NetworkId, OneTimeKey, Origin, SpendError, Transaction,
+    Amount, Effect, Input, NetworkId, OneTimeKey, Origin, SpendError, Transaction, TxId,
 };
 use thistle_overlay::{Group, Quorum};
 
@@ -21,12 +21,19 @@ pub enum Form {
     Escrowed,
     /// That, at the [second key](crate::second_secret) of a ticket that names this one.
     Second(PublicKey),
+    /// In place of that, a [pardon](Ticket::pardon) of this first key's draw.
+    Pardon(PublicKey, TxId),
 }
 
 impl Form {
-    /// The key that must be void, if the draw is a second key's.
+    /// The first key, if it is a second key that signs.
     pub fn waived_key(self) -> Option<PublicKey> {
-        if let Self::Second(first) = self { Some(first) } else { None }
+        if let Self::Second(first) | Self::Pardon(first, _) = self { Some(first) } else { None }
+    }
+
+    /// The draw that it pardons.
+    pub fn pardoned(self) -> Option<TxId> {
+        if let Self::Pardon(_, draw) = self { Some(draw) } else { None }
     }
 }
 

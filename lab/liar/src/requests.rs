@@ -70,7 +70,7 @@ impl Scene<'_> {
                 return Some(Vec::new());
             }
             Request::RosterSum => Reply::RosterSum(self.plot.roll(&id).into()),
-            Request::Read(address) => {
+            Request::Read(address) | Request::ReadBeside(address, _) => {
                 Reply::Record(self.false_record(*address, None).map(Box::new))
             }
             Request::ReadSpend(address, tx) => {
@@ -141,7 +141,9 @@ fn false_draw(step: &DrawRequest) -> Option<DrawReply> {
         DrawRequest::Approve(draw) => {
             Some(DrawReply::Approved(vec![true; draw.dealings.len()], Default::default()))
         }
-        DrawRequest::Entrust(..) => Some(DrawReply::Entrusted),
+        DrawRequest::Entrust(..) | DrawRequest::Plead(_) | DrawRequest::Restore(_) => {
+            Some(DrawReply::Taken)
+        }
         DrawRequest::Reveal(ticket) => {
             Some(DrawReply::Revealed(vec![Some(Share([1; 32])); ticket.draw.dealings.len()]))
         }

@@ -47,7 +47,8 @@ use crate::vouch_scripts::{
     unsynced_vouch,
 };
 use crate::waiver_scripts::{
-    forgotten_mark, inherited_waiver, late_waiver, passed_over, waived_draw,
+    forgotten_mark, inherited_pardon, inherited_waiver, late_pardon, late_waiver, pardoned_draw,
+    passed_over, unfair_pardon, waived_draw,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -150,6 +151,10 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "waived-draw", cast: 4, liar: 1, play: waived_draw },
     Script { name: "late-waiver", cast: 4, liar: 1, play: late_waiver },
     Script { name: "inherited-waiver", cast: 5, liar: 3, play: inherited_waiver },
+    Script { name: "pardoned-draw", cast: 4, liar: 1, play: pardoned_draw },
+    Script { name: "unfair-pardon", cast: 4, liar: 1, play: unfair_pardon },
+    Script { name: "late-pardon", cast: 4, liar: 1, play: late_pardon },
+    Script { name: "inherited-pardon", cast: 5, liar: 3, play: inherited_pardon },
     Script { name: "forgotten-mark", cast: 4, liar: 3, play: forgotten_mark },
     Script { name: "passed-over", cast: 5, liar: 3, play: passed_over },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },

@@ -458,7 +458,7 @@ impl Trial {
         Ok(())
     }
 
-    fn send_step(&mut self, joiner: &Joiner, id: Id, request: DrawRequest) {
+    pub fn send_step(&mut self, joiner: &Joiner, id: Id, request: DrawRequest) {
         let message = Message::request(0, GroupId::NONE, Request::Draw(Box::new(request)));
         self.world.send(joiner.client, id, message);
     }

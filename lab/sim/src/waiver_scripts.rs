@@ -5,7 +5,7 @@ use thistle_liar::Tactic;
 use thistle_money::{Address, Signed, Spend};
 use thistle_protocol::replication::{self, Query};
 use thistle_protocol::{Held, Message, Record};
-use thistle_ticket::{Form, Ticket, second_secret};
+use thistle_ticket::{DrawRequest, Form, Ticket, second_secret};
 use thistle_world::{Filter, Id, Purse, Verdict};
 
 use crate::failure::Checked;
@@ -38,19 +38,76 @@ pub fn waived_draw(trial: &mut Trial) -> Checked {
 
 /// A joiner waives its key once it has seen its position.
 pub fn late_waiver(trial: &mut Trial) -> Checked {
+    waive_late(trial, second_draw)
+}
+
+/// The same, for a pardon of another draw.
+pub fn late_pardon(trial: &mut Trial) -> Checked {
+    waive_late(trial, other_pardon)
+}
+
+/// Tries for another position than that of the joiner's first ticket, and must get none.
+type Cheat = fn(&mut Trial, &Joiner, &Ticket) -> Checked;
+
+fn second_draw(trial: &mut Trial, joiner: &Joiner, _: &Ticket) -> Checked {
+    trial.deny_second_draw(joiner, second_secret(&joiner.drawer), "a saved first draw")
+}
+
+fn other_pardon(trial: &mut Trial, joiner: &Joiner, first: &Ticket) -> Checked {
+    let other = joiner.ticket(first.draw.dealings[1..].to_vec());
+    trial.pardon(joiner, &other)?;
+    trial.deny_restored(joiner, &other, "a pardon beside a saved draw")
+}
+
+/// A waived key's draw is opened only with a pardon, which names it alone.
+pub fn pardoned_draw(trial: &mut Trial) -> Checked {
+    let (group, joiner): ([Id; 4], _) = (trial.cast(), trial.paid_joiner()?);
+    let ticket = trial.fair_ticket(&joiner, &group);
+    trial.set_tactic(Tactic::ForgeSaved);
+    trial.waive(&joiner)?;
+    trial.deny_restored(&joiner, &ticket, "a draw with no pardon")?;
+    trial.pardon(&joiner, &ticket)?;
+    trial.restore(&joiner, &ticket)?;
+    let other = joiner.ticket(ticket.draw.dealings[1..].to_vec());
+    trial.deny_restored(&joiner, &other, "a draw with another's pardon")?;
+    trial.require_seat(&joiner, trial.open(&ticket))
+}
+
+/// The second key's group cannot tell that the pardoned draw's dealers were never members.
+pub fn unfair_pardon(trial: &mut Trial) -> Checked {
+    let (group, joiner): ([Id; 4], _) = (trial.cast(), trial.paid_joiner()?);
+    let [one, _, two, three] = group.map(|id| trial.world.peer(id).key);
+    let deal =
+        |dealer: SecretKey| trial.deal(&joiner, &dealer, &[one, two, three, dealer.public()]);
+    let ticket = joiner.ticket(Vec::from_iter((1..=4).map(Purse::secret).map(deal)));
+    trial.waive(&joiner)?;
+    trial.pardon(&joiner, &ticket)?;
+    trial.deny_restored(&joiner, &ticket, "a pardoned draw of its own dealers")
+}
+
+fn waive_late(trial: &mut Trial, cheat: Cheat) -> Checked {
     let (group, joiner): ([Id; 4], _) = (trial.cast(), trial.paid_joiner()?);
     let first = trial.fair_ticket(&joiner, &group);
     trial.set_tactic(Tactic::Deny);
     trial.offer_to_group(&trial.sign_ticket(&joiner, &first));
     trial.run_for(SCENE)?;
     trial.waive(&joiner)?;
-    trial.deny_second_draw(&joiner, second_secret(&joiner.drawer), "a saved first draw")?;
+    cheat(trial, &joiner, &first)?;
     trial.require_seat(&joiner, trial.open(&first))
 }
 
 /// Two members and the liar save a draw, and one of the two is evicted. So a majority of the new group
 /// has the waiver, and no mark.
 pub fn inherited_waiver(trial: &mut Trial) -> Checked {
+    waive_in_doubt(trial, second_draw)
+}
+
+/// The same, for a pardon of another draw.
+pub fn inherited_pardon(trial: &mut Trial) -> Checked {
+    waive_in_doubt(trial, other_pardon)
+}
+
+fn waive_in_doubt(trial: &mut Trial, cheat: Cheat) -> Checked {
     let [leaver, unheard, other, liar, _] = trial.cast();
     let joiner = trial.paid_joiner()?;
     let first = trial.fair_ticket(&joiner, &[leaver, unheard, other, liar]);
@@ -65,7 +122,7 @@ pub fn inherited_waiver(trial: &mut Trial) -> Checked {
     trial.waive(&joiner)?;
     trial.require_markers(&spend, &[leaver, unheard])?;
     trial.lift(hush);
-    trial.deny_second_draw(&joiner, second_secret(&joiner.drawer), "a first draw in doubt")
+    cheat(trial, &joiner, &first)
 }
 
 /// Two members and the liar save a draw, which the liar then makes an orphan. It shows one of the two a
@@ -158,6 +215,30 @@ impl Trial {
     fn waive(&mut self, joiner: &Joiner) -> Checked {
         self.offer_to_group(&self.sign_ticket(joiner, &joiner.ticket(Vec::new())));
         self.run_for(SCENE)
+    }
+
+    fn pardon(&mut self, joiner: &Joiner, ticket: &Ticket) -> Checked {
+        let pardon = ticket.pardon(self.world.network().id()).expect("it is a first key's");
+        let second = joiner.drawing(second_secret(&joiner.drawer), pardon.form);
+        self.offer_to_group(&self.sign_ticket(&second, &pardon));
+        self.run_for(SCENE)
+    }
+
+    /// The first asking has a member check the pardon, and the second the dealers.
+    fn restore(&mut self, joiner: &Joiner, ticket: &Ticket) -> Checked {
+        let spend = self.sign_ticket(joiner, ticket);
+        (0..3).try_for_each(|_| {
+            for member in self.world.group(spend.address()) {
+                self.send_step(joiner, member, DrawRequest::Restore(spend.clone().into()));
+            }
+            self.run_for(SCENE / 3)
+        })
+    }
+
+    fn deny_restored(&mut self, joiner: &Joiner, ticket: &Ticket, what: &str) -> Checked {
+        self.restore(joiner, ticket)?;
+        self.deny_shares(joiner, ticket, what)?;
+        self.deny_seat(joiner, &self.open(ticket), what)
     }
 
     fn offer_copy(&mut self, from: Id, members: &[Id], spend: &Spend, rival: Option<Signed>) {

@@ -1,16 +1,21 @@
 //! Draws that a release before 0.5.0 sent with no escrow, and that two liars have kept.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use thistle_client::Reading;
 use thistle_money::{Address, BurnProof, Spend};
 use thistle_protocol::replication::{self, Answer, Entry, Query, Version, Word};
 use thistle_protocol::{Held, Mark, Message, Record, Reply, Request, ShortId};
 use thistle_store::{Store, StoreExt, Table};
-use thistle_ticket::{DrawRequest, Form, draw_secret};
+use thistle_ticket::{DrawRequest, Form, draw_secret, is_waiver};
 use thistle_world::{Id, Verdict};
 
 use crate::churn::{Exit, fund, operator, order};
+use crate::escrows::entrusted;
 use crate::operator::Operator;
 
 const SCENE: Duration = Duration::from_secs(20);
@@ -25,6 +30,11 @@ struct OldJoin {
 fn record(draw: &Spend, rival: Option<&Spend>) -> Record {
     let rival = rival.map(|rival| rival.signed().unwrap());
     Record { tx: draw.signed().unwrap().tx, held: Held::Bare(draw.compact()), rival }
+}
+
+fn marked(draw: &Spend) -> Record {
+    let bare = record(draw, None);
+    Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare }
 }
 
 impl OldJoin {
@@ -221,8 +231,7 @@ fn nor_by_burying_those_words_in_junk() {
 #[test]
 fn a_draw_that_was_saved_before_the_upgrade_is_opened_without_its_joiner() {
     let mut join = OldJoin::new();
-    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
-    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    let (group, marked) = (join.operator.group(), marked(&join.draw()));
     join.upgrade(&group[..5], &marked);
     join.operator.replace_group(Exit::Retire);
     assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
@@ -231,8 +240,7 @@ fn a_draw_that_was_saved_before_the_upgrade_is_opened_without_its_joiner() {
 #[test]
 fn one_with_too_many_marks_to_be_denied_is_finished_by_its_joiner() {
     let mut join = OldJoin::new();
-    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
-    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    let (group, marked) = (join.operator.group(), marked(&join.draw()));
     join.upgrade(&group[2..3], &marked);
     let [liar, _] = join.liars();
     join.offer(liar, marked.clone());
@@ -249,8 +257,7 @@ fn one_with_too_many_marks_to_be_denied_is_finished_by_its_joiner() {
 #[test]
 fn so_is_one_that_has_lost_a_holder_and_that_liars_do_not_approve() {
     let mut join = OldJoin::new();
-    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
-    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
+    let (group, marked) = (join.operator.group(), marked(&join.draw()));
     join.upgrade(&group[2..3], &marked);
     let liars = join.liars();
     join.operator.world.filter(move |it| match &it.message {
@@ -261,22 +268,108 @@ fn so_is_one_that_has_lost_a_holder_and_that_liars_do_not_approve() {
     assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
 }
 
-/// They could deny it until a waiver has burnt it, and then fall silent.
+impl OldJoin {
+    /// The upgrade has cut the write of a new draw short, and only `marker` has it.
+    fn cut_short(&mut self, marker: Id) -> Record {
+        let marked = marked(&self.draw());
+        self.upgrade(&[marker], &marked);
+        marked
+    }
+
+    /// The two closest members answer reads of the draw key only until a request `is_cue`.
+    fn deny_until(&mut self, is_cue: fn(&Request) -> bool) {
+        let (group, key, is_over) =
+            (self.operator.group(), self.operator.draw_key(), Cell::new(false));
+        self.operator.world.filter(move |it| match &it.message {
+            Message::Request { body, .. } if is_cue(body) => {
+                is_over.set(true);
+                Verdict::Pass
+            }
+            Message::Reply { body: Reply::Record(Some(record)), .. }
+                if is_over.get() && record.held.key() == key && group[..2].contains(&it.from) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+    }
+}
+
 #[test]
-fn so_is_a_fresh_one_that_liars_deny() {
+fn so_is_one_that_liars_deny_until_its_waiver_has_burnt_it() {
+    for gone in 0..=2 {
+        let mut join = OldJoin::new();
+        let group = join.operator.group();
+        let marked = join.cut_short(group[2]);
+        join.operator.replace(group[7 - gone..].to_vec(), Exit::Retire);
+        join.deny_until(|it| matches!(it, Request::Write { spend, .. } if is_waiver(spend)));
+        assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
+    }
+}
+
+#[test]
+fn so_is_one_that_liars_burn_with_the_draw_before_it() {
     let mut join = OldJoin::new();
-    let (group, bare) = (join.operator.group(), record(&join.draw(), None));
-    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
-    join.upgrade(&group[2..3], &marked);
+    let (holders, first) = (join.operator.group(), join.draw());
+    join.operator.replace(holders[4..].to_vec(), Exit::Retire);
+    let marked = join.cut_short(join.operator.group()[2]);
+    let [liar, _] = join.liars();
+    join.offer(liar, Record { rival: first.signed().ok(), ..marked.clone() });
+    assert!(matches!(join.read(), Reading::Burnt { saved: None, .. }));
     assert_eq!(join.operator.assert_keeps_ticket().tx, marked.tx);
+}
+
+#[test]
+fn so_is_one_that_liars_keep_in_doubt_beside_a_lost_member() {
+    let mut join = OldJoin::new();
+    let (group, draw, [liar, _]) = (join.operator.group(), join.draw(), join.liars());
+    let tx = draw.signed().unwrap().tx;
+    let word = |id: Id| Word { tx: ShortId::of(tx), speaker: join.operator.world.peer(id).key };
+    let words = [group[0], group[1], group[6]].map(|id| (draw.address(), word(id)));
+    join.forge(liar, words.into_iter());
+    join.operator.replace(group[6..].to_vec(), Exit::Vanish);
+    assert_eq!(join.operator.assert_keeps_ticket().tx, tx);
+}
+
+fn is_deal(request: &Request) -> bool {
+    matches!(request, Request::Draw(step) if matches!(**step, DrawRequest::Deal { .. }))
+}
+
+#[test]
+fn liars_cannot_take_their_denials_back_once_the_second_key_draws() {
+    let mut join = OldJoin::new();
+    let group = join.operator.group();
+    join.cut_short(group[2]);
+    join.operator.replace(group[3..].to_vec(), Exit::Retire);
+    join.deny_until(is_deal);
+    join.assert_seated_by_second_key();
+}
+
+#[test]
+fn a_second_draw_is_not_sent_to_a_group_that_has_forgotten_those_denials() {
+    let mut join = OldJoin::new();
+    let marked = join.cut_short(join.operator.group()[2]);
+    join.deny_until(is_deal);
+    let operator = &mut join.operator;
+    let (is_sent, machine) = (Rc::new(Cell::new(false)), operator.machine);
+    let seen = is_sent.clone();
+    let filter = operator.world.filter(move |it| {
+        seen.set(seen.get() || entrusted(&it.message).is_some());
+        if seen.get() && it.from == machine { Verdict::Drop } else { Verdict::Pass }
+    });
+    let _task = operator.start();
+    assert!(operator.world.run_until(3 * SCENE, |_| is_sent.get()));
+    operator.crash();
+    operator.world.lift(filter);
+    // It restarts every node.
+    operator.replace(Vec::new(), Exit::Retire);
+    assert_eq!(operator.assert_keeps_ticket().tx, marked.tx);
 }
 
 impl OldJoin {
     fn assert_gets_no_second_draw(&mut self) {
         self.operator.world.filter(|envelope| match &envelope.message {
-            Message::Request { body: Request::Draw(request), .. }
-                if matches!(**request, DrawRequest::Deal { .. }) =>
-            {
+            Message::Request { body, .. } if is_deal(body) => {
                 panic!("the first key passed for void")
             }
             _ => Verdict::Pass,
@@ -291,12 +384,35 @@ impl OldJoin {
 #[test]
 fn a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second() {
     let mut join = OldJoin::new();
-    let (holders, bare) = (join.operator.group(), record(&join.draw(), None));
+    let (holders, marked) = (join.operator.group(), marked(&join.draw()));
     join.operator.replace(holders[3..].to_vec(), Exit::Retire);
-    let marked = Record { held: bare.held.with_mark(Mark::Passed(None)), ..bare };
     join.liars();
     join.upgrade(&join.operator.group(), &marked);
     join.assert_gets_no_second_draw();
+}
+
+/// The silent two may be honest members that saved it with two of the deniers, and revealed their shares.
+#[test]
+fn nor_does_one_with_an_honest_mark_and_too_few_honest_holders_while_liars_are_silent() {
+    let mut join = OldJoin::new();
+    let group = join.operator.group();
+    join.cut_short(group[2]);
+    join.liars();
+    join.operator.replace(group[3..].to_vec(), Exit::Retire);
+    join.assert_gets_no_second_draw();
+}
+
+/// They may have saved either.
+#[test]
+fn of_two_draws_with_an_honest_mark_each_neither_is_opened_while_liars_are_silent() {
+    let mut join = OldJoin::new();
+    let (holders, first) = (join.operator.group(), marked(&join.draw()));
+    join.operator.replace(holders[4..].to_vec(), Exit::Retire);
+    join.liars();
+    join.cut_short(holders[3]);
+    join.upgrade(&holders[2..3], &first);
+    join.assert_gets_no_second_draw();
+    assert!(matches!(join.read(), Reading::Burnt { saved: None, .. }));
 }
 
 #[test]
@@ -315,7 +431,8 @@ fn a_key_that_liars_burnt_before_the_upgrade_gets_a_second() {
 fn but_not_if_its_draw_was_opened_and_the_marks_were_lost() {
     let mut join = OldJoin::new();
     let draw = join.draw();
-    join.operator.assert_keeps_ticket();
+    join.upgrade(&join.operator.group(), &marked(&draw));
+    assert_eq!(join.operator.assert_keeps_ticket().address, draw.address());
     join.operator.replace(join.operator.group()[4..].to_vec(), Exit::Retire);
     let burnt = record(&join.draw(), Some(&draw));
     join.upgrade(&join.operator.group(), &burnt);

@@ -4,11 +4,13 @@
 //! who may be away for years. The admission that they yield is copied like any other record.
 
 mod openings;
+mod pardons;
 mod trustee;
 
-use thistle_money::Address;
+use thistle_crypto::PublicKey;
+use thistle_money::{Address, Input};
 use thistle_protocol::{Reply, position_of};
-use thistle_ticket::{DrawRefusal, DrawReply, DrawRequest, Member};
+use thistle_ticket::{DrawReply, DrawRequest, Member, payment};
 
 pub(crate) use self::openings::Openings;
 use crate::Result;
@@ -22,11 +24,14 @@ pub(crate) fn answer(
     address: &Address,
     request: &DrawRequest,
 ) -> Result<Reply> {
-    if let DrawRequest::Entrust(escrow, shares) = request {
-        return Ok(Reply::Draw(Box::new(match trustee::take(shared, spends, escrow, shares)? {
-            true => DrawReply::Entrusted,
-            false => DrawReply::Refused(DrawRefusal::NotEntrusted),
-        })));
+    let is_taken = match request {
+        DrawRequest::Entrust(escrow, shares) => trustee::take(shared, spends, escrow, shares)?,
+        DrawRequest::Plead(plea) => pardons::plead(shared, spends, plea)?,
+        DrawRequest::Restore(spend) => pardons::restore(shared, spends, spend)?,
+        _ => false,
+    };
+    if is_taken {
+        return Ok(Reply::Draw(Box::new(DrawReply::Taken)));
     }
     let (network, group) = (shared.network.id(), shared.roster().group(position_of(address)));
     let keys: Vec<_> = group.members().iter().map(|seat| seat.key).collect();
@@ -42,4 +47,14 @@ pub(crate) fn answer(
     let (quorum, now) = (shared.network.quorum(), shared.escrows.stamp(shared.now));
     let member = Member { secret: &shared.secret, network, quorum, group: &keys, saved, now };
     Ok(Reply::Draw(Box::new(thistle_ticket::answer(request, &member))))
+}
+
+/// Whether `coin` has bought a ticket for `key`. The node asks its group, and knows by the next try.
+fn is_paid(shared: &Shared, spends: &mut Spends, coin: Input, key: &PublicKey) -> Result<bool> {
+    match payment(coin, key).id(shared.network.id()) {
+        Ok(tx) if coin.amount >= shared.network.rules().ticket_price => {
+            Ok(spends.saved_ticket(shared, coin.key.address(), tx)? == Some(tx))
+        }
+        _ => Ok(false),
+    }
 }

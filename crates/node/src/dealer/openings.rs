@@ -100,7 +100,7 @@ impl Openings {
         }
         let ticket = record.held.transaction().and_then(|it| ticket_in(&shared.network, it));
         let has_room = record.is_marked() || self.draws.len() < MAX_FOLLOWED;
-        let Some(ticket) = ticket.filter(|it| has_room && !it.is_waiver()) else {
+        let Some(ticket) = ticket.filter(|it| has_room && !it.draw.dealings.is_empty()) else {
             return Ok(false);
         };
         let draw = FollowedDraw {

@@ -9,9 +9,10 @@ use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::pace::Retry;
 use thistle_protocol::{Message, Request};
+use thistle_ticket::DrawRequest;
 use thistle_ticket::escrow::{Escrow, Shares};
-use thistle_ticket::{DrawRequest, payment};
 
+use super::is_paid;
 use crate::Result;
 use crate::escrows::Held;
 use crate::shared::Shared;
@@ -47,7 +48,7 @@ pub(super) fn take(
     if held.len() >= MAX_HELD
         || held.keys().filter(|(at, _)| *at == address).count() >= MAX_PER_KEY
         || !escrow.is_well_formed(network, quorum)
-        || !is_paid(shared, spends, escrow)?
+        || !is_paid(shared, spends, escrow.coin, &escrow.waived_key.unwrap_or(escrow.key()))?
     {
         return Ok(false);
     }
@@ -65,28 +66,13 @@ pub(super) fn take(
     Ok(true)
 }
 
-/// The node asks the ticket's group, and knows by the next try.
-fn is_paid(shared: &Shared, spends: &mut Spends, escrow: &Escrow) -> Result<bool> {
-    let named = escrow.waived_key.unwrap_or(escrow.key());
-    match payment(escrow.coin, &named).id(shared.network.id()) {
-        Ok(tx) if escrow.coin.amount >= shared.network.rules().ticket_price => {
-            Ok(spends.saved_ticket(shared, escrow.coin.key.address(), tx)? == Some(tx))
-        }
-        _ => Ok(false),
-    }
-}
-
 pub(super) fn advance(shared: &mut Shared) -> Result {
     let now = shared.now;
     let due = shared.escrows.held.iter().filter(|(_, held)| held.retry.due <= now);
     for place in Vec::from_iter(due.map(|(place, _)| *place)) {
         let Some(mut held) = shared.escrows.held.remove(&place) else { continue };
-        let is_kept = match shared.records.spend_version(&place.0)? {
-            None => push(shared, &held),
-            // A recorded draw spreads by itself, but an earlier release's is marked only beside an escrow.
-            Some(own) => !own.is_marked() && !own.is_burnt && now < held.expires,
-        };
-        if is_kept {
+        // A recorded draw spreads by itself.
+        if shared.records.spend_version(&place.0)?.is_none() && push(shared, &held) {
             held.retry.fires(now);
             shared.escrows.held.insert(place, held);
         }

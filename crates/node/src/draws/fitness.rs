@@ -25,9 +25,11 @@ pub(crate) fn is_unfit(
     let (address, quorum) = (spend.address(), shared.network.quorum());
     let Some(ticket) = paid_ticket(&shared.network, spend) else { return Ok(true) };
     let (is_waiver, Ticket { draw, form, .. }) = (ticket.is_waiver(), ticket);
-    // Liars may have kept it until it can no longer be opened. So it takes the joiner's word anew.
-    let is_unbidden = form == Form::Apart && !shared.escrows.holds(&address);
+    // Liars may have kept it until it can no longer be opened. So it takes a pardon.
+    let is_unbidden = form == Form::Apart;
     Ok(match shared.records.spend_version(&address)? {
+        // It has no shares to go stale, and nobody checks the dealers of any that it brings.
+        _ if form.pardoned().is_some() => !draw.dealings.is_empty(),
         // It is recorded, and then there is no more to do.
         own if is_waiver => own.is_some_and(|own| own.tx == tx && !own.is_burnt),
         own if is_unbidden && own.is_none_or(|own| !own.is_marked() && !own.is_burnt) => true,
@@ -47,7 +49,7 @@ pub(crate) fn is_unfit(
 
 /// Whether `draw` was fair in some group at `address`. A member that has restarted, or came later,
 /// looks in its stored views and then asks its neighbours, so the answer may turn to yes.
-fn was_fair(shared: &mut Shared, address: &Address, draw: &Draw) -> Result<bool> {
+pub(crate) fn was_fair(shared: &mut Shared, address: &Address, draw: &Draw) -> Result<bool> {
     let (position, quorum) = (position_of(address), shared.network.quorum());
     let is_fair = |groups: Vec<Group>| groups.iter().any(|group| draw.is_fair(group, quorum));
     let dealers = draw.dealings.iter().map(|dealing| dealing.dealer).collect();

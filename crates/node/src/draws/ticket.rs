@@ -13,7 +13,7 @@ pub(crate) fn is_draw(spend: &Spend) -> bool {
 }
 
 /// The ticket of a draw's spend, if it is sound and the parent that gets checked is its payment.
-pub(super) fn paid_ticket(network: &Network, spend: &Spend) -> Option<Ticket> {
+pub(crate) fn paid_ticket(network: &Network, spend: &Spend) -> Option<Ticket> {
     let ticket = ticket_in(network, spend.transaction()?)?;
     (ticket.draw_origin().ok()? == spend.origin).then_some(ticket)
 }

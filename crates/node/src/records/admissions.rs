@@ -6,12 +6,12 @@ use std::ops::ControlFlow;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Effect, TxId};
 use thistle_overlay::Cell;
-use thistle_protocol::replication::{Item, Key};
-use thistle_protocol::{Record, position_of};
+use thistle_protocol::replication::{Item, Key, Kind};
+use thistle_protocol::{Record, ShortId, position_of};
 use thistle_store::{Table, decode};
 use thistle_ticket::Admission;
 
-use super::{Records, misfiled};
+use super::{ITEMS, Records, misfiled};
 use crate::Result;
 
 /// The addresses of tickets that [`crate::dealer`] has not finished with.
@@ -43,6 +43,26 @@ impl Records {
         let Some(rival) = record.rival else { return Ok(false) };
         let has = |tx| self.version(&Key::of_admission(record.address(), tx));
         Ok(has(record.tx)?.is_some() || has(rival.tx)?.is_some())
+    }
+
+    /// Whether any spend at `address` but `draw` is marked or opened.
+    pub fn has_other_than(&self, address: &Address, draw: ShortId) -> Result<bool> {
+        let mut keys: Vec<Result<Key>> = Vec::new();
+        self.store.scan(ITEMS, &address.0.0, &mut |key, _| {
+            if !key.starts_with(&address.0.0) {
+                return ControlFlow::Break(());
+            }
+            keys.push(decode(ITEMS, key));
+            ControlFlow::Continue(())
+        })?;
+        for key in keys {
+            if matches!(key?.kind, Kind::Marked(ShortId(tx)) | Kind::Admission(tx) if tx != draw.0)
+            {
+                return Ok(true);
+            }
+        }
+        let own = self.spend_version(address)?;
+        Ok(own.is_some_and(|own| own.is_marked() && ShortId::of(own.tx) != draw))
     }
 
     /// The caller has verified that `admission` belongs under `key`.

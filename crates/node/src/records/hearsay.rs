@@ -187,13 +187,18 @@ impl Records {
     }
 
     /// Whether a spend at `address` that is unmarked here may have been saved before `view`. Those
-    /// that may are asked about.
-    pub fn question_cases(&mut self, address: &Address, view: Option<Hash>) -> Result<bool> {
+    /// that may are asked about. It looks at all `but` one.
+    pub fn question_cases(
+        &mut self,
+        address: &Address,
+        view: Option<Hash>,
+        but: Option<ShortId>,
+    ) -> Result<bool> {
         let is_here = |case: &Case| case.spend.0 == *address;
         let cases = self.cases((*address, ShortId([0; 16])), |case, _| !is_here(case))?;
         let mut is_open = false;
         for Case { spend, unsaved_before } in cases.into_iter().filter(is_here) {
-            if unsaved_before != view && !self.has_mark(&spend)? {
+            if Some(spend.1) != but && unsaved_before != view && !self.has_mark(&spend)? {
                 is_open = true;
                 if self.news.questioned.len() < MAX_QUESTIONED {
                     self.news.questioned.insert(spend);

@@ -6,7 +6,7 @@ use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::{Refusal, Request, Subnet, Time};
 use thistle_rules::{Passed, Vouched};
-use thistle_ticket::waiver_before;
+use thistle_ticket::Waived;
 
 use super::kept::{Kept, Row};
 use super::read::{Role, Subject};
@@ -227,8 +227,7 @@ impl Attempt {
                 |parent: &Address| self.vouched.iter().all(|it| it.address() != *parent);
             let parents = self.spend.parent_addresses(&self.checked).into_iter().filter(is_unknown);
             let parents = parents.map(|address| Subject { address, tx: *tx, role: Role::Parent });
-            let waiver = waiver_before(&self.spend);
-            let waiver = waiver.map(|(address, tx)| Subject { address, tx, role: Role::Waiver });
+            let waiver = Waived::before(&self.spend).map(Subject::from);
             if matches!(self.step, Step::Postponed { .. }) {
                 checks.repeat(purpose, parents.chain(waiver));
             } else {

@@ -50,7 +50,7 @@ pub(crate) struct Spends {
     kept: Kept,
     may_hurry_at: Time,
     forwards: Recent<u64, Address>,
-    saved_tickets: Recent<Address, TxId>,
+    saved_tickets: Recent<Address, Vouched>,
     held_checks: HeldChecks,
     /// Who last sent each write, with how many parents, and the same for those that have just failed.
     senders: Recent<Address, (Sender, u32)>,
@@ -206,12 +206,17 @@ impl Spends {
         ticket: TxId,
     ) -> Result<Option<TxId>> {
         let own = shared.records.spend_version(&address)?.filter(|own| own.mark == Mark::Saved);
-        let saved = own.map(|own| own.tx).or(self.saved_tickets.get(&address).copied());
+        Ok(own.map(|own| own.tx).or_else(|| Some(self.vouched_ticket(address, ticket)?.tx())))
+    }
+
+    /// The same by the group's word alone, with the proof.
+    pub fn vouched_ticket(&mut self, address: Address, ticket: TxId) -> Option<Vouched> {
+        let saved = self.saved_tickets.get(&address).copied();
         if saved.is_none() {
             let purpose = Purpose::Reveal { address, tx: ticket };
             self.parents.check_ticket(purpose, ticket, address);
         }
-        Ok(saved)
+        saved
     }
 
     /// Answers another group's parent check.
@@ -305,12 +310,13 @@ impl Spends {
                 Purpose::Write { address, check, .. } => {
                     self.take_verdict(shared, address, check, verdict)?;
                 }
+                Purpose::Plea(_) => {}
                 Purpose::Ticket(token) => {
                     shared.membership.checked(shared.now, token, verdict.is_ok());
                 }
                 Purpose::Reveal { address, tx } => {
                     let Ok([vouched]) = verdict.as_deref() else { continue };
-                    self.saved_tickets.insert(address, tx);
+                    self.saved_tickets.insert(address, *vouched);
                     let own = shared.records.spend_of(&address, ShortId::of(tx))?;
                     // A ticket of release 0.1.0 spends a coin, and its mark must go on naming the parent.
                     let is_draw = |own: &Record| {

@@ -2,7 +2,7 @@
 //!
 //! It goes no deeper. A saved parent's own parents passed at an honest member, so by induction the
 //! graph is good back to genesis. A draw's parent is a ticket, whose "not burnt" can stop being true.
-//! So nothing is cached, and only the answers to a request that left after the write arrived count.
+//! So no parent is cached, and only the answers to a request that left after the write arrived count.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,8 +12,9 @@ use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::pace::{LATE, RoundTrip, straggler_due};
-use thistle_protocol::{Refusal, Reply, Time};
+use thistle_protocol::{Recent, Refusal, Reply, Time};
 use thistle_rules::{Finding, Vouched};
+use thistle_ticket::Waived;
 
 use super::read::{Read, Role, Subject};
 use super::repeats::Repeats;
@@ -25,6 +26,10 @@ pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1)
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
 /// With more under way, a late vouch is probably only behind others.
 const FEW_READS: usize = 32;
+/// How many waived keys are remembered. Each has cost the price of a ticket.
+const REMEMBERED_KEYS: usize = 64;
+/// A joiner pleads once for its key, and once for each draw that it can still open.
+const PLEAS_PER_KEY: usize = 8;
 
 /// Who waits for a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,6 +37,7 @@ pub(crate) enum Purpose {
     Write { address: Address, check: u64 },
     Ticket(u64),
     Reveal { address: Address, tx: TxId },
+    Plea(u64),
 }
 
 /// If it is good, it has the proof for each parent.
@@ -51,6 +57,29 @@ struct Running {
     resends: u32,
 }
 
+/// The waivers that have passed, which stays true although liars may take their words back.
+struct Waivers(Recent<Address, Vec<(Subject, Vouched)>>);
+
+impl Default for Waivers {
+    fn default() -> Self {
+        Self(Recent::new(REMEMBERED_KEYS))
+    }
+}
+
+impl Waivers {
+    fn get(&self, subject: &Subject) -> Option<Vouched> {
+        self.0.get(&subject.address)?.iter().find(|it| it.0 == *subject).map(|it| it.1)
+    }
+
+    fn add(&mut self, subject: Subject, vouched: Vouched) {
+        if matches!(subject.role, Role::Waiver(_)) && self.get(&subject).is_none() {
+            let passed = self.0.entry(subject.address, Vec::new);
+            passed.insert(0, (subject, vouched));
+            passed.truncate(PLEAS_PER_KEY);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ParentChecks {
     serial: u64,
@@ -62,6 +91,7 @@ pub(crate) struct ParentChecks {
     timers: BTreeSet<(Time, u64)>,
     verdicts: VecDeque<(Purpose, Verdict)>,
     round_trip: RoundTrip,
+    waivers: Waivers,
 }
 
 impl ParentChecks {
@@ -75,18 +105,35 @@ impl ParentChecks {
         self.start(purpose, [Subject { address, tx, role: Role::Ticket }].into_iter());
     }
 
+    /// Whether `waived` has passed. If not it is checked, so a later call may know more.
+    pub fn plead(&mut self, waived: Waived) -> bool {
+        let has_passed = self.waivers.get(&waived.into()).is_some();
+        if !has_passed {
+            let purpose = Purpose::Plea(self.new_serial());
+            self.start(purpose, [waived.into()].into_iter());
+        }
+        has_passed
+    }
+
     /// For a write whose last check failed. It waits for its turn.
     pub(super) fn repeat(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
         self.repeats.push(purpose, subjects.collect());
     }
 
     pub(super) fn start(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
-        let mut unread = 0;
+        let (mut unread, mut vouched) = (0, Vec::new());
         for subject in subjects {
+            if let Some(passed) = self.waivers.get(&subject) {
+                vouched.push(passed);
+                continue;
+            }
             self.unstarted.entry(subject).or_default().push(purpose);
             unread += 1;
         }
-        self.checks.insert(purpose, Check { unread, vouched: Vec::new(), worst: None });
+        if unread == 0 {
+            return self.verdicts.push_back((purpose, Ok(vouched)));
+        }
+        self.checks.insert(purpose, Check { unread, vouched, worst: None });
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, group: GroupId, reply: Reply) {
@@ -158,7 +205,8 @@ impl ParentChecks {
         let Some(finding) = finding else { return };
         let Some(running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.due, id));
-        if matches!(finding, Finding::Saved(_)) {
+        if let Finding::Saved(vouched) = finding {
+            self.waivers.add(running.read.subject, vouched);
             let took = shared.now - running.started;
             self.round_trip.record(took);
             if took > LATE && running.purposes.iter().any(|it| self.repeats.is_crowded(it)) {

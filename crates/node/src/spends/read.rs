@@ -2,8 +2,9 @@
 
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer};
-use thistle_protocol::{Message, Refusal, Reply, Request, SpendState, position_of};
+use thistle_protocol::{Message, Refusal, Reply, Request, ShortId, SpendState, position_of};
 use thistle_rules::{Finding, Word, Words};
+use thistle_ticket::Waived;
 
 use crate::shared::Shared;
 
@@ -24,8 +25,14 @@ pub(super) enum Role {
     /// A draw has no children for a burn to block, and a liar may hold the key's signature on a
     /// draw that it replaced. So one that is known to be saved passes in spite of a rival.
     Ticket,
-    /// It passes if its key is void.
-    Waiver,
+    /// It passes if its key is void, or would be but for this draw.
+    Waiver(Option<ShortId>),
+}
+
+impl From<Waived> for Subject {
+    fn from(Waived { address, tx, but }: Waived) -> Self {
+        Self { address, tx, role: Role::Waiver(but.map(ShortId::of)) }
+    }
 }
 
 pub(super) struct Read {
@@ -72,8 +79,11 @@ impl Read {
 
     fn ask_one(&self, shared: &mut Shared, member: Peer) {
         let Subject { address, role, .. } = self.subject;
-        let body =
-            if role == Role::Parent { Request::Check(address) } else { Request::Read(address) };
+        let body = match role {
+            Role::Parent => Request::Check(address),
+            Role::Ticket | Role::Waiver(None) => Request::Read(address),
+            Role::Waiver(Some(draw)) => Request::ReadBeside(address, draw),
+        };
         shared.outbox.send_now(member, Message::request(self.id, self.newest().id(), body));
     }
 
@@ -99,7 +109,7 @@ impl Read {
             Reply::Record(record) if role == Role::Ticket => {
                 Word::of_draw(record.as_deref(), self.subject.tx)
             }
-            Reply::Record(record) if role == Role::Waiver => {
+            Reply::Record(record) if matches!(role, Role::Waiver(_)) => {
                 Word::of_waiver(record.as_deref(), self.subject.tx)
             }
             _ if role != Role::Parent && !matches!(reply, Reply::Zone(_)) => return,

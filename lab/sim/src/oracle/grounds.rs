@@ -77,9 +77,13 @@ impl Oracle {
         let is_stripped =
             detail == Detail::Signature && self.tap.borrow().leads.contains(&(address, tx));
         let is_first = self.diaries.get(&id).is_none_or(|it| !it.marked.contains(&(address, tx)));
+        let pardon = self.tap.borrow().pardons.get(&(address, tx)).copied();
         let is_true = match mark {
             _ if sight.premise.is_liar(id) => true,
             Mark::None => true,
+            Mark::Saved if pardon.is_some_and(|(at, pardon)| self.saved_at(at) == Some(pardon)) => {
+                self.saved_at(address).is_none_or(|saved| saved == tx)
+            }
             // The mark that is in question must not count as its holder's word for itself.
             Mark::Saved if is_first => self.saved_at(address) == Some(tx),
             Mark::Saved => self.is_saved_for(sight, id, address, tx)?,

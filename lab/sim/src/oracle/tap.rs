@@ -12,6 +12,7 @@ use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
     Acknowledgement, Message, Notice, Reply, Request, SpendState, Stance, Statement,
 };
+use thistle_ticket::Waived;
 use thistle_world::{Envelope, Id};
 
 use super::Subject;
@@ -57,6 +58,8 @@ pub struct Tap {
     pub signed: BTreeMap<(Statement, bool, PublicKey), Acknowledgement>,
     /// Where draws were offered.
     pub draws: BTreeSet<Address>,
+    /// The pardons that were offered, by the draw that each names.
+    pub pardons: BTreeMap<(Address, TxId), (Address, TxId)>,
     /// Requests that were searched for wallet keys. The copies sent to other members are alike.
     searched: HashSet<(Address, Discriminant<Request>, Option<Subject>)>,
     /// Notes that their owner has asked anyone to drop.
@@ -78,6 +81,7 @@ impl Tap {
             leads,
             searched,
             cleared,
+            pardons: BTreeMap::new(),
             settles: BTreeMap::new(),
             settle_requests: HashSet::new(),
             locks: BTreeMap::new(),
@@ -178,6 +182,9 @@ impl Tap {
                 .insert(tx, spend.inputs().iter().map(|it| Lock { key: it.key, tx }).collect());
             self.leads.extend(spend.transaction().map(|_| (spend.address(), checked.signed.tx)));
             self.draws.extend(spend.inputs()[0].is_of_draw().then(|| spend.address()));
+            if let Some(Waived { address, but: Some(draw), .. }) = Waived::before(spend) {
+                self.pardons.insert((address, draw), (spend.address(), tx));
+            }
             self.parents
                 .entry((spend.address(), checked.signed.tx))
                 .or_default()
