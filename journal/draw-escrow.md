@@ -43,7 +43,7 @@ learn its position. Let its sender and the other 4 honest holders vanish just af
 it, beside an honest joiner. Giving that joiner another draw gives the other one a second pick.
 
 With 2 liars, 3 vanished holders are enough for the same argument. It does not cover liars that cheat 2 slow members while a third goes in that minute: publicly verifiable shares would save that ticket.
-That group has had 5 faults.
+That group has had 5 faults. `a_saved_draw_whose_holders_vanish_before_it_is_opened_gets_no_second` pins the proved case.
 
 ## Checked
 

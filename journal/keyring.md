@@ -42,6 +42,9 @@ Then 18 nodes were replaced, each seat at least once, by `leave` and by a kill w
 | `leave` | 4.9 to 5.6 s | 2.4 to 6.6 s |
 | Killed | 9.3 to 12.4 s | 2.1 to 7.7 s |
 
+Again at `ff6df764`, with 33 nodes of three operators on 4 shared cores. One node at a time, or 3% of the fleet, was replaced 72 times: three days of churn at 3% an hour. Half left, and half were killed and lost their directory.
+Every successor took a kept seat at a new address. The audit found the same 3 tickets as before, and all 72 payments arrived. Their recipient had been offline throughout, and needed a current network file.
+
 `thistle-lab sim --heirs --seeds 1000..1500` passed 535 seats to empty disks, with no violation.
 
 ## Left out

@@ -5,3 +5,6 @@ The account is in [checking wallets](../user-checks.md#two-stray-failures).
 
 The clashes of ports that have since been fixed, [between devnets](ports-taken-between-tests.md) and [between turnover tests](turnover-tests-share-ports.md), do not explain it, by reading. A node's port is its own while it runs, and a devnet
 is ready only once all its nodes serve. So a clash ends a devnet before any `send`.
+
+Release 0.5.0 at `ff6df764` did not repeat it either, on 200 fresh devnets of 7 or 12 nodes. Three ran at a time on 4 shared cores, at a load average of 34 to 84. Each paid as soon as it was ready.
+All 200 sends succeeded, in 0.28 s at the median and 0.48 s at most.

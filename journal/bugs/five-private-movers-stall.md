@@ -13,4 +13,8 @@
 **Cost.** The wire has a new message, `Withdrawn`.
 
 **What is left.** With one member left at a public address, its word and the mover's are just what two liars could send. No rule can follow them and [keep strangers out](stranger-reaches-loopback-through-node.md).
-`so_do_six_through_the_one_that_stays` is expected to fail.
+
+**Checked** by a model that did not write the proof, and it holds. Some mover must send the first datagram to another. Until then nobody but the addressee and the one that stays can know that address, so the other
+movers' signatures add nothing. Were those two liars, and the address a stranger's, the sender would have heard the same.
+
+`the_one_that_stays_and_a_mover_cannot_send_another_mover_to_a_private_address` pins the limit.

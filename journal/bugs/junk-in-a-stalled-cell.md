@@ -16,4 +16,7 @@ The note and every reply are the same, so an answer that is right for the junk d
 | Peek at the slot of the coin that the settle makes | A settle need not touch it. |
 | Archive each note before its settle is written | It would be sound for copies of this release only, and would put a page, and the archive's reach, before every payment's finality. |
 
+**Checked** by a model that did not write the proof. It holds for today's notes only, so this stays a bug. A payer has its vouches before it posts, and a note that carried them could be told from junk that rests on no saved spend.
+That adds 5 signatures for each input, of a group that the wallet may never have known, and notes of earlier releases have none.
+
 **Test.** `junk_that_is_aimed_at_a_stalled_cell_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, is expected to fail. `a_payment_whose_own_key_is_stalled_may_be_final` is the other case.

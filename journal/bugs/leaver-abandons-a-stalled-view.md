@@ -24,3 +24,5 @@ A farewell without a release would not do. It counts in every later view, so two
 | A farewell without a release, which counts only if the leaver's last view is heard from live nodes | It looks safe on paper. But it is a second kind of voice in the closure rule, and fails once three of that view have gone. |
 
 **Checked** by an independent reviewer (a model), by reading. A leaver now only stays longer, so no farewell counts that did not before. The fix claims no limit, and its cost beside a dead cell is not proved to be unavoidable.
+
+A second try at a proof failed: a leaver could hand its voice to live nodes, as in the last row. So that cost is an open bug, and `a_leaver_beside_a_dead_cell_that_never_had_it_goes` is expected to fail.

@@ -12,6 +12,12 @@ copy will log it: after all that it has folded. If its terms are lacking, it is 
 
 **The limit.** Two servers that each tell of a payment before the log has it cannot agree on its date, nor on the order of two parts. Only one record is first, and the other's event is out.
 
+**Why only waiting can fix it.** Let a server tell of a final payment on reads alone, as a watch-only one must, with any 2 members silent. The payer may not choose the date, so it follows from when the 7 members got the payment,
+each early or late. Two servers may hear any 5 each, and must agree, so those 7 times decide the date. A server may miss any one member, so no single time changes it. Changing them one by one then gives a payment that all got early
+the date of one that all got late.
+
+For parts, let each server have heard of another one. Each sees the run in which its part is the only one, so each tells of it as the first.
+
 | Option for that | Why not |
 |---|---|
 | Every event waits for the log, as an invoice's did in 0.4.0 | A fourth round trip for each sale, no events while two homes are stalled, and none at a watch-only server whose seed is offline |
@@ -21,3 +27,4 @@ copy will log it: after all that it has folded. If its terms are lacking, it is 
 | No date and no running total | Programs of 0.4.0 read both |
 
 **Tests.** `rebuilt_books_and_a_restore_give_the_events_that_were_given_before` and `two_servers_that_heard_of_parts_at_once_rebuild_the_same_events`, in `lab/thistle-lab/tests/shop/copies.rs`, compare whole events.
+`two_servers_that_tell_of_an_unlogged_payment_differ_only_in_its_date` pins the limit.

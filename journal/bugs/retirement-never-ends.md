@@ -1,4 +1,4 @@
-# Liars that say they are starting keep a node from retiring (a limit)
+# Liars that say they are starting keep a node from retiring (open)
 
 **Found by** the simulator, in 1 of 10,000 fresh seeds at `7279629`: seed 9405386, check `stuck`. Seed 9717602 at `8773fc62`, and the aged seed 9721144 at `bbdd250f`, also end with liars that are starting and one held leaver. It has not been seen on real processes.
 
@@ -15,6 +15,9 @@ The silent are evicted, and empty disks step out or take over. These liars do ne
 - The leaver could go after some time, as it once did. Its cell would then have `f+1` liars, so it would stall and lose its safety. Honest members on empty disks
   look the same, and beside them cells froze for good.
 - Jurors could evict a member that has long said that it is starting. A liar would then say so to the leaver alone.
+
+That is no proof, as a model that did not write it found. The two could be joined: jurors evict a member that long tells them so, and the leaver takes their word over the member's.
+It needs a time limit on starting, which an honest node on a narrow link could miss.
 
 The simulator's `stuck` is unchanged, so it still fails on such a seed.
 

@@ -283,6 +283,17 @@ fn a_leaver_stays_for_a_stalled_cell_that_owes_a_view_with_it() {
     assert!(world.nodes[leaver].is_gone, "it stays for ever");
 }
 
+/// Two disks are lost for good, and the leaver has never been in their group.
+#[test]
+#[should_panic(expected = "it stays for ever")] // Known bug: leaver-abandons-a-stalled-view
+fn a_leaver_beside_a_dead_cell_that_never_had_it_goes() {
+    let leaver = 8;
+    let mut world = found(&[0, 0x10, 0x20, 0x30, 0xa0, 0xb0, 0xc0, 0xd0, 0x80, 0xe0], 10);
+    let facts = [world.leave(leaver, true)];
+    (0..100).for_each(|_| convene(&mut world, &Vec::from_iter(2..10), &facts));
+    assert!(world.nodes[leaver].is_gone, "it stays for ever");
+}
+
 /// An eviction draws a standby into the group, which only one other member learns. That one then
 /// sleeps, one disk is lost, and the standby retires without ever having been in that view.
 #[test]

@@ -512,3 +512,25 @@ fn opening_a_ticket_of_the_first_release_leaves_no_record() {
     assert!(admission.is_some());
     assert_eq!(count_changes(&mut operator), before);
 }
+
+/// This pins a limit: one of the five may have shown its share to a joiner with two colluders.
+#[test]
+fn a_saved_draw_whose_holders_vanish_before_it_is_opened_gets_no_second() {
+    let mut operator = operator(2);
+    let unopened = operator.world.filter(|envelope| match &envelope.message {
+        Message::Reply { body: Reply::Draw(it), .. } if matches!(**it, DrawReply::Revealed(_)) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let draw = operator.stop_at(operator.draw_key(), 7);
+    operator.world.run_for(Duration::from_secs(1));
+    operator.replace(operator.group()[..5].to_vec(), Exit::Vanish);
+    operator.world.lift(unopened);
+    let task = operator.start();
+    operator.world.run_for(Duration::from_secs(200));
+    assert!(!task.is_finished() && operator.step.get() == Some(Step::Opening));
+    let (client, key) = (operator.world.client(operator.machine), draw.key);
+    let read = async move { client.read(key).await };
+    assert_eq!(operator.world.block_on(operator.machine, read), Ok(Reading::Valid(draw.compact())));
+}

@@ -82,28 +82,33 @@ fn a_whole_group_that_moves_from_public_addresses_to_private_ones_finds_itself_a
 
 #[test]
 fn five_of_seven_that_move_to_private_addresses_find_each_other_through_the_two_that_stay() {
-    move_to_private_addresses(2);
-}
-
-#[test]
-#[should_panic(expected = "still not done")] // Known bug: five-private-movers-stall
-fn so_do_six_through_the_one_that_stays() {
-    move_to_private_addresses(1);
-}
-
-fn move_to_private_addresses(staying: usize) {
-    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
     for seed in 0..5 {
-        let mut fleet = Fleet::found_at(public, 7, 2, seed);
-        (staying..7).for_each(|number| fleet.kill(number));
-        for number in staying..7 {
-            fleet.nodes[number].peer.address = address(500 + number);
-            fleet.start(number);
-        }
-        fleet.run_until(seconds(30), |fleet| {
-            (staying..7).all(|it| fleet.seat(it).address == address(500 + it)) && fleet.is_settled()
+        move_to_private_addresses(2, seed).run_until(seconds(30), |fleet| {
+            (2..7).all(|it| fleet.seat(it).address == address(500 + it)) && fleet.is_settled()
         });
     }
+}
+
+/// This pins a limit. A mover hears from the two just what two liars could say of any private address.
+#[test]
+fn the_one_that_stays_and_a_mover_cannot_send_another_mover_to_a_private_address() {
+    let mut fleet = move_to_private_addresses(1, 0);
+    fleet.filter = Some(Box::new(|from, to, message| {
+        assert!(from == 0 || to == 0 || from == to, "{from} has sent to {to}");
+        Some(message)
+    }));
+    fleet.run_for(seconds(30));
+}
+
+fn move_to_private_addresses(staying: usize, seed: u64) -> Fleet {
+    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
+    let mut fleet = Fleet::found_at(public, 7, 2, seed);
+    (staying..7).for_each(|number| fleet.kill(number));
+    for number in staying..7 {
+        fleet.nodes[number].peer.address = address(500 + number);
+        fleet.start(number);
+    }
+    fleet
 }
 
 #[test]
