@@ -33,7 +33,10 @@ Only the last was built.
 **No second pick.** The second key saves a draw or a pardon, never both. With a draw, nothing was saved at the first key, as before. With a pardon, the same argument shows that nothing but the pardoned draw was or will be.
 Rules 2 and 5 bear only on whether a ticket is lost.
 
-**Cost.** Three requests, and about 200 lines. An old draw that some member shows now waits while its second key's cell is stalled, even if it is fresh. A member remembers the pleas of at least 64 keys, in memory.
+**Cost.** Three requests, and about 300 lines. An old draw that some member shows now waits while its second key's cell is stalled, even if it is fresh. A member remembers the pleas of at least 64 keys, in memory.
+
+**On real processes.** Six joins of 0.4.0 were killed 0 to 30 ms into writing their tickets, on 12 nodes. After the upgrade each got its seat in 0.3 to 1.2 s, and the audit found 6 tickets.
+Those had no liars. Pardons have run only on the virtual network.
 
 **Tests.** In `crates/join/tests/join/old_draws.rs`, the three that begin `so_is_one_that_liars`, and the two on denials. The scripts `pardoned-draw`, `unfair-pardon`, `late-pardon` and `inherited-pardon` try for a second pick, each with a mutant.
 `so_is_a_fresh_one_that_liars_deny`, whose liars never fell silent, became `so_is_one_that_liars_deny_until_its_waiver_has_burnt_it`.

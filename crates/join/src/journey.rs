@@ -258,10 +258,9 @@ impl<'a> Journey<'a> {
 
     /// Gets the ticket saved, and then opens its draw. Each round starts from what the network shows.
     async fn buy(&mut self, funds: &Funds) -> Result<Admission, JoinError> {
-        let (network, drawer) = (self.client.network().id(), draw_secret(self.secret));
-        let quorum = self.client.network().quorum();
+        let (quorum, drawer) = (self.client.network().quorum(), draw_secret(self.secret));
         let (second, payment) = (second_secret(&drawer), payment(funds.coin, &drawer.public()));
-        let paid = payment.id(network).map_err(AdmissionError::Ticket)?;
+        let paid = payment.id(self.client.network().id()).map_err(AdmissionError::Ticket)?;
         let (mut backoff, mut grace, mut step) = (self.client.backoff(), GRACE, Step::Drawing);
         let (mut has_waited, mut burnt_since, mut is_paid) = (false, None, false);
         let (mut is_ticket_burnt, mut has_waived) = (false, false);
@@ -276,14 +275,7 @@ impl<'a> Journey<'a> {
                 backoff.wait().await;
                 continue;
             }
-            // The second key's members may have forgotten the plea since this draw was ordered.
-            if is_paid
-                && matches!(
-                    (self.latest_form(), &standing),
-                    (Some(Form::Second(_)), Standing::Unsigned)
-                )
-                && !self.plead(funds.coin, &drawer).await?
-            {
+            if is_paid && !self.renew_plea(&standing, funds.coin, &drawer).await? {
                 backoff.wait().await;
                 continue;
             }
@@ -353,15 +345,13 @@ impl<'a> Journey<'a> {
                 },
             };
             step = Step::Buying;
-            let signer = if order.ticket.form.waived_key().is_some() { &second } else { &drawer };
-            let spend = self.sign_order(order, signer)?;
             // No trustee takes the escrow of a burnt ticket, whose draw only gets its refusal.
             let approval = approval.filter(|_| !is_ticket_burnt);
-            if !self.entrust(signer, funds.coin, &spend, approval).await {
+            let Some(spend) = self.entrust(order, &drawer, approval).await? else {
                 (is_paid, has_waited) = (false, false);
                 backoff.wait().await;
                 continue;
-            }
+            };
             if is_saved || self.write(&spend).await? {
                 step = Step::Opening;
                 (self.report)(step);
@@ -417,6 +407,19 @@ impl<'a> Journey<'a> {
             None => self.pardonable_since = None,
         }
         Ok(false)
+    }
+
+    /// Returns whether the join may go on. Members may have forgotten the plea since an unsent second draw was ordered.
+    async fn renew_plea(
+        &mut self,
+        standing: &Standing,
+        coin: Input,
+        drawer: &SecretKey,
+    ) -> Result<bool, JoinError> {
+        match (self.latest_form(), standing) {
+            (Some(Form::Second(_)), Standing::Unsigned) => self.plead(coin, drawer).await,
+            _ => Ok(true),
+        }
     }
 
     /// Opens the draw of a saved `order`, or the one that it pardons.
@@ -524,17 +527,19 @@ impl<'a> Journey<'a> {
         Ok(transaction.assemble(self.client.network().id())?.spend(signer, origin.clone())?)
     }
 
-    /// Returns whether `spend` may be written. Without an `approval` it needs no escrow.
+    /// The spend of `order`, if it may be written. Without an `approval` it needs no escrow.
     async fn entrust(
         &self,
-        signer: &SecretKey,
-        coin: Input,
-        spend: &Spend,
+        order: &Order,
+        drawer: &SecretKey,
         approval: Option<Approval>,
-    ) -> bool {
-        let Some(Approval { group, stamps, .. }) = approval else { return true };
-        let escrow = Escrow::new(signer, self.client.network().quorum(), coin, spend, &stamps);
-        rounds::entrust(self.client, escrow, &group).await
+    ) -> Result<Option<Spend>, AdmissionError> {
+        let second = order.ticket.form.waived_key().map(|_| second_secret(drawer));
+        let signer = second.as_ref().unwrap_or(drawer);
+        let (spend, quorum) = (self.sign_order(order, signer)?, self.client.network().quorum());
+        let Some(Approval { group, stamps, .. }) = approval else { return Ok(Some(spend)) };
+        let escrow = Escrow::new(signer, quorum, order.ticket.coin, &spend, &stamps);
+        Ok(rounds::entrust(self.client, escrow, &group).await.then_some(spend))
     }
 
     fn sign_order(&self, order: &Order, drawer: &SecretKey) -> Result<Spend, AdmissionError> {

@@ -4,7 +4,7 @@ use thistle_crypto::SecretKey;
 use thistle_liar::Tactic;
 use thistle_money::{Address, Signed, Spend};
 use thistle_protocol::replication::{self, Query};
-use thistle_protocol::{Held, Message, Record};
+use thistle_protocol::{Held, Message, Record, Request};
 use thistle_ticket::{DrawRequest, Form, Ticket, second_secret};
 use thistle_world::{Filter, Id, Purse, Verdict};
 
@@ -107,6 +107,11 @@ pub fn inherited_pardon(trial: &mut Trial) -> Checked {
     waive_in_doubt(trial, other_pardon)
 }
 
+fn is_restore(message: &Message) -> bool {
+    let Message::Request { body: Request::Draw(step), .. } = message else { return false };
+    matches!(**step, DrawRequest::Restore(_))
+}
+
 fn waive_in_doubt(trial: &mut Trial, cheat: Cheat) -> Checked {
     let [leaver, unheard, other, liar, _] = trial.cast();
     let joiner = trial.paid_joiner()?;
@@ -114,7 +119,7 @@ fn waive_in_doubt(trial: &mut Trial, cheat: Cheat) -> Checked {
     let spend = trial.sign_ticket(&joiner, &first);
     trial.set_tactic(Tactic::Honest);
     let hush = trial.hush(&[leaver, unheard]);
-    trial.drop_messages(is_about_draw);
+    trial.drop_messages(|message| is_about_draw(message) && !is_restore(message));
     trial.silence(vec![unheard]);
     trial.offer_to_group(&spend);
     trial.run_for(SCENE)?;
