@@ -33,6 +33,8 @@ Only the last was built.
 **No second pick.** The second key saves a draw or a pardon, never both. With a draw, nothing was saved at the first key, as before. With a pardon, the same argument shows that nothing but the pardoned draw was or will be.
 Rules 2 and 5 bear only on whether a ticket is lost.
 
+**Checked** by an independent reviewer (a model), by reading, who found no second pick. Members name the pardoned draw by 16 bytes of its id, so a joiner that finds two alike, in about 2^64 hashes, gets two picks for that ticket.
+
 **Cost.** Three requests, and about 300 lines. An old draw that some member shows now waits while its second key's cell is stalled, even if it is fresh. A member remembers the pleas of at least 64 keys, in memory.
 
 **On real processes.** Six joins of 0.4.0 were killed 0 to 30 ms into writing their tickets, on 12 nodes. After the upgrade each got its seat in 0.3 to 1.2 s, and the audit found 6 tickets.

@@ -18,6 +18,8 @@ the date of one that all got late.
 
 For parts, let each server have heard of another one. Each sees the run in which its part is the only one, so each tells of it as the first.
 
+**Checked** by an independent reviewer (a model). It holds as stated, but its premises are choices: no wait, no date of the payer's, and running totals. So this limit is a trade, against these options.
+
 | Option for that | Why not |
 |---|---|
 | Every event waits for the log, as an invoice's did in 0.4.0 | A fourth round trip for each sale, no events while two homes are stalled, and none at a watch-only server whose seed is offline |

@@ -133,6 +133,8 @@ A draw is *in doubt* if the members that marked it before the upgrade, the liars
 | A draw is saved or in doubt, and has fewer than 3 honest holders | [The checked proof](#draws-of-earlier-releases): it cannot be opened, and one of the three may have revealed its share. | `a_draw_that_liars_had_saved_before_the_upgrade_with_one_honest_holder_gets_no_second`, `nor_does_one_with_an_honest_mark_and_too_few_honest_holders_while_liars_are_silent` |
 | Two draws are in doubt | The same two silent members may have saved and revealed the first, or the second, and the others hear the same in both runs. Whichever draw the joiner gets is a second pick in one of them. | `of_two_draws_with_an_honest_mark_each_neither_is_opened_while_liars_are_silent` |
 
+An independent reviewer (a model) checked the second proof, and it holds.
+
 A group with 3 members that lie or are lost can also [stay shut](../../docs/handover.md#stalls), which costs a new join its ticket too.
 
 Nothing bounds the words that a liar can plant. Thousands at the key itself could keep it in doubt for long, while its holders go. That has not been tried.
