@@ -379,7 +379,7 @@ impl Samples {
         let entrust = Request::Draw(Box::new(DrawRequest::Entrust(escrow.into(), Shares::new())));
         messages.push(Message::request(1, group, entrust));
         let plea = Plea::new(self.network.id(), coin, &secret(10), Some(self.record.tx));
-        let steps = [DrawRequest::Plead(plea), DrawRequest::Restore(self.spend.clone().into())];
+        let steps = [DrawRequest::Plead(plea), DrawRequest::Restore(self.spend.clone())];
         messages.extend(steps.map(|it| Message::request(1, group, Request::Draw(it.into()))));
         let beside = Request::ReadBeside(self.spend.address(), ShortId::of(self.record.tx));
         messages.push(Message::request(1, group, beside));
