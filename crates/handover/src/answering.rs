@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Prefix, Roster, Stage, View};
+use thistle_overlay::{Peer, Prefix, Roster, Seat, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Claim, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
@@ -114,14 +114,12 @@ impl Answering {
             let is_current = considered.is_some_and(|(version, _)| version == territory.version());
             if !is_current && territory.view_of(ask.zone).is_some_and(|it| it.digest() == ask.view)
             {
-                let is_present = |patch: &Patch| {
-                    let present = patch.group.members().iter().filter(|seat| {
-                        seat.position == me.position
-                            || self.like(&seat.key, ask).is_some()
-                            || asking.has_heard(ask.zone, seat.position)
-                    });
-                    present.count() >= context.roster.quorum().majority()
+                let has_shown_up = |seat: &Seat| {
+                    seat.position == me.position
+                        || self.like(&seat.key, ask).is_some()
+                        || asking.has_heard(ask.zone, seat.position)
                 };
+                let is_present = |it: &Patch| it.is_present(context.roster.quorum(), has_shown_up);
                 territory.speak(ask.zone, is_present, |patch| {
                     self.could_seal(patch, ask) + usize::from(asking.could_seal(patch))
                         >= context.roster.quorum().witnesses()

@@ -152,6 +152,23 @@ impl Patch {
         self.duty.is_custodian && !self.is_binding()
     }
 
+    /// Whether the group can give a hearing as surely as the base can: a majority has shown up, or all
+    /// that departures have drawn in.
+    pub fn is_present(&self, quorum: Quorum, has_shown_up: impl Fn(&Seat) -> bool) -> bool {
+        let absent = Vec::from_iter(self.group.members().iter().filter(|seat| !has_shown_up(seat)));
+        let has_all_absent = |base: &Arc<View>| {
+            let has_entered = |seat: &Seat| {
+                base.scope().contains(seat.position) && base.stage(seat.position) < seat.stage
+            };
+            let mut groups = base.cells(quorum, self.cell).into_iter();
+            groups.all(|(_, members)| {
+                absent.iter().all(|seat| members.contains(&seat.position) || has_entered(seat))
+            })
+        };
+        self.group.members().len() - absent.len() >= quorum.majority()
+            || self.duty.owed.first().is_some_and(has_all_absent)
+    }
+
     pub fn has_parted(&self) -> bool {
         self.left.is_some() && self.duty.parted_as == self.left
     }
@@ -224,7 +241,7 @@ impl Territory {
 
     /// Must come before a report on `zone`. A silent duty speaks only if it `is_wanted`.
     ///
-    /// A custodian speaks only once a majority of the group `is_present` in the view. Otherwise it could come
+    /// A custodian speaks only once the group `is_present` in the view. Otherwise it could come
     /// to owe a view that no majority can ever give a hearing, as when an eviction draws in a dead node.
     pub fn speak(
         &mut self,
