@@ -6,7 +6,7 @@ are under [`experiments/`](../experiments).
 
 | Subject | Files |
 |---|---|
-| The goal | [The main job, its target and its baseline](main-job.md), [prior art](prior-art.md), [earlier figures and their targets](earlier-figures.md), [the cost of the fixes](cost-of-the-fixes.md), [of the log](cost-of-the-log.md) and [of the settle](cost-of-the-settle.md), [the settle, tuned](the-settle-tuned.md) |
+| The goal | [The main job, its target and its baseline](main-job.md), [prior art](prior-art.md), [earlier figures and their targets](earlier-figures.md), [the cost of the fixes](cost-of-the-fixes.md), [of the log](cost-of-the-log.md) and [of the settle](cost-of-the-settle.md), [the settle, tuned](the-settle-tuned.md), [the figures of 0.5.0](figures-of-0.5.0.md) |
 | A payment | [What "final" means](finality.md), [four and a half round trips](finality-path.md), [three](no-votes.md), [ids and lookups](ids-and-lookups.md), [note version 2](note-version-2.md), [naming an input's source](naming-the-source.md), [making conflicts meet](conflicts.md), [what it sends](fewer-datagrams.md) |
 | Wallets | [The payer settles](settled-by-the-payer.md), [one log](one-log.md), [new seeds](new-seeds.md), [importing old wallets](importing-old-wallets.md), [coins beside a stall](coins-beside-a-stall.md), [intents](intents.md), [ready coins](ready-coins.md), [an order's fate](orders.md), [receiving](receiving.md), [payouts](payouts.md), [payouts in the log](payouts-in-the-log.md), [what treasurers lacked](treasurers.md), [stalled cells](stalled-cells.md), [unread pages](unread-pages.md), [guards](guards.md), [what they leave behind](leftovers.md), [the client](client.md), [the handle](the-handle.md), [the shop's API](shop-api.md), [events without an order](events-without-an-order.md), [invoices](invoices.md), [a busy wallet](a-busy-wallet.md) |
 | Membership | [Roster facts](facts.md) and [their order](bugs/laggard-believes-in-three-liars.md), [eviction and old disks](eviction.md), [quick eviction](quick-eviction.md), [rolling upgrades](rolling-upgrades.md), [the draw](draw.md), [its escrow](draw-escrow.md) and [its pardon](draw-pardon.md), [reachability](reachability.md), [machines](machines.md), [providers](providers.md), [many nodes under one command](many-nodes.md), [the ticket price](ticket-price.md), [seats that outlive machines](keyring.md), [old networks](old-networks.md), [finding the network](finding.md) |

@@ -1,6 +1,6 @@
 # Earlier figures and their targets
 
-Runs of the code before 0.4.0, with the targets of their day. [The manual](../docs/performance.md) has the present figures, and [the cost of the fixes](cost-of-the-fixes.md) compares two releases.
+Runs of the code before 0.5.0, with the targets of their day. [The manual](../docs/performance.md) has the present figures, and [the cost of the fixes](cost-of-the-fixes.md) compares two releases.
 
 Commands are those of [`thistle-lab`](../docs/lab.md), built for release. Unless a figure says otherwise, it is from a quiet 32-core AMD EPYC VM, which held all nodes and wallets,
 with fsync on its one disk. A range is of three runs, and a single figure of one. The first three sections measure the work towards 0.3.0.
@@ -83,12 +83,12 @@ On this VM even the smallest costs about 60 µs, where the floor reckons 30 and 
 | [Faults](#faults): a burn within 10 s | **Missed** in one Peak run of six | Not traced. Later runs took at most 3.3 s. |
 | Repair within 3 minutes | Met for one loss, **missed** under churn | That run had no [quick eviction](../docs/lost-disks.md), so each loss took 50 s. The runner strikes the same groups every 40 s, so they are whole only 50 s after the last blow. |
 | A [flood](#floods-and-surges) leaves payments elsewhere alone | **Missed** for notes and self-payments | Probably the disk that all nodes share; not tested. |
-| [10 million records](../docs/performance.md#history): repaired in 5 minutes, restarted in 5 s | Met | Since standbys, only 3 million have been run. |
+| [10 million records](#history): repaired in 5 minutes, restarted in 5 s | Met | Since standbys, only 3 million have been run. |
 | The same: p99 within 1.5 times calm | **Missed** | All members read each chunk at the same moment, and the copiers' merges share the machine. Their shares are not known. |
 | 350 bytes a record on disk | Met for spends, **missed** with slots | Wallets' archive pages stay for ever. |
-| [An idle node](../docs/performance.md#scale): 20 MiB, 0.1% of a core, 3 KB/s, its roster in 10 s | Met for traffic and the roster at any age; **missed** for CPU, and for memory once the network is old | [Up to 22 MiB and 0.16%](old-networks.md#an-idle-node-at-three-ages). The store of old left facts and the latest departures take about 2 MiB. |
+| [An idle node](#scale): 20 MiB, 0.1% of a core, 3 KB/s, its roster in 10 s | Met for traffic and the roster at any age; **missed** for CPU, and for memory once the network is old | [Up to 22 MiB and 0.16%](old-networks.md#an-idle-node-at-three-ages). The store of old left facts and the latest departures take about 2 MiB. |
 | A payment's cost is flat as the fleet grows | Met for messages and bytes, **not shown** for CPU | Probably cache misses in the simulator, and a crowded machine in real runs. |
-| [A cold check](../docs/performance.md#commands) within 20% at any depth; 10,000 ancestors in 10 s; an audit of 20,000 spends a second | Met; the audit only on loopback | At 80 ms it waits for round trips too. Under load on 8 cores, it shares them with the nodes. |
+| [A cold check](#commands) within 20% at any depth; 10,000 ancestors in 10 s; an audit of 20,000 spends a second | Met; the audit only on loopback | At 80 ms it waits for round trips too. Under load on 8 cores, it shares them with the nodes. |
 | [The full size](../docs/performance.md#the-full-size): 6,000 spends a second for 10 minutes, p99 1 s, burns in 60 s, repair in 10 minutes, a balanced audit | Met | |
 | The same: no violation | **Missed** | 390 shops' last balances were short. The lab probably cut their syncs off in mid-merge. Merges now stay spendable, which is tested only on small fleets. |
 | The same: 6,000 final payments a second | **Missed** | The machines' processors were full at about 5,600. |
@@ -171,3 +171,138 @@ upkeep too, and the larger fleets crowd the one machine.
 | KB | 100 | 102 | 102 | 107 |
 | Node CPU, ms | 21 | 23 | 36 | 20 |
 | Final, p99, ms | 9 | 11 | 215 | 970 |
+
+## Up to 0.5.0
+
+The manual had these until the release was measured. Each names its commit.
+
+### A node's costs
+
+`experiments/turns/measure.py target/release/thistle-lab sparse idle busy`, at `d0623ce6`. `busy` is of `88050cbc`, with thin LTO. [The journal](waking-less.md) has each run. **Every goal is missed.**
+
+| Load | Figure | Goal | 0.4.0 | Measured |
+|---|---|---|---|---|
+| `sparse`: 75 payments a second on 1,000 nodes, at 40 to 120 ms | Node CPU for a payment, ms | Half | 53.5–57.0 | 39.4–43.9 |
+| | Messages | 240 | 415–416 | 302–308 |
+| | fsyncs | | 37 | **61–62** |
+| | The largest node, MiB | | 16.3–16.5 | **18.7–19.0** |
+| `idle`: 200 nodes | A node's CPU, ms a second | A third | 0.46–0.53 | 0.31–0.37 |
+| `busy`: 6,000 a second for 12 s on 100 nodes | Node CPU for a payment, ms | 2.5 | 3.91–4.05 | **4.07–4.19** |
+| | Final, s: p50 | | 0.8–0.9 | **1.7–2.0** |
+| | p99 | 0.25 | 4.6–5.8 | **5.8–6.2** |
+| | The largest node, MiB | | 44–45 | **60–64** |
+
+`busy` needs more cores than the VM has, so its waits are a backlog's. A busy node batches its work, and more payments share its [upkeep](upkeep.md#the-floor).
+
+### A busy wallet
+
+`shop --rate 3000 --seconds 300 --nodes 40 --rtt-ms 80`, at `6b8165b3` with thin LTO: one served payer pays one served shop, with an invoice for each payment.
+
+They held 2,965 a second. All 900,000 payments were right, and every balance was `complete`. **The goal of no decay is missed:** the median for billing and paying grew from 0.9 s in the first tenth to 2.4 s in the last.
+[The journal](a-busy-wallet.md) has the bottlenecks, and what each change gained.
+
+### Overload
+
+| Subject | Command | Commit | Measured |
+|---|---|---|---|
+| Bare spends, with no intents or notes | `saturate --nodes 7 --seconds 5` | `f6fb458` | 13,436–14,854 a second, at 498–544 µs of node CPU each. A node with little to batch costs far more |
+| Twice the best rate is offered | The same with `--offer 2` | `f6fb458` | 0.79–0.84 of the best rate. The store grows during a run, and a control with no overload is as slow |
+| Repair under 3% churn a minute | `trace churn --seed 700 \| run - --nodes 200` | `f6fb458` | 289 s at worst, with no [quick eviction](../docs/lost-disks.md). The same groups are struck every 40 s |
+| Floods aimed at one cell | `trace flood --rate 200 --seconds 30 \| run - --nodes 100 --threads 4` | `a0c0597` | p99 of 11–35 ms, against 12–16 between floods. Floods of notes and self-payments slow other cells too, probably through the shared disk |
+
+### History
+
+[Standbys](../docs/handover.md#standbys) hold each cell already, so a loss is repaired by its eviction. They then refill in the background.
+
+| `repair` | Measured |
+|---|---|
+| `--records 3000000 --refill-s 90`, on each of two 8-core VMs, at `64e7d17` | Whole after 4.8 s. Without standbys the copy alone took 31 and 38 s |
+| The same: p99 until a spend is saved, in those 4.8 s | 3.9 and 3.6 ms, against 2.4 and 2.5 when calm |
+| The same, during the refill | 17 and 22 ms: **7 and 9 times calm** |
+| The same: a restart; the largest node of the first | 0.4 and 0.5 s; 63 MiB |
+
+Ten nodes shared the VM's 8 cores and its disk, under 500 spends a second. [The journal](standbys.md#the-wait-during-a-refill) has what is known
+of the wait. Ten million records have not been run with standbys.
+
+As of `4421e78`, a spend takes 250 bytes of key and value, and the tree adds 2 to 4%. With the slots and clearances that wallets leave, it takes 731 after 90 s of
+`trace market --rate 100`, of which 154 are the lab's genesis coins, and 501 with `--wallets 500`. Single commands with ids leave 925.
+Those figures are from before the wallet's log, whose pages also stay for ever. [The journal](leftovers.md) has the method and each kind's share.
+
+**The repair horizon** is simulated by `horizon`, as of `77a9026`, for 20,000 losses at 3% churn an hour. Every loss is silent and takes 48 s to evict. A year at peak is
+33 million spends a node, of 731 bytes each. Disks hold 1.4 to 1.45 times what members alone would.
+
+| History | Needs no copying | Repaired within 10 minutes: at 100 Mbit/s | At 1 Gbit/s | A node copies, on average |
+|---|---|---|---|---|
+| 1 year | 99.2% | **99.94%**, and 46% with `--standbys 0` | 100% | 3.4 Mbit/s |
+| 3 years | 95% | 97.7% | 99.99% | 10 Mbit/s |
+| 10 years | 81% | 84% | 98% | 32 Mbit/s |
+
+`repair` sets that model beside real nodes. With 3 million records, at `64e7d17`, they had refilled 4 to 9% later than it said.
+
+### Repairs on narrow links
+
+Single runs, before and after the [streams](../docs/transport.md#streams) of `6b096b06`, as recorded at `fc52cdb7`. All but the first are simulated, by `crates/node/tests/node/narrow_links.rs`.
+[The journal](streams-and-one-window.md#repairs) has the rest.
+
+| Copy | Before, s | Measured |
+|---|---|---|
+| An empty node, on real processes, at 1 Mbit/s with a queue of 100 ms | 183 | 115 and 113: 1.0 and 1.26 times what the link needs |
+| Chunks at 2 Mbit/s; at 500 kbit/s, with that queue | 46; 298 | 25; 102 |
+| Ranges at 2 Mbit/s, with that queue; with an unlimited one | 76; 44 | 49; **49** |
+| 75 MB at 80 ms, with 2% loss; with 10% | 87; 405 | 16; **449** |
+
+### Scale
+
+[The journal](old-networks.md#an-idle-node-at-three-ages) has the cost of an idle node among 40,000, at three ages of the network.
+
+`scale --nodes N --seed 731 --seconds 10` simulates nodes and wallets, and counts them together, without upkeep, transport or disk. The table is of `f6fb458`,
+so read it for its shape. Messages and bytes stay flat as the fleet grows. **That is not shown for CPU,** which probably rises with the simulator's cache misses.
+
+| For one payment, among | 25 nodes | 100 | 400 | 1,600 | 6,400 |
+|---|---|---|---|---|---|
+| Messages | 472 | 387 | 387 | 396 | 416 |
+| KB | 86 | 71 | 69 | 74 | 82 |
+| CPU, with the simulator's, ms | 4.4 | 4.1 | 5.1 | 5.9 | 6.8 |
+
+`scale --nodes 40000` simulated an hour of churn with no violation, in 41 minutes and 27 GB on 12 cores of a busy machine
+([journal](scale.md), as of `3abe7dc`). Lookups add 40 messages and 14 KB to a payment there, as they do at 6,400
+nodes. The busiest node sends 10.8 KB/s.
+
+### Gateways
+
+    thistle-lab gateway --rtt-ms 50 --hop-ms 20 --mbit-per-s 320 --payments 50
+
+These are single runs of a debug build at about `8e770c49`, with 12 nodes, **on a shared machine whose load was 30 to 43.**
+
+| Until the recipient can spend | Median | Slowest of 50 | Beside 5,000 wallets | Slowest |
+|---|---|---|---|---|
+| By UDP | 182.4 ms | 194 | 181.8 | 191 |
+| By UDP, with the hop's 20 ms added to each round trip | 222.7 | 256 | 222.5 | 232 |
+| Through the [gateway](../docs/gateways.md) | 223.1 | 257 | 223.4 | 232 |
+
+In their first minutes online, 5,000 idle wallets use 6 to 8 Mbit/s. With a payment to each, they raise the node's memory by 110 to 140 MiB at its peak. The kernel's buffers are not counted.
+
+| `--mbit-per-s` | Paying all 5,000 at once |
+|---|---|
+| 320, as above | 27 s |
+| 100, with no delay | 34 s |
+| 32, the default, with no delay | [Only 4,107 in 126 s](bugs/payday-overloads-a-gateway.md) |
+
+### Commands
+
+A row that names no commit is of `f6fb458`. The wallet commands ran against `thistle devnet --nodes 12`. The `payout_file` example made the rows.
+
+| Operation | Command | Measured |
+|---|---|---|
+| Start a wallet | `thistle wallet balance` | 0.13–0.15 s |
+| One payment, nine runs | `thistle wallet send` | 0.15–0.16 s |
+| Pay 40,000 rows, three runs (`443c6e45`) | `thistle wallet payout` | 3.6–4.0 s. All 60 sampled proofs passed, with the recipients offline |
+| The same by a lab wallet, on 100 nodes at 80 ms (`443c6e45`) | `experiments/the-settle/measure.py`, with `payroll` | All final after 5.6–6.4 s |
+| Restore a wallet of 3 receipts; the same after a payout of 40,000 | `thistle wallet restore` | 0.15–0.20 s; 0.7–1.3 s |
+| 1,000 [paid chunks](../docs/embedding.md#paying-for-storage) a second, three runs (`a6c277d8`, no LTO, 7 nodes, on 7 shared cores of a VM at a load of 120) | The `storage` example, with `1000 30` | 994–996 a second; p50 189–314 ms, p99 0.5–2 s. A run at a load of 148 reached 833 |
+| 2,000 waiting webhook events, to a receiver that takes 20 ms (as of `2cca746`, a busy machine) | `experiments/invoices/webhook-rate` | 44 a second; 4,158 with `--webhook-events 100` |
+| A history of 200,000 payments (`10469168`, 7 busy cores) | `experiments/job-sizes/measure.py` | A shop's restore 12 s and 165 MiB, a payer's 15 s; `history` 1.1–2.6 s; `verify` 27 s and 285 MiB; an idle `sync` or a join 0.6 s |
+| A cold recipient's check at depth 1, 1,000 and 10,000 | `walk` | 14 requests each; p50 1.74, 1.71, 1.71 ms |
+| Walk 10,000 ancestors | `walk` | 0.54 s; at 80 ms 2.4 s, or 0.26 s cached |
+| Audit 211,000 spends | `walk` | 4.9 s, or 2.2 s cached; 11.9 s at 80 ms |
+| Audit 1.5 million spends (`a56604e`, a quiet 8-core VM) | `walk --spends 1500000` | 57 s; 101 s at 80 ms. Under load, 1 million took 136 s |

@@ -57,7 +57,7 @@ One thread with `mio` and `tungstenite`, and no task for each connection, since 
 
 ## What it costs
 
-[The manual](../docs/performance.md#gateways) has the figures. A payment and its receipt cross the hop twice, and the gateway itself adds under a millisecond to that
+[The manual](earlier-figures.md#gateways) has the figures. A payment and its receipt cross the hop twice, and the gateway itself adds under a millisecond to that
 at the median. In two runs without delay, beside 5,000 wallets and on an overloaded machine, it added 2 and 4 ms.
 
 The first run with delay gave 289 ms, against 228 for UDP over the same distance. That was the lab. Its delay counts from a datagram's arrival, which TCP does not report,

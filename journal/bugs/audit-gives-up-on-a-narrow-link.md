@@ -6,4 +6,6 @@
 
 **Cause.** By reading, the sweep lists 16 slices at once, and gives a zone up after 10 steps of 3 s that each start afresh.
 
-**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` is expected to fail.
+**Since then.** Members list digests, and each spend is fetched once. That leaves the cause: with 3,326 spends, real processes still ended `incomplete`.
+
+**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` has 1,350 spends, and now passes. No test shows the larger case.
