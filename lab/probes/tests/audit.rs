@@ -247,12 +247,21 @@ fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
 
 #[test]
 fn an_audit_behind_four_megabits_with_a_short_queue_is_sound() {
-    const COINS: u32 = 1350;
+    audit_behind_four_megabits(1350);
+}
+
+#[test]
+#[should_panic(expected = "the audit gave up")] // Known bug: audit-gives-up-on-a-narrow-link
+fn so_is_a_longer_audit_behind_four_megabits() {
+    audit_behind_four_megabits(6000);
+}
+
+fn audit_behind_four_megabits(coins: u32) {
     let world =
-        &mut World::found(Plan { nodes: 13, outputs: Purse::outputs(COINS), ..Plan::default() });
+        &mut World::found(Plan { nodes: 13, outputs: Purse::outputs(coins), ..Plan::default() });
     world.settle();
     let (id, spends) =
-        (world.add_client(), Vec::from_iter((0..COINS).map(|it| world.purse(it).pay(100).0)));
+        (world.add_client(), Vec::from_iter((0..coins).map(|it| world.purse(it).pay(100).0)));
     for spend in spends {
         let client = world.client(id);
         world.block_on(id, async move { client.write_and_settle(&spend).await }).unwrap();
