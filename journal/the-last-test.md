@@ -21,3 +21,6 @@ Of 134 on `ff6df764`, 119 were right, 13 failed in their set-up, and 2 showed th
 | Each of 8 nodes is wiped in turn, while 56,000 of their full datagrams are replayed, garbled, reflected, misdelivered or given another sender | The restore and the audit were exact. No peer with a valid key lied inside a stream. |
 | `thistle nodes` is killed at random in `add`, `upgrade`, `leave` and `retire`, under load | No seat was bought twice, and the earnings were exact. |
 | 16 forms of a table of providers, which another library wrote | None was misread. Archives, CSV and other layouts, such as one with `asn`, are refused with one message. No published table was at hand. |
+| 40 bursts of writes, with 48 bad signatures among 2,662 good ones | Every member marked each good spend and stored no bad one. The coins of the bad ones then paid. |
+| 21 audits of 10,016 spends by digests, under kills, pauses, cuts, wipes and loss | 20 had the calm audit's figures, and one with 9 of 20 nodes cut off said `incomplete`. [A narrow link](bugs/audit-gives-up-on-a-narrow-link.md) still ends an audit. |
+| Two members and the next in line are lost, and a third member is paused, killed or retired (5 runs) | Every cell reopened, and the money was exact. The build from before the rule on binding passed 3 runs too, so this does not show the cure. |
