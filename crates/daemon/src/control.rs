@@ -29,6 +29,8 @@ const SOCKET: &str = "socket";
 const LONGEST_PROBE: Duration = Duration::from_secs(3);
 const PROBE_POLL: Duration = Duration::from_millis(10);
 
+const _: () = assert!(LONGEST_PROBE.as_millis() < PATIENCE.as_millis());
+
 #[derive(Serialize, Deserialize)]
 struct Request {
     version: Version,

@@ -29,6 +29,8 @@ pub const CONNECTION_QUEUE_BYTES: usize = 1 << 20;
 /// Those that wait for all. A subnet may hold only as much as is left free.
 pub const QUEUE_BYTES: usize = 32 << 20;
 
+const _: () = assert!(2 * CONNECTION_QUEUE_BYTES <= QUEUE_BYTES);
+
 /// Connections that have not finished their request. One more displaces one of the subnet with most.
 pub const HANDSHAKES: usize = 512;
 /// How long the request may take.
@@ -37,6 +39,8 @@ pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 pub const HANDSHAKE_BYTES: usize = 8 * 1024;
 /// A connection that has sent no member anything for this long is closed. An open wallet does each minute.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(180);
+
+const _: () = assert!(thistle_protocol::limits::WATCH.as_secs() < LONGEST_SILENCE.as_secs());
 
 /// The open files that a gateway leaves to its node.
 pub const NODE_FILES: u64 = 2048;

@@ -14,7 +14,7 @@ use thistle_protocol::handover::{Ask, Claim, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
 use thistle_protocol::replication::Cursor;
 
-use crate::asking::Asking;
+use crate::asking::{Asking, LAST_RETRY};
 use crate::territory::{Patch, Say, Territory};
 use crate::{Action, Context, Me};
 
@@ -24,6 +24,8 @@ const SUBSCRIPTION: Duration = Duration::from_secs(3);
 const RULING_PATIENCE: Duration = Duration::from_secs(15);
 /// The most zones that one asker may have open here.
 const MAX_ZONES_PER_ASKER: usize = 64;
+
+const _: () = assert!(LAST_RETRY.as_millis() < SUBSCRIPTION.as_millis());
 
 struct Asker {
     peer: Peer,

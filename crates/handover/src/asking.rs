@@ -21,7 +21,7 @@ use crate::witnesses::{Witnesses, past_views};
 use crate::{Action, Context, Me};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
-const LAST_RETRY: Duration = Duration::from_secs(2);
+pub(crate) const LAST_RETRY: Duration = Duration::from_secs(2);
 /// A release voids this node's report. If liars made up the majority, an honest newcomer may still
 /// be copying on the strength of it.
 const RELEASE_PAUSE: Duration = Duration::from_millis(700);

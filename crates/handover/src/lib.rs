@@ -34,6 +34,7 @@ use crate::answering::Answering;
 use crate::asking::Asking;
 use crate::farewell::Farewells;
 pub use crate::status::{CellState, CellStatus};
+pub use crate::territory::ASKED_BITS;
 use crate::territory::{Patch, Territory, may_be_asked, reach};
 
 /// The node's own place.

@@ -16,7 +16,7 @@ const NEAR_BITS: u8 = 2;
 /// reach that far when members leave, and would wait for the leaver in vain.
 const LEAVING_BITS: u8 = 4;
 /// A node follows a zone this near when asked, since a view that it never had may have named it.
-const ASKED_BITS: u8 = 5;
+pub const ASKED_BITS: u8 = 5;
 /// Bits say little where members cluster, so a prefix with up to this many groups' worth of them
 /// is near enough for both.
 const FEW_GROUPS: usize = 8;
@@ -41,6 +41,8 @@ pub(crate) struct Duty {
     #[borsh(skip)]
     pub passed: usize,
 }
+
+const _: () = assert!(NEAR_BITS <= LEAVING_BITS && LEAVING_BITS <= ASKED_BITS);
 
 /// What a node has said in its current view. A view in which it has neither voted nor reported is not
 /// owed: the node might as well have heard of two changes at once.

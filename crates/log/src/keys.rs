@@ -12,6 +12,8 @@ pub(crate) const PLACES: usize = 3;
 /// Any two sets of this many share a slot.
 pub(crate) const QUORUM: usize = 2;
 
+const _: () = assert!(PLACES < 2 * QUORUM && QUORUM < PLACES);
+
 /// Gives the secret of `owner.tweaked(tweak)`.
 pub type Signer = Box<dyn Fn(&Hash) -> SecretKey>;
 

@@ -47,6 +47,8 @@ const MAX_BYTES: usize = 16 << 20;
 /// A request that may finish a payment counts as this much older than one that begins a payment.
 const HEAD_START: Duration = Duration::from_secs(60);
 
+const _: () = assert!(SUBNET_TURN_COST < TURN_COST);
+
 /// When a request was first wanted, on this node's clock, and its number on arrival.
 type Rank = (i64, u64);
 /// A port's place within its subnet: whether it has sent junk, what it has had, and its first request.

@@ -18,6 +18,8 @@ pub const STANDBY_SLACK: usize = 3;
 /// Members ignore a question about a zone that is over 5 bits from the asker, and rosters differ.
 const STANDBY_BITS: u8 = 4;
 
+const _: () = assert!(STANDBY_BITS < thistle_handover::ASKED_BITS);
+
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Holdings {
     /// The node is about to announce itself. It may displace a standby, so it must be as good as one.

@@ -24,6 +24,9 @@ const STALL_PATIENCE: Duration = Duration::from_secs(300);
 const COPY_LASTS: Duration = Duration::from_secs(30);
 const MAX_LEAVERS: usize = 64;
 
+// One notice may be lost.
+const _: () = assert!(2 * NOTICE_INTERVAL.as_millis() < WORD_LASTS.as_millis());
+
 /// The standby's side: who has given notice, and until when that stands.
 #[derive(Default)]
 pub(crate) struct Leavers(BTreeMap<PublicKey, Time>);

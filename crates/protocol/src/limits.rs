@@ -37,7 +37,10 @@ pub const WATCH: Duration = Duration::from_secs(60);
 /// The puzzle work, in expected hashes, that a note or a slot costs at a quiet node.
 pub const BASE_WORK: u64 = 128;
 
-const _: () = assert!(MAX_SLOT_VALUE_BYTES + 4096 <= MAX_MESSAGE_BYTES);
+/// The largest slot, with its ballots and signatures.
+pub const MAX_SLOT_BYTES: usize = MAX_SLOT_VALUE_BYTES + 4096;
+
+const _: () = assert!(MAX_SLOT_BYTES <= MAX_MESSAGE_BYTES);
 
 /// Spends that a node sends for one [`crate::Request::Spends`].
 pub const MAX_FETCHED_SPENDS: usize = 32;

@@ -7,11 +7,11 @@ use std::{
 
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_protocol::{Machine, Message, Peer, Time, limits::MAX_MESSAGE_BYTES, reach};
+use thistle_protocol::{Machine, Message, Peer, Time, limits::MAX_MESSAGE_BYTES, pace, reach};
 use thistle_streams::{Streams, limits::CARRIER_BYTES};
 use thistle_transport::{
     Delivery, Endpoint, Origin, ReceiveError, Remote, Role, SendError, VERSION, claimed_sender,
-    limits::{MESSAGE_BYTES, SINGLE_MESSAGE_BYTES},
+    limits::{KEPT_MICROS, MESSAGE_BYTES, SINGLE_MESSAGE_BYTES},
 };
 use thistle_tunnel::Pilot;
 
@@ -28,6 +28,8 @@ use crate::{
 };
 
 const _: () = assert!(MAX_MESSAGE_BYTES <= MESSAGE_BYTES && CARRIER_BYTES <= SINGLE_MESSAGE_BYTES);
+// A client's next send finds the fragments of its last.
+const _: () = assert!(pace::LONGEST_TIMEOUT.as_micros() <= KEPT_MICROS as u128);
 
 /// How long a turn may spend on strangers, each of whom may cost a Diffie-Hellman. After a long
 /// turn they get half as long as it took: the machine refuses better than this drops.

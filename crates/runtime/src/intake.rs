@@ -39,6 +39,8 @@ const STALE: Duration = Duration::from_millis(250);
 const BUCKETS: usize = u64::BITS as usize;
 const SPARE_BUFFERS: usize = 256;
 
+const _: () = assert!(BUCKET_PER_TURN < STRANGERS_PER_TURN);
+
 pub(crate) struct Arrival {
     /// The key is only claimed.
     pub from: Peer,

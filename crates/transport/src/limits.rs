@@ -51,3 +51,7 @@ pub const OUTBOX_BYTES: usize = 32 * 1024 * 1024;
 
 /// The IPv6 and UDP headers, which an amplification victim receives too.
 pub(crate) const NETWORK_HEADER_BYTES: usize = 48;
+
+const _: () = assert!(TRAIN_DATAGRAMS * DATAGRAM_BYTES + NETWORK_HEADER_BYTES < 64 * 1024);
+const _: () = assert!(MESSAGE_BYTES <= HELD_BYTES && MESSAGE_BYTES <= REASSEMBLY_BYTES);
+const _: () = assert!(KEPT_MICROS < REASSEMBLY_MICROS);

@@ -20,6 +20,8 @@ pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1 + 16 + 2 + DATAGRAM_BYTES;
 pub const MAX_FRAME_BYTES: usize = 8 * 1024;
 const WELCOME: u8 = 2;
 
+const _: () = assert!(MAX_DATAGRAM_FRAME_BYTES <= MAX_FRAME_BYTES);
+
 /// A gateway's first message.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Welcome {

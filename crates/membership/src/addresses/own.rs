@@ -31,6 +31,8 @@ const HOLD: Duration = Duration::from_secs(1);
 /// How long a knock counts, and a copy is remembered.
 const MEMORY_TICKS: u32 = LONGEST_KNOCK_GAP_TICKS + 2;
 
+const _: () = assert!(ROUNDS_BEFORE_MOVING < ROUNDS);
+
 struct Survey {
     retry: Retry,
     rounds: u32,

@@ -36,6 +36,10 @@ const MAX_INQUIRIES: usize = 512;
 /// A list of this many rumours is not asked about twice at once.
 const LONG_LIST: usize = 8;
 
+const _: () = assert!(WEARY_DEBT.as_millis() < MAX_DEBT.as_millis());
+// One informer leaves room for others.
+const _: () = assert!(MAX_PER_BULK_INFORMER < MAX_INQUIRIES);
+
 #[derive(Default)]
 struct Pace {
     slow_until: Time,

@@ -27,6 +27,10 @@ const ROUND: Duration = Duration::from_secs(1);
 /// Over two pings of each. One that has gone back then counts no more.
 const ANSWER_LASTS: Duration = Duration::from_secs(10);
 
+const _: () = assert!(
+    2 * SAMPLE.div_ceil(PINGS_PER_ROUND) as u128 * ROUND.as_millis() < ANSWER_LASTS.as_millis()
+);
+
 /// How many members have been upgraded, as far as a waiting node can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Muster {

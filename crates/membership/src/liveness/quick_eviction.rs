@@ -34,6 +34,9 @@ const STAND_IN_BEATS: u32 = 24;
 const BUSY_STAND_IN_BEATS: u32 = 10;
 const LOOKOUTS: usize = 3;
 
+const _: () =
+    assert!(QUIET_BEATS + 1 < BUSY_STAND_IN_BEATS && BUSY_STAND_IN_BEATS < STAND_IN_BEATS);
+
 // A probe pings at every beat, and any sign of life ends it. These count its unanswered pings.
 /// From here it is a trial, and a lookout tells the jury: twice, in case that is lost.
 const TRIAL_AT: u32 = 2;
@@ -41,6 +44,8 @@ const CENSUS_AT: u32 = 4;
 /// From then on the juror endorses, if the loss is isolated.
 const VERDICT_AT: u32 = 8;
 const GIVES_UP_AT: u32 = 12;
+
+const _: () = assert!(TRIAL_AT < CENSUS_AT && CENSUS_AT < VERDICT_AT && VERDICT_AT < GIVES_UP_AT);
 
 /// A partition that is too small to fail this census costs at most a hundredth of the members.
 const CENSUS_SIZE: usize = 64;

@@ -34,6 +34,9 @@ const CENSUS_SIZE: usize = 32;
 const ALERTED_GROUPS: usize = 3;
 const MAX_WATCHED: usize = 256;
 
+// A ward gets several pings before its grace ends.
+const _: () = assert!(PING_AFTER_TICKS + 2 < GRACE_TICKS);
+
 struct Watched {
     seat: Seat,
     /// This node sits in its jury. Otherwise it only follows up a juror's hint.

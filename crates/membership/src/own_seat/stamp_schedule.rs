@@ -10,6 +10,8 @@ pub const GAP: Duration = Duration::from_millis(250);
 /// A node that is awake anyway sends a stamp this much early, and spares itself a wake-up.
 const EARLY: Duration = Duration::from_millis(125);
 
+const _: () = assert!(EARLY.as_millis() < GAP.as_millis());
+
 /// What the writes between two stamps are still owed.
 struct Owed {
     due: Time,

@@ -30,6 +30,9 @@ const GAP_TICKS: u32 = 2;
 /// How long a burst outlasts its last fact, and a word waits for its like.
 const LASTS_TICKS: u32 = 2 * GAP_TICKS;
 
+const _: () = assert!(BURST_DEBT.as_millis() < CROWDED_DEBT.as_millis());
+const _: () = assert!(CROWDED_DEBT.as_millis() < MAX_DEBT.as_millis());
+
 #[derive(Default)]
 pub struct Bulletins {
     debt: Debt,

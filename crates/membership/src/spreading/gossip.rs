@@ -28,6 +28,8 @@ const COMPARISON_LASTS: Duration = Duration::from_secs(10);
 /// For this long after an urgent comparison, what it finds is needed at once.
 const URGENT_FOR: Duration = Duration::from_secs(1);
 
+const _: () = assert!(FEW_FACTS <= MAX_FACTS && BULK_PARTS <= 1 << STEP_BITS);
+
 pub fn overlap(one: Prefix, other: Prefix) -> bool {
     one.contains(other.first()) || other.contains(one.first())
 }

@@ -33,6 +33,8 @@ const SETTLING: Duration = Duration::from_millis(500);
 const NEWEST_ENTRIES: usize = 64 * 1024;
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 
+const _: () = assert!(NEWEST_ENTRIES as u64 <= KEPT_ENTRIES);
+
 #[derive(Default)]
 pub(super) struct Log {
     unwritten: Vec<Entry>,

@@ -1,5 +1,9 @@
 //! The sizes and costs that those who ask and those who answer both go by.
 
+use thistle_protocol::limits::{MAX_MESSAGE_BYTES, MAX_SLOT_BYTES};
+
+use crate::records::CHUNK_BYTES;
+
 /// An answer ends with the item that passes this size.
 pub(super) const ANSWER_BYTES: usize = 48 * 1024;
 /// A question about this few items is part of a seal, and skips the queue of repairs.
@@ -9,3 +13,7 @@ pub(super) const LISTING_COST: usize = 2;
 /// What verifying and storing one item costs, in listed entries. Were it set too low, each turn
 /// would earn more work for the next than it did itself, and payments would wait ever longer.
 pub(super) const ITEM_COST: usize = 24;
+
+// The largest item may follow a full answer or chunk.
+const _: () = assert!(ANSWER_BYTES + MAX_SLOT_BYTES <= MAX_MESSAGE_BYTES);
+const _: () = assert!(CHUNK_BYTES <= ANSWER_BYTES);

@@ -24,6 +24,8 @@ const DUE_AT: u32 = 27;
 /// The reader asks. Its answer is cut no later than a poll's would have been.
 const OVERDUE_AT: u32 = 29;
 
+const _: () = assert!(RIDES_AT < DUE_AT && DUE_AT < OVERDUE_AT && OVERDUE_AT < 30);
+
 fn age(config: &Config, thirtieths: u32) -> Duration {
     config.poll_interval * 2 * thirtieths / 30
 }

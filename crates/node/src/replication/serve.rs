@@ -24,6 +24,9 @@ const BYTES_READ_PER_UNIT: usize = 96;
 const MAX_QUEUED_PER_PEER: usize = 160;
 const MAX_QUEUED: usize = 512;
 
+// One peer leaves room for others.
+const _: () = assert!(MAX_QUEUED_PER_PEER < MAX_QUEUED);
+
 #[derive(Default)]
 pub(super) struct Server {
     queue: VecDeque<(Peer, u64, Query)>,

@@ -18,6 +18,8 @@ pub(super) const LISTED_AFTER: Duration = Duration::from_secs(30);
 /// The same, from the last word of members that say nothing. An idle one's may be 5 s older than its stop.
 const STOPPED_AFTER: Duration = Duration::from_secs(35);
 
+const _: () = assert!(LISTED_AFTER.as_millis() < STOPPED_AFTER.as_millis());
+
 #[derive(Default)]
 pub(super) struct Own {
     /// This node's cells that have not worked since they stalled, and from when each is reported.
