@@ -6,27 +6,21 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::Hash;
-use thistle_overlay::{Group, ListedView, Position, Stage, View};
+use thistle_overlay::{Group, Position, Stage, View};
 use thistle_store::StoreExt;
 
 use crate::Result;
-use crate::records::PAST_VIEWS;
+use crate::records::{PAST_VIEWS, migrate};
 use crate::shared::Shared;
 
 /// Enough for every member of a few groups to be replaced.
 pub(crate) const KEPT: usize = 64;
 const KEY: &[u8] = b"views";
-/// Where releases up to 0.2.0 kept them.
-const LISTED_KEY: &[u8] = &[];
 
 /// Oldest first.
 fn load(shared: &Shared) -> Result<Vec<View>> {
     let store = shared.records.store();
-    if let Some(views) = store.load(PAST_VIEWS, KEY)? {
-        return Ok(views);
-    }
-    let listed: Vec<ListedView> = store.load(PAST_VIEWS, LISTED_KEY)?.unwrap_or_default();
-    Ok(listed.into_iter().map(View::from).collect())
+    store.load(PAST_VIEWS, KEY)?.map_or_else(|| migrate::listed_views(store), Ok)
 }
 
 /// Adds the present views.
@@ -42,7 +36,7 @@ pub(crate) fn note(shared: &mut Shared) -> Result {
     if views.len() > count {
         let newest = &views[views.len().saturating_sub(KEPT)..];
         shared.records.store_mut().save(PAST_VIEWS, KEY, newest);
-        shared.records.store_mut().delete(PAST_VIEWS, LISTED_KEY);
+        migrate::drop_listed_views(shared.records.store_mut());
         shared.records.news.has_view = true;
     }
     Ok(())

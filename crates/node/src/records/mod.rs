@@ -11,7 +11,7 @@ mod foreign;
 mod hearsay;
 mod log;
 mod memo;
-mod migration;
+pub(crate) mod migrate;
 mod notes;
 pub(crate) mod row;
 mod slots;
@@ -31,12 +31,11 @@ use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
-pub use self::foreign::{holds_foreign_spends, is_anothers};
+pub use self::foreign::is_anothers;
 pub(crate) use self::hearsay::{Case, MAX_QUESTIONED, SpendName};
 use self::log::Log;
 use self::memo::Memo;
-pub use self::migration::is_of_earlier_release;
-use self::migration::take_format;
+pub use self::migrate::{holds_foreign_spends, is_of_earlier_release};
 pub use self::row::{read as stored_item, write as stored_row};
 use self::witnesses::Witnesses;
 use crate::Result;
@@ -97,7 +96,7 @@ pub(crate) struct Records {
 
 impl Records {
     pub fn open(mut store: Box<dyn Store>, network: NetworkId) -> Result<Self> {
-        take_format(&mut *store)?;
+        migrate::take_format(&mut *store)?;
         let totals = store.load(META, b"totals")?.unwrap_or_default();
         let mut records = Self {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),

@@ -126,7 +126,7 @@ mod tests {
 
     use super::*;
     use crate::records::META;
-    use crate::records::migration::CLEARANCES_COUNTED;
+    use crate::records::migrate::CLEARANCES_COUNTED;
 
     const NETWORK: thistle_money::NetworkId =
         thistle_money::NetworkId(thistle_crypto::Hash([1; 32]));

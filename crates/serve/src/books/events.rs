@@ -13,7 +13,7 @@ use super::{Books, EVENT_IDS, EVENTS, MOST_SEARCHED};
 use crate::invoice::{Invoice, Status, memo_of, reference_in};
 
 /// What [`EVENT_IDS`] has for a `sent` event that does not say whom it paid.
-const UNNAMED: &[u8] = &[1];
+pub(super) const UNNAMED: &[u8] = &[1];
 /// And for a payment that its invoice has counted, and whose event waits for an old page.
 const HELD: &[u8] = &[2];
 
@@ -91,8 +91,8 @@ pub(crate) struct Facts {
     pub memo: String,
     #[serde(default)]
     pub completes_invoice: bool,
-    payment_id: Option<String>,
-    to: Option<String>,
+    pub payment_id: Option<String>,
+    pub to: Option<String>,
     transaction: Option<String>,
 }
 
@@ -277,20 +277,6 @@ impl Books {
         self.store.put(EVENT_IDS, event.id.as_bytes(), mark);
         self.store.save(EVENTS, &sequence.to_be_bytes(), &Stored { sequence, is_incoming, text });
         self.move_cursors(|cursors| cursors.last_event = sequence);
-    }
-
-    /// Releases before 0.4.0 did not mark the `sent` events that lack their payees.
-    pub(super) fn mark_unnamed_events(&mut self) -> Result<(), StoreError> {
-        for after in (0..self.cursors.last_event).step_by(MOST_SEARCHED) {
-            for event in self.events(after, MOST_SEARCHED)?.iter().filter(|it| !it.is_incoming) {
-                if let Facts { id, payment_id: None, to: None, .. } = event.facts()?
-                    && id.starts_with("sent-")
-                {
-                    self.store.put(EVENT_IDS, id.as_bytes(), UNNAMED.to_vec());
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Up to `limit` events after `after`.

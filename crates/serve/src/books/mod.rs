@@ -6,9 +6,9 @@
 
 mod events;
 mod invoices;
+mod migrate;
 #[cfg(test)]
 mod tests;
-mod upgrades;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::WalletAddress;
@@ -17,9 +17,8 @@ use thistle_wallet::Bookmark;
 
 pub(crate) use events::{History, Page, Stored};
 
+// Tables 1, 7 and 8 are those of earlier formats.
 const HEAD: Table = Table(0);
-/// Reference to amount and received, in the first format only.
-const FIRST_INVOICES: Table = Table(1);
 /// Sequence to event.
 const EVENTS: Table = Table(2);
 /// The ids of all events, so that copying an entry twice adds nothing.
@@ -30,8 +29,6 @@ const TERMS: Table = Table(4);
 const TAKINGS: Table = Table(5);
 /// References, newest invoice first.
 const LISTED: Table = Table(6);
-/// Only 0.4.0 wrote these, of invoices whose events waited for its archive.
-const RETIRED: [Table; 2] = [Table(7), Table(8)];
 /// Reference to the event by which these books completed it before 0.5.0.
 const OLD_COMPLETIONS: Table = Table(9);
 

@@ -4,6 +4,7 @@ use thistle_money::{Amount, NetworkId, OneTimeKey};
 use thistle_store::DiskStore;
 use thistle_wallet::{Completion, Entry, Kind, Past, Seed, Terms, address_of};
 
+use super::migrate::FIRST_INVOICES;
 use super::*;
 use crate::invoice::Invoice;
 

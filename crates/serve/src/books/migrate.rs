@@ -1,14 +1,19 @@
-//! Books of earlier releases.
+//! All that reads the books of releases 0.1.0 to 0.4.0.
 
 use thistle_money::Amount;
-use thistle_store::{Store, StoreError, StoreExt};
+use thistle_store::{Store, StoreError, StoreExt, Table};
 use thistle_wallet::{Completion, Past, Terms};
 
-use super::events::Facts;
+use super::events::{Facts, UNNAMED};
 use super::invoices::Takings;
-use super::{Books, FIRST_INVOICES, MOST_SEARCHED, OLD_COMPLETIONS, RETIRED, TAKINGS};
+use super::{Books, EVENT_IDS, MOST_SEARCHED, OLD_COMPLETIONS, TAKINGS};
 use crate::invoice::reference_in;
 use crate::shop::unix_ms;
+
+/// Reference to amount and received, in the first format only.
+pub(super) const FIRST_INVOICES: Table = Table(1);
+/// Only 0.4.0 wrote these, of invoices whose events waited for its archive.
+const RETIRED: [Table; 2] = [Table(7), Table(8)];
 
 /// The format of 0.4.0.
 const THIRD_FORMAT: u8 = 3;
@@ -46,6 +51,20 @@ impl Books {
         self.visit_invoice_events(|books, reference, facts| {
             books.credit(reference, facts.amount, facts.key)
         })
+    }
+
+    /// Releases before 0.4.0 did not mark the `sent` events that lack their payees.
+    fn mark_unnamed_events(&mut self) -> Result<(), StoreError> {
+        for after in (0..self.cursors.last_event).step_by(MOST_SEARCHED) {
+            for event in self.events(after, MOST_SEARCHED)?.iter().filter(|it| !it.is_incoming) {
+                if let Facts { id, payment_id: None, to: None, .. } = event.facts()?
+                    && id.starts_with("sent-")
+                {
+                    self.store.put(EVENT_IDS, id.as_bytes(), UNNAMED.to_vec());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Earlier books took some invoices for completed that no event of theirs had.

@@ -1,19 +1,23 @@
-//! Brings the tables of an earlier release up to date.
+//! All that reads what releases 0.1.0 to 0.4.0 stored in a node's own tables.
 
 use std::ops::ControlFlow;
 
-use thistle_money::Address;
+use thistle_crypto::SecretKey;
+use thistle_money::{Address, NetworkId};
+use thistle_overlay::{ListedView, View};
 use thistle_protocol::inbox::NoteId;
-use thistle_protocol::replication::{Key, Kind};
+use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_store::{Store, StoreError, StoreExt, decode};
 
-use super::{CLEARED, DOUBTS, ITEMS, META, Records, encode, row, unbacked_bytes};
+use super::{CLEARED, DOUBTS, ITEMS, META, PAST_VIEWS, Records, encode, row, unbacked_bytes};
 use crate::Result;
 
 /// The layout of all of a node's tables.
 const FORMAT: u32 = 5;
 /// Present once the totals include clearances. Releases up to 0.2.0 left them out.
 pub(super) const CLEARANCES_COUNTED: &[u8] = b"clearances-counted";
+/// Where releases up to 0.2.0 kept the past views.
+const LISTED_VIEWS: &[u8] = &[];
 
 /// Whether release 0.4.0 or an earlier one can still open the store. A node on it must not get a turn
 /// before its [vigil](crate::Node::vigil) is over.
@@ -48,6 +52,41 @@ fn name_doubts_by_spend(store: &mut dyn Store) -> Result {
         store.put(DOUBTS, &name, doubt);
     }
     Ok(())
+}
+
+/// Releases before 0.4.0 named no owner in a store, so its contents must tell.
+pub(super) fn is_unnamed_store_foreign(
+    store: &dyn Store,
+    network: NetworkId,
+    secret: &SecretKey,
+) -> Result<bool> {
+    Ok(thistle_membership::is_own_life(store, network, secret)? == Some(false)
+        || holds_foreign_spends(store, network)?)
+}
+
+/// Whether the store's first spend was signed for another network.
+pub fn holds_foreign_spends(store: &dyn Store, network: NetworkId) -> Result<bool> {
+    let mut first = None;
+    store.scan(ITEMS, &[], &mut |key, value| {
+        if !decode::<Key>(ITEMS, key).is_ok_and(|key| key.kind == Kind::Spend) {
+            return ControlFlow::Continue(());
+        }
+        let signed =
+            |item| if let Item::Spend(record) = item { record.held.compact() } else { None };
+        first = row::read(network, value).map(signed).transpose();
+        if first.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    Ok(first.transpose()?.is_some_and(|spend| !spend.signed(network).verify(network, &spend.key())))
+}
+
+/// The past views of a release up to 0.2.0, which count until they are first replaced.
+pub(crate) fn listed_views(store: &dyn Store) -> Result<Vec<View>> {
+    let listed: Vec<ListedView> = store.load(PAST_VIEWS, LISTED_VIEWS)?.unwrap_or_default();
+    Ok(listed.into_iter().map(View::from).collect())
+}
+
+pub(crate) fn drop_listed_views(store: &mut dyn Store) {
+    store.delete(PAST_VIEWS, LISTED_VIEWS);
 }
 
 impl Records {
