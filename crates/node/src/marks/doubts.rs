@@ -17,6 +17,7 @@ use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
 use thistle_rules::{Grant, backs};
 use thistle_store::{StoreExt, decode};
 
+use super::testimony::Testimony;
 use crate::Result;
 use crate::records::{DOUBTS, Records};
 use crate::shared::Shared;
@@ -83,15 +84,6 @@ pub(crate) fn seconders(records: &Records, name: Name) -> Result<Vec<PublicKey>>
 fn has_mark(records: &Records, address: &Address, word: &SpendVersion) -> Result<bool> {
     let own = records.version_of(address, ShortId::of(word.tx))?;
     Ok(own.is_some_and(|own| own.tx == word.tx && own.mark.includes(word.mark)))
-}
-
-/// What the nodes that were asked about one spend have said.
-#[derive(Default)]
-pub(crate) struct Testimony {
-    /// Those that have marked it, and in which version.
-    pub words: Vec<(PublicKey, SpendVersion)>,
-    /// Those that answered, and do not.
-    pub deniers: Vec<PublicKey>,
 }
 
 #[derive(Default)]

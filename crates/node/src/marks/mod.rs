@@ -6,3 +6,4 @@ mod open_case;
 pub(crate) mod recollection;
 pub(crate) mod rulings;
 mod shortlists;
+pub(crate) mod testimony;

@@ -78,7 +78,7 @@ fn spend_claims(network: &Network, record: &Record) -> Option<Vec<Claim>> {
         .then(|| all.map(|signed| signed.batch_item(network.id(), &record.held.key())).collect())
 }
 
-/// Stores a verified item. Spends go through [`super::doubts`] instead, for the sake of their marks.
+/// Stores a verified item. Spends go through [`crate::marks::doubts`] instead, for the sake of their marks.
 pub(super) fn store(shared: &mut Shared, key: Key, item: Item) -> Result {
     let records = &mut shared.records;
     match (item, key.kind) {

@@ -8,12 +8,12 @@ use thistle_money::Address;
 use thistle_overlay::Group;
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion};
 use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
-use thistle_rules::backs;
 
 use super::costs::{ITEM_COST, SMALL_QUERY};
 use super::{Common, adopt};
 use crate::Result;
-use crate::marks::doubts::{self, Testimony};
+use crate::marks::doubts;
+use crate::marks::testimony::{Heard, Witness};
 use crate::shared::Shared;
 
 /// The most items in one fetch. Verifying and storing them takes a few milliseconds.
@@ -34,7 +34,7 @@ pub(super) struct Fetch {
     urgent_since: Option<Time>,
     /// The spends among the entries, each with its current group and the source's word.
     spends: Vec<(Key, Group, SpendVersion)>,
-    witnesses: Vec<(PublicKey, Option<Vec<Option<SpendVersion>>>)>,
+    witnesses: Vec<Witness>,
     /// For each spend, what the other neighbours' logs have said.
     logged: Vec<Vec<(PublicKey, SpendVersion)>>,
 }
@@ -127,38 +127,17 @@ impl Fetch {
         }
     }
 
-    /// Who has marked the spend at `index`, and in which version.
-    fn words(&self, index: usize) -> impl Iterator<Item = (PublicKey, SpendVersion)> {
-        let heard = self
-            .witnesses
-            .iter()
-            .filter_map(move |(key, versions)| Some((*key, versions.as_ref()?[index]?)));
-        let claim = self.spends[index].2;
-        let has_answered = |key: &PublicKey| {
-            self.witnesses.iter().any(|(witness, versions)| witness == key && versions.is_some())
-        };
-        let logged = self.logged[index].iter().copied().filter(move |(key, _)| !has_answered(key));
-        let all = heard.chain(logged).chain([(self.source, claim)]);
-        all.filter(move |(_, word)| word.tx == claim.tx && word.is_marked())
-    }
-
-    fn testimony(&self, index: usize) -> Testimony {
-        let denies = |(key, versions): &(PublicKey, Option<Vec<Option<SpendVersion>>>)| {
-            let backs_claim = |word: SpendVersion| backs(&word, &self.spends[index].2);
-            (!versions.as_ref()?[index].is_some_and(backs_claim)).then_some(*key)
-        };
-        let deniers = self.witnesses.iter().filter_map(denies).collect();
-        Testimony { words: self.words(index).collect(), deniers }
+    fn heard(&self, index: usize) -> Heard<'_> {
+        let (claim, logged) = (self.spends[index].2, &self.logged[index]);
+        Heard { source: self.source, claim, witnesses: &self.witnesses, index, logged }
     }
 
     /// Whether every mark has enough words from its present group.
     fn is_settled(&self, shared: &Shared) -> bool {
-        let is_settled = |(index, (_, group, claim)): (usize, &(Key, Group, SpendVersion))| {
-            let agreeing =
-                self.words(index).filter(|(key, word)| backs(word, claim) && group.contains(key));
-            !claim.is_marked() || agreeing.count() >= shared.network.quorum().witnesses()
-        };
-        self.spends.iter().enumerate().all(is_settled)
+        let mut spends = self.spends.iter().enumerate();
+        spends.all(|(index, (_, group, _))| {
+            self.heard(index).suffices(group, shared.network.quorum())
+        })
     }
 
     /// When the fetch may be finished, unless its items have yet to come.
@@ -216,7 +195,7 @@ impl Fetch {
             }
             let fetched = records.iter().position(|(at, it)| at == address && it.tx == claim.tx);
             let fetched = fetched.map(|index| records.swap_remove(index).1);
-            let mut testimony = self.testimony(index);
+            let mut testimony = self.heard(index).testimony();
             let newer = fetched.as_ref().filter(|record| record.is_marked());
             testimony.words.extend(newer.map(|record| (self.source, SpendVersion::of(record))));
             let record = match fetched {
