@@ -106,11 +106,6 @@ impl Pass {
     ) -> (PublicKey, Hash, Signature) {
         (self.inbox, Self::digest(network, reader), self.signature)
     }
-
-    /// Whether the inbox's owner gave this to `reader`.
-    pub fn verify(&self, network: NetworkId, reader: &PublicKey) -> bool {
-        self.inbox.verify(&Self::digest(network, reader), &self.signature)
-    }
 }
 
 /// The owner's order to drop some notes. Members keep it and pass it on, so the notes stay gone.

@@ -220,19 +220,10 @@ impl Wallet {
         self.entries(after, self.last_sequence(), limit)
     }
 
-    /// The entry of the outgoing payment to this key.
-    pub fn sent_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
-        self.entry(Direction::Out, key)
-    }
-
     /// The entry of the incoming payment to this key. It may not be [durable](Wallet::durable) yet.
     pub fn received_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
-        self.entry(Direction::In, key)
-    }
-
-    fn entry(&self, direction: Direction, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
         self.read(|books| {
-            let Some(sequence) = books.sequence_of(direction, key)? else { return Ok(None) };
+            let Some(sequence) = books.sequence_of(Direction::In, key)? else { return Ok(None) };
             Ok(Some(books.posting(sequence)?.entry(sequence, self.0.keys.network)))
         })
     }

@@ -13,11 +13,11 @@ use thistle_history::FaultKind;
 use thistle_money::{
     Amount, Compact, Effect, Input, NetworkId, OneTimeKey, Output, Source, Transaction,
 };
-use thistle_node::{Config, plant_sorted, stored_row};
+use thistle_node::{Config, RECORDS, stored_row};
 use thistle_overlay::Roster;
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Held, Record, position_of};
-use thistle_store::DiskStore;
+use thistle_store::{DiskStore, encode};
 
 /// Spends made at once.
 const BATCH_SPENDS: usize = 65_536;
@@ -44,11 +44,10 @@ pub(crate) fn fill(
             let (queue, batches) = sync_channel::<Arc<Vec<(Record, Vec<PublicKey>)>>>(2);
             let own = batches.into_iter().flat_map(move |batch| {
                 let own = batch.iter().filter(|(_, holders)| holders.contains(node));
-                Vec::from_iter(own.map(|(record, _)| record.clone()))
+                Vec::from_iter(own.map(|(record, _)| row(network, record.clone())))
             });
             queues.push(queue);
-            writers
-                .push(scope.spawn(move || plant_sorted(&mut DiskStore::open(path)?, network, own)));
+            writers.push(scope.spawn(move || DiskStore::open(path)?.import(RECORDS, own)));
         }
         for spends in order.chunks(BATCH_SPENDS) {
             let make = |(_, number): &(_, u64)| placed(&roster, old_spend(network, *number));
@@ -67,8 +66,13 @@ pub(crate) fn fill(
 /// What a chunk takes for one old spend.
 pub(crate) fn item_bytes(network: NetworkId) -> Result<usize> {
     let record = old_spend(network, 0);
-    let key = Key { address: record.held.key().address(), kind: Kind::Spend };
-    Ok(borsh::object_length(&key)? + stored_row(network, &Item::Spend(record)).len())
+    let (key, value) = row(network, record);
+    Ok(key.len() + value.len())
+}
+
+fn row(network: NetworkId, record: Record) -> (Vec<u8>, Vec<u8>) {
+    let key = Key { address: record.address(), kind: Kind::Spend };
+    (encode(&key), stored_row(network, &Item::Spend(record)))
 }
 
 /// The members of the group of `key`, and so many nodes that are next in line.

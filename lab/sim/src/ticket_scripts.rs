@@ -68,7 +68,7 @@ pub fn own_dealers(trial: &mut Trial) -> Checked {
     for id in honest {
         trial.world.crash(id);
         let (mut disk, held) = (trial.world.disk(id), Held::Whole(Box::new(spend.clone())));
-        thistle_node::plant(
+        thistle_world::plant(
             &mut disk,
             trial.world.network().id(),
             Record { tx, held, rival: None },

@@ -15,6 +15,7 @@ mod fact_log;
 mod founding;
 mod narrow;
 mod nodes;
+mod planting;
 mod process;
 mod purse;
 mod shelf;
@@ -36,6 +37,7 @@ use thistle_protocol::{Network, Peer};
 pub use country::{Country, Script, district_at, districts};
 pub use founding::Plan;
 pub use narrow::{Narrow, Width};
+pub use planting::plant;
 pub use purse::Purse;
 pub use wire::{Envelope, Filter, Links, Traffic, Verdict};
 

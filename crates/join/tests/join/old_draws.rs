@@ -146,7 +146,7 @@ impl OldJoin {
         for &id in &group {
             let mut disk = world.disk(id);
             if holders.contains(&id) {
-                thistle_node::plant(&mut disk, self.paid.network, record.clone());
+                thistle_world::plant(&mut disk, self.paid.network, record.clone());
                 disk.put(Table(9), &record.address().0.0, Vec::new());
             }
             disk.save(Table(0), b"format", &4u32);

@@ -2,11 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use thistle_money::{Address, NetworkId};
+use thistle_money::Address;
 use thistle_overlay::{Cell, Position};
-use thistle_protocol::Record;
 use thistle_protocol::replication::{Entry, Item, Key, Kind};
-use thistle_store::{DiskStore, Store, StoreError, Table, decode};
+use thistle_store::{Store, StoreError, Table, decode};
 
 use super::{CLEARED, ITEMS, Records, encode, row};
 use crate::Result;
@@ -63,28 +62,6 @@ pub(super) fn walk(
             Stop::Failed(error) => return Err(error),
         }
     }
-}
-
-/// Puts `record` in a stopped node's store, unchecked and unlogged. Benchmarks make history with it.
-#[doc(hidden)]
-pub fn plant(store: &mut dyn Store, network: NetworkId, record: Record) {
-    let (key, value) = planted(network, record);
-    store.put(ITEMS, &key, value);
-}
-
-/// Like [`plant`], for millions of records in order of address.
-#[doc(hidden)]
-pub fn plant_sorted(
-    store: &mut DiskStore,
-    network: NetworkId,
-    records: impl Iterator<Item = Record>,
-) -> Result {
-    store.import(ITEMS, records.map(|record| planted(network, record)))
-}
-
-fn planted(network: NetworkId, record: Record) -> (Vec<u8>, Vec<u8>) {
-    let key = Key { address: record.address(), kind: Kind::Spend };
-    (encode(&key), row::write(network, &Item::Spend(record)))
 }
 
 impl Records {

@@ -28,7 +28,6 @@ use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
 use thistle_store::{Store, StoreError, StoreExt, Table, encode};
 
 use self::backing::Backing;
-pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
 pub use self::foreign::is_anothers;

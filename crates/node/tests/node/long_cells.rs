@@ -43,7 +43,7 @@ pub fn filled_with(
         let mut disk = world.disk(*node);
         let own = records.iter().enumerate();
         own.filter_map(|(number, record)| version(index, number, record.clone()))
-            .for_each(|record| thistle_node::plant(&mut disk, world.network().id(), record));
+            .for_each(|record| thistle_world::plant(&mut disk, world.network().id(), record));
         disk.sync().unwrap();
         world.restart(*node);
     }

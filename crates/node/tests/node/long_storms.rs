@@ -40,7 +40,7 @@ impl Storm {
             let spend = old_spend(world.network().id(), number);
             let address = spend.held.key().address();
             for node in nearest(world, address, holders) {
-                thistle_node::plant(&mut world.disk(node), world.network().id(), spend.clone());
+                thistle_world::plant(&mut world.disk(node), world.network().id(), spend.clone());
             }
             saved.push(address);
         }

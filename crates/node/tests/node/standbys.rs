@@ -38,7 +38,7 @@ pub fn age(mut scene: Scene, count: u64) -> (Scene, Vec<Address>) {
         world.crash(node);
         let own = spends.iter().zip(&holders).filter(|(_, holders)| holders.contains(&node));
         own.for_each(|(spend, _)| {
-            thistle_node::plant(&mut world.disk(node), world.network().id(), spend.clone())
+            thistle_world::plant(&mut world.disk(node), world.network().id(), spend.clone())
         });
         world.disk(node).sync().unwrap();
         world.restart(node);

@@ -3,8 +3,6 @@
 use futures_util::future::try_join;
 use thistle_money::Amount;
 
-use super::Stop;
-use super::cancel::cancel_of;
 use crate::books::IdState;
 use crate::log::{Interest, Record};
 use crate::{Wallet, WalletError};
@@ -53,14 +51,6 @@ impl Wallet {
     /// as the network is unavailable.
     pub async fn id_use(&self, id: &str) -> Result<IdUse, WalletError> {
         self.persist(async |_| self.look_at_id(id).await).await
-    }
-
-    /// False means that no copy had [cancelled](Wallet::cancel) the id in time when the call began.
-    pub async fn may_be_cancelled(&self, id: &str) -> Result<bool, WalletError> {
-        let (state, open) = self.read_id(id).await?;
-        let IdState::Open(life) = state else { return Ok(false) };
-        let is_stopped = life.is_closed() || (cancel_of(id) == Stop::Refuse && life.number() > 0);
-        Ok(is_stopped || open.iter().any(|record| !matches!(record, Record::Intent(_))))
     }
 
     async fn look_at_id(&self, id: &str) -> Result<IdUse, WalletError> {
