@@ -36,8 +36,8 @@ The wrong guess was that so much growth must have left much that is dead or writ
 
 | Search | Result |
 |---|---|
-| Mark every public function and constant `#[deprecated]` in a copy, and see which draw no warning from `cargo check --workspace --all-targets` | Ten. Four are dead. Four are a library's interface, one is for other systems, and one is used inside a macro |
-| The same, for those that only tests or the lab call | About 70, mostly short accessors and the embedding library. `plant` can move to the lab. `Commons`, `hold_notes` and `set_client` stay: they reach private state, and the lab's large runs need them |
+| Mark every public function and constant `#[deprecated]` in a copy, and see which draw no warning from `cargo check --workspace --all-targets` | Ten. Four were dead, and are deleted. Four are a library's interface, one is for other systems, and one is used inside a macro |
+| The same, for those that only tests or the lab call | About 70, mostly short accessors and the embedding library. `plant` moved to the lab. `Commons`, `hold_notes` and `set_client` stay: they reach private state, and the lab's large runs need them |
 | Runs of six equal lines | Eight pairs, none longer than 25 lines. They were left |
 | Code that only talks to old programs | Two arms in the control socket, for a new program beside a node that still runs an old one. Every upgrade passes through that, so they stay. `briefing` and `unbooked` act on old data, which must still open |
 
@@ -57,11 +57,10 @@ About 20 of its files still form a circle through `Context` and `Message`. `node
 | `Lane`, four times | Still a client's kind of request. The others are `PageCopy`, `Download` and `Bucket` |
 | `lookout`, `solitude`, `chronicle`, `seeking`, `inquiry`, `spread` | `quick_eviction`, `isolation`, `history`, `forgotten`, `rumours`, `tree` |
 
-## Too late for the release
+Copying still drives the rules in `marks`, but the counting of words and denials has moved there too. The wallet, the node and the server each have
+a `migrate` module, and handover has `stored`. A row whose old form is a prefix of the new one is still read by its one decoder.
 
-[`experiments/layout/rest.patch`](../experiments/layout/rest.patch) has the rest, which the figures above include. It adds 33 checks between constants, of which none
-fails. It moves the counting of words and denials from copying to `marks`, gives the node and the server a `migrate` module like the wallet's, moves `plant`,
-and deletes the four dead functions.
+There are 33 new checks between constants. None failed.
 
 ## The quick tests
 
