@@ -28,6 +28,7 @@ const LEAST_SLICE_BITS: u8 = 4;
 const MOST_SLICE_BITS: u8 = 6;
 const READS_PER_SLICE: usize = READ_WINDOW >> LEAST_SLICE_BITS;
 /// A listing that stands still for this long looks its zone up again, as the members may have changed.
+/// One that a slow link is still carrying does not stand still, and a new start would only lengthen the queue.
 const STALL: Duration = Duration::from_secs(3);
 /// In a cell that is listed as stalled, a listing that stands still for this long is given up.
 const LISTED_PATIENCE: Duration = Duration::from_secs(1);
@@ -85,7 +86,7 @@ impl Walker {
                         Either::Right(_) => None,
                     }
                 };
-                let step = self.client.timeout(STALL, step).await;
+                let step = self.client.timeout_when_still(STALL, step).await;
                 stalls = match step {
                     Some(Some(_)) => 0,
                     Some(None) => MAX_STALLS,
