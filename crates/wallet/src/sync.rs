@@ -125,7 +125,9 @@ impl Wallet {
 
     fn untried_transfers(&self, tried: &[Rc<Transfer>]) -> u64 {
         let is_tried = |it: &Rc<Transfer>| tried.iter().any(|tried| Rc::ptr_eq(tried, it));
-        self.0.transfers.all().iter().filter(|it| !is_tried(it)).count() as u64
+        let untried = self.0.transfers.all().iter().filter(|it| !is_tried(it)).count();
+        // On a slow link, the intents of merges may still stand in the log's queue behind the receipts.
+        (untried + self.0.pool.borrow().proposals().count()) as u64
     }
 
     /// One round only, so that a sync takes no longer however many coins there are.

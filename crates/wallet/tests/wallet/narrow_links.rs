@@ -65,7 +65,6 @@ fn one_sync_at_a_gateways_rate_finishes_the_merges_of_a_thousand_payments() {
 }
 
 #[test]
-#[should_panic(expected = "the sync left work")] // Known bug: lossy-sync-leaves-merges
 fn a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished() {
     for (loss, complaint) in [(0.0, "the control failed"), (0.03, "the sync left work")] {
         let (mut town, shop) = paid_shop(1, 1000);
