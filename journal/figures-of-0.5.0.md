@@ -72,3 +72,8 @@ On another VM of the same kind.
 |---|---|---|
 | Spends a second | 9375 / 9147 / 8831 | 6190 / 6088 / 5810 |
 | Node CPU, µs | 766 / 779 / 810 | 1105 / 1115 / 1182 |
+
+## Single runs
+
+`overload`, `idle` and `busy` ran once for each release, on a third VM, and the manual has those runs. In `busy` its processors waited 24 s for the host's, with either release.
+`half`, `payroll`, `shop` and `walk` were not run.
