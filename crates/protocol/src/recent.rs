@@ -24,11 +24,22 @@ impl<K: Hash + Eq, V> Recent<K, V> {
 
     /// Remembers `value`, and may forget the older half.
     pub fn insert(&mut self, key: K, value: V) {
+        self.make_room();
+        self.new.insert(key, value);
+    }
+
+    /// The value under `key`, which starts as `first()` and counts as newly inserted.
+    pub fn entry(&mut self, key: K, first: impl FnOnce() -> V) -> &mut V {
+        self.make_room();
+        let old = &mut self.old;
+        self.new.entry(key).or_insert_with_key(|key| old.remove(key).unwrap_or_else(first))
+    }
+
+    fn make_room(&mut self) {
         if self.new.len() >= self.capacity {
             std::mem::swap(&mut self.old, &mut self.new);
             self.new.clear();
         }
-        self.new.insert(key, value);
     }
 
     /// Forgets `key`, and returns its newest value.
