@@ -89,7 +89,7 @@ On this VM even the smallest costs about 60 µs, where the floor reckons 30 and 
 | [An idle node](#scale): 20 MiB, 0.1% of a core, 3 KB/s, its roster in 10 s | Met for traffic and the roster at any age; **missed** for CPU, and for memory once the network is old | [Up to 22 MiB and 0.16%](old-networks.md#an-idle-node-at-three-ages). The store of old left facts and the latest departures take about 2 MiB. |
 | A payment's cost is flat as the fleet grows | Met for messages and bytes, **not shown** for CPU | Probably cache misses in the simulator, and a crowded machine in real runs. |
 | [A cold check](#commands) within 20% at any depth; 10,000 ancestors in 10 s; an audit of 20,000 spends a second | Met; the audit only on loopback | At 80 ms it waits for round trips too. Under load on 8 cores, it shares them with the nodes. |
-| [The full size](../docs/performance.md#the-full-size): 6,000 spends a second for 10 minutes, p99 1 s, burns in 60 s, repair in 10 minutes, a balanced audit | Met | |
+| [The full size](#the-full-size-of-020): 6,000 spends a second for 10 minutes, p99 1 s, burns in 60 s, repair in 10 minutes, a balanced audit | Met | |
 | The same: no violation | **Missed** | 390 shops' last balances were short. The lab probably cut their syncs off in mid-merge. Merges now stay spendable, which is tested only on small fleets. |
 | The same: 6,000 final payments a second | **Missed** | The machines' processors were full at about 5,600. |
 
@@ -306,3 +306,34 @@ A row that names no commit is of `f6fb458`. The wallet commands ran against `thi
 | Walk 10,000 ancestors | `walk` | 0.54 s; at 80 ms 2.4 s, or 0.26 s cached |
 | Audit 211,000 spends | `walk` | 4.9 s, or 2.2 s cached; 11.9 s at 80 ms |
 | Audit 1.5 million spends (`a56604e`, a quiet 8-core VM) | `walk --spends 1500000` | 57 s; 101 s at 80 ms. Under load, 1 million took 136 s |
+
+## The full size of 0.2.0
+
+One run of [`trace collective`](../docs/lab.md#the-full-size), at `bc19c5c`: 40,000 node processes on 216 VMs of 3 cores, in three sites, and wallets on
+43 VMs of 2 cores in a fourth. Sites were 80 ms apart, with an MTU of 1,500. The VMs' traffic went through tunnels that use their cores, and their
+speeds vary. Genesis had 3 million wallets, of which the trace named 2.2 million. 400 nodes lied, 235 joined and 235 left.
+
+**These waits are of an easier path than Peak's.** A third of the links between nodes stayed within a site, with no added delay.
+And many payers made only one payment, from a genesis coin, which needs no parent check. A network in daily use would be nearer the median of 414 ms that Peak had then.
+The loss of a machine with 500 nodes has been survived only [in simulation](congestion.md).
+
+| Offered, payments a second | For | Final a second | Spends a second | Final, ms: p50 | p99 | p99.9 | Backlog at the end |
+|---|---|---|---|---|---|---|---|
+| 3,000, with a machine lost for 2 minutes | 600 s | 2,999 | 6,114 | 329 | 606 | 963 | 1,256 |
+| 4,500 | 20 s | 4,429 | 9,007 | 527 | 1,075 | 1,624 | 2,619 |
+| 6,300 | 60 s | 5,578 | 10,707 | 2,314 | 38,146 | 41,752 | **45,468, and growing** |
+
+At 8,100 the backlog passed 100,000, and the load stopped. It had drained 36 s later. In the hold a payment cost 516 datagrams, 148 KB and 66 ms of
+node CPU, upkeep included. The largest node took 48 MiB.
+
+| Check | Result |
+|---|---|
+| Payments | All 2,454,411 that were offered became final. |
+| The lost machine, 185 nodes | It pushed 21 groups beyond 2 faulty members. Of 42 spends read there, 23 stalled, for up to 123 s, and all were then answered rightly. Payments that met those groups waited up to 119 s. The worst 5 s had a p99 of 1,346 ms. |
+| Burns; repair | 5.1 s; 260 s at worst |
+| The audit | Balanced, with no fault: 5.1 million spends in 7 minutes |
+| The history, 17 million events | No violation of any rule but `balance`. 3.5 million of the 5.0 million spends were read back. |
+| Last balances | **390 of 1,954,215 were short,** by at most 0.5%. Only 230,272 wallets had time to sync first. |
+
+All 390 were shops, whose sync merges small coins, and that build showed them as pending meanwhile. The lab's crowd of last syncs made 6,747 run out of time.
+For 173 of the shops the shortfall is exactly the merges that the history shows half written. For the rest such a cause is [likely, and not proved](full-size.md#390-balances-were-short).

@@ -47,7 +47,7 @@ one of 15 to 24 machines is a far harder blow than one of 216. Each had 0 violat
 
 ## The second run
 
-[The figures](../docs/performance.md#the-full-size) are in the manual. Small machines were chosen because each has its own tunnel, and
+[The figures](earlier-figures.md#the-full-size-of-020) are kept apart. Small machines were chosen because each has its own tunnel, and
 because large ones were more often unavailable. **That also made it an easier test than the one that failed:** the lost machine held 185 nodes and
 not 501, and each link served as many fewer. The seed and the time for the last checks differed too. A loss of 500 has been shown only in
 [the simulator](congestion.md). In the hold a node machine sent about 6,000 datagrams a second and was 61 to 70% busy. At the
@@ -161,6 +161,39 @@ Among 80 machines a loss is a tenth of this share, and leaves one dead member in
 **The question.** The first rehearsal scaled the skew down with the fleet. Can one shop take 1,800 payments a second, one payer make 300, and another pay 40,000 rows, when nearly every request goes to
 another node, through one machine's link? On one machine, with 100 nodes, requests share datagrams. The smallest fleet that carries that load has about 32 machines.
 
+4,000 nodes on 31 VMs took `trace target --seed 7 --seconds 180 --wallets 300000`, less 97% of the payments that had neither that shop nor that payer: 2,250 a second. It took 54 core-hours.
+All 406,402 payments became final. I ended it before the audit and the check of its history, so it says nothing of safety.
+
+| What happened | Cause | Change |
+|---|---|---|
+| p99 was 445 to 614 ms at first, 3 s in the payout, and about 1 s after it | The shop's one thread seems full: on one machine it takes 0.66 ms a payment, with a flat profile | None |
+| 251 nodes were destroyed. 40 s later, when stalled cells would have been listed, the backlog grew to 41,000. Threads with many wallets slowed, and so did the shop, but not a lone payer | By reading: groups that disagreed about the list flipped a host's belief at each answer, and each flip made every wallet read all its coins | A belief holds for 3 s against other groups, and a wallet indexes its coins' places. In a unit test 6,000 changes became at most 6. Neither was timed alone |
+
+### Why the first rehearsal's cells never reopened
+
+A liar's eviction drew a third dead node into a group. The four survivors reported in that view, so they owed it a hearing, and it could never have five voices. A scripted handover has that scene.
+A custodian now binds itself in a view only once a majority of its group has shown up, or all the members that a departure drew in.
+A tester's scene on real processes reopens with and without the change, so it does not show the cure. A survivor that restarts in such a view still owes it.
+
+| Tried first | What failed |
+|---|---|
+| Always wait for a majority | A long stall spent its two free views on later groups whose members then left. Views that pass unspoken now count too |
+| Also wait for a majority of the base | A wholly new group took a retry longer |
+| Wait for newcomers as well | A payment beside a join and two faults took 10.0 to 10.4 round trips, against 9.5 and a bound of 10 |
+
 ## The full size of 0.5.0
 
 **The question.** Do 40,000 nodes hold the target's load through the loss of a machine of 500? No smaller fleet has its routes, keys and rosters.
+
+[The figures](../docs/performance.md#the-full-size) are in the manual. The build was `18a76041` with the changes of `6a0f9391` and `0a16cf14`. It took about 915 core-hours, of which I lost over 170 while the machines stood idle before the start.
+That left no time for the audit. I ended it by filling its cache's disk, so that the lab would still report, and that is one of the run's 8 violations.
+It was easier than the rehearsals in two ways: liars lay at random, and most machines had 250 nodes. The loss came at 342 s, 22 s late.
+
+| Cost | Measured | Reading |
+|---|---|---|
+| Keys agreed ahead | 698 for each payment in the first 5 minutes, and 28 in the next | Each node agrees keys with all 40,000 once it has signed 1,000 acknowledgements. That dates from when every spend asked another group. It is the first thing to delete, and probably why the loss was quicker than the calm |
+| Changes of the roster | 2,737 departures, where the trace made about 710. Membership sent 340 messages for each payment, over half of all, and 226 were `AskMembers` and their answers | From 85 s on, 100 to 230 members were out at any time. That died down after the loss, so they were probably the machine with 500, which was full. Every node pays for each change |
+| The payout | The worst 5 s of the calm, with a p99 of 9.5 s, came 35 to 70 s after it began | Not traced |
+| The shop | Without it the burst's p99 was 14 s, and not 117 | Its one thread clears about 2,500 a second |
+
+From 20 to 85 s, before those evictions, the p99 of each 5 s was 439 to 503 ms. None of these readings was tested by a second run.

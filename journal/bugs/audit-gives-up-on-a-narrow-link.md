@@ -8,4 +8,4 @@
 
 **Since then.** Members list digests, and each spend is fetched once. That leaves the cause: with 3,326 spends, real processes still ended `incomplete`.
 
-**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` has 1,350 spends, and now passes. `so_is_a_longer_audit_behind_four_megabits` has 6,000, and is expected to fail.
+**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` has 1,350 spends, and now passes. `so_is_a_longer_audit_behind_four_megabits` has 6,000, and passes since a listing goes on while a slow link carries it. That has not been tried on real processes, so this stays open.

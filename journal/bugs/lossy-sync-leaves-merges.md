@@ -7,4 +7,4 @@ That also happened in 1 run of 3 before streams. Nothing is lost.
 
 **Cause.** Not traced. The unfinished ones are probably the sync's own merges of small coins. A stream takes loss for congestion, which would explain the time.
 
-**Test.** `a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished` is expected to fail.
+**Test.** `a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished` passes, since a sync now waits for merges that are still in the log's queue. The slowness remains, and has no test.

@@ -2,7 +2,7 @@
 
 **Found by** reading the manual, which states it. A test shows it.
 
-**How it shows.** A machine is lost, and its nodes are evicted. That draws `f+1` liars into one group, and they say nothing. The machine returns, and the cell stays shut.
+**How it shows.** A machine is lost, and its nodes are evicted. That draws `f+1` liars into one group, and they answer once and then say nothing. The machine returns, and the cell stays shut.
 
 **Cause.** The honest members reported in that view, so they owe it a hearing, and only `2f` of its members answer.
 

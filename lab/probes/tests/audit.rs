@@ -251,7 +251,6 @@ fn an_audit_behind_four_megabits_with_a_short_queue_is_sound() {
 }
 
 #[test]
-#[should_panic(expected = "the audit gave up")] // Known bug: audit-gives-up-on-a-narrow-link
 fn so_is_a_longer_audit_behind_four_megabits() {
     audit_behind_four_megabits(6000);
 }
