@@ -192,7 +192,7 @@ It was easier than the rehearsals in two ways: liars lay at random, and most mac
 | Cost | Measured | Reading |
 |---|---|---|
 | Keys agreed ahead | 698 for each payment in the first 5 minutes, and 28 in the next | Each node agrees keys with all 40,000 once it has signed 1,000 acknowledgements. That dates from when every spend asked another group. It is the first thing to delete, and probably why the loss was quicker than the calm |
-| Changes of the roster | 2,737 departures, where the trace made about 710. Membership sent 340 messages for each payment, over half of all, and 226 were `AskMembers` and their answers | From 85 s on, 100 to 230 members were out at any time. That died down after the loss, so they were probably the machine with 500, which was full. Every node pays for each change |
+| Changes of the roster | 2,737 departures, where the trace made about 710. Membership sent 340 messages for each payment, over half of all, and 226 were `AskMembers` and their answers | From 85 s on, 100 to 230 members were out at any time. I blamed the full machine with 500. But of the history's 3,007 left facts it had 829, liars 1,117, and other nodes 1,061, which include those that stood aside. Every node pays for each change |
 | The payout | The worst 5 s of the calm, with a p99 of 9.5 s, came 35 to 70 s after it began | Not traced |
 | The shop | Without it the burst's p99 was 14 s, and not 117 | Its one thread clears about 2,500 a second |
 
