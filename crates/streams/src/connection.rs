@@ -1,8 +1,10 @@
 //! One connection of QUIC, on the caller's clock.
 //!
-//! Each has an endpoint to itself, so no peer's packets can reach another's connection.
+//! Each has an endpoint to itself, so no peer's packets can reach another's connection, and a fault
+//! in QUIC ends only the connection that it happens in.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +17,7 @@ use thistle_protocol::Time;
 use thistle_protocol::stream::Packet;
 
 use crate::congestion;
-use crate::limits::{MEMORY, MESSAGES, pending_bytes};
+use crate::limits::{MEMORY, MESSAGES, PACKETS_PER_TURN, pending_bytes};
 use crate::plain::{Plain, TAG_BYTES};
 
 /// The least that QUIC allows.
@@ -27,12 +29,14 @@ const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(120);
 
 pub(crate) struct Connection {
     pub number: u32,
-    pub quic: quinn_proto::Connection,
+    quic: quinn_proto::Connection,
     endpoint: Endpoint,
     /// One moment on both clocks. Only differences from it are ever used.
     origin: (Time, Instant),
     /// It may have something to send.
-    pub is_stirred: bool,
+    is_stirred: bool,
+    /// QUIC has panicked or run away.
+    is_broken: bool,
     timer: Option<Time>,
 }
 
@@ -87,7 +91,7 @@ impl Connection {
         config.initial_dst_cid_provider(Arc::new(|| ConnectionId::new(&[1; 8])));
         let (_, quic) =
             endpoint.connect(origin.1, config, PEER, "").expect("the settings are valid");
-        Self { number, quic, endpoint, origin, is_stirred: true, timer: None }
+        Self { number, quic, endpoint, origin, is_stirred: true, is_broken: false, timer: None }
     }
 
     pub fn accept(
@@ -100,34 +104,66 @@ impl Connection {
         let mut config = ServerConfig::new(Arc::new(Plain), Arc::new(Plain));
         config.transport_config(settings(is_trusted));
         let (origin, mut endpoint) = ((now, Instant::now()), endpoint(seed, Some(config)));
-        let event = endpoint.handle(origin.1, PEER, None, None, unpack(first), &mut Vec::new())?;
-        let DatagramEvent::NewConnection(incoming) = event else { return None };
-        let (_, quic) = endpoint.accept(incoming, origin.1, &mut Vec::new(), None).ok()?;
+        let (_, quic) = contain(|| {
+            let event =
+                endpoint.handle(origin.1, PEER, None, None, unpack(first), &mut Vec::new())?;
+            let DatagramEvent::NewConnection(incoming) = event else { return None };
+            endpoint.accept(incoming, origin.1, &mut Vec::new(), None).ok()
+        })??;
         endpoint.set_server_config(None);
-        Some(Self { number, quic, endpoint, origin, is_stirred: true, timer: None })
+        Some(Self {
+            number,
+            quic,
+            endpoint,
+            origin,
+            is_stirred: true,
+            is_broken: false,
+            timer: None,
+        })
     }
 
     fn instant(&self, now: Time) -> Instant {
         self.origin.1 + (now - self.origin.0)
     }
 
-    pub fn receive(&mut self, now: Time, packet: &Packet) {
-        let (now, bytes) = (self.instant(now), unpack(packet));
-        if let Some(DatagramEvent::ConnectionEvent(_, event)) =
-            self.endpoint.handle(now, PEER, None, None, bytes, &mut Vec::new())
-        {
-            self.quic.handle_event(event);
-            self.is_stirred = true;
-        }
+    /// The only way to QUIC. If `work` panics, the connection is broken, and no more is done on it.
+    pub fn with<T>(&mut self, work: impl FnOnce(&mut quinn_proto::Connection) -> T) -> Option<T> {
+        self.guarded(|it| work(&mut it.quic))
     }
 
-    pub fn poll_transmit(&mut self, now: Time) -> Option<Packet> {
+    fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        let outcome = (!self.is_broken).then(|| contain(|| work(self))).flatten();
+        (self.is_broken, self.is_stirred) = (outcome.is_none(), true);
+        outcome
+    }
+
+    pub fn receive(&mut self, now: Time, packet: &Packet) {
+        let (now, bytes) = (self.instant(now), unpack(packet));
+        self.guarded(|it| {
+            if let Some(DatagramEvent::ConnectionEvent(_, event)) =
+                it.endpoint.handle(now, PEER, None, None, bytes, &mut Vec::new())
+            {
+                it.quic.handle_event(event);
+            }
+        });
+    }
+
+    /// All that is due. If QUIC finds no end of that, the connection is broken.
+    pub fn transmit(&mut self, now: Time) -> Vec<Packet> {
+        let packets = self.guarded(|it| {
+            Vec::from_iter(std::iter::from_fn(|| it.poll_transmit(now)).take(PACKETS_PER_TURN + 1))
+        });
+        let packets = packets.filter(|it| it.len() <= PACKETS_PER_TURN);
+        (self.is_broken, self.is_stirred) = (packets.is_none(), false);
+        packets.unwrap_or_default()
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<Packet> {
         if self.timer.take_if(|due| *due <= now).is_some() {
             self.quic.handle_timeout(self.instant(now));
         }
         let mut bytes = Vec::new();
-        self.is_stirred = self.quic.poll_transmit(self.instant(now), 1, &mut bytes).is_some();
-        if !self.is_stirred {
+        if self.quic.poll_transmit(self.instant(now), 1, &mut bytes).is_none() {
             // These are about ids and resets, which an endpoint of one connection has no use for.
             while self.quic.poll_endpoint_events().is_some() {}
             let rounded_up = |due| self.origin.0 + (due - self.origin.1) + Duration::from_micros(1);
@@ -141,4 +177,17 @@ impl Connection {
     pub fn next_deadline(&self) -> Option<Time> {
         if self.is_stirred { Some(Time(0)) } else { self.timer }
     }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.is_broken || self.quic.is_closed()
+    }
+}
+
+/// QUIC's state is all in one connection, which is dropped after a panic.
+fn contain<T>(work: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(work)).ok()
 }

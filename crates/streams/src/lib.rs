@@ -7,6 +7,7 @@
 
 mod congestion;
 mod connection;
+mod frames;
 pub mod limits;
 mod plain;
 mod receiver;

@@ -21,6 +21,9 @@ pub const fn pending_bytes(is_trusted: bool) -> usize {
     if is_trusted { 4 * MAX_MESSAGE_BYTES } else { MAX_MESSAGE_BYTES }
 }
 
+/// The most packets that a connection sends at once: twice what all its messages fill.
+pub const PACKETS_PER_TURN: usize = 2 * pending_bytes(true) / CARRIER_BYTES;
+
 /// A connection ends after this much silence. For as long, a repeat or a refusal decides how a peer's long messages go.
 pub const MEMORY: Duration = Duration::from_secs(15);
 

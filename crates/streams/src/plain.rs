@@ -14,6 +14,7 @@ use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
 
 use crate::connection::PACKET_BYTES;
+use crate::frames;
 use crate::limits::CARRIER_BYTES;
 
 /// What a message adds to the packet that it carries.
@@ -23,14 +24,17 @@ pub(crate) const TAG_BYTES: usize = PACKET_BYTES + WRAPPING_BYTES - CARRIER_BYTE
 
 pub(crate) struct Plain;
 
-fn packet_keys() -> KeyPair<Box<dyn PacketKey>> {
-    KeyPair { local: Box::new(Plain), remote: Box::new(Plain) }
+/// The packet key of one end. It opens only what that end [expects](frames::are_expected).
+struct Sieve(Side);
+
+fn packet_keys(side: Side) -> KeyPair<Box<dyn PacketKey>> {
+    KeyPair { local: Box::new(Sieve(side)), remote: Box::new(Sieve(side)) }
 }
 
-fn keys() -> Keys {
+fn keys(side: Side) -> Keys {
     Keys {
         header: KeyPair { local: Box::new(Plain), remote: Box::new(Plain) },
-        packet: packet_keys(),
+        packet: packet_keys(side),
     }
 }
 
@@ -69,7 +73,7 @@ impl Session for Handshake {
             _ => return None,
         }
         self.steps_taken += 1;
-        Some(keys())
+        Some(keys(self.side))
     }
 
     fn is_handshaking(&self) -> bool {
@@ -82,7 +86,7 @@ impl Session for Handshake {
     }
 
     fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {
-        Some((Box::new(Plain), Box::new(Plain)))
+        Some((Box::new(Plain), Box::new(Sieve(self.side))))
     }
 
     fn early_data_accepted(&self) -> Option<bool> {
@@ -90,11 +94,11 @@ impl Session for Handshake {
     }
 
     fn initial_keys(&self, _: &ConnectionId, _: Side) -> Keys {
-        keys()
+        keys(self.side)
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
-        Some(packet_keys())
+        Some(packet_keys(self.side))
     }
 
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
@@ -136,7 +140,7 @@ impl ServerConfig for Plain {
     }
 
     fn initial_keys(&self, _: u32, _: &ConnectionId) -> Result<Keys, UnsupportedVersion> {
-        Ok(keys())
+        Ok(keys(Side::Server))
     }
 
     fn retry_tag(&self, _: u32, _: &ConnectionId, _: &[u8]) -> [u8; 16] {
@@ -144,13 +148,14 @@ impl ServerConfig for Plain {
     }
 }
 
-impl PacketKey for Plain {
+impl PacketKey for Sieve {
     fn encrypt(&self, _: u64, packet: &mut [u8], _: usize) {
         packet.iter_mut().rev().take(TAG_BYTES).for_each(|byte| *byte = 0);
     }
 
-    fn decrypt(&self, _: u64, _: &[u8], payload: &mut BytesMut) -> Result<(), CryptoError> {
-        payload.len().checked_sub(TAG_BYTES).map(|bytes| payload.truncate(bytes)).ok_or(CryptoError)
+    fn decrypt(&self, _: u64, header: &[u8], payload: &mut BytesMut) -> Result<(), CryptoError> {
+        payload.truncate(payload.len().checked_sub(TAG_BYTES).ok_or(CryptoError)?);
+        frames::are_expected(self.0, header, payload).then_some(()).ok_or(CryptoError)
     }
 
     fn tag_len(&self) -> usize {

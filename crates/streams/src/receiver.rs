@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use quinn_proto::{Dir, Event, ReadError, StreamEvent, StreamId};
+use quinn_proto::{Connection, Dir, Event, ReadError, StreamEvent, StreamId};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 
-use crate::connection::Connection;
 use crate::table::End;
 
 /// The peer has sent more than an honest one would.
@@ -27,10 +26,10 @@ impl Receiver {
     /// The messages that have become whole.
     pub fn read(
         &mut self,
-        connection: &mut Connection,
+        quic: &mut Connection,
         most_bytes: usize,
     ) -> Result<Vec<Vec<u8>>, Overrun> {
-        let (quic, mut whole) = (&mut connection.quic, Vec::new());
+        let mut whole = Vec::new();
         let mut readable = Vec::from_iter(std::iter::from_fn(|| quic.streams().accept(Dir::Uni)));
         while let Some(event) = quic.poll() {
             if let Event::Stream(StreamEvent::Readable { id }) = event {

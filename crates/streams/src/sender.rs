@@ -1,11 +1,10 @@
 //! The messages that are on their way to one peer, each on a stream of its own.
 
 use bytes::Bytes;
-use quinn_proto::{Dir, Event, StreamEvent, StreamId};
+use quinn_proto::{Connection, Dir, Event, StreamEvent, StreamId};
 use thistle_protocol::Time;
 
 use crate::congestion::has_queue;
-use crate::connection::Connection;
 use crate::limits::{MEMORY, MESSAGES};
 use crate::table::End;
 
@@ -41,7 +40,7 @@ impl Sender {
     pub fn push(
         &mut self,
         now: Time,
-        connection: &mut Connection,
+        quic: &mut Connection,
         most_bytes: usize,
         name: u64,
         message: &[u8],
@@ -49,19 +48,17 @@ impl Sender {
         let bytes: usize = self.pending.iter().map(|it| it.whole.len()).sum();
         let has_room = self.pending.len() < MESSAGES && bytes + message.len() <= most_bytes;
         if self.pending.iter().any(|it| it.name == name) {
-            self.doubt_path(now, &connection.quic);
+            self.doubt_path(now, quic);
         } else if has_room {
             self.pushed_bytes += message.len() as u64;
             let whole = Bytes::copy_from_slice(message);
             self.pending.push(Pending { name, stream: None, rest: whole.clone(), whole });
-            self.advance(now, connection);
+            self.advance(now, quic);
         }
     }
 
     /// Forgets what has arrived, and gives QUIC all that the receiver has room for.
-    pub fn advance(&mut self, now: Time, connection: &mut Connection) {
-        connection.is_stirred = true;
-        let quic = &mut connection.quic;
+    pub fn advance(&mut self, now: Time, quic: &mut Connection) {
         let lost_packets = quic.stats().path.lost_packets;
         if std::mem::replace(&mut self.lost_packets, lost_packets) < lost_packets {
             self.doubt_path(now, quic);
@@ -85,14 +82,14 @@ impl Sender {
     }
 
     /// Takes a loss or a delay. Without a queue the path is wide, and bursts pass it better than a stream.
-    fn doubt_path(&mut self, now: Time, quic: &quinn_proto::Connection) {
+    fn doubt_path(&mut self, now: Time, quic: &Connection) {
         if has_queue(quic) {
             self.wary_until = now + MEMORY;
         }
     }
 
-    pub fn is_wasteful(&self, connection: &Connection) -> bool {
-        connection.quic.stats().udp_tx.bytes > self.pushed_bytes * MOST_SENDS
+    pub fn is_wasteful(&self, quic: &Connection) -> bool {
+        quic.stats().udp_tx.bytes > self.pushed_bytes * MOST_SENDS
     }
 
     pub fn into_messages(self) -> impl Iterator<Item = Bytes> {

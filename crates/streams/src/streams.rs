@@ -26,6 +26,7 @@ pub struct Streams {
     /// Until when each peer takes no connection.
     refusals: Recent<PublicKey, Time>,
     outbox: VecDeque<(Peer, Message)>,
+    faults: usize,
 }
 
 /// What a message shares with its repeats. A repeated question may draw a longer page.
@@ -54,7 +55,7 @@ impl Streams {
     pub fn new(seed: [u8; 32]) -> Self {
         let (senders, receivers, outbox) = Default::default();
         let (sent, refusals) = (Recent::new(REMEMBERED_MESSAGES), Recent::new(CONNECTIONS));
-        Self { seed: Hash(seed), senders, receivers, sent, refusals, outbox }
+        Self { seed: Hash(seed), senders, receivers, sent, refusals, outbox, faults: 0 }
     }
 
     /// Takes over a `message`, whose encoding is `bytes`, or returns false if the caller is to send it.
@@ -91,7 +92,8 @@ impl Streams {
         entry.peer = to;
         // A client trusts every node, but is a stranger to it.
         let is_member = entry.is_trusted && matches!(message, Message::Replication(_));
-        entry.end.push(now, &mut entry.connection, pending_bytes(is_member), name, bytes);
+        let most_bytes = pending_bytes(is_member);
+        entry.connection.with(|quic| entry.end.push(now, quic, most_bytes, name, bytes));
         true
     }
 
@@ -113,17 +115,23 @@ impl Streams {
         let Entry { connection, end, .. } = self.senders.find(&from.key, number)?;
         if let Step::Back(packet) = step {
             connection.receive(now, &packet);
-            end.advance(now, connection);
-            if !end.is_wasteful(connection) {
+            connection.with(|quic| end.advance(now, quic));
+            if !connection.with(|quic| end.is_wasteful(quic))? {
                 return Some(Vec::new());
             }
         } else if step == Step::Refused {
             self.refusals.insert(from.key, now + MEMORY);
         }
         // As a burst, or a peer could have them sent over and over.
-        let unsent = self.senders.remove(&from.key)?.into_messages();
-        self.outbox.extend(unsent.filter_map(|bytes| Some((from, Message::decode(&bytes).ok()?))));
+        let sender = self.senders.remove(&from.key)?;
+        self.burst(from, sender);
         None
+    }
+
+    /// Hands back what a connection that has ended did not deliver.
+    fn burst(&mut self, to: Peer, sender: Sender) {
+        let unsent = sender.into_messages();
+        self.outbox.extend(unsent.filter_map(|bytes| Some((to, Message::decode(&bytes).ok()?))));
     }
 
     fn read(
@@ -148,7 +156,8 @@ impl Streams {
             self.tell(from, number, Step::Refused);
         }
         let entry = self.receivers.find(&from.key, number)?;
-        let whole = entry.end.read(&mut entry.connection, pending_bytes(entry.is_trusted));
+        let most_bytes = pending_bytes(entry.is_trusted);
+        let whole = entry.connection.with(|quic| entry.end.read(quic, most_bytes))?;
         if whole.is_err() {
             self.receivers.remove(&from.key);
         }
@@ -171,8 +180,11 @@ impl Streams {
         if self.outbox.is_empty() && self.connections() > 0 {
             self.outbox.shrink_to(CONNECTIONS);
             let mut send = |to, message| self.outbox.push_back((to, Message::Stream(message)));
-            self.receivers.transmit(now, Step::Back, &mut send);
-            self.senders.transmit(now, Step::Forth, &mut send);
+            self.faults += self.receivers.transmit(now, Step::Back, &mut send).len();
+            for Entry { peer, end, .. } in self.senders.transmit(now, Step::Forth, &mut send) {
+                self.faults += 1;
+                self.burst(peer, end);
+            }
         }
         self.outbox.pop_front()
     }
@@ -186,8 +198,32 @@ impl Streams {
             .min()
     }
 
+    /// How many connections were dropped because QUIC panicked, or sent without end.
+    pub fn faults(&self) -> usize {
+        self.faults
+    }
+
     /// How many are open, both ways together.
     pub fn connections(&self) -> usize {
         self.senders.len() + self.receivers.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_in_quic_ends_only_its_connection_whose_message_goes_as_a_burst() {
+        let (mut streams, now) = (Streams::new([0; 32]), Time(0));
+        let long = Message::Membership(vec![0; LONG_BYTES]);
+        let peer = |it| Peer { key: PublicKey([it; 32]), address: ([10, 0, 0, it], 1).into() };
+        for to in [1, 1, 2, 2].map(peer) {
+            streams.take(now, to, false, &long, &long.encode());
+        }
+        streams.senders.get(&peer(1).key).unwrap().connection.with(|_| panic!("a fault"));
+        let sent = Vec::from_iter(std::iter::from_fn(|| streams.poll_transmit(now)));
+        assert!(sent.iter().filter(|(to, _)| *to == peer(1)).eq([&(peer(1), long)]));
+        assert_eq!((streams.connections(), streams.faults()), (1, 1));
     }
 }

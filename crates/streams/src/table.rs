@@ -59,21 +59,22 @@ impl<E: End> Table<E> {
         self.0.insert(peer.key, entry);
     }
 
-    /// Passes all that is due to `send`, and forgets the connections that have ended.
+    /// Passes all that is due to `send`, and forgets the connections that have ended. Returns those that broke.
     pub fn transmit(
         &mut self,
         now: Time,
         step: fn(Packet) -> Step,
         mut send: impl FnMut(Peer, Message),
-    ) {
-        self.0.retain(|_, Entry { peer, connection, .. }| {
+    ) -> Vec<Entry<E>> {
+        let ended = self.0.extract_if(.., |_, Entry { peer, connection, .. }| {
             if connection.next_deadline().is_some_and(|due| due <= now) {
-                while let Some(packet) = connection.poll_transmit(now) {
+                for packet in connection.transmit(now) {
                     send(*peer, Message { connection: connection.number, step: step(packet) });
                 }
             }
-            !connection.quic.is_closed()
+            connection.has_ended()
         });
+        ended.map(|(_, entry)| entry).filter(|entry| entry.connection.is_broken()).collect()
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

@@ -46,6 +46,7 @@ fn greeting(own_id: &[u8], more: &[u8]) -> Vec<u8> {
 fn survive(mut streams: Streams, connection: u32, step: Step) {
     assert!(streams.receive(NOW, peer(), false, stream::Message { connection, step }).is_some());
     assert!(std::iter::from_fn(|| streams.poll_transmit(NOW)).count() < 20);
+    assert_eq!(streams.faults(), 0, "only the guard stopped it");
 }
 
 /// Has a connection opened, and answers it with one datagram.
@@ -60,7 +61,6 @@ fn answer(packets: &[Vec<u8>]) {
 }
 
 #[test]
-#[should_panic(expected = "subtract with overflow")] // Known bug: one-datagram-kills-a-node
 fn a_stream_that_is_ended_and_reset_below_its_data_does_no_harm() {
     let (data, end, reset) = ([0x0e, 2, 3, 3, 9, 9, 9], [0x0f, 2, 5, 0], [0x04, 2, 0, 5]);
     let first = packet(INITIAL, &FIRST_ID, &[6, 0, 2, 0x0f, 0]);
@@ -71,14 +71,12 @@ fn a_stream_that_is_ended_and_reset_below_its_data_does_no_harm() {
 }
 
 #[test]
-#[should_panic(expected = "on a `None` value")] // Known bug: stream-answer-panics-a-node
 fn an_answer_that_ends_the_handshake_early_does_no_harm() {
     let done = packet(EARLY, &[], &[HANDSHAKE_DONE]);
     answer(&[greeting(&[], &[]), done, untagged(EARLY, &[], 1, &[PING; 20]), TAG.to_vec()]);
 }
 
 #[test]
-#[should_panic(expected = "preferred address")] // Known bug: stream-answer-with-an-address-panics-a-node
 fn an_answer_that_retires_the_id_of_its_preferred_address_does_no_harm() {
     let address = [&[0x0d, 45, 127, 0, 0, 1, 0, 1], &[0; 18][..], &[4, 1, 2, 3, 4], &[0; 16]];
     let new_id = [&[0x18, 2, 2, 4, 5, 6, 7, 8], &[7; 16][..]].concat();
@@ -91,4 +89,10 @@ fn an_answer_that_retires_the_id_of_its_preferred_address_does_no_harm() {
     let first = greeting(&[9], &[address.concat(), limits].concat());
     let packets = [first, packet(EARLY, &[], &new_id), packet(HANDSHAKE, &[], &[6, 0, 1, 1])];
     answer(&packets.map(with_own_id));
+}
+
+#[test]
+fn an_answer_that_closes_a_connection_whose_keys_are_gone_draws_few_packets() {
+    let no_such_frame = 0x3f;
+    answer(&[greeting(&[], &[]), packet(EARLY, &[], &[HANDSHAKE_DONE, no_such_frame])]);
 }
