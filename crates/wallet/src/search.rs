@@ -60,7 +60,7 @@ impl<'a> Search<'a> {
     /// The whole search. It fails if an inbox or the log is out of reach, but does the rest first.
     pub async fn run(&self) -> Result<(), WalletError> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
-        wallet.wake();
+        wallet.begin_finishing();
         let start = freshness.start();
         let found = self.collect().await;
         self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());

@@ -32,6 +32,7 @@ impl Wallet {
     /// done, merges some dust, and logs all that. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
+            wallet.wake();
             let mut report = wallet.sync_now().await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if wallet.count_cancels()? > 0 {
@@ -46,6 +47,12 @@ impl Wallet {
             Ok(report)
         })
         .await
+    }
+
+    /// A [sync](Wallet::sync) that wakes no order and waits for none, for a request that may yet be refused.
+    /// It finishes only the payments that the log has decided.
+    pub async fn refresh(&self) -> Result<SyncReport, WalletError> {
+        self.run(async |wallet| wallet.sync_now().await).await
     }
 
     pub(crate) async fn sync_now(&self) -> Result<SyncReport, WalletError> {

@@ -90,8 +90,10 @@ pub(crate) struct Transfers {
     open: RefCell<BTreeMap<TxId, Rc<Transfer>>>,
     /// Those that no task is finishing.
     idle: RefCell<Vec<TxId>>,
-    /// What an earlier run left unfinished waits until the wallet is asked to pay, to sync or to go online.
+    /// The orders that an earlier run left wait until the wallet is asked to pay, to sync or to go online.
     awake: Cell<bool>,
+    /// What the log has decided can no longer be stopped, so a search finishes that too.
+    is_finishing: Cell<bool>,
 }
 
 impl Transfers {
@@ -162,7 +164,17 @@ impl Wallet {
         if !self.0.transfers.awake.replace(true) {
             self.0.progress.notify_all();
         }
+        self.begin_finishing();
+    }
+
+    /// From now on the wallet finishes the transactions that the log has decided. It wakes no order.
+    pub(crate) fn begin_finishing(&self) {
+        self.0.transfers.is_finishing.set(true);
         self.finish_transfers();
+    }
+
+    pub(crate) fn is_finishing(&self) -> bool {
+        self.0.transfers.is_finishing.get()
     }
 
     pub(crate) fn is_awake(&self) -> bool {
@@ -252,7 +264,7 @@ impl Wallet {
     /// Starts to finish what other runs have left open. It is for a copy that has just caught up, since
     /// most transactions that it meets on the way have ended a few entries later.
     pub(crate) fn finish_transfers(&self) {
-        if self.is_awake() {
+        if self.is_finishing() {
             for id in self.0.transfers.idle.take() {
                 self.finish_transfer(&id);
             }

@@ -116,7 +116,7 @@ impl Wallet {
         while self.look_at_next(&mut survey).await? {
             self.finish_old_transfers().await?;
         }
-        if self.is_awake() {
+        if self.is_finishing() {
             self.post_letters().await?;
         }
         let mut stuck = survey.stuck.take();
@@ -138,7 +138,7 @@ impl Wallet {
             return Ok(());
         }
         self.finish_transfers();
-        if self.is_awake() && !self.is_online() && !self.is_watch_only() {
+        if self.is_finishing() && !self.is_online() && !self.is_watch_only() {
             self.wait_while_progressing(|| Ok(self.moving_old_transfers())).await
         } else {
             self.check_transfers().await

@@ -213,7 +213,7 @@ impl Wallet {
         if !is_bound && !self.is_watch_only() {
             return Err(Unknown::Foreign);
         }
-        let coin = self.read(|books| books.coin(&key))?.filter(|_| self.is_awake());
+        let coin = self.read(|books| books.coin(&key))?.filter(|_| self.is_finishing());
         let (Some(coin), Some(spending)) = (coin, &keys.spending) else {
             return Err(WalletError::Unavailable.into());
         };
