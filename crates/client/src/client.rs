@@ -68,13 +68,6 @@ impl Client {
         self.shared.executor.sleep_until(time)
     }
 
-    /// Ends once no other task can go on, so that all that they had to send is on its way. For one caller at a time.
-    pub async fn idle(&self) {
-        while self.shared.executor.has_ready_tasks() {
-            crate::yield_now().await;
-        }
-    }
-
     /// The result of `future`, or `None` if it takes longer than `limit`, which drops it.
     pub fn timeout<T>(
         &self,

@@ -214,10 +214,11 @@ impl Session {
             .map(drop)
     }
 
-    /// The same, by [`Wallet::archive_and_leave`].
-    pub fn prepare_to_exit(&mut self) -> Result<()> {
+    /// See [`Wallet::end_turn`].
+    pub fn end_turn(&mut self) -> Result<()> {
         let (wallet, patience) = (self.wallet.clone(), self.directory.at_most(ARCHIVE_PATIENCE));
-        self.block_on(self.client().timeout(patience, wallet.archive_and_leave())).map(drop)
+        let Some(ending) = wallet.end_turn() else { return Ok(()) };
+        self.block_on(self.client().timeout(patience, ending)).map(drop)
     }
 }
 

@@ -136,6 +136,11 @@ impl Log {
         if self.is_leading() { Ok(()) } else { self.ask(&self.0.early_leads).await }
     }
 
+    /// Whether [`finish`](Self::finish) may have anything to do.
+    pub fn has_turn(&self) -> bool {
+        self.0.has_turn.get()
+    }
+
     /// Whether [`lead`](Self::lead) would return at once.
     pub fn is_leading(&self) -> bool {
         self.0.is_leading.get()
@@ -166,7 +171,7 @@ impl Log {
     /// Waits a few round trips at most for entries under way, and tells the homes that this copy
     /// rests. For a command that is about to exit.
     pub async fn finish(&self) {
-        if self.0.has_turn.get() {
+        if self.has_turn() {
             // It only saves others time, so its failure is nobody's concern.
             let _ = self.ask(&self.0.finishes).await;
         }

@@ -175,7 +175,7 @@ fn pay(
         }
         Ok(receipt) => {
             print(request, &this.id, &receipt, was_under_way, format)?;
-            session.prepare_to_exit()?;
+            session.try_to_archive()?;
             // This payment is made, so nothing that follows may fail the command.
             let _ = tell_unpaid(session, &earlier);
             match pass_on() {

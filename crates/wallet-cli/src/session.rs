@@ -73,6 +73,16 @@ impl Session {
     }
 }
 
+/// The one way out of every command, whether it has succeeded or not.
+impl Drop for Session {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            // The command has its outcome, which nothing here may change.
+            let _ = self.end_turn();
+        }
+    }
+}
+
 impl Deref for Session {
     type Target = local::Session;
 

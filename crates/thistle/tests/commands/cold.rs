@@ -1,5 +1,7 @@
 //! Payments to a wallet whose seed is offline.
 
+use thistle_embed::local::{Directory, Session};
+
 use crate::holder::Scene;
 use crate::support::TOKEN;
 
@@ -37,4 +39,17 @@ fn a_proof_brings_its_recipient_the_payment_once_and_anyone_else_nothing() {
     }
     assert_eq!(folder.synced_balance("bob"), 7 * TOKEN);
     assert_eq!(folder.synced_balance("alice"), 93 * TOKEN);
+}
+
+#[test]
+fn a_view_key_has_the_receipt_of_every_send_that_has_ended() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("watch", "eye", "wallet --dir alice view-key");
+    for id in ["a", "b", "c", "d", "e"] {
+        folder.run(&format!("wallet --dir alice send {bob} 1 --id {id}"));
+        folder.run("wallet --dir eye sync");
+        let eye = Session::open(Directory::new(folder.path("eye")), || Ok(String::new().into()));
+        assert!(eye.unwrap().wallet.receipt(id).unwrap().is_some(), "{id} has no receipt");
+    }
 }

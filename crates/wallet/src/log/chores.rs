@@ -117,20 +117,10 @@ impl Wallet {
         join(cleared, self.0.log.finish()).await.0
     }
 
-    /// The same for a program that is about to exit. If all that waits is the end of its one payment, it sends that
-    /// and does not wait for the answer. Should it be lost, the next run of any copy sends it.
-    pub async fn archive_and_leave(&self) -> Result<(), WalletError> {
-        let is_only_an_end = self.read(|books| {
-            let first = books.totals.first_chore;
-            let is_end = |it| matches!(it, Chore::Log(Record::Ended { is_burnt: false, .. }));
-            Ok(first + 1 == books.totals.next_chore && is_end(books.chore(first)?))
-        })?;
-        if !is_only_an_end || !self.0.log.is_leading() {
-            return self.archive().await;
-        }
-        self.send_chores()?;
-        self.client().idle().await;
-        Ok(())
+    /// What a program that is about to exit has left to do, if it has the turn at the log. In a few round trips at
+    /// most, it shows readers that its entries are decided, and other copies that they need not wait for it.
+    pub fn end_turn(&self) -> Option<impl Future<Output = ()>> {
+        self.0.log.has_turn().then(|| self.0.log.finish())
     }
 
     /// Waits until what has happened so far would outlive this disk, however long that takes.

@@ -237,7 +237,7 @@ fn run_send(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> (f64, f
     let mut command = town.world.spawn(payer.id, async move {
         wallet.send(payment).await.unwrap();
         let paid_at = client.now();
-        wallet.archive_and_leave().await.unwrap();
+        wallet.archive().await.unwrap();
         in_round_trips(client.now() - paid_at)
     });
     (until_final(town, shop, |_| {}), command.try_take().unwrap())
@@ -256,7 +256,7 @@ fn a_command_pays_in_four_round_trips_with_all_routes_and_one_more_with_few() {
             let requests = count_requests(&mut town, payer.id);
             let (taken, to_exit) = run_send(&mut town, &payer, &shop, id);
             if learns_zones {
-                assert_eq!(to_exit, 0.0);
+                assert_eq!(to_exit, 1.0);
                 // Its own, and the parent that a genesis coin lacks.
                 let settles = if id == "a" { 7 } else { 14 };
                 // Two heads, and now and then a page.
