@@ -119,7 +119,7 @@ fn so_does_a_stalled_spare() {
 /// A copy credits a payment and is lost before it logs that. Then the cell of one of the payment's keys
 /// stalls: 0 is the payer's, 1 the paid key, and 2 the one that an old key is collected into. Returns a copy
 /// that has not met the note, and the nodes that are gone.
-fn stall_a_final_payment(which: usize, is_old: bool) -> (Town, Holder, Vec<Id>) {
+pub fn stall_a_final_payment(which: usize, is_old: bool) -> (Town, Holder, Vec<Id>) {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let payer = town.create(1);
     let loose = loosen(&mut town, &payer, 100);
