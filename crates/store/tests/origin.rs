@@ -57,3 +57,15 @@ fn a_copy_that_voided_its_original_and_was_cut_short_can_do_so_again() {
         assert_eq!(origin::of(&old, 0).unwrap(), Origin::Copy);
     }
 }
+
+#[test]
+#[should_panic(expected = "it opens")] // Known bug: store-lock-is-local-on-nfs
+fn a_store_is_locked_by_a_file_since_only_those_locks_reach_other_machines() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = DiskStore::open(&folder).unwrap();
+    let elsewhere = fs::File::open(folder.path().join("journal-0")).unwrap();
+    assert!(elsewhere.try_lock().is_err(), "it opens");
+    drop(store);
+    elsewhere.try_lock().unwrap();
+    assert_eq!(DiskStore::open(&folder).err(), Some(thistle_store::StoreError::Locked));
+}

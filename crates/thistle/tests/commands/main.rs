@@ -37,6 +37,7 @@ mod other_versions;
 mod owners;
 mod reach;
 mod refusals;
+mod restored_stores;
 mod reused_volumes;
 mod seats;
 mod served;

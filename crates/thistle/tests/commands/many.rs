@@ -145,3 +145,21 @@ fn an_upgrade_restarts_each_node_once_stalls_no_cell_and_ends_at_the_first_failu
         names.iter().all(|name| control::status(&folder.path(name)).unwrap().node.is_serving())
     );
 }
+
+#[test]
+#[should_panic(expected = "the backup is started")] // Known bug: backup-folder-displaces-its-node
+fn of_two_directories_with_one_key_only_the_one_that_last_ran_is_started() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    fs::create_dir(folder.path("nodes")).unwrap();
+    // The backup's name comes first.
+    crate::stores::copy(&folder, "n0", "nodes/0");
+    fs::rename(folder.path("n0"), folder.path("nodes/real")).unwrap();
+    let _run = supervise(&folder, "--log info");
+    wait_until("it has started its nodes", || folder.path("nodes/run.json").exists());
+    let run: Value = fs::read_to_string(folder.path("nodes/run.json")).unwrap().parse().unwrap();
+    let started = Vec::from_iter(run["nodes"].as_object().unwrap().keys());
+    assert_eq!(started, ["real"], "the backup is started");
+    let list = String::from_utf8(folder.output("nodes list").stdout).unwrap();
+    assert!(list.contains("0: It has the same key as real"), "{list}");
+}

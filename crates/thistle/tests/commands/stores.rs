@@ -11,7 +11,7 @@ use crate::support::{Folder, Process, TOKEN, wait_until};
 
 const STRUCK: [usize; 3] = [4, 5, 6];
 
-fn copy(folder: &Folder, from: &str, to: &str) {
+pub fn copy(folder: &Folder, from: &str, to: &str) {
     let mut command = std::process::Command::new("cp");
     assert!(
         command.arg("-a").args([from, to].map(|it| folder.path(it))).status().unwrap().success()

@@ -1,0 +1,53 @@
+//! Backups that are put back in a node's directory, in ways that leave its mark as it was.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::operator::{NETWORK, found, start, start_all};
+use crate::stores::copy;
+use crate::support::{Folder, Process};
+
+fn assert_starts_on_copy(folder: &Folder, node: &mut Process, is_copy: bool) {
+    fs::remove_file(folder.path("n0.log")).unwrap();
+    *node = start(folder, "n0");
+    node.wait_for_line("started");
+    assert_eq!(node.log().contains("the store is a copy"), is_copy, "it is mistaken");
+}
+
+#[test]
+#[should_panic(expected = "it is mistaken")] // Known bug: backup-restored-in-place-pays-twice
+fn a_backup_that_is_written_back_in_place_after_a_crash_is_a_copy() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut nodes = start_all(&folder, 7);
+    let alice = folder.create_wallet("alice", NETWORK);
+    nodes[0].kill();
+    assert_starts_on_copy(&folder, &mut nodes[0], false);
+    folder.wait_until_sealed("n0");
+    nodes[0].signal(Signal::STOP);
+    copy(&folder, "n0/store", "backup");
+    nodes[0].signal(Signal::CONT);
+    // The payment then needs this node.
+    nodes.truncate(5);
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 1"));
+    nodes[0].kill();
+    copy(&folder, "backup/.", "n0/store");
+    assert_starts_on_copy(&folder, &mut nodes[0], true);
+}
+
+#[test]
+#[should_panic(expected = "it is mistaken")] // Known bug: copy-without-origin-is-trusted
+fn so_is_a_backup_of_the_records_alone() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut node = start(&folder, "n0");
+    node.wait_for_line("started");
+    node.kill();
+    fs::rename(folder.path("n0/store"), folder.path("real")).unwrap();
+    fs::create_dir(folder.path("n0/store")).unwrap();
+    for name in ["head", "journal-0", "journal-1", "tree"] {
+        copy(&folder, &format!("real/{name}"), "n0/store");
+    }
+    assert_starts_on_copy(&folder, &mut node, true);
+}
