@@ -31,3 +31,20 @@ expose a backup that is passed off as moved.
 In 300 more they were left to take new incarnations: no safety check failed, and 25 seeds made no progress, since the oracle had not counted those disks as lost. With them counted, 300 passed. So a move without the command costs a group as much as a lost disk.
 
 **Cost.** Two fsyncs at each start and stop. A move to another file system without `thistle node moved` costs a new incarnation, and three at once in one group stall it until one is given that command.
+
+## Progress in a name
+
+The mark ignored the store's progress, so [a backup of a run that crashed](bugs/backup-restored-in-place-pays-twice.md) passed, and so did [any backup without birth times](bugs/restored-stores-pay-the-supply-twice.md).
+
+| Option | Result |
+|---|---|
+| Compare a journal's change time with its modification time | Alarms after `chown`. |
+| Mark every few seconds | Two fsyncs each time, a window remains, and inodes are still used again. |
+| A witness beside `store/` | It is restored with the directory. |
+| A new field in the mark | Every upgraded store would be a copy. |
+| A flag in `head` for "has had the file" | A new format, so no node could go back to 0.5.0. A row does as well. |
+| **Rename one file after each sync** | Chosen. |
+
+The verdict is kept in the mark, which is emptied at once. Otherwise the copy's own syncs would catch up with the name. The file is first made with the first sync, so a store that waits for a flag day stays as it was.
+
+The rename is not synced. After a power cut the name can be some seconds behind, and a backup of exactly that sync, written in place, passes. Stamps cover that, as they do a snapshot. Power cuts were not tried.

@@ -62,8 +62,6 @@ class Fleet:
         for number in range(size):
             self._operate("node", "found", f"--dir={_folder(number)}", f"--network={NETWORK}")
             shutil.copytree(self._path(number) / "store", self._path(number) / "first-store")
-            # As with a snapshot, only stamps must be left to expose it.
-            (self._path(number) / "first-store/origin").unlink(missing_ok=True)
         self._made = size
         self._start(range(size))
         self.settle()
@@ -271,6 +269,9 @@ class Fleet:
         for store in stores:
             store.rename(store.with_name("real-store"))
             store.with_name("first-store").rename(store)
+            # As with a snapshot, only stamps must be left to expose it, and the real store must stay good.
+            self._operate("node", "moved", "--yes", "--original-is-gone", f"--dir={store.parent}")
+            store.with_name("moves").unlink()
         with self.up(numbers):
             yield
         for store in stores:

@@ -30,8 +30,7 @@ use thistle_overlay::{Peer, Seat, Stage};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, remove, replace};
 use thistle_program::home;
 use thistle_protocol::{Network, Rules};
-use thistle_store::origin::{self, Origin};
-use thistle_store::{DiskStore, StoreError, damaged};
+use thistle_store::{DiskStore, StoreError, damaged, origin};
 use thistle_ticket::Admission;
 
 use crate::files::{self, Version};
@@ -43,7 +42,6 @@ const CONFIG_FILE: &str = "node.toml";
 const RETIRED_FILE: &str = "retired";
 const LEFT_FILE: &str = "left";
 const HANDED_OVER_FILE: &str = "handed-over";
-const MOVES_FILE: &str = "moves";
 const MARK_FILE: &str = "marked";
 const ADMISSION_FILE: &str = "admission";
 const ADMISSION_MAGIC: &[u8] = b"thistle admission 1\n";
@@ -138,6 +136,10 @@ impl NodeDirectory {
             return Err(DaemonError::Leftover(store));
         }
         make_folder(path, Readers::Anyone)?;
+        let disk = if files::exists(&store)? { &store } else { path };
+        if !origin::can_be_told(disk).map_err(DaemonError::file(disk))? {
+            return Err(DaemonError::HidesBackups(disk.into()));
+        }
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
     }
 
@@ -205,61 +207,6 @@ impl NodeDirectory {
     /// The store's directory.
     pub fn store_path(&self) -> PathBuf {
         self.path.join(STORE_FOLDER)
-    }
-
-    /// Whether the store is the one that the node last ran on.
-    pub fn store_origin(&self) -> Result<Origin, DaemonError> {
-        let store = self.store_path();
-        origin::of(&store, self.moves()?).map_err(DaemonError::file(&store))
-    }
-
-    /// Voids the store, so that a copy that is made afterwards can take over. Returns false, and changes
-    /// nothing, if it is itself a copy whose original may be in use. The node must be stopped.
-    pub fn release_store(&self) -> Result<bool, DaemonError> {
-        let (store, _lock) = (self.store_path(), self.lock_store()?);
-        if self.store_origin()? == Origin::Copy {
-            return origin::is_released(&store).map_err(DaemonError::file(&store));
-        }
-        origin::release(&store, self.moves()?).map_err(DaemonError::file(&store))?;
-        Ok(true)
-    }
-
-    /// Voids the store that this one was copied from, if it is in reach. Returns false if that may still
-    /// pass for the newest. The node must be stopped.
-    pub fn void_original(&self) -> Result<bool, DaemonError> {
-        let (store, _lock) = (self.store_path(), self.lock_store()?);
-        // An original that cannot be written, such as another user's, is out of reach.
-        Ok(self.store_origin()? != Origin::Copy
-            || origin::supersede(&store).unwrap_or(false)
-            || origin::is_released(&store).map_err(DaemonError::file(&store))?)
-    }
-
-    /// Has the node go on from a copied store. The caller answers for it that no newer one exists, and that
-    /// the original is [void](Self::void_original) or gone. The node must be stopped.
-    pub fn note_moved(&self) -> Result<(), DaemonError> {
-        let _lock = self.lock_store()?;
-        // The mark comes last, so that a crash leaves no two originals.
-        files::write_value(&self.path.join(MOVES_FILE), &self.moves()?.saturating_add(1))?;
-        self.mark_store()
-    }
-
-    fn lock_store(&self) -> Result<DiskStore, DaemonError> {
-        let store = self.store_path();
-        if !DiskStore::exists(&store)? {
-            return Err(DaemonError::malformed(&store)(
-                "it holds no store; is its volume mounted?",
-            ));
-        }
-        Ok(DiskStore::open(&store)?)
-    }
-
-    fn moves(&self) -> Result<u64, DaemonError> {
-        Ok(files::read_value(&self.path.join(MOVES_FILE))?.unwrap_or(0))
-    }
-
-    /// The store must be open.
-    pub(crate) fn mark_store(&self) -> Result<(), DaemonError> {
-        Ok(origin::mark(&self.store_path(), self.moves()?).map_err(StoreError::from)?)
     }
 
     /// See [`thistle_node::Config::handed_over`].
@@ -408,7 +355,7 @@ impl NodeDirectory {
             return Err(DaemonError::Founders("this node is not one of them; join instead".into()));
         }
         self.bind(network)?;
-        let mut store = DiskStore::open(self.store_path())?;
+        let mut store = self.open_store()?;
         thistle_node::found(&mut store, network, &self.secret, founders)?;
         // It holds an incarnation already, so a backup of it could vote.
         self.mark_store()?;

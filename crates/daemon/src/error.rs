@@ -42,6 +42,12 @@ pub enum DaemonError {
     /// The directory has no key, but has files that only a seated node would have.
     #[error("{0} exists already, and a new node must make its own; choose an empty directory")]
     Leftover(PathBuf),
+    /// On this file system a backup could pass for the store.
+    #[error(
+        "the file system of {0} has neither birth times nor file handles, so a backup could pass \
+         for a node's store there; choose one such as ext4 or XFS"
+    )]
+    HidesBackups(PathBuf),
     /// The directory's node gave up its seat.
     #[error("the node in {0} has retired; delete that directory and every backup of it")]
     Retired(PathBuf),

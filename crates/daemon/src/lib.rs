@@ -17,6 +17,7 @@ mod gateway;
 mod keyring;
 mod listener;
 pub mod metrics;
+mod moves;
 mod named_seed;
 mod providers;
 mod run;

@@ -10,7 +10,6 @@ use thistle_crypto::{Hash, hash};
 use thistle_node::{Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
-use thistle_store::origin::Origin;
 use thistle_store::{DiskStore, Store, StoreError};
 
 use crate::agreement::Agreement;
@@ -133,7 +132,7 @@ fn serve<H: Hooks>(
 ) -> Result<Option<Exit>, DaemonError> {
     let started = Instant::now();
     directory.bind(network)?;
-    let store = DiskStore::open(directory.store_path())?.heeding_turnover();
+    let store = directory.open_store()?.heeding_turnover();
     let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
@@ -143,7 +142,7 @@ fn serve<H: Hooks>(
         secret: directory.secret().clone(),
         address: peer.address,
         admission: directory.sound_admission(network)?,
-        is_copy: directory.store_origin()? == Origin::Copy,
+        is_copy: directory.is_copy(&store)?,
         payout: config.payout_address.clone(),
         config: thistle_node::Config::default(),
         seed: random_seed()?.into_iter().fold(0, |seed, byte| seed << 8 | u64::from(byte)),

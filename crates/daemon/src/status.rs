@@ -43,6 +43,9 @@ pub struct Status {
     pub free_bytes: u64,
     /// Damaged stores that were set aside, and that the operator has not deleted.
     pub damaged_stores: Vec<PathBuf>,
+    /// On the store's file system, a backup could pass for it.
+    #[serde(default)]
+    pub disk_hides_backups: bool,
 }
 
 /// What has passed through the socket since the node started.
@@ -135,6 +138,7 @@ impl Reporter {
             store_bytes: files::size_bytes(&store),
             free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
             damaged_stores: self.directory.damaged_stores(),
+            disk_hides_backups: thistle_store::origin::can_be_told(&store).is_ok_and(|it| !it),
         })
     }
 }

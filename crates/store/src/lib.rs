@@ -23,6 +23,7 @@ pub use memory::MemoryStore;
 pub use replayed::{PlainFile, ReplayedStore};
 
 /// A key space of its own. A node's store gives 0..32 to the node and 32..64 to membership.
+/// The last is the disk's own in a store that is followed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Table(pub u8);
 

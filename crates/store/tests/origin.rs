@@ -59,7 +59,6 @@ fn a_copy_that_voided_its_original_and_was_cut_short_can_do_so_again() {
 }
 
 #[test]
-#[should_panic(expected = "it opens")] // Known bug: store-lock-is-local-on-nfs
 fn a_store_is_locked_by_a_file_since_only_those_locks_reach_other_machines() {
     let folder = tempfile::tempdir().unwrap();
     let store = DiskStore::open(&folder).unwrap();

@@ -81,6 +81,10 @@ impl Journal {
         Ok(Self { file_bytes: file.metadata()?.len(), file: file.into(), used_bytes: 0 })
     }
 
+    pub fn file(&self) -> Arc<File> {
+        Arc::clone(&self.file)
+    }
+
     pub fn was_never_written(&self) -> bool {
         self.file_bytes == 0
     }

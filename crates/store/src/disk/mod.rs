@@ -6,6 +6,7 @@
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
+//! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
 //! | `strays/` | what other programs left in `tree/`, and tables that cannot be opened |
 //!
 //! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
@@ -16,11 +17,13 @@ pub mod damaged;
 mod diagnosis;
 mod files;
 mod head;
+mod identity;
 pub(crate) mod journal;
 mod key;
 pub mod origin;
 mod owner;
 mod private;
+mod progress;
 mod recent;
 mod scan;
 mod strays;
@@ -38,6 +41,7 @@ use crate::{Store, StoreError, Table, Visitor};
 use head::Head;
 use journal::Journal;
 use key::Key;
+use progress::Progress;
 use recent::Recent;
 use tree::{Checkpoint, Tree};
 use writer::Writer;
@@ -57,6 +61,8 @@ const LARGE_CACHE_BYTES: u64 = 64 << 20;
 const SMALL_CACHE_BYTES: u64 = 256 << 10;
 const SMALL_JOURNAL_BYTES: u64 = 128 << 10;
 const SMALL_JOURNAL_SYNCS: u64 = 16;
+/// A store that has this row has had a [`Progress`] file, so a backup that leaves that out shows.
+const KEEPS_PROGRESS: (Table, &[u8]) = (Table(u8::MAX), b"keeps-progress");
 
 /// A store in a directory, which one process at a time may have open.
 ///
@@ -71,6 +77,8 @@ pub struct DiskStore {
     writer: Writer,
     /// The number of the last sync, which the writer may still have.
     synced: u64,
+    progress: Option<Progress>,
+    has_kept_progress: bool,
     is_small: bool,
     heeds_turnover: bool,
     /// The active journal's writes, and the unsynced ones.
@@ -79,8 +87,8 @@ pub struct DiskStore {
     flushing: Arc<Recent>,
     tree: Tree,
     failure: Option<StoreError>,
-    // Last, so that it outlives the tree's threads.
-    _lock: Lock,
+    // Last, so that they outlive the tree's threads.
+    _locks: [Lock; 2],
 }
 
 impl DiskStore {
@@ -113,18 +121,25 @@ impl DiskStore {
         Ok(Head::exists(path)? || Journal::exists(path)?)
     }
 
+    /// Whether it has never been synced.
+    pub fn is_new(&self) -> bool {
+        self.synced == 0
+    }
+
     fn open_as(path: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
         Self::open_files(path, cache_bytes).map_err(|error| owner::blame(path, error))
     }
 
     fn open_files(path: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
         fs::create_dir_all(path)?;
-        let lock = Lock::take(path)?;
+        let lock = Lock::take(File::open(path)?.into())?;
         owner::keep_root_out(path)?;
         if damaged::is_half_moved(path)? {
             return Err(StoreError::Damaged("it was being set aside".into()));
         }
         let journals = [Journal::open(path, 0)?, Journal::open(path, 1)?];
+        // On NFS a directory's lock binds only one machine, and a file's binds all.
+        let locks = [Lock::take(journals[0].file())?, lock];
         // The head is made last, so without it and without frames nothing was ever synced.
         if !Head::exists(path)? && journals.iter().all(Journal::was_never_written) {
             Tree::create(path)?;
@@ -140,13 +155,15 @@ impl DiskStore {
             turned_at: Instant::now(),
             writer: Writer::default(),
             synced: checkpoint.synced,
+            progress: None,
+            has_kept_progress: false,
             heeds_turnover: false,
             is_small: cache_bytes == SMALL_CACHE_BYTES,
             recent: Recent::default(),
             flushing: Arc::default(),
             tree,
             failure: None,
-            _lock: lock,
+            _locks: locks,
         };
         store.recover()?;
         Ok(store)
@@ -207,6 +224,11 @@ impl DiskStore {
         if has_flushed && !self.flushing.is_empty() {
             self.flushing = Arc::default();
         }
+        if let Some(progress) = self.progress.as_mut().filter(|_| !self.has_kept_progress) {
+            progress.record(self.synced)?;
+            self.recent.write(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1, Some(&[]));
+            self.has_kept_progress = true;
+        }
         self.synced += 1;
         let frame = self.recent.seal(self.head.salt(), self.synced);
         let place = self.journals[self.active].extend(frame.len());
@@ -214,7 +236,7 @@ impl DiskStore {
             self.writer.start(place, frame);
         } else {
             place.write(frame)?;
-            self.head.record(self.synced)?;
+            self.note_completed()?;
         }
         let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
         let may_grow = is_in_background || (self.heeds_turnover && self.recent.has_turnover());
@@ -234,7 +256,12 @@ impl DiskStore {
     }
 
     fn finish_commit(&mut self) -> Result<(), StoreError> {
-        self.writer.finish().map_or(Ok(()), |it| it.and_then(|()| self.head.record(self.synced)))
+        self.writer.finish().map_or(Ok(()), |it| it.and_then(|()| self.note_completed()))
+    }
+
+    fn note_completed(&mut self) -> Result<(), StoreError> {
+        self.head.record(self.synced)?;
+        Ok(self.progress.iter_mut().try_for_each(|progress| progress.record(self.synced))?)
     }
 
     fn unless_failed(
@@ -293,12 +320,11 @@ impl Store for DiskStore {
     }
 }
 
-/// An exclusive lock on a directory, which the operating system drops if the process dies.
-struct Lock(File);
+/// An exclusive lock, which the operating system drops if the process dies.
+struct Lock(Arc<File>);
 
 impl Lock {
-    fn take(directory: &Path) -> Result<Self, StoreError> {
-        let file = File::open(directory)?;
+    fn take(file: Arc<File>) -> Result<Self, StoreError> {
         match file.try_lock() {
             Ok(()) => Ok(Self(file)),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked),

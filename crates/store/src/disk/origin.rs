@@ -1,24 +1,25 @@
 //! Tells a store from a copy of it, which may be a backup and lack later syncs.
 //!
 //! The file `origin` names itself and the head as the file system knows them. A copy has the same
-//! bytes in other files. Each [`mark`] makes a new file, so an earlier one that is written over it in
-//! place shows too. A snapshot of the whole file system does not.
+//! bytes in other files. A backup that is written over these very files shows once the store is
+//! [followed](follow). A snapshot of the whole file system does not.
 //!
 //! A move leaves the marked files behind, and they cannot know of it. So a copy takes over only once they
 //! are void: by a [`release`] before it was made, or because it can reach and [`supersede`] them. A mark also
 //! has the count of moves, which the caller keeps outside the store, for a store that was moved unmarked.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{head, private};
+use super::identity::{FullIdentity, Identity};
+use super::progress::{self, Progress};
+use super::{DiskStore, KEEPS_PROGRESS, head, private};
+use crate::{Store, StoreError};
 
 const NAME: &str = "origin";
 const DRAFT: &str = "origin.new";
@@ -73,33 +74,36 @@ fn open(store: &Path) -> io::Result<Option<File>> {
     }
 }
 
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-struct Identity {
-    inode: u64,
-    born_ns: Option<u128>,
-}
-
-impl Identity {
-    fn of(file: &Metadata) -> Self {
-        let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        // Some file systems that keep no such time give zero.
-        Self { inode: file.ino(), born_ns: born.map(|it| it.as_nanos()).filter(|it| *it > 0) }
-    }
-
-    /// Inode numbers are used again, and some file systems deal new ones at each mount.
-    fn is_same_file(&self, other: &Self) -> bool {
-        match self.born_ns.zip(other.born_ns) {
-            Some((born, other)) => born == other,
-            None => self.inode == other.inode,
-        }
-    }
-}
-
 fn identities(store: &Path, origin: &File) -> io::Result<[Identity; 2]> {
-    Ok([origin.metadata()?, fs::metadata(store.join(head::NAME))?].map(|it| Identity::of(&it)))
+    Ok([Identity::of(origin)?, Identity::of(&File::open(store.join(head::NAME))?)?])
 }
 
-/// The origin of the store in the folder `store`, whose owner has counted `moves`.
+/// Whether the file system of `folder` tells a file from every later one. If not, a backup that replaces
+/// a deleted store there can pass for it.
+pub fn can_be_told(folder: &Path) -> io::Result<bool> {
+    Ok(FullIdentity::of(&File::open(folder)?)?.is_unique())
+}
+
+/// Voids the mark of `open`, whose folder is `store`, if its files were restored. From then on each sync
+/// leaves a trace that no backup can undo.
+pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
+    open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
+    open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
+    if open.progress.is_none() {
+        // Any other copy needs its mark, to take over in a move.
+        if of(store, 0)? != Origin::Copy {
+            let file = private::open_file(&store.join(NAME))?;
+            file.set_len(0)?;
+            file.sync_all()?;
+            File::open(store)?.sync_all()?;
+        }
+        open.progress = Some(Progress::start_anew(store, open.synced)?);
+    }
+    Ok(())
+}
+
+/// What the mark says of the store in the folder `store`, whose owner has counted `moves`. Only
+/// after [`follow`] does that cover all restored files.
 pub fn of(store: &Path, moves: u64) -> io::Result<Origin> {
     let Some(file) = open(store)? else {
         return Ok(if moves == 0 { Origin::Unmarked } else { Origin::Copy });
@@ -118,7 +122,7 @@ pub fn is_released(store: &Path) -> io::Result<bool> {
 }
 
 /// Voids the original of the copy in `store`, if that is still where it was marked and has not been
-/// marked since. Returns whether it is void in favour of this copy.
+/// marked or synced since. The copy must be [followed](follow). Returns whether it is void in favour of this copy.
 pub fn supersede(store: &Path) -> io::Result<bool> {
     let Some(own) = open(store)? else { return Ok(false) };
     let Some(mut mark) = Mark::read(&own)? else { return Ok(false) };
@@ -129,7 +133,8 @@ pub fn supersede(store: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     let found = Mark::read(&theirs)?;
-    let is_unchanged = found.as_ref() == Some(&mark);
+    let synced = |folder| progress::numbers(folder).map(|all| all.into_iter().max());
+    let is_unchanged = found.as_ref() == Some(&mark) && synced(source)? <= synced(store)?;
     mark.standing = Standing::SupersededBy(identities(store, &own)?);
     if !is_unchanged || source == store.canonicalize()? {
         return Ok(found == Some(mark));
@@ -160,18 +165,4 @@ fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, store.join(NAME))?;
     File::open(store)?.sync_all()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_inode_counts_only_where_a_birth_time_is_lacking() {
-        let file = |inode, born_ns| Identity { inode, born_ns };
-        assert!(file(1, Some(5)).is_same_file(&file(2, Some(5))));
-        assert!(!file(1, Some(5)).is_same_file(&file(1, Some(6))));
-        assert!(file(1, None).is_same_file(&file(1, Some(5))));
-        assert!(!file(1, None).is_same_file(&file(2, None)));
-    }
 }

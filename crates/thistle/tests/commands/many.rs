@@ -147,7 +147,6 @@ fn an_upgrade_restarts_each_node_once_stalls_no_cell_and_ends_at_the_first_failu
 }
 
 #[test]
-#[should_panic(expected = "the backup is started")] // Known bug: backup-folder-displaces-its-node
 fn of_two_directories_with_one_key_only_the_one_that_last_ran_is_started() {
     let folder = Folder::new();
     found(&folder, 7);

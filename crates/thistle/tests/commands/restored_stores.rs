@@ -16,7 +16,6 @@ fn assert_starts_on_copy(folder: &Folder, node: &mut Process, is_copy: bool) {
 }
 
 #[test]
-#[should_panic(expected = "it is mistaken")] // Known bug: backup-restored-in-place-pays-twice
 fn a_backup_that_is_written_back_in_place_after_a_crash_is_a_copy() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -37,7 +36,6 @@ fn a_backup_that_is_written_back_in_place_after_a_crash_is_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it is mistaken")] // Known bug: copy-without-origin-is-trusted
 fn so_is_a_backup_of_the_records_alone() {
     let folder = Folder::new();
     found(&folder, 7);

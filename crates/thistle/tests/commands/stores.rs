@@ -5,6 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 use thistle_daemon::{NodeDirectory, Origin};
+use thistle_store::{DiskStore, Store, StoreExt, Table};
 
 use crate::operator::{NETWORK, found, start, start_all};
 use crate::support::{Folder, Process, TOKEN, wait_until};
@@ -176,6 +177,15 @@ fn origin(folder: &Folder, node: &str) -> Origin {
     NodeDirectory::open(folder.path(node)).unwrap().store_origin().unwrap()
 }
 
+/// Leaves it as 0.4.0 would have.
+fn unmark(store: &std::path::Path) {
+    let mut open = DiskStore::open(store).unwrap();
+    open.save(Table(0), b"format", &4_u32);
+    open.delete(Table(u8::MAX), b"keeps-progress");
+    open.sync().unwrap();
+    ["origin", "synced.1"].iter().for_each(|name| fs::remove_file(store.join(name)).unwrap());
+}
+
 fn rename(folder: &Folder, from: &str, to: &str) {
     fs::rename(folder.path(from), folder.path(to)).unwrap();
 }
@@ -203,7 +213,7 @@ fn what_a_move_leaves_behind_is_a_copy() {
     let folder = Folder::new();
     found(&folder, 7);
     // Each move is to a volume that is mounted over the store, and is then missing.
-    fs::remove_file(folder.path("n1/store/origin")).unwrap();
+    unmark(&folder.path("n1/store"));
     for node in ["n0", "n1"] {
         let [store, hidden, volume] =
             ["/store", ".hidden", ".volume"].map(|it| format!("{node}{it}"));

@@ -15,7 +15,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use thistle_daemon::NodeDirectory;
+use thistle_daemon::{NodeDirectory, Origin};
 use thistle_program::files::{Readers, replace};
 
 /// Each is a process with a port, and takes `run` a thread and two open files.
@@ -84,6 +84,19 @@ impl Folder {
         ensure!(names.len() <= MOST_NODES.into(), "{shown} has over {MOST_NODES} nodes");
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         Ok(names)
+    }
+
+    /// Those of `names` that are copies of another, each with the one that is to run on their key.
+    pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
+        let open = |name: &String| Some((name.clone(), NodeDirectory::open(self.node(name)).ok()?));
+        let mut nodes = Vec::from_iter(names.iter().filter_map(open));
+        nodes.sort_by_cached_key(|(_, it)| !matches!(it.store_origin(), Ok(Origin::Original)));
+        let mut holders = BTreeMap::new();
+        let with_holder = |(name, node): (String, NodeDirectory)| {
+            let holder = holders.entry(node.peer().key).or_insert_with(|| name.clone());
+            (*holder != name).then(|| (name, holder.clone()))
+        };
+        nodes.into_iter().filter_map(with_holder).collect()
     }
 
     /// Asks each of `names` something, many at once.

@@ -44,10 +44,17 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let names = folder.names()?;
     let earnings = args.wallet.as_deref().map(earnings).transpose()?;
     let (mut rows, mut run) = (folder.ask(&names, look), folder.read_run().unwrap_or_default());
+    let copies = folder.copies(&names);
     for (row, name) in rows.iter_mut().zip(names) {
         let failure = run.nodes.remove(&name).and_then(|launch| launch.failure);
         if let Some(failure) = failure.filter(|_| row.phase.is_none()) {
             row.advice = vec![format!("It has failed: {failure}")];
+        }
+        if let Some(real) = copies.get(&name) {
+            row.advice = vec![format!(
+                "It has the same key as {real}, so `thistle nodes run` does not start it. Move it out \
+                 of this folder."
+            )];
         }
         row.earned = earnings.as_ref().zip(row.key).map(|(earnings, key)| {
             earnings.get(&members::short_key(&key)).copied().unwrap_or(Amount::ZERO)

@@ -159,6 +159,10 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 names.into_iter().flatten().for_each(|name| _ = slots.entry(name).or_default());
             }
             slots.retain(|name, slot| !slot.is_due() || should_run(&folder.node(name)));
+            if slots.values().any(Slot::is_due) {
+                let copies = folder.copies(&folder.names().unwrap_or_default());
+                slots.retain(|name, slot| !slot.is_due() || !copies.contains_key(name));
+            }
             for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
                 slot.start(command(name), name);
             }

@@ -1,0 +1,82 @@
+//! Which store is a node's own, and how a copy takes its place.
+
+use thistle_store::origin::{self, Origin};
+use thistle_store::{DiskStore, StoreError};
+
+use crate::{DaemonError, NodeDirectory, files};
+
+const MOVES_FILE: &str = "moves";
+
+impl NodeDirectory {
+    /// What the store's mark says. The node may be running, and only its start notices every restored file.
+    pub fn store_origin(&self) -> Result<Origin, DaemonError> {
+        let store = self.store_path();
+        origin::of(&store, self.moves()?).map_err(DaemonError::file(&store))
+    }
+
+    /// Voids the store, so that a copy that is made afterwards can take over. Returns false if it is itself
+    /// a copy whose original may be in use. The node must be stopped.
+    pub fn release_store(&self) -> Result<bool, DaemonError> {
+        let (store, open) = (self.store_path(), self.lock_store()?);
+        if self.is_copy(&open)? {
+            return origin::is_released(&store).map_err(DaemonError::file(&store));
+        }
+        origin::release(&store, self.moves()?).map_err(DaemonError::file(&store))?;
+        Ok(true)
+    }
+
+    /// Voids the store that this one was copied from, if it is in reach. Returns false if that may still
+    /// pass for the newest. The node must be stopped.
+    pub fn void_original(&self) -> Result<bool, DaemonError> {
+        let (store, open) = (self.store_path(), self.lock_store()?);
+        // An original that cannot be written, such as another user's, is out of reach.
+        Ok(!self.is_copy(&open)?
+            || origin::supersede(&store).unwrap_or(false)
+            || origin::is_released(&store).map_err(DaemonError::file(&store))?)
+    }
+
+    /// Has the node go on from a copied store. The caller answers for it that no newer one exists, and that
+    /// the original is [void](Self::void_original) or gone. The node must be stopped.
+    pub fn note_moved(&self) -> Result<(), DaemonError> {
+        let _lock = self.lock_store()?;
+        // The mark comes last, so that a crash leaves no two originals.
+        files::write_value(&self.path().join(MOVES_FILE), &self.moves()?.saturating_add(1))?;
+        self.mark_store()
+    }
+
+    /// Whoever writes to the store, or asks whether it [is a copy](Self::is_copy), opens it so.
+    pub(crate) fn open_store(&self) -> Result<DiskStore, DaemonError> {
+        let store = self.store_path();
+        let mut open = DiskStore::open(&store)?;
+        origin::follow(&mut open, &store)?;
+        Ok(open)
+    }
+
+    pub(crate) fn is_copy(&self, open: &DiskStore) -> Result<bool, DaemonError> {
+        Ok(match self.store_origin()? {
+            Origin::Original => false,
+            Origin::Copy => true,
+            // Since 0.5.0 no node runs on a store before it has marked it.
+            Origin::Unmarked => !open.is_new() && !thistle_node::is_of_earlier_release(open)?,
+        })
+    }
+
+    /// The store must be open.
+    pub(crate) fn mark_store(&self) -> Result<(), DaemonError> {
+        Ok(origin::mark(&self.store_path(), self.moves()?).map_err(StoreError::from)?)
+    }
+
+    fn lock_store(&self) -> Result<DiskStore, DaemonError> {
+        let store = self.store_path();
+        if !DiskStore::exists(&store)? {
+            return Err(DaemonError::malformed(&store)(
+                "it holds no store; is its volume mounted?",
+            ));
+        }
+        self.open_store()
+    }
+
+    fn moves(&self) -> Result<u64, DaemonError> {
+        Ok(files::read_value(&self.path().join(MOVES_FILE))?.unwrap_or(0))
+    }
+}

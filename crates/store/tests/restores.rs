@@ -1,0 +1,140 @@
+//! Restored files that lack a completed sync are a copy, and a store that was not restored never is.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use thistle_store::origin::{self, Origin};
+use thistle_store::{DiskStore, Store, Table};
+
+struct Site(TempDir);
+
+impl Site {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn store(&self) -> PathBuf {
+        self.0.path().join("store")
+    }
+
+    fn shell(&self, line: &str) {
+        // Birth times are as coarse as the kernel's tick.
+        std::thread::sleep(Duration::from_millis(20));
+        let status = Command::new("sh").args(["-ec", line]).current_dir(&self.0).status();
+        assert!(status.unwrap().success(), "{line}");
+    }
+
+    /// Starts as a node does. Dropping the store is a crash, since nothing marks it again.
+    fn start(&self) -> DiskStore {
+        let open = follow(&self.store());
+        origin::mark(&self.store(), 0).unwrap();
+        open
+    }
+
+    fn origin(&self) -> Origin {
+        let _open = follow(&self.store());
+        origin::of(&self.store(), 0).unwrap()
+    }
+}
+
+fn follow(store: &Path) -> DiskStore {
+    let mut open = DiskStore::open(store).unwrap();
+    origin::follow(&mut open, store).unwrap();
+    open
+}
+
+fn sync(open: &mut DiskStore, times: u8) {
+    for key in 0..times {
+        open.put(Table(0), &[key], Vec::new());
+        open.sync().unwrap();
+    }
+}
+
+#[test]
+fn every_way_to_restore_a_backup_of_the_last_run_shows_until_the_next_mark() {
+    for way in [
+        "cp -a backup/. store",
+        "rm -r store; cp -a backup store",
+        "rm -r store; mv backup store",
+        "rm store/synced.*; cp -a backup/. store",
+        "rm backup/synced.*; cp -a backup/. store",
+        "rm store/synced.* backup/synced.*; cp -a backup/. store",
+        "rm -r store backup/origin backup/synced.*; mv backup store",
+    ] {
+        let site = Site::new();
+        let mut open = site.start();
+        sync(&mut open, 2);
+        site.shell("cp -a store backup");
+        sync(&mut open, 1);
+        drop(open);
+        site.shell(way);
+        assert_eq!(site.origin(), Origin::Copy, "{way}");
+        sync(&mut follow(&site.store()), 3);
+        assert_eq!(site.origin(), Origin::Copy, "it has caught up after: {way}");
+        sync(&mut site.start(), 1);
+        assert_eq!(site.origin(), Origin::Original, "{way}");
+    }
+}
+
+#[test]
+fn a_sync_in_the_background_counts_as_soon_as_it_is_reported() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 1);
+    site.shell("cp -a store backup");
+    open.put(Table(0), b"late", Vec::new());
+    open.start_sync().unwrap();
+    while open.poll_sync(Waker::noop()).map(Result::unwrap) == Poll::Pending {}
+    drop(open);
+    site.shell("cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy);
+}
+
+#[test]
+fn crashes_lost_renames_and_chores_raise_no_alarm() {
+    let site = Site::new();
+    sync(&mut site.start(), 3);
+    for chore in [
+        "mv store/synced.3 store/synced.0",
+        "chown -R $(id -u) store; chmod -R u+rw store",
+        "touch store/* store/synced.new store/synced.01",
+        "mv store elsewhere; mv elsewhere store",
+        "cp -a store backup",
+    ] {
+        site.shell(chore);
+        assert_eq!(site.origin(), Origin::Original, "{chore}");
+        sync(&mut follow(&site.store()), 1);
+    }
+}
+
+#[test]
+fn a_release_that_follows_nothing_can_run_before_and_in_between() {
+    let site = Site::new();
+    for _ in 0..2 {
+        let mut open = DiskStore::open(site.store()).unwrap();
+        origin::mark(&site.store(), 0).unwrap();
+        sync(&mut open, 2);
+        drop(open);
+        assert_eq!(site.origin(), Origin::Original);
+        sync(&mut site.start(), 2);
+    }
+}
+
+#[test]
+fn a_copy_does_not_supersede_an_original_that_synced_and_crashed_since() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 1);
+    site.shell("cp -a store stale");
+    sync(&mut open, 1);
+    drop(open);
+    site.shell("cp -a store fresh");
+    for (name, takes_over) in [("stale", false), ("fresh", true)] {
+        let copy = site.0.path().join(name);
+        let _open = follow(&copy);
+        assert_eq!(origin::supersede(&copy).unwrap(), takes_over);
+    }
+}
