@@ -6,4 +6,5 @@ mod excuses;
 mod far;
 mod node;
 mod search;
+mod stalls;
 mod world;
