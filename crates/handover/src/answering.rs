@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Prefix, Roster, Seat, Stage, View};
+use thistle_overlay::{Peer, Prefix, Quorum, Roster, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Claim, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
 use thistle_protocol::replication::Cursor;
 
 use crate::asking::{Asking, LAST_RETRY};
-use crate::territory::{Patch, Say, Territory};
+use crate::territory::{Patch, Territory};
 use crate::{Action, Context, Me};
 
 /// How long an asker is told of changes. It asks again before this is over.
@@ -31,8 +31,6 @@ struct Asker {
     peer: Peer,
     ask: Ask,
     expires: Time,
-    /// It has asked before in this round.
-    is_impatient: bool,
     /// The territory's version and the drops when it was last considered, unless it has asked since.
     considered: Option<(u64, u64)>,
     /// The drops and claims last sent, unless it has asked since.
@@ -77,24 +75,23 @@ impl Answering {
         let has_room = zones.len() < MAX_ZONES_PER_ASKER || zones.contains_key(&ask.zone);
         if has_room && ask.sealable.len() <= MAX_CELLS {
             let expires = context.now + SUBSCRIPTION;
-            let is_impatient = zones.get(&ask.zone).is_some_and(|old| old.ask.id == ask.id);
             let (considered, told) = (None, None);
-            zones.insert(
-                ask.zone,
-                Asker { peer: from, ask, expires, is_impatient, considered, told },
-            );
+            zones.insert(ask.zone, Asker { peer: from, ask, expires, considered, told });
         }
     }
 
-    /// What `key` has lately asked about the zone of `ask`, in the same view.
-    fn like(&self, key: &PublicKey, ask: &Ask) -> Option<&Ask> {
-        Some(&self.askers.get(key)?.get(&ask.zone)?.ask).filter(|it| it.view == ask.view)
-    }
-
-    /// How many other members of `patch` say, in the view of `ask`, that binding claims would let them
-    /// seal there. A liar could say so in every view.
-    fn could_seal(&self, patch: &Patch, ask: &Ask) -> usize {
-        patch.group.count(|key| self.like(key, ask).is_some_and(|it| patch.touches(&it.sealable)))
+    /// Whether this node may come to owe its view of `patch`: a majority of the group is there to give
+    /// that view a hearing later, and an honest member could seal in it. So a stalled cell owes no view
+    /// but those that it owed when it stalled, whoever passes through its group.
+    fn may_bind(&self, quorum: Quorum, asking: &Asking, patch: &Patch, now: Time) -> bool {
+        let could_seal = |key: &PublicKey| {
+            let asker = self.askers.get(key).and_then(|zones| zones.get(&patch.zone));
+            asker.is_some_and(|Asker { ask, .. }| {
+                patch.touches(&ask.sealable) && ask.view == patch.duty.view.digest()
+            })
+        };
+        asking.members_present(patch, now) >= quorum.majority()
+            && (asking.could_seal(patch) || patch.group.count(could_seal) >= quorum.witnesses())
     }
 
     /// Sends each asker in the same view its report, unless it already has it.
@@ -112,29 +109,16 @@ impl Answering {
             !zones.is_empty()
         });
         let Some(since) = me.since else { return };
-        for Asker { ask, considered, .. } in self.askers.values().flat_map(BTreeMap::values) {
-            let is_current = considered.is_some_and(|(version, _)| version == territory.version());
-            if !is_current && territory.view_of(ask.zone).is_some_and(|it| it.digest() == ask.view)
-            {
-                let has_shown_up = |seat: &Seat| {
-                    seat.position == me.position
-                        || self.like(&seat.key, ask).is_some()
-                        || asking.has_heard(ask.zone, seat.position)
-                };
-                let is_present = |it: &Patch| it.is_present(context.roster.quorum(), has_shown_up);
-                territory.speak(ask.zone, is_present, |patch| {
-                    self.could_seal(patch, ask) + usize::from(asking.could_seal(patch))
-                        >= context.roster.quorum().witnesses()
-                });
-            }
-        }
+        let quorum = context.roster.quorum();
+        let has_bound = territory.bind(|patch| self.may_bind(quorum, asking, patch, context.now));
         self.changed_at.take_if(|(version, _)| *version != territory.version());
         let (_, changed_at) =
             *self.changed_at.get_or_insert((territory.version(), context.copies.log_end()));
         for asker in self.askers.values_mut().flat_map(BTreeMap::values_mut) {
             let state = Some((territory.version(), context.copies.own_drops()));
             let depends_on_more = asker.ask.handing_over.is_some() || asker.ask.left.is_some();
-            if std::mem::replace(&mut asker.considered, state) == state && !depends_on_more {
+            let is_current = std::mem::replace(&mut asker.considered, state) == state;
+            if is_current && !depends_on_more && !has_bound {
                 continue;
             }
             let Some(view) = territory.view_of(asker.ask.zone) else { continue };
@@ -142,15 +126,6 @@ impl Answering {
                 || !holds_left(context.roster, &asker.peer.key, &asker.ask)
             {
                 continue;
-            }
-            let awaits = |it: &Patch| it.awaits_group() && it.group.contains(&asker.peer.key);
-            if territory.in_zone(asker.ask.zone).any(awaits) {
-                // As a rule the rest of its group ask within moments, and the report then binds.
-                asker.considered = None;
-                let is_ready = |it: &Patch| awaits(it) && it.duty.say == Say::Ready;
-                if !asker.is_impatient && territory.in_zone(asker.ask.zone).any(is_ready) {
-                    continue;
-                }
             }
             let mut report = report(context, since, sealed_at, territory, asker);
             // The node has answered nobody in this zone since then. The rest of its log is about

@@ -22,6 +22,10 @@ use crate::{Action, Context, Me};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 pub(crate) const LAST_RETRY: Duration = Duration::from_secs(2);
+/// A node that has not reported for this long has missed two retries, and may be gone.
+const PRESENCE: Duration = Duration::from_secs(5);
+/// How many superseded reports of one node are kept: one from before it bound itself, and one from after.
+const EARLIER_HEARINGS: usize = 2;
 /// A release voids this node's report. If liars made up the majority, an honest newcomer may still
 /// be copying on the strength of it.
 const RELEASE_PAUSE: Duration = Duration::from_millis(700);
@@ -43,6 +47,14 @@ struct Hearing {
     cursor: Cursor,
     drops: u64,
     debts: Vec<Debt>,
+    /// When it last came.
+    heard_at: Time,
+}
+
+impl Hearing {
+    fn is_recent(&self, now: Time) -> bool {
+        now < self.heard_at + PRESENCE
+    }
 }
 
 struct Round {
@@ -54,9 +66,9 @@ struct Round {
     /// The end of this node's log once it had stopped voting in earlier views.
     log_end: Cursor,
     hearings: BTreeMap<Position, Hearing>,
-    /// The first report of each node that has since sent another. It counts until the later one
+    /// The first reports of each node that has since sent others. They count until a later one
     /// does, or each neighbour that sealed would send this node back to copying.
-    first_hearings: BTreeMap<Position, Hearing>,
+    earlier_hearings: BTreeMap<Position, Vec<Hearing>>,
     /// Those asked since the last retry.
     asked: BTreeMap<Position, Peer>,
     retry_at: Time,
@@ -132,22 +144,24 @@ impl Asking {
     /// Whether `seat` is a member in `patch`, or was in a view that someone is known to owe there.
     pub fn names(&self, quorum: Quorum, patch: &Patch, seat: Position) -> bool {
         let owed = self.rounds.get(&patch.zone).into_iter().flat_map(|round| round.owed_in(patch));
-        let mut views: Vec<&Arc<View>> = vec![&patch.duty.view];
-        for view in owed.filter(|view| view.stage(seat).is_live()) {
-            if !views.contains(&view) {
-                views.push(view);
-            }
-        }
-        views.into_iter().any(|view| {
-            let part = patch.cell.intersection(view.scope().cell());
-            let groups = part.map(|part| view.cells(quorum, part)).unwrap_or_default();
-            groups.iter().any(|(_, members)| members.contains(&seat))
-        })
+        members_in(quorum, patch.cell, owed.chain([&patch.duty.view])).contains(&seat)
     }
 
-    /// Whether the node at `seat` has reported in the present view of `zone`.
-    pub fn has_heard(&self, zone: Prefix, seat: Position) -> bool {
-        self.rounds.get(&zone).is_some_and(|round| round.hearings.contains_key(&seat))
+    /// How many members of `patch` have lately reported in its view with their disks, or are this node.
+    pub fn members_present(&self, patch: &Patch, now: Time) -> usize {
+        let is_present = |seat: &&Seat| {
+            let round = self.rounds.get(&patch.zone);
+            let hearing = round.and_then(|round| round.hearings.get(&seat.position));
+            hearing.is_some_and(|it| it.is_recent(now) && it.since <= seat.stage)
+        };
+        patch.group.members().iter().filter(is_present).count() + usize::from(patch.is_member)
+    }
+
+    /// Ends a bystander's wait, since a member may need it to bind itself.
+    pub fn hurry(&mut self, zone: Prefix, now: Time) {
+        if let Some(round) = self.rounds.get_mut(&zone).filter(|round| round.asked.is_empty()) {
+            round.retry_at = now;
+        }
     }
 
     /// Whether binding claims would let this node seal some of `patch`.
@@ -190,19 +204,25 @@ impl Asking {
         let Some(mut debts) = debts_in(report, &views) else { return };
         debts.retain(|debt| debt.owed.iter().all(|view| view.scope().depth() >= widest));
         // Keeping the older cursor of an unchanged report keeps a busy peer's log from outrunning us.
-        let is_unchanged = round.hearings.get(&from.position).is_some_and(|old| {
+        let unchanged = round.hearings.get_mut(&from.position).filter(|old| {
             (old.since, old.drops, old.cursor.log)
                 == (report.since, report.drops, report.cursor.log)
                 && old.debts == debts
         });
-        if !is_unchanged {
-            let Report { since, cursor, drops, .. } = *report;
-            let hearing = Hearing { key: from.key, since, cursor, drops, debts };
-            if let Some(earlier) = round.hearings.insert(from.position, hearing) {
-                round.first_hearings.entry(from.position).or_insert(earlier);
-            }
-            round.has_news = true;
+        if let Some(old) = unchanged {
+            round.has_news |= !old.is_recent(context.now);
+            old.heard_at = context.now;
+            return;
         }
+        let Report { since, cursor, drops, .. } = *report;
+        let hearing = Hearing { key: from.key, since, cursor, drops, debts, heard_at: context.now };
+        if let Some(old) = round.hearings.insert(from.position, hearing) {
+            let earlier = round.earlier_hearings.entry(from.position).or_default();
+            earlier.pop_if(|it| (it.cursor, it.drops) == (old.cursor, old.drops));
+            earlier.push(old);
+            earlier.truncate(EARLIER_HEARINGS);
+        }
+        round.has_news = true;
     }
 
     pub fn advance(
@@ -239,6 +259,9 @@ impl Asking {
                     territory.coalesce();
                     patches = waiting(territory);
                 }
+                if round.retry_at <= context.now {
+                    round.sealable.clear();
+                }
                 patches.iter().for_each(|patch| round.foresee(context, me, patch));
             }
             let Some(first) = patches.first() else {
@@ -258,7 +281,7 @@ impl Asking {
                 started: earlier.map(|(_, started)| *started).min().unwrap_or(context.now),
                 log_end: context.copies.log_end(),
                 hearings: BTreeMap::new(),
-                first_hearings: BTreeMap::new(),
+                earlier_hearings: BTreeMap::new(),
                 asked: BTreeMap::new(),
                 retry_at: context.now
                     + if may_wait { self.rng.random_range(BYSTANDER_WAIT) } else { FIRST_RETRY },
@@ -282,6 +305,24 @@ impl Asking {
             round.rests_until = context.now + rest(round.witnesses.view_count());
         }
     }
+}
+
+/// All that are members somewhere in `cell`, in any of `views`.
+fn members_in<'a>(
+    quorum: Quorum,
+    cell: Cell,
+    views: impl Iterator<Item = &'a Arc<View>>,
+) -> BTreeSet<Position> {
+    let (mut seen, mut members) = (Vec::new(), BTreeSet::new());
+    for view in views {
+        if !seen.contains(&view)
+            && let Some(part) = cell.intersection(view.scope().cell())
+        {
+            members.extend(view.cells(quorum, part).into_iter().flat_map(|(_, group)| group));
+            seen.push(view);
+        }
+    }
+    members
 }
 
 fn debts_in(report: &Report, views: &[Arc<View>]) -> Option<Vec<Debt>> {
@@ -367,19 +408,24 @@ impl Round {
         !parts.is_empty()
     }
 
-    /// Asks again, for binding claims, where those would let it seal.
+    /// Notes where binding claims would let it seal. The other members find that out as it does,
+    /// so only former ones are told before the next retry.
     fn foresee(&mut self, context: Context, me: Me, patch: &Patch) {
         let quorum = context.roster.quorum();
-        let mut debts = self.hearings.values().flat_map(|hearing| &hearing.debts);
-        let is_loose =
-            |debt: &Debt| !debt.is_binding && debt.cell.intersection(patch.cell).is_some();
-        if !patch.is_member || patch.group.members().len() < quorum.size() || !debts.any(is_loose) {
+        let is_noted = |sealable: &[Cell], part| sealable.iter().any(|it| it.covers(part));
+        if !patch.is_member
+            || patch.group.members().len() < quorum.size()
+            || is_noted(&self.sealable, patch.cell)
+        {
             return;
         }
-        for part in self.judge(quorum, me, patch, |_| true, Judge::promising) {
-            if self.sealable.len() < MAX_CELLS && self.sealable.iter().all(|it| !it.covers(part)) {
+        let is_recent = |one: &Hearing| one.is_recent(context.now);
+        for part in self.judge(quorum, me, patch, is_recent, Judge::promising) {
+            if self.sealable.len() < MAX_CELLS && !is_noted(&self.sealable, part) {
                 self.sealable.push(part);
-                self.asked.clear();
+                let mut former = members_in(quorum, part, self.owed_in(patch));
+                former.retain(|it| patch.group.members().iter().all(|seat| seat.position != *it));
+                self.asked.retain(|position, _| !former.contains(position));
             }
         }
     }
@@ -387,8 +433,9 @@ impl Round {
     /// Each reporter's newest report that `counts`.
     fn reporters(&self, counts: impl Fn(&Hearing) -> bool) -> Vec<Voice<'_>> {
         let newest = self.hearings.iter().filter_map(|(position, latest)| {
-            let mut both = [latest].into_iter().chain(self.first_hearings.get(position));
-            both.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
+            let earlier = self.earlier_hearings.get(position).into_iter().flatten().rev();
+            let mut all = [latest].into_iter().chain(earlier);
+            all.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
         });
         newest.collect()
     }

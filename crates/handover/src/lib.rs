@@ -200,6 +200,9 @@ impl Handover {
             Message::Ask(ask) if ask.level != self.asking.level => return,
             Message::Ask(ask) => {
                 let zone = ask.zone;
+                if !ask.sealable.is_empty() {
+                    self.asking.hurry(zone, context.now);
+                }
                 self.farewells.forward(from, &ask.missing, actions);
                 self.answering.take(context, from, ask, actions);
                 if self.territory.view_of(zone).is_none()
@@ -233,7 +236,6 @@ impl Handover {
         }
         self.is_stirred = false;
         let Self { me, territory, farewells, actions, .. } = self;
-        territory.begin_turn(context.roster.quorum());
         self.asking.advance(context, *me, territory, farewells, actions);
         if actions.contains(&Action::Sealed) {
             self.sealed_at = context.now;

@@ -33,7 +33,7 @@ impl From<ListedDuty> for Duty {
         let ListedDuty { view, owed, has_base, is_custodian, is_released, parted_as } = old;
         let (view, owed) = (Arc::new(view.into()), owed.into_iter().map(|it| Arc::new(it.into())));
         let (owed, say) = (owed.collect(), Say::Spoken);
-        Self { view, owed, has_base, is_custodian, is_released, parted_as, say, passed: 0 }
+        Self { view, owed, has_base, is_custodian, is_released, parted_as, say }
     }
 }
 

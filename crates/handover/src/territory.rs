@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_overlay::{Cell, Group, Position, Prefix, Quorum, Roster, STANDBYS, Seat, Stage, View};
+use thistle_overlay::{Cell, Group, Position, Prefix, Roster, STANDBYS, Seat, Stage, View};
 
 use crate::Me;
 use crate::scopes::Scopes;
@@ -37,9 +37,6 @@ pub(crate) struct Duty {
     /// it can ever be sealed after its base, and its farewell may stand in for it.
     pub parted_as: Option<Stage>,
     pub say: Say,
-    /// How many views have passed since its last seal in which a custodian was ready, and did not speak.
-    #[borsh(skip)]
-    pub passed: usize,
 }
 
 const _: () = assert!(NEAR_BITS <= LEAVING_BITS && LEAVING_BITS <= ASKED_BITS);
@@ -50,7 +47,7 @@ const _: () = assert!(NEAR_BITS <= LEAVING_BITS && LEAVING_BITS <= ASKED_BITS);
 pub(crate) enum Say {
     /// Nothing, and its claims bind it to nothing.
     Silent,
-    /// Nothing yet. But it may report without another write, so after a restart it must have.
+    /// Stored by releases up to 0.5.0, which could then report without another write. It is read as `Spoken`.
     Ready,
     Spoken,
 }
@@ -65,7 +62,6 @@ impl Duty {
             is_released: false,
             parted_as: None,
             say: Say::Spoken,
-            passed: 0,
         }
     }
 
@@ -73,7 +69,6 @@ impl Duty {
         if self.view == *view {
             return;
         }
-        self.passed += usize::from(self.is_custodian && self.say == Say::Ready);
         let outgoing = std::mem::replace(&mut self.view, view.clone());
         if std::mem::replace(&mut self.say, Say::Silent) != Say::Spoken {
             return;
@@ -88,12 +83,11 @@ impl Duty {
     fn restarted(&self) -> Self {
         let owed = if self.owed.is_empty() { vec![self.view.clone()] } else { self.owed.clone() };
         let say = if self.say == Say::Ready { Say::Spoken } else { self.say };
-        Self { owed, say, passed: 0, view: self.view.clone(), ..*self }
+        Self { owed, say, view: self.view.clone(), ..*self }
     }
 
     pub fn seal(&mut self) {
         self.owed.clear();
-        self.passed = 0;
         self.say = Say::Spoken;
         self.has_base = true;
         self.is_custodian = true;
@@ -103,7 +97,6 @@ impl Duty {
     /// From now on the node points to the group that took its records.
     pub fn release(&mut self, left: Option<Stage>) {
         self.parted_as = left;
-        self.passed = 0;
         self.say = Say::Spoken;
         self.owed = vec![self.view.clone()];
         self.has_base = true;
@@ -149,28 +142,6 @@ impl Patch {
         self.duty.say == Say::Spoken
     }
 
-    /// Whether others rely on its records, and it has yet to bind itself in the present view.
-    pub fn awaits_group(&self) -> bool {
-        self.duty.is_custodian && !self.is_binding()
-    }
-
-    /// Whether the group can give a hearing as surely as the base can: a majority has shown up, or all
-    /// that departures have drawn in.
-    pub fn is_present(&self, quorum: Quorum, has_shown_up: impl Fn(&Seat) -> bool) -> bool {
-        let absent = Vec::from_iter(self.group.members().iter().filter(|seat| !has_shown_up(seat)));
-        let has_all_absent = |base: &Arc<View>| {
-            let has_entered = |seat: &Seat| {
-                base.scope().contains(seat.position) && base.stage(seat.position) < seat.stage
-            };
-            let mut groups = base.cells(quorum, self.cell).into_iter();
-            groups.all(|(_, members)| {
-                absent.iter().all(|seat| members.contains(&seat.position) || has_entered(seat))
-            })
-        };
-        self.group.members().len() - absent.len() >= quorum.majority()
-            || self.duty.owed.first().is_some_and(has_all_absent)
-    }
-
     pub fn has_parted(&self) -> bool {
         self.left.is_some() && self.duty.parted_as == self.left
     }
@@ -194,7 +165,7 @@ pub(crate) struct Territory {
     saved: Duties,
     scopes: Scopes,
     are_scopes_unsaved: bool,
-    /// Grows with every change of a patch.
+    /// Grows with every change of a patch but its binding.
     version: u64,
 }
 
@@ -229,40 +200,14 @@ impl Territory {
         Self { saved: resting.clone(), resting, scopes, are_scopes_unsaved, ..Self::default() }
     }
 
-    /// Must come before any seal, release or report.
-    ///
-    /// A node that owes or has let pass over `f` views reports in another only once that can end in a seal. Or a stalled
-    /// cell would come to owe views whose members have all gone, and more views than a report holds.
-    pub fn begin_turn(&mut self, quorum: Quorum) {
-        for Patch { duty, .. } in &mut self.patches {
-            if duty.say == Say::Silent && duty.owed.len() + duty.passed <= quorum.faults() {
-                (duty.say, self.is_unsaved) = (Say::Ready, true);
-            }
+    /// Binds the node to its present view in each patch that `is_due`. Returns whether that is news.
+    pub fn bind(&mut self, is_due: impl Fn(&Patch) -> bool) -> bool {
+        let mut has_bound = false;
+        for patch in self.patches.iter_mut().filter(|patch| !patch.is_binding() && is_due(patch)) {
+            (patch.duty.say, has_bound) = (Say::Spoken, true);
         }
-    }
-
-    /// Must come before a report on `zone`. A silent duty speaks only if it `is_wanted`.
-    ///
-    /// A custodian speaks only once the group `is_present` in the view. Otherwise it could come
-    /// to owe a view that no majority can ever give a hearing, as when an eviction draws in a dead node.
-    pub fn speak(
-        &mut self,
-        zone: Prefix,
-        is_present: impl Fn(&Patch) -> bool,
-        is_wanted: impl Fn(&Patch) -> bool,
-    ) {
-        for patch in self.patches.iter_mut().filter(|patch| patch.zone == zone) {
-            if patch.awaits_group() && !is_present(patch) {
-                continue;
-            }
-            if patch.duty.say == Say::Silent {
-                if !is_wanted(patch) {
-                    continue;
-                }
-                (self.is_unsaved, self.version) = (true, self.version + 1);
-            }
-            patch.duty.say = Say::Spoken;
-        }
+        self.is_unsaved |= has_bound;
+        has_bound
     }
 
     pub fn version(&self) -> u64 {

@@ -24,7 +24,6 @@ pub fn long_stall(trial: &mut Trial) -> Checked {
     for arrival in arrivals {
         trial.announce(&[arrival], &[])?;
     }
-    // The first view after the base is owed, and the silent liar is its one fault.
     for passer in [second, third] {
         trial.vanish(passer);
     }
@@ -34,6 +33,28 @@ pub fn long_stall(trial: &mut Trial) -> Checked {
     }
     absent.into_iter().for_each(|id| trial.restart(id));
     Ok(())
+}
+
+/// One member is down and another is lost, so their cell stalls. The first one's stand-in is lost too,
+/// and a survivor restarts. The cell must reopen without either of the lost.
+pub fn lost_stand_in(trial: &mut Trial) -> Checked {
+    let [away, lost, survivor, _, stand_in, _, _, _liar] = trial.cast();
+    trial.silence_liars();
+    let left = [away, lost, stand_in].map(|id| trial.eviction(id));
+    [away, lost].into_iter().for_each(|id| trial.world.crash(id));
+    trial.announce(&left[..1], &[])?;
+    trial.world.crash(stand_in);
+    trial.restart(survivor);
+    trial.announce(&left, &[])?;
+    let is_shut = move |trial: &Trial| {
+        trial.world.node(survivor).is_none_or(|it| it.sealed_group(left[0].seat.position).is_none())
+    };
+    require!("script", is_shut(trial), "the cell has not stalled");
+    trial.restart(away);
+    trial.announce(&left, &[])?;
+    trial.wait_until("stuck", REPAIR_LIMIT, |trial| {
+        is_shut(trial).then(|| "the cell stays shut with a majority of its disks back".to_owned())
+    })
 }
 
 /// A node retires, and the far half forgets it. Then all are shown that it is a member, by today's jury.

@@ -13,7 +13,7 @@ use thistle_protocol::replication::{Message as Copying, Query};
 use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
 
-use crate::age_scripts::{CROWD, long_stall, old_certificates};
+use crate::age_scripts::{CROWD, long_stall, lost_stand_in, old_certificates};
 use crate::burst_scripts::{BULLETINS, LEAVES_CAST, bulletins};
 use crate::denial_scripts::{
     distant_denial, dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial,
@@ -158,6 +158,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "forgotten-mark", cast: 4, liar: 3, play: forgotten_mark },
     Script { name: "passed-over", cast: 5, liar: 3, play: passed_over },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
+    Script { name: "lost-stand-in", cast: 8, liar: 7, play: lost_stand_in },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "chosen-facts", cast: 6, liar: 4, play: chosen_facts },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },
@@ -201,11 +202,14 @@ fn missed_group(trial: &mut Trial, has_farewell: bool) -> Checked {
 fn unsealed_reporters(trial: &mut Trial) -> Checked {
     let [first, second, stayer, _liar, displaced, sleeper] = trial.cast();
     let facts = trial.newcomers(&[first, second])?;
-    let deafness = trial.add_filter(move |envelope| match envelope.message {
-        Message::Handover(thistle_protocol::handover::Message::Report(_))
+    let deafness = trial.add_filter(move |envelope| match &envelope.message {
+        Message::Handover(thistle_protocol::handover::Message::Report(report))
             if [stayer, displaced].contains(&envelope.to) =>
         {
-            Verdict::Drop
+            // They learn only that the new group is present.
+            let is_heard = [first, second, stayer].contains(&envelope.from)
+                && report.claims.iter().all(|claim| !claim.owed.is_empty());
+            if is_heard { Verdict::Pass } else { Verdict::Drop }
         }
         _ => Verdict::Pass,
     });

@@ -32,13 +32,13 @@ fn holds_spend(world: &World, number: usize) -> bool {
 }
 
 #[test]
-fn a_join_unseals_everyone_for_one_round_trip() {
+fn a_join_unseals_everyone_for_a_round_trip_and_a_half() {
     let mut world = sealed(&[4, 5, 6, 7, 0], 4);
     save(&mut world, &[1, 2, 3]);
     let fact = world.enter(4);
     world.tell_all(&[fact]);
     assert!(world.nodes.iter().all(|node| !node.is_sealed(ADDRESS)));
-    world.run(3, |_| true);
+    world.run(4, |_| true);
     assert_eq!(world.unsealed(ADDRESS), None);
     assert!(holds_spend(&world, 4) && holds_spend(&world, 0));
 }

@@ -127,7 +127,6 @@ impl Fleet {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-one-restart
 fn a_cell_reopens_although_a_survivor_restarted_while_a_dead_node_stood_in() {
     let mut fleet = Fleet::new(1);
     fleet.down.insert(0);
@@ -138,7 +137,6 @@ fn a_cell_reopens_although_a_survivor_restarted_while_a_dead_node_stood_in() {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn a_cell_reopens_although_a_stand_in_was_lost() {
     let mut fleet = Fleet::stalled(1);
     fleet.lost.insert(7);
@@ -146,7 +144,6 @@ fn a_cell_reopens_although_a_stand_in_was_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn a_cell_reopens_although_a_joiner_died_as_it_entered() {
     let mut fleet = Fleet::new(1);
     fleet.lost.extend([1, 2, JOINER]);
@@ -155,7 +152,6 @@ fn a_cell_reopens_although_a_joiner_died_as_it_entered() {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn a_cell_reopens_although_a_stand_in_ran_on_an_empty_disk() {
     let mut fleet = Fleet::new(1);
     fleet.lost.extend([1, 2]);
@@ -178,7 +174,6 @@ fn with_a_member_that_never_sealed() -> Fleet {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn a_cell_reopens_on_the_voice_of_a_member_that_never_sealed() {
     let mut fleet = with_a_member_that_never_sealed();
     fleet.down.insert(0);
@@ -188,7 +183,6 @@ fn a_cell_reopens_on_the_voice_of_a_member_that_never_sealed() {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn so_it_does_if_the_rest_could_have_sealed_in_a_group_with_three_dead() {
     let mut fleet = with_a_member_that_never_sealed();
     fleet.lost.insert(8);
@@ -197,7 +191,6 @@ fn so_it_does_if_the_rest_could_have_sealed_in_a_group_with_three_dead() {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn a_cell_reopens_although_its_fifth_member_came_only_after_the_fourth_had_gone() {
     let mut fleet = Fleet::stalled(1);
     fleet.down.insert(3);
@@ -208,7 +201,6 @@ fn a_cell_reopens_although_its_fifth_member_came_only_after_the_fourth_had_gone(
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-frozen-after-stand-in-is-lost
 fn a_cell_reopens_after_any_faults_that_leave_five_disks_of_its_last_working_view() {
     let (mut stalls, mut frozen) = (0, Vec::new());
     for seed in 0..150 {
