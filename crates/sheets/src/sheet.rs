@@ -537,6 +537,51 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it was read")] // Known bug: comma-in-a-name-pays-another-column
+    fn a_stray_separator_moves_no_other_cell_into_the_amount_or_the_memo() {
+        for delimiter in [",", ";", "\t", "|"] {
+            let file = |text: &str| text.replace(',', delimiter);
+            let uptimes = |rows| file(&format!("address,name,uptime,amount,memo\n{rows}\n"));
+            for (text, cause) in [
+                (uptimes("@,Ada,98.7,10.5,\n@,Acme, Inc,99.5,12.5,"), "row 3: it has 6 cells"),
+                (uptimes("@,Acme, Inc,99.5,12.5,"), "row 2: it has 6 cells"),
+                (uptimes("@,Ada,98.7,10.5\n@,Acme, Inc,99.5,12.5"), "row 2: it has 4 cells"),
+                (uptimes("@,Ada,98.7,10.5,7.5\n@,99.5,12.5,8.5"), "row 3: it has 4 cells"),
+                (file("address,amount,name,memo\n@,1.5,Acme, Inc,\n"), "row 2: it has 5 cells"),
+            ] {
+                assert_refused(&text, cause);
+            }
+            for text in [uptimes("@,\"Acme, Inc\",99.5,12.5,"), uptimes("@,Acme,99.5,12.5")] {
+                assert_eq!(rows(fill(&text).as_bytes()), Ok(vec![(2, 12_500_000)]), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it was read")] // Known bug: dry-run-results-change-the-memo
+    fn a_memo_that_the_results_have_escaped_is_not_paid() {
+        let results = "row,address,amount,memo,status,key\n2,@,1,";
+        for memo in ["-x7Kq2_9", "+4915112345678", "a; =1"] {
+            let escaped = crate::inert(memo);
+            assert_refused(&format!("{results}{escaped},unpaid,\n"), "row 2: the memo");
+            rows(fill(&format!("{results}{memo},unpaid,\n")).as_bytes()).unwrap();
+            rows(fill(&format!("address,amount,memo\n@,1,{escaped}\n")).as_bytes()).unwrap();
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it was read")] // Known bug: thousands-point-pays-a-thousandth
+    fn a_point_that_may_separate_thousands_is_not_taken_for_a_decimal_one() {
+        for amounts in ["@,1.500\n@,200", "@,1.234\n@,200", "@,1.500\n@,2.000", "@,1.500"] {
+            assert_refused(&format!("address,amount\n{amounts}\n"), "row 2: the amount");
+        }
+        for amounts in ["@,1.125", "@,1.125\n@,200\n@,2.5", "@,1.125\n@,2000"] {
+            let text = fill(&format!("address,amount\n{amounts}\n"));
+            assert_eq!(rows(text.as_bytes()).unwrap()[0], (2, 1_125_000), "{amounts}");
+        }
+    }
+
+    #[test]
     fn two_kinds_of_thousands_separator_make_no_number() {
         assert_refused("address,amount\n@,12.500 000", "row 2: the amount");
         assert_refused("address;amount\n@;12,500 000", "row 2: the amount");

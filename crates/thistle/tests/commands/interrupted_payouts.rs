@@ -36,7 +36,7 @@ fn save(scene: &Scene, name: &str, round: u64, tokens: u64) -> u64 {
 }
 
 /// Starts Alice's payout, and waits until the signal has hit it. `None` if it ended first.
-fn interrupt(folder: &Folder, arguments: &str, signal: Signal, sync: u64) -> Option<Child> {
+pub fn interrupt(folder: &Folder, arguments: &str, signal: Signal, sync: u64) -> Option<Child> {
     let mut command = folder.command(&format!("wallet --dir alice payout {arguments}"));
     command.env("LD_PRELOAD", folder.path("shim.so")).stdout(Stdio::null());
     command.env("SIGNAL", signal.as_raw().to_string()).env("AT_SYNC", sync.to_string());
@@ -283,7 +283,7 @@ pub fn leave_waiting(folder: &Folder, arguments: &str) {
 }
 
 /// Leaves Alice's payout "march", of 30 and 40 tokens to Bob, waiting. The office is a copy of her wallet.
-fn waiting_payout() -> Scene {
+pub fn waiting_payout() -> Scene {
     let scene = scene();
     let Scene { folder, bob, .. } = &scene;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");

@@ -35,6 +35,7 @@ mod orders;
 mod other_versions;
 #[cfg(target_os = "linux")]
 mod owners;
+mod payout_answers;
 mod reach;
 mod refusals;
 mod restored_stores;

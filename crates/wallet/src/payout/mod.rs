@@ -20,6 +20,8 @@
 mod again;
 mod booking;
 mod cancel;
+#[cfg(test)]
+mod edit_tests;
 mod edits;
 #[cfg(test)]
 mod fold_tests;

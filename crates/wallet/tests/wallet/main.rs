@@ -33,6 +33,7 @@ mod paying;
 mod payouts;
 mod recalled;
 mod recovery;
+mod refused_payouts;
 mod reposts;
 mod restoring;
 mod round_trips;

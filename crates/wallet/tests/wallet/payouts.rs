@@ -37,7 +37,7 @@ pub fn heard(copy: &Holder) -> StopsHeard {
 }
 
 /// A command's process, whose clock goes on from the one before.
-fn open(town: &mut Town, disk: MemoryStore) -> Holder {
+pub fn open(town: &mut Town, disk: MemoryStore) -> Holder {
     let clock = Clock::Simulated { unix_ms_at_open: now_ms(town) };
     town.open_with(1, disk, Config { clock, ..Config::default() })
 }
@@ -49,7 +49,7 @@ fn kill(town: &mut Town, holder: &Holder) -> Holder {
 }
 
 /// Two copies of a wallet, and a shop.
-fn scene(world_seed: u64, nodes: usize) -> (Town, [Holder; 3]) {
+pub fn scene(world_seed: u64, nodes: usize) -> (Town, [Holder; 3]) {
     let mut town = Town::new(world_seed, nodes, &[(1, 2000), (1, 2000)]);
     let copies = [town.create(1), town.restore(1)].map(|copy| kill(&mut town, &copy));
     let ([first, second], shop) = (copies, town.create(2));
@@ -74,7 +74,7 @@ pub async fn run(
 ) -> Outcome {
     let mut payout = Payout::new(&wallet, &rows, Some(&id), leave, began)?;
     payout.vet().await?;
-    wallet.sync().await?;
+    wallet.refresh().await?;
     let booked = payout.book().await?;
     let (results, failure) = payout.pay(&booked, || PATIENCE, |_| ()).await?;
     payout.note_reported(&results)?;
@@ -92,7 +92,7 @@ pub fn cancel(town: &mut Town, holder: &Holder, name: &'static str) -> Cancelled
 }
 
 /// Books the payout "wages", and leaves its batch waiting in a copy that is down.
-fn leave_wages_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
+pub fn leave_wages_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
     let rows = wages(shop);
     let id = town.ask(copy, async move |wallet| {
         let mut payout =

@@ -20,6 +20,7 @@ mod payees;
 mod phone;
 mod phone_wallet;
 mod proxy;
+mod refused_requests;
 mod stalls;
 mod storm;
 mod treasury;

@@ -1,0 +1,143 @@
+//! What `payout` and `cancel` tell a treasurer, and that they act on nothing else.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::holder::Scene;
+use crate::interrupted_payouts::{build_shim, interrupt, waiting_payout};
+use crate::support::{Folder, TOKEN};
+
+const PAYOUT: &str = "wallet --dir alice payout";
+
+/// The rows' statuses, by a `--status` that must fail.
+fn doubted_statuses(folder: &Folder, command: &str) -> Vec<String> {
+    let output = folder.output(&format!("{command} --status --json"));
+    assert!(!output.status.success(), "it exits 0");
+    let told: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let rows = told["results"].as_array().unwrap().iter();
+    rows.map(|row| row["status"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+#[should_panic(expected = "it exits 0")] // Known bug: status-calls-paid-rows-unpaid
+fn a_status_does_not_call_a_row_unpaid_that_a_spreadsheet_has_rounded() {
+    let Scene { folder, bob, .. } = &Scene::new();
+    folder.write("pay.csv", &format!("address,amount\n{bob},10\n{bob},12.345678"));
+    folder.run(&format!("{PAYOUT} pay.csv --id march"));
+    folder.write("pay.csv", &format!("address,amount\n{bob},10.00\n{bob},12.35"));
+    let command = format!("{PAYOUT} pay.csv --id march");
+    assert_eq!(doubted_statuses(folder, &command), ["collected", "unknown"]);
+    folder.refuses(&format!("{command} --status"), "row 3: it is row 3 of the earlier file");
+}
+
+#[test]
+#[should_panic(expected = "it exits 0")] // Known bug: status-calls-unpaid-rows-collected
+fn a_status_does_not_take_an_unpaid_row_for_its_paid_equal() {
+    let Scene { folder, bob, .. } = &Scene::new();
+    let save = |rows| {
+        folder.write("pay.csv", &format!("address,amount\n{}", format!("{bob},0.1\n").repeat(rows)))
+    };
+    let network = thistle_program::home::network(&folder.path("alice")).unwrap().id();
+    let address = thistle_money::WalletAddress::parse(bob, network).unwrap();
+    let rows = vec![(address, thistle_money::Amount(TOKEN / 10), ""); 501];
+    let last = thistle_wallet::payout::Digest::of(Some("march"), &rows).batch_id(1);
+    crate::old_files::copy(&folder.path("alice"), &folder.path("office"));
+    folder.run(&format!("wallet --dir office cancel {last}"));
+    let command = format!("{PAYOUT} pay.csv --id march");
+    save(501);
+    assert!(!folder.output(&command).status.success());
+    assert_eq!(folder.synced_balance("bob"), 50 * TOKEN);
+    save(1);
+    assert_eq!(doubted_statuses(folder, &command), ["unknown"]);
+}
+
+#[test]
+#[should_panic(expected = "it exits 0")] // Known bug: payout-says-too-little
+fn a_status_fails_while_a_row_is_unpaid() {
+    let Scene { folder, .. } = &waiting_payout();
+    let statuses = doubted_statuses(folder, "wallet --dir office payout pay.csv --id march");
+    assert_eq!(statuses, ["unpaid"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "it reassures")] // Known bug: payout-says-too-little
+fn a_mistyped_cancel_names_the_payout_that_it_has_not_stopped() {
+    let Scene { folder, .. } = &waiting_payout();
+    let warning = |id| {
+        let told = folder.output(&format!("wallet --dir alice cancel {id}")).stderr;
+        String::from_utf8(told).unwrap()
+    };
+    let told = warning("marhc");
+    assert!(told.contains("\"march\"") && told.contains("NOT stopped"), "it reassures: {told}");
+    assert_eq!([warning("march"), warning("marhc")], ["", ""]);
+}
+
+#[test]
+#[should_panic(expected = "it keeps quiet")] // Known bug: payout-says-too-little
+fn a_takeovers_dry_run_says_what_it_would_close() {
+    let Scene { folder, bob, .. } = &waiting_payout();
+    folder.write("fix.csv", &format!("address,amount\n{bob},30"));
+    let dry_run = format!("{PAYOUT} fix.csv --id fix --ignore-unfinished --dry-run");
+    let told = folder.run(&dry_run);
+    assert!(told.contains("\"march\"") && told.contains("2 unpaid"), "it keeps quiet: {told}");
+    let closed = serde_json::json!([{ "id": "march", "rows": 2 }]);
+    assert_eq!(folder.json(&dry_run)["takes_over"], closed);
+}
+
+#[test]
+#[should_panic(expected = "it paid all")] // Known bug: cancel-waits-until-the-payout-has-paid
+fn a_cancel_stops_the_run_that_holds_its_folder() {
+    let Scene { folder, bob, .. } = &Scene::new();
+    build_shim(folder);
+    let rows = (0..10_000).map(|row| format!("{bob},0.001,row {row}\n"));
+    folder.write("pay.csv", &format!("address,amount,memo\n{}", String::from_iter(rows)));
+    let mut run = interrupt(folder, "pay.csv --id march", Signal::STOP, 2).unwrap();
+    let mut cancel = folder.start("wallet --dir alice cancel march", "cancel.log");
+    cancel.wait_for_line("Waiting for another command");
+    kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
+    assert!(!run.wait().unwrap().success(), "it paid all");
+    cancel.end();
+    folder.output("wallet --dir alice sync");
+    assert!(folder.synced_balance("alice") > 90 * TOKEN, "a sync paid the rest");
+    folder.run(&format!("{PAYOUT} pay.csv --id march --results results.csv"));
+    assert_eq!(folder.synced_balance("alice"), 90 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "it paid again")] // Known bug: payout-pays-a-paid-request-again
+fn a_row_pays_a_request_a_second_time_only_with_leave() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    let save = |memo: &str, rows| {
+        let request = folder.run(&format!("wallet --dir bob address --amount 5 --memo {memo}"));
+        let row = format!("{},5\n", request.trim());
+        folder.write("pay.csv", &format!("address,amount\n{}", row.repeat(rows)));
+        request.trim().to_owned()
+    };
+    let refuses = |cause: &str| {
+        let told = folder.output(&format!("{PAYOUT} pay.csv --id 2027-03"));
+        assert!(!told.status.success(), "it paid again");
+        assert!(String::from_utf8_lossy(&told.stderr).contains(cause), "{told:?}");
+    };
+    save("twice", 2);
+    refuses("row 3: its request is on row 2 too");
+    for (memo, options) in [("plain", ""), ("named", " --id urgent")] {
+        folder.run(&format!("wallet --dir office send {}{options}", save(memo, 1)));
+        refuses("row 2: its request has a payment of its own");
+    }
+    folder.run(&format!("{PAYOUT} pay.csv --id 2027-03 --again"));
+    folder.run(&format!("{PAYOUT} pay.csv --id 2027-04"));
+    assert_eq!(folder.synced_balance("bob"), 20 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "it used one up")] // Known bug: refused-fresh-address-is-used-up
+fn a_refused_request_for_a_fresh_address_uses_none_up() {
+    let Scene { folder, .. } = &Scene::new();
+    folder.refuses(&format!("wallet --dir bob address --fresh --memo {}", "x".repeat(999)), "memo");
+    let fresh = folder.run("wallet --dir bob address --fresh");
+    folder.run(&format!("wallet --dir alice send {} 1", fresh.trim()));
+    folder.run("wallet --dir bob sync");
+    assert_eq!(folder.json("wallet --dir bob history")[0]["address_index"], 1, "it used one up");
+}
