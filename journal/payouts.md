@@ -92,7 +92,7 @@ the middle of a cell, and takes it for text. So the apostrophe goes before each 
 
 ## What a takeover refuses
 
-A corrected file must not pay beside a row that went through unseen. The refusals say what to do, so the manual gives only the principle. These are the rules of 0.5.0.
+A corrected file must not pay beside a row that went through unseen. The refusals say what to do, so the manual gives only the principle. These are the rules of 0.5.0, which [counting](counting-rows.md) has replaced.
 A paid row is *unreported* until a run or a dry run of its payout, at any copy, has shown it as paid. Equal rows are counted: the new file may have as many as were left.
 
 | Unless you pass `--again`, a row is also refused | If |

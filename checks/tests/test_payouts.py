@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.test_user import Story
-from user.payouts import FORGOTTEN, TAKEN_OVER, VEILED, corrected
+from user.payouts import FORGOTTEN, TAKEN_OVER, UNCOUNTED, VEILED, corrected
 from user.program import KILLED, Entry
 
 CORRECTS = (
@@ -108,3 +108,11 @@ def test_a_stalled_cell_is_blamed_only_beside_a_fault_that_can_stop_a_group(
     assert ("late_takeover" not in rivals.rules()) == can_stall
     del rivals.killed["about"]["released"]
     assert "late_takeover" in rivals.rules()
+
+
+def test_rows_are_counted_only_against_a_payout_that_is_not_done() -> None:
+    rivals = Rivals()
+    rivals.payout("c", 1, UNCOUNTED)
+    assert "takeover" not in rivals.rules()
+    rivals.killed.update({"code": 0, "answer": {}})
+    assert "takeover" in rivals.rules()

@@ -14,6 +14,7 @@ FORGOTTEN = "a payout made with Thistle 0.2.0 or earlier, or booked in a stalled
 CORRECTION = re.compile(
     f'its address was paid by (?:the payout with --id "(.*)"|({FORGOTTEN})|a payout without --id)'
 )
+UNCOUNTED = "of its rows may correct rows that would not be closed"
 VEILED = "whose end a stalled cell hides"
 LISTED_S = 60
 """How long after a fault a cell may still be listed as stalled."""
@@ -60,6 +61,19 @@ def corrections(books: Books) -> Violations:
                 yield Violation("late_takeover", f"{name_of(entry)} takes {name!r} for cut short")
 
 
+def counts(books: Books) -> Violations:
+    """A takeover's new rows are refused only beside a payout that is not done, or has such an amount."""
+    for entry in (entry for entry in _runs(books) if UNCOUNTED in entry["error"]):
+        runs = [run for run in _runs(books, entry) if run["start_s"] < entry["end_s"]]
+        sheets = {_rows(run) for run in runs} - {_rows(entry), frozenset()}
+        payouts = [[run for run in runs if _rows(run) == sheet] for sheet in sheets]
+        has_cause = any(
+            _done_s(own) > entry["start_s"] or _amounts(own[0]) & _amounts(entry) for own in payouts
+        )
+        if not (_is_takeover(entry) and has_cause):
+            yield Violation("takeover", f"{name_of(entry)} has no payout whose rows it may correct")
+
+
 def veils(books: Books) -> Violations:
     """A stalled cell is blamed only while there can be one, and only for a payout of an earlier release."""
     for entry in (entry for entry in _runs(books) if VEILED in entry["error"]):
@@ -101,7 +115,7 @@ def _takeovers_of(payout: list[Entry], runs: list[Entry], done_s: float) -> list
     """The runs with leave to end it, and a row like one of its own, between its start and `done_s`."""
     began_s = min(run["start_s"] for run in payout)
     payees = {payee for run in payout for payee in _payees(run)}
-    amounts = {row["amount"] for run in payout for row in run["about"].get("pays", [])}
+    amounts = {amount for run in payout for amount in _amounts(run)}
     return [
         run
         for run in runs
@@ -129,4 +143,8 @@ def _payees(run: Entry) -> set[str]:
     return {row["to"] for row in run["about"].get("pays", [])}
 
 
-RULES = [takeovers, corrections, veils, wages]
+def _amounts(run: Entry) -> set[int]:
+    return {row["amount"] for row in run["about"].get("pays", [])}
+
+
+RULES = [takeovers, corrections, counts, veils, wages]

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field, replace
 
 from user.books import trace
 from user.fleet import NETWORK
-from user.payouts import TAKEN_OVER, corrected, id_in
+from user.payouts import TAKEN_OVER, UNCOUNTED, corrected, id_in
 from user.program import PATIENCE_S, Entry, Program, wait_for
 
 STAKE = 50_000 * 10**6
@@ -60,14 +60,14 @@ class Holder:
         return self.program.run(kind, about, command, kill_after_s, text)
 
     def _run_payout(self, about: dict[str, object], command: list[str], kill_after_s: float) -> Entry:
-        """Follows the advice of the two refusals that `payouts.RULES` hold to their causes."""
+        """Follows the advice of the refusals that `payouts.RULES` hold to their causes."""
         name = id_in(command)
         count = self.owner.takeovers[name]
         renamed = [f"{word}-rest{count}" if word == f"--id={name}" and count else word for word in command]
         takes_over = "--ignore-unfinished" in command
         again = ["--again"] if takes_over and name in self.owner.no_corrections else []
         entry = self.program.run("payout", about, renamed + again, kill_after_s)
-        if takes_over and corrected(entry["error"]):
+        if takes_over and (corrected(entry["error"]) or UNCOUNTED in entry["error"]):
             self.owner.no_corrections.add(name)
         if TAKEN_OVER in entry["error"]:
             self.owner.takeovers[name] = count + 1

@@ -57,9 +57,10 @@ class Payroll:
         self.take_over()
 
     def take_over(self) -> None:
-        """If a row turns out to be paid, the file is refused, and `--status` shows what is left."""
+        """If a row turns out paid, the file is refused. After a cancel, `--status` shows what is left."""
         rest = self._rows_with("--dry-run", "unknown", "unpaid")
         if rest and self._payout(rest, next(self._ids), "--ignore-unfinished")["code"]:
+            self._run(self._folder, "cancel", MONTH)
             self._insist_on(self._rows_with("--status", "unpaid"), next(self._ids), "--ignore-unfinished")
 
     def cut_paid_rows(self) -> None:

@@ -108,6 +108,15 @@ pub(crate) async fn sync(
     client: &Client,
     patience: Duration,
 ) -> Result<SyncReport, Error> {
+    unless_silent(wallet.sync(), client, patience).await
+}
+
+/// Waits for a sync, for as long as the network answers something within `patience`.
+pub(crate) async fn unless_silent(
+    sync: impl Future<Output = Result<SyncReport, thistle_wallet::WalletError>>,
+    client: &Client,
+    patience: Duration,
+) -> Result<SyncReport, Error> {
     let answer = async || {
         let anywhere = || OneTimeKey(PublicKey(client.random_bytes()));
         while finality(client, anywhere()).await == Finality::Unknown {
@@ -120,7 +129,7 @@ pub(crate) async fn sync(
             client.sleep(PROBE_GAP).await;
         }
     };
-    match select(pin!(wallet.sync()), pin!(silence)).await {
+    match select(pin!(sync), pin!(silence)).await {
         Either::Left((report, _)) => Ok(report?),
         Either::Right(_) => Err(Error::Unavailable),
     }

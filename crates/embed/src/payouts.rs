@@ -9,12 +9,12 @@ use thistle_sheets::{Collection, Report, Sheet};
 use thistle_wallet::payout::{self, Leave, Objection, Row};
 use thistle_wallet::{SendError, StopsHeard, Wallet, WalletError};
 
-use crate::calls::sync;
+use crate::calls::unless_silent;
 use crate::clock::unix_ms;
 use crate::gate::{Due, Gate};
 use crate::{Error, Handle, Reply};
 
-/// How long a look at the network may take, before a run falls back on a sync.
+/// How long a look at the network may take, before a run falls back on a refresh.
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The command's words, and what a program gives in their place.
@@ -88,7 +88,7 @@ impl Payout {
         let heeds_all = StopsHeard::default();
         let run = payout::Payout::new(wallet, rows, Some(&self.id), self.leave, heeds_all)?;
         let run = run.after_refusal(self.after_refusal.as_deref().unwrap_or_default());
-        Ok(run.with_expired(self.sheet().expired(unix_ms())))
+        Ok(self.sheet().brief(run, unix_ms()))
     }
 }
 
@@ -121,11 +121,8 @@ impl Handle {
                 client.timeout(patience, run.learn()).await.ok_or(Error::Unavailable)??;
             }
             let rehearsal = run.rehearse()?;
-            let report =
-                payout.sheet().report(&rehearsal.results, wallet.balance().spendable, true);
-            let lack =
-                Objection::Insufficient { needed: report.unpaid_total, funds: wallet.funds() };
-            if let Some(it) = rehearsal.obstacle.or((!rehearsal.is_covered).then_some(lack)) {
+            let report = payout.sheet().rehearsal(&rehearsal, wallet.balance().spendable);
+            if let Some(it) = rehearsal.obstacle.or(rehearsal.lack) {
                 return Err(Error::PayoutRefused { objection: it.into(), refusal: None });
             }
             run.note_reported(&rehearsal.results)?;
@@ -138,8 +135,11 @@ impl Handle {
         let patience = self.patience;
         self.call(async move |wallet, _| {
             let rows = payout.sheet().payments();
-            let results = payout.start(&wallet, &rows)?.status(|| patience).await?;
-            Ok(payout.sheet().collection(&results))
+            let survey = payout.start(&wallet, &rows)?.status(|| patience).await?;
+            match survey.obstacle {
+                Some(it) => Err(Error::PayoutRefused { objection: it.into(), refusal: None }),
+                None => Ok(payout.sheet().collection(&survey.results)),
+            }
         })
     }
 }
@@ -189,10 +189,9 @@ impl Run {
         Ok(report)
     }
 
-    /// A sync waits for all other orders to end, which in a busy wallet they never do.
     async fn catch_up(&self) -> Result<(), Error> {
         if !self.wallet.checked_balance(self.patience.min(LOOK_PATIENCE)).await.complete {
-            sync(&self.wallet, &self.client, self.patience).await?;
+            unless_silent(self.wallet.refresh(), &self.client, self.patience).await?;
         }
         if self.wallet.is_restoring() { Err(Error::Unavailable) } else { Ok(()) }
     }

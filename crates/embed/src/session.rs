@@ -68,10 +68,17 @@ impl Session {
         directory: Directory,
         passphrase: impl FnOnce() -> Result<Passphrase>,
     ) -> Result<Session> {
-        let (network, secret) = (directory.network()?, directory.unlock(passphrase)?);
-        let lock = directory.lock()?;
+        // Nobody is asked for the passphrase of a wallet that cannot be opened.
+        directory.network()?;
+        let secret = directory.unlock(passphrase)?;
+        Self::open_unlocked(directory, &secret)
+    }
+
+    /// The same, with what [`Directory::unlock`] has given.
+    pub fn open_unlocked(directory: Directory, secret: &Secret) -> Result<Session> {
+        let (network, lock) = (directory.network()?, directory.lock()?);
         // A store that has gone missing is rebuilt as in a restore.
-        Self::start(Socket::open(&directory, &network)?, directory, &secret, lock, true)
+        Self::start(Socket::open(&directory, &network)?, directory, secret, lock, true)
     }
 
     /// As [`Session::open`], for a command that is sure to use the network. Lookups need no key, so they

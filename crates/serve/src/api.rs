@@ -1,6 +1,6 @@
 //! The routes, and the handlers that describe the wallet as a whole.
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -21,33 +21,40 @@ const SYNC_DUE_PAYMENTS: u64 = 2048;
 pub(crate) fn router(shop: Shop) -> Router {
     let batches = post(payments::send_batch).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES));
     let payout_limit = DefaultBodyLimit::max(payouts::MAX_BODY_BYTES);
-    page::routes()
-        .route("/health", get(monitoring::health))
-        .route("/metrics", get(monitoring::metrics))
+    let plain = Router::new()
         .route("/v1/status", get(status))
         .route("/v1/balance", get(balance))
-        .route("/v1/address", get(requests::make))
         .route("/v1/addresses", post(requests::fresh))
-        .route("/v1/request", get(requests::read))
-        .route("/v1/invoices", post(invoices::create).get(invoices::list))
+        .route("/v1/invoices", post(invoices::create))
         .route("/v1/invoices/{reference}", get(invoices::find))
-        .route("/v1/invoice", get(invoices::find))
-        .route("/v1/payment", get(payments::find))
-        .route("/v1/payment/cancel", post(payments::cancel))
-        .route("/v1/payment/prepare", post(payments::prepare))
-        .route("/v1/payments", post(payments::send).get(payments::under_way))
+        .route("/v1/payments", post(payments::send))
         .route("/v1/payments/{id}", get(payments::find))
         .route("/v1/payments/{id}/cancel", post(payments::cancel))
         .route("/v1/payments/{id}/prepare", post(payments::prepare))
         .route("/v1/payment-ids", post(payments::mint))
         .route("/v1/batch-payments", batches)
         .route("/v1/payouts", post(payouts::of_rows).layer(payout_limit))
-        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit))
         .route("/v1/proofs", post(proofs::check))
-        .route("/v1/proofs/{key}", get(proofs::make))
+        .route("/v1/proofs/{key}", get(proofs::make));
+    // Each of these refuses the fields that it does not know.
+    let queried = Router::new()
+        .route("/v1/address", get(requests::make))
+        .route("/v1/request", get(requests::read))
+        .route("/v1/invoice", get(invoices::find))
+        .route("/v1/payment", get(payments::find))
+        .route("/v1/payment/cancel", post(payments::cancel))
+        .route("/v1/payment/prepare", post(payments::prepare))
+        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit))
         .route("/v1/events", get(events::list))
         .route("/v1/history", get(events::history))
         .route("/v1/history.csv", get(events::export))
+        .route("/v1/invoices", get(invoices::list))
+        .route("/v1/payments", get(payments::under_way));
+    page::routes()
+        .route("/health", get(monitoring::health))
+        .route("/metrics", get(monitoring::metrics))
+        .merge(plain.route_layer(middleware::map_request(refuse_query)))
+        .merge(queried.route_layer(middleware::map_request(check_query)))
         .fallback(async || {
             Code::NoSuchPath.because(
                 "there is no such path; /openapi.json lists them. Behind a proxy, give an id or a \
@@ -63,6 +70,18 @@ pub(crate) fn router(shop: Shop) -> Router {
         .layer(middleware::map_response(page::harden))
         .layer(middleware::map_response_with_state(shop.clone(), monitoring::count))
         .with_state(shop)
+}
+
+/// Or `?mode=dry_run` would pay.
+async fn refuse_query(request: Request) -> Result<Request, Failure> {
+    match request.uri().query() {
+        None | Some("") => Ok(request),
+        Some(_) => Err(Code::Invalid.because("this path takes no query; see /openapi.json")),
+    }
+}
+
+async fn check_query(request: Request) -> Result<Request, Failure> {
+    thistle_teller::check_query(request.uri().query().unwrap_or_default()).map(|()| request)
 }
 
 async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {

@@ -5,7 +5,7 @@
 //! cancel while the wallet has another that a proxy would turn into it.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
@@ -94,7 +94,13 @@ fn double_of(name: &str) -> Option<&str> {
 
 /// The names that a proxy can make out of those in use. Most wallets have none.
 #[derive(Clone, Default)]
-pub(crate) struct Doubles(Arc<Mutex<Known>>);
+pub(crate) struct Doubles {
+    known: Arc<Mutex<Known>>,
+    held: Arc<std::sync::Mutex<Vec<Weak<str>>>>,
+}
+
+/// The double of an id that a request may yet bring into use.
+pub(crate) type Held = Option<Arc<str>>;
 
 #[derive(Default)]
 struct Known {
@@ -121,14 +127,34 @@ impl Doubles {
     /// For a name that is coming into use. The history has it only once it is paid.
     pub async fn note(&self, subject: Subject, name: &str) {
         if double_of(name).is_some() {
-            self.0.lock().await.add(subject, name);
+            self.known.lock().await.add(subject, name);
         }
     }
 
+    /// For the id of a payment or a payout, until the wallet has taken or refused it.
+    pub fn hold(&self, id: &str) -> Held {
+        let double = Arc::from(double_of(id)?);
+        let mut held = self.held.lock().expect("no holder panics");
+        held.retain(|it| it.strong_count() > 0);
+        held.push(Arc::downgrade(&double));
+        Some(double)
+    }
+
+    fn is_held(&self, id: &str) -> bool {
+        let held = self.held.lock().expect("no holder panics");
+        held.iter().filter_map(Weak::upgrade).any(|double| *double == *id)
+    }
+
     async fn has(&self, shop: &Shop, name: &Name) -> Result<bool, Failure> {
-        let mut known = self.0.lock().await;
+        if name.subject == Subject::Payment && self.is_held(&name.text) {
+            return Ok(true);
+        }
+        let mut known = self.known.lock().await;
         for order in shop.wallet.ask(Wallet::orders).await?? {
             known.add(Subject::Payment, &order.id);
+        }
+        for payout in shop.wallet.ask(Wallet::payout_names).await??.values() {
+            known.add(Subject::Payment, payout);
         }
         loop {
             let after = known.last_entry;

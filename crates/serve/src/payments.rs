@@ -34,7 +34,7 @@ pub(crate) async fn send(
 ) -> Result<Json<Value>, Failure> {
     let Json(payment) = body?;
     check_id(&payment.id)?;
-    shop.doubles.note(Subject::Payment, &payment.id).await;
+    let _name = shop.doubles.hold(&payment.id);
     payments::send(&wallet, payment).await.map(Json)
 }
 
@@ -53,7 +53,7 @@ pub(crate) async fn send_batch(
 ) -> Result<Json<Value>, Failure> {
     let Json(NewBatch { id, recipients, after_refusal }) = body?;
     check_id(&id)?;
-    shop.doubles.note(Subject::Payment, &id).await;
+    let _name = shop.doubles.hold(&id);
     let pay = recipients.into_iter().fold(None, |pay: Option<Pay>, Line { to, amount, memo }| {
         let pay = pay.map_or_else(|| Pay::new(&id, &to, amount), |pay| pay.and(&to, amount));
         Some(pay.memo(memo.unwrap_or_default()))

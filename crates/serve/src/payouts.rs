@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::access::{Access, Payer, Reader};
 use crate::failure::{Code, Failure};
-use crate::names::Subject;
+use crate::names::Held;
 use crate::payments::PATIENCE;
 use crate::shop::Shop;
 
@@ -59,10 +59,6 @@ pub(crate) async fn of_rows(
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Response, Failure> {
-    // Or `?mode=dry_run` would pay.
-    if request.uri().query().is_some_and(|query| !query.is_empty()) {
-        return Err(Code::Invalid.because("this path takes no query; give its terms in the body"));
-    }
     let place = Place::take(&shop).await?;
     let Json(terms) = Json::<Terms>::from_request(request, &()).await?;
     let sheet = block_in_place(|| Sheet::of(&terms.rows, shop.network));
@@ -104,6 +100,7 @@ struct Place {
 struct Lodged {
     sheet: Sheet,
     _room: OwnedSemaphorePermit,
+    _name: Option<Held>,
 }
 
 impl Borrow<Sheet> for Lodged {
@@ -133,8 +130,8 @@ impl Place {
         };
         let unusable = |error| format!("this request did nothing, since {error:#}");
         let sheet = sheet.map_err(|error| Code::Invalid.because(for_programs(unusable(error))))?;
-        shop.doubles.note(Subject::Payment, &id).await;
-        let rows = Lodged { sheet, _room: self.room };
+        let name = matches!(mode, Mode::Pay).then(|| shop.doubles.hold(&id));
+        let rows = Lodged { sheet, _room: self.room, _name: name };
         let payout = Payout::new(id, rows).again(again).ignore_unfinished(ignore_unfinished);
         let payout = payout.after_refusal(after_refusal);
         let run = async {
@@ -183,7 +180,10 @@ fn code_of(objection: &Objection) -> Code {
         Objection::LongName | Objection::Expired { .. } => Code::Invalid,
         Objection::NoRowBooked(_) => Code::NotFound,
         Objection::TakenOver(_) | Objection::Cancelled(_) => Code::PayoutStopped,
-        Objection::Insufficient { .. } | Objection::ChangeIsOut { .. } => Code::PayoutUnfunded,
+        Objection::Insufficient { .. }
+        | Objection::ChangeIsOut { .. }
+        | Objection::Frozen { .. }
+        | Objection::Promised { .. } => Code::PayoutUnfunded,
         _ => Code::Conflict,
     }
 }

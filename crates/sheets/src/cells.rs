@@ -20,6 +20,11 @@ pub fn inert(text: &str) -> String {
     safe
 }
 
+/// Whether [`inert`] may have added one of the apostrophes in `text`.
+pub(crate) fn may_be_escaped(text: &str) -> bool {
+    text.split('\'').skip(1).any(|after| after.starts_with(FORMULA_SIGNS))
+}
+
 fn could_begin_formula(before: &str, after: &str) -> bool {
     // As in `rent - March`: cut at its spaces, the sign is a cell of its own.
     let stands_alone = before.ends_with(' ') && after.starts_with(' ');

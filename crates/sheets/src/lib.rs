@@ -10,5 +10,5 @@ mod sheet;
 
 pub use cells::inert;
 pub use numbers::DecimalMark;
-pub use results::{Collection, Report, RowResult};
+pub use results::{Closing, Collection, Report, RowResult};
 pub use sheet::{Line, Row, Sheet};

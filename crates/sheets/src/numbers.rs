@@ -64,6 +64,11 @@ impl DecimalMark {
     }
 }
 
+/// Whether a sheet of whole amounts, with points between thousands, would have this one: `200` or `1.500`.
+pub fn suggests_thousands(text: &str) -> bool {
+    text.len() <= 3 || (text.contains('.') && text.ends_with('0'))
+}
+
 /// How the amounts of one file are read.
 pub struct Convention {
     mark: Option<DecimalMark>,

@@ -2,7 +2,7 @@
 
 use serde::{Serialize, Serializer};
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
-use thistle_wallet::payout::{Results, Status};
+use thistle_wallet::payout::{Rehearsal, Results, Status};
 
 use crate::{Row, Sheet};
 
@@ -49,9 +49,23 @@ pub struct Report {
     pub unpaid_total: Amount,
     /// The wallet's balance.
     pub spendable: Amount,
+    /// The payouts that a dry run would end for good.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub takes_over: Vec<Closing>,
     /// One for each row.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub results: Vec<RowResult>,
+}
+
+/// A payout that a takeover would end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct Closing {
+    /// Its id, if it is known to have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// How many rows it would never pay.
+    pub rows: usize,
 }
 
 /// How many rows have each [`Status`].
@@ -88,8 +102,17 @@ impl Sheet {
             unpaid: rows - paid - already_paid,
             unpaid_total: total(results.iter().filter(|it| !it.status.is_paid())),
             spendable,
+            takes_over: Vec::new(),
             results,
         }
+    }
+
+    /// Sums up a dry run of this sheet.
+    pub fn rehearsal(&self, rehearsal: &Rehearsal, spendable: Amount) -> Report {
+        let ended = rehearsal.takes_over.iter();
+        let ended =
+            ended.map(|it| Closing { id: it.payout.given().map(Into::into), rows: it.rows });
+        Report { takes_over: ended.collect(), ..self.report(&rehearsal.results, spendable, true) }
     }
 
     /// Sums up the `results` of a look at this sheet's status.

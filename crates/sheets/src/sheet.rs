@@ -9,8 +9,9 @@ use thistle_money::{Amount, NetworkId, PaymentUri, WalletAddress};
 use thistle_wallet::payout::{self, Problems};
 use thistle_wallet::{Payee, Recipient};
 
+use crate::cells::may_be_escaped;
 use crate::form;
-use crate::numbers::{Convention, DecimalMark};
+use crate::numbers::{Convention, DecimalMark, suggests_thousands};
 
 /// Titles and notes may stand above the header, but not without end.
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
@@ -18,6 +19,8 @@ const MAX_ROWS_ABOVE_HEADER: usize = 50;
 const MAX_OTHER_COLUMNS: usize = 256;
 /// An address is over twice as long, and no word of a title comes near.
 const ADDRESS_LIKE_LETTERS: usize = 48;
+/// What shows that a file was made from a payout's results.
+const RESULT_COLUMNS: [&str; 3] = ["row", "status", "key"];
 
 /// The checked rows of a payout. There is at least one, and their sum is an amount.
 #[derive(Clone, Debug)]
@@ -52,6 +55,8 @@ pub struct Row {
     pub memo: String,
     /// When its payment request runs out, in seconds since 1970.
     pub expires: Option<u64>,
+    /// The id of its payment request, if that names the amount.
+    request_id: Option<String>,
     /// One for each of [`Sheet::other_columns`], as far as the row goes.
     pub other_cells: Vec<String>,
 }
@@ -68,7 +73,8 @@ impl Row {
         let PaymentUri { address, expires, .. } = request;
         let recipient = Recipient { payee: Payee::Address(address), amount, memo };
         recipient.check(network).map_err(|error| error.to_string())?;
-        Ok(Row { line, address, amount, memo: recipient.memo, expires, other_cells: Vec::new() })
+        let (memo, request_id) = (recipient.memo, request.payment_id());
+        Ok(Row { line, address, amount, memo, expires, request_id, other_cells: Vec::new() })
     }
 }
 
@@ -128,6 +134,12 @@ impl Sheet {
         self.rows.iter().map(payment).collect()
     }
 
+    /// Tells a run of these [payments](Sheet::payments) what their requests say.
+    pub fn brief<'a>(&self, run: payout::Payout<'a>, unix_ms: u64) -> payout::Payout<'a> {
+        let requests = self.rows.iter().filter_map(|row| Some((row.line, row.request_id.clone()?)));
+        run.with_expired(self.expired(unix_ms)).with_requests(requests)
+    }
+
     /// The lines whose payment requests have run out.
     pub fn expired(&self, unix_ms: u64) -> impl Iterator<Item = u64> {
         let has_expired = move |row: &&Row| row.expires.is_some_and(|end| unix_ms / 1000 >= end);
@@ -142,6 +154,8 @@ struct Layout {
     header: StringRecord,
     /// The fewest cells of any row. A spreadsheet gives all rows the same number.
     narrowest: usize,
+    /// The most cells of any row that has no more than the header.
+    widest: usize,
     address: usize,
     amount: usize,
     memo: Option<usize>,
@@ -166,11 +180,14 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
     ensure!(!records.is_empty(), "it has a header but no payments");
 
     layout.narrowest = records.iter().map(|(_, it)| it.len()).fold(layout.narrowest, usize::min);
+    let widths = records.iter().map(|(_, it)| it.len()).filter(|it| *it <= layout.header.len());
+    layout.widest = widths.max().unwrap_or(layout.header.len());
     let others = other_columns(&layout, &records)?;
 
     let amounts = records.iter().map(|(_, record)| cell(record, layout.amount));
-    // Where commas separate cells, a point is what the spreadsheet uses for decimals.
-    let usual = (layout.delimiter == b',').then_some(DecimalMark::Point);
+    // Where commas separate cells, a point is what programs use for decimals.
+    let is_usual = layout.delimiter == b',' && !amounts.clone().any(suggests_thousands);
+    let usual = is_usual.then_some(DecimalMark::Point);
     let convention = Convention::of(mark, amounts, usual);
     let read = |(line, record): &(u64, _)| {
         (*line, read_row(*line, record, &layout, &others, &convention, network))
@@ -304,6 +321,7 @@ fn find_header(text: &str) -> Result<Layout> {
                     delimiter,
                     skipped,
                     narrowest: record.len(),
+                    widest: 0,
                     header: record,
                     address,
                     amount,
@@ -333,12 +351,20 @@ fn read_row(
     }
     ensure_amount_is_whole(record, layout, convention)?;
     ensure_no_stray_quote(record, layout)?;
+    ensure_no_cell_has_moved(record, layout)?;
     let request = PaymentUri::parse(cell(record, layout.address), network);
     let request = request.map_err(|error| error.to_string())?;
     let amount = convention.read(cell(record, layout.amount))?;
     let memo = layout.memo.map_or("", |column| cell(record, column));
     if memo.contains(char::REPLACEMENT_CHARACTER) {
         return Err("the memo is not UTF-8; save the file as \"CSV UTF-8\"".into());
+    }
+    if may_be_escaped(memo) && layout.header.iter().any(|it| RESULT_COLUMNS.contains(&it.trim())) {
+        return Err(
+            "the memo has an apostrophe that the results may have put before a sign; take the \
+                    row from the first file, or if it is meant, delete the results' own columns"
+                .into(),
+        );
     }
     let others = others.iter().take_while(|column| **column < record.len());
     let other_cells = others.map(|column| cell(record, *column).to_owned()).collect();
@@ -364,6 +390,22 @@ fn ensure_amount_is_whole(
         return Err(format!(
             "the amount may be {amount} or \"{joined}\"; put it all in quotation marks, or write \
              it with decimals, as in 100.0"
+        ));
+    }
+    Ok(())
+}
+
+/// A separator in a name moves the cells after it, and a missing one moves them back. If that puts another
+/// column's cell under the amount or the memo, and leaves the address, only the row's width shows it.
+fn ensure_no_cell_has_moved(record: &StringRecord, layout: &Layout) -> Result<(), String> {
+    let follows_text = |column: usize| column > layout.address + 1 && column != layout.amount + 1;
+    let is_exposed = follows_text(layout.amount) || layout.memo.is_some_and(follows_text);
+    if is_exposed && record.len() != layout.widest {
+        return Err(format!(
+            "it has {} cells, and other rows have {}, so some may stand in the wrong column; give all \
+             rows the header's cells, and quote any text that has a separator",
+            record.len(),
+            layout.widest
         ));
     }
     Ok(())
@@ -537,7 +579,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: comma-in-a-name-pays-another-column
     fn a_stray_separator_moves_no_other_cell_into_the_amount_or_the_memo() {
         for delimiter in [",", ";", "\t", "|"] {
             let file = |text: &str| text.replace(',', delimiter);
@@ -558,7 +599,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: dry-run-results-change-the-memo
     fn a_memo_that_the_results_have_escaped_is_not_paid() {
         let results = "row,address,amount,memo,status,key\n2,@,1,";
         for memo in ["-x7Kq2_9", "+4915112345678", "a; =1"] {
@@ -570,7 +610,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: thousands-point-pays-a-thousandth
     fn a_point_that_may_separate_thousands_is_not_taken_for_a_decimal_one() {
         for amounts in ["@,1.500\n@,200", "@,1.234\n@,200", "@,1.500\n@,2.000", "@,1.500"] {
             assert_refused(&format!("address,amount\n{amounts}\n"), "row 2: the amount");

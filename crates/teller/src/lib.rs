@@ -9,8 +9,10 @@ pub mod failure;
 mod http;
 pub mod limits;
 pub mod payments;
+mod query;
 pub mod requests;
 mod search;
 
 pub use balance::balance;
+pub use query::check_query;
 pub use search::Search;

@@ -2,16 +2,17 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use thistle_embed::local::Directory;
-use thistle_program::output::Format;
+use thistle_embed::local::{self, Directory};
+use thistle_program::output::{Format, notice};
 use thistle_wallet::{
     Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, PaymentUri, Recipient, SendError,
     Wallet, WalletError,
 };
 
-use crate::Session;
+use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
 use crate::untold::Untold;
+use crate::{Session, waiting_cancels};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,7 +27,10 @@ pub struct Args {
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let Args { id, payment, patience } = args;
-    let session = &mut Session::open_in(patience.bound(directory))?;
+    let secret = directory.unlock(ask_passphrase)?;
+    let posted = waiting_cancels::post(&directory, id)?;
+    let session = &mut Session(local::Session::open_unlocked(patience.bound(directory), &secret)?);
+    drop(posted);
     let earlier = Untold::list(session)?;
     let is_ordered =
         !matches!(session.wallet.order(id)?, OrderState::Unknown | OrderState::Refused(_));
@@ -64,6 +68,9 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
             "this is an address, and the payment to it is NOT stopped. `cancel` its id, {waiting:?}"
         );
     }
+    if !is_ordered && !is_send && !payment {
+        warn_of_spared_payouts(&session.wallet, id)?;
+    }
     let text = match (batches == 0, session.wallet.last_refusal(id)?) {
         (false, _) => format!(
             "The payout with --id {id:?} has not paid. No copy will pay it, unless it is run again."
@@ -81,6 +88,16 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     };
     format.print(&json!({ "id": id, "cancelled": true }), text)?;
     earlier.iter().filter(|untold| untold.id == *id).for_each(|untold| untold.release(session));
+    Ok(())
+}
+
+/// An `id` that names nothing here may be a slip for one that does.
+pub(crate) fn warn_of_spared_payouts(wallet: &Wallet, id: &str) -> Result<()> {
+    let is_known = wallet.orders()?.iter().any(|order| order.id == id)
+        || wallet.payout_names()?.values().any(|name| name == id);
+    for payout in wallet.unstopped_payouts()?.iter().filter(|_| !is_known) {
+        notice!("No payout has the --id {id:?}. But {payout} is unfinished, and is NOT stopped.");
+    }
     Ok(())
 }
 

@@ -13,6 +13,7 @@ mod send;
 mod session;
 mod setup;
 mod untold;
+mod waiting_cancels;
 
 use std::path::PathBuf;
 

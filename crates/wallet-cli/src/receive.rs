@@ -42,18 +42,20 @@ pub struct ImportArgs {
 
 pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Result<()> {
     let network = directory.network()?.id();
+    let is_request = args.amount.is_some() || args.memo.is_some();
+    let (amount, memo) = (args.amount, args.memo.unwrap_or_default());
+    let check = |address| {
+        let (payee, amount) = (Payee::Address(address), amount.unwrap_or(Amount::TOKEN));
+        Recipient { payee, amount, memo: memo.clone() }.check(network).map(|_| address)
+    };
     let address = if args.fresh {
         let mut session = Session::open_in(directory.clone())?;
         let wallet = session.wallet.clone();
+        check(wallet.address())?;
         session.block_on(async move { wallet.fresh_address().await })??
     } else {
-        directory.unlock(ask_passphrase)?.view()?.address(network)
+        check(directory.unlock(ask_passphrase)?.view()?.address(network))?
     };
-    let is_request = args.amount.is_some() || args.memo.is_some();
-    let (amount, memo) = (args.amount, args.memo.unwrap_or_default());
-    let payee = Payee::Address(address);
-    Recipient { payee, amount: amount.unwrap_or(Amount::TOKEN), memo: memo.clone() }
-        .check(network)?;
     let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
     let mut text = if is_request { uri.clone() } else { address.to_string() };
     if args.qr {

@@ -38,7 +38,8 @@ impl Session {
         directory: Directory,
         payee: Option<WalletAddress>,
     ) -> Result<Session> {
-        local::Session::open_for_network(directory, ask_passphrase, payee).map(Session)
+        let session = local::Session::open_for_network(directory, ask_passphrase, payee);
+        session.map(Session).inspect(crate::waiting_cancels::heed)
     }
 
     /// The payments that a sync would go on with.
@@ -58,10 +59,23 @@ impl Session {
 
     /// Syncs for up to `limit`, showing progress at a terminal.
     pub fn sync(&mut self, limit: Option<Duration>) -> Result<SyncReport> {
+        self.await_sync(limit, self.wallet.clone().sync())
+    }
+
+    /// The same, but it wakes no order.
+    pub(crate) fn refresh(&mut self, limit: Option<Duration>) -> Result<SyncReport> {
+        self.await_sync(limit, self.wallet.clone().refresh())
+    }
+
+    fn await_sync(
+        &mut self,
+        limit: Option<Duration>,
+        sync: impl Future<Output = Result<SyncReport, thistle_wallet::WalletError>>,
+    ) -> Result<SyncReport> {
         let (wallet, client) = (self.wallet.clone(), self.client());
         let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
         self.block_on(async move {
-            let (mut sync, started) = (std::pin::pin!(wallet.sync()), Instant::now());
+            let (mut sync, started) = (std::pin::pin!(sync), Instant::now());
             while limit.is_none_or(|limit| started.elapsed() < limit) {
                 if let Some(report) = client.timeout(PROGRESS_INTERVAL, &mut sync).await {
                     return Ok(report?);

@@ -302,7 +302,7 @@ fn a_row_that_only_the_sync_of_another_copy_has_seen_paid_is_not_paid_again_corr
     folder.run("wallet --dir office sync");
     save(&scene, "second.csv", 2, 2);
     let correction = "wallet --dir alice payout second.csv --id second --ignore-unfinished";
-    folder.refuses(correction, "would be paid a second time");
+    folder.refuses(correction, "are paid, and no run has shown them");
 }
 
 #[test]

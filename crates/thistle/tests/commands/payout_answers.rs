@@ -2,6 +2,7 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use thistle_embed::local::{Directory, Session};
 
 use crate::holder::Scene;
 use crate::interrupted_payouts::{build_shim, interrupt, waiting_payout};
@@ -19,7 +20,6 @@ fn doubted_statuses(folder: &Folder, command: &str) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "it exits 0")] // Known bug: status-calls-paid-rows-unpaid
 fn a_status_does_not_call_a_row_unpaid_that_a_spreadsheet_has_rounded() {
     let Scene { folder, bob, .. } = &Scene::new();
     folder.write("pay.csv", &format!("address,amount\n{bob},10\n{bob},12.345678"));
@@ -31,7 +31,6 @@ fn a_status_does_not_call_a_row_unpaid_that_a_spreadsheet_has_rounded() {
 }
 
 #[test]
-#[should_panic(expected = "it exits 0")] // Known bug: status-calls-unpaid-rows-collected
 fn a_status_does_not_take_an_unpaid_row_for_its_paid_equal() {
     let Scene { folder, bob, .. } = &Scene::new();
     let save = |rows| {
@@ -52,7 +51,6 @@ fn a_status_does_not_take_an_unpaid_row_for_its_paid_equal() {
 }
 
 #[test]
-#[should_panic(expected = "it exits 0")] // Known bug: payout-says-too-little
 fn a_status_fails_while_a_row_is_unpaid() {
     let Scene { folder, .. } = &waiting_payout();
     let statuses = doubted_statuses(folder, "wallet --dir office payout pay.csv --id march");
@@ -60,7 +58,6 @@ fn a_status_fails_while_a_row_is_unpaid() {
 }
 
 #[test]
-#[should_panic(expected = "it reassures")] // Known bug: payout-says-too-little
 fn a_mistyped_cancel_names_the_payout_that_it_has_not_stopped() {
     let Scene { folder, .. } = &waiting_payout();
     let warning = |id| {
@@ -73,7 +70,6 @@ fn a_mistyped_cancel_names_the_payout_that_it_has_not_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "it keeps quiet")] // Known bug: payout-says-too-little
 fn a_takeovers_dry_run_says_what_it_would_close() {
     let Scene { folder, bob, .. } = &waiting_payout();
     folder.write("fix.csv", &format!("address,amount\n{bob},30"));
@@ -85,7 +81,6 @@ fn a_takeovers_dry_run_says_what_it_would_close() {
 }
 
 #[test]
-#[should_panic(expected = "it paid all")] // Known bug: cancel-waits-until-the-payout-has-paid
 fn a_cancel_stops_the_run_that_holds_its_folder() {
     let Scene { folder, bob, .. } = &Scene::new();
     build_shim(folder);
@@ -104,7 +99,6 @@ fn a_cancel_stops_the_run_that_holds_its_folder() {
 }
 
 #[test]
-#[should_panic(expected = "it paid again")] // Known bug: payout-pays-a-paid-request-again
 fn a_row_pays_a_request_a_second_time_only_with_leave() {
     let scene = Scene::new();
     let folder = &scene.folder;
@@ -132,12 +126,12 @@ fn a_row_pays_a_request_a_second_time_only_with_leave() {
 }
 
 #[test]
-#[should_panic(expected = "it used one up")] // Known bug: refused-fresh-address-is-used-up
 fn a_refused_request_for_a_fresh_address_uses_none_up() {
     let Scene { folder, .. } = &Scene::new();
     folder.refuses(&format!("wallet --dir bob address --fresh --memo {}", "x".repeat(999)), "memo");
     let fresh = folder.run("wallet --dir bob address --fresh");
-    folder.run(&format!("wallet --dir alice send {} 1", fresh.trim()));
-    folder.run("wallet --dir bob sync");
-    assert_eq!(folder.json("wallet --dir bob history")[0]["address_index"], 1, "it used one up");
+    let directory = Directory::new(folder.path("bob"));
+    let session = Session::open(directory, || Ok(String::new().into())).unwrap();
+    let first = session.wallet.address_at(1).unwrap().unwrap();
+    assert_eq!(fresh.trim(), first.to_string(), "it used one up");
 }

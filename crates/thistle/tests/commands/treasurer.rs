@@ -181,7 +181,9 @@ fn a_treasurer_sees_the_payout_in_the_history_and_who_has_collected_from_any_cop
         assert_eq!(history.matches(",march\n").count(), 2, "{wallet}: {history}");
         let status = format!("wallet --dir {wallet} payout longer.csv --status --id");
         folder.refuses(&format!("{status} april"), "no row of this file");
-        let report = folder.json(&format!("{status} march"));
+        let told = folder.output(&format!("{status} march --json"));
+        assert_eq!(told.status.code(), Some(1));
+        let report: serde_json::Value = serde_json::from_slice(&told.stdout).unwrap();
         let rows = report["results"].as_array().unwrap().iter();
         let rows: Vec<_> = rows.map(|it| [&it["columns"]["name"], &it["status"]]).collect();
         // Bob has never been online, and his row is final all the same.

@@ -17,9 +17,9 @@ use thistle_wallet::payout::{Booked, Digest, Leave, Payout, PayoutError, TakenOv
 use thistle_wallet::{OpenOrder, OrderState, SendError};
 
 use self::results::Printer;
-use crate::Session;
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
+use crate::{Session, waiting_cancels};
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
@@ -34,7 +34,7 @@ pub struct Args {
     /// Check the file and show the totals, but pay nothing
     #[arg(long)]
     dry_run: bool,
-    /// Show which rows are final (`collected`), and start no payment
+    /// Show which rows are final (`collected`), and start no payment. It fails unless all are paid
     #[arg(long, conflicts_with = "dry_run")]
     status: bool,
     /// A name for this payout, such as the month
@@ -85,7 +85,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let rows = sheet.payments();
     let leave = Leave { again: args.again, ignore_unfinished: args.ignore_unfinished };
     let payout = Payout::new(&session.wallet, &rows, args.id.as_deref(), leave, began)?;
-    let payout = payout.with_expired(sheet.expired(unix_ms()));
+    let payout = sheet.brief(payout, unix_ms());
     let run = Run { session, payout, printer, args };
     match (args.dry_run, args.status) {
         (true, _) => run.rehearse(),
@@ -118,26 +118,24 @@ impl<'a> Run<'a> {
         if let Some(obstacle) = rehearsal.obstacle {
             bail!(obstacle);
         }
-        ensure!(
-            rehearsal.is_covered,
-            "the balance as of the last sync does not cover the unpaid rows"
-        );
-        Ok(())
+        let lack = rehearsal.lack.map_or(Ok(()), Err);
+        lack.context("the balance as of the last sync does not cover the unpaid rows")
     }
 
     fn show_status(mut self) -> Result<()> {
         if self.session.waiting()?.is_empty() {
-            self.sync()?;
+            self.refresh()?;
         }
         let patience = || self.args.patience.for_payment();
-        let results = self.session.block_on(self.payout.status(patience))??;
+        let survey = self.session.block_on(self.payout.status(patience))??;
         // A copy that cannot sign learns only from the log what this has finished.
         self.session.try_to_archive()?;
-        self.printer.collection(&results)
+        self.printer.collection(survey)
     }
 
     fn pay(mut self) -> Result<()> {
         self.session.ensure_can_pay().context("nothing was paid")?;
+        waiting_cancels::heed(&self.session);
         let mut sends = Untold::list(&self.session).context("nothing was paid")?;
         let batches = Batches::list(&self.session).context("nothing was paid")?;
         let booked = self.book();
@@ -163,7 +161,7 @@ impl<'a> Run<'a> {
     /// An error says what became of the orders that were under way.
     fn book(&mut self) -> Result<Booked<'a>> {
         let mut under_way = self.session.wallet.orders()?;
-        let mut has_synced = false;
+        let mut has_refreshed = false;
         let mut attempt = || {
             let (args, client) = (self.args, self.session.client());
             let in_time = || args.patience.for_payment();
@@ -178,21 +176,24 @@ impl<'a> Run<'a> {
             let mut found = self.session.wallet.orders()?;
             found.retain(|it| under_way.iter().all(|known| known.id != it.id));
             under_way.extend(found);
-            has_synced = true;
-            self.sync()?;
+            has_refreshed = true;
+            self.refresh()?;
             let booked = self.session.block_on(client.timeout(in_time(), self.payout.book()))?;
             booked.ok_or_else(late)?.map_err(|error| args.blame(error))
         };
-        attempt().with_context(|| self.fate_of(&under_way, has_synced))
+        attempt().with_context(|| self.fate_of(&under_way, has_refreshed))
     }
 
-    fn fate_of(&self, under_way: &[OpenOrder], has_synced: bool) -> String {
+    fn fate_of(&self, under_way: &[OpenOrder], has_refreshed: bool) -> String {
         let (mut paid, mut woken) = (0, 0);
         for order in under_way {
             match self.session.wallet.order(&order.id) {
                 Ok(OrderState::Paid(receipt)) => paid += receipt.outputs.len(),
                 Ok(OrderState::Refused(_)) => {}
-                _ => woken += usize::from(has_synced),
+                _ if has_refreshed && self.session.wallet.is_id_taken(&order.id) != Ok(false) => {
+                    woken += 1
+                }
+                _ => {}
             }
         }
         match (paid, woken) {
@@ -206,8 +207,8 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn sync(&mut self) -> Result<()> {
-        self.session.sync(self.args.patience.for_sync())?;
+    fn refresh(&mut self) -> Result<()> {
+        self.session.refresh(self.args.patience.for_sync())?;
         ensure!(
             !self.session.wallet.is_restoring(),
             "this wallet has not found all its past payments yet; run `sync` until it has"

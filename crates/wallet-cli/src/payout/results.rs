@@ -6,14 +6,14 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use thistle_embed::local::Directory;
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::Format;
 use thistle_sheets::{Collection, Report, Row, RowResult, Sheet, inert};
 use thistle_wallet::Balance;
-use thistle_wallet::payout::{Rehearsal, Results};
+use thistle_wallet::payout::{Rehearsal, Results, Survey, TakenOver};
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
 
@@ -74,18 +74,24 @@ impl<'s> Printer<'s> {
 
     /// A payout that could not go on has its rows listed too, but replaces no file.
     pub fn rehearsal(&self, rehearsal: &Rehearsal, balance: Balance) -> Result<()> {
-        let mut report = self.sheet.report(&rehearsal.results, balance.spendable, true);
+        let mut report = self.sheet.rehearsal(rehearsal, balance.spendable);
         let rows = std::mem::take(&mut report.results);
-        let verdict = if rehearsal.is_covered { "" } else { ", which is NOT enough" };
-        let summary =
-            format!("{}{verdict}\nThis was a dry run: nothing was paid.", summary(&report));
-        let could_go_on = rehearsal.is_covered && rehearsal.obstacle.is_none();
+        let verdict = if rehearsal.lack.is_none() { "" } else { ", which is NOT enough" };
+        let mut summary = format!("{}{verdict}\n", summary(&report));
+        for TakenOver { payout, rows } in &rehearsal.takes_over {
+            writeln!(
+                summary,
+                "It would take over from {payout}, and close its {rows} unpaid rows for good."
+            )?;
+        }
+        summary.push_str("This was a dry run: nothing was paid.");
+        let could_go_on = rehearsal.lack.is_none() && rehearsal.obstacle.is_none();
         self.print(&report, &rows, &summary, self.path.as_deref().filter(|_| could_go_on))
     }
 
-    /// Reports which rows are final.
-    pub fn collection(&self, results: &Results) -> Result<()> {
-        let mut report = self.sheet.collection(results);
+    /// Reports which rows are final, and fails unless all are paid. An edited file replaces no results.
+    pub fn collection(&self, Survey { results, obstacle }: Survey) -> Result<()> {
+        let mut report = self.sheet.collection(&results);
         let results = std::mem::take(&mut report.results);
         let Collection { rows, collected, uncollected, unpaid, unknown, .. } = report;
         let rows = counted(rows);
@@ -93,12 +99,18 @@ impl<'s> Printer<'s> {
             "{rows}: {collected} collected, {uncollected} paid but not collected, \
              {unpaid} unpaid, {unknown} unknown."
         );
-        self.print(&report, &results, &summary, self.path.as_deref())?;
+        let path = self.path.as_deref().filter(|_| obstacle.is_none());
+        self.print(&report, &results, &summary, path)?;
+        if let Some(obstacle) = obstacle {
+            bail!(obstacle);
+        }
         ensure!(
             unknown == 0,
-            "the state of {} cannot be known now; try again later",
+            "the state of {} cannot be known now; if `history` shows them as waiting, finish the payout \
+             or `cancel` it, and otherwise try again later",
             counted(unknown)
         );
+        ensure!(unpaid == 0, "the payout has not paid {} of this file", counted(unpaid));
         Ok(())
     }
 

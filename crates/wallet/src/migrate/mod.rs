@@ -16,6 +16,7 @@
 //! intents      whether an intent in such slots may have been signed
 //! drafts       intents that an upgraded store had proposed
 //! spends       transactions whose plans are lost
+//! joins        those of them that bought a ticket
 //! letters      notes that were archived in place of being posted
 //! invoices     the order in which old pages have an invoice's terms and payments
 //! sales        payments that completed an invoice before any page had them
@@ -34,6 +35,7 @@ mod hidden_sales;
 mod ids;
 mod intents;
 mod invoices;
+mod joins;
 mod keepsakes;
 mod letters;
 mod page;

@@ -148,7 +148,7 @@ impl Books {
             .filter(|place| !self.is_watch_only && self.import.read.has(*place))
     }
 
-    /// It rests only on what the fold has written.
+    /// It rests only on what the fold has written, and on tickets, which are final.
     pub(crate) fn old_doubts(&self) -> Result<OldDoubts, StoreError> {
         let logged = &self.import.logged;
         Ok(OldDoubts {

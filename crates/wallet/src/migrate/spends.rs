@@ -74,9 +74,12 @@ impl Books {
         Ok(self.count(LOST_PLANS, u64::MAX)? as usize)
     }
 
+    pub(super) fn lost_plans(&self) -> Result<Vec<TxId>, StoreError> {
+        Ok(self.range(LOST_PLANS, &[], usize::MAX)?.into_iter().map(|(_, it)| it).collect())
+    }
+
     pub(super) fn waive_lost_plans(&mut self) -> Result<(), StoreError> {
-        let lost = self.range::<TxId>(LOST_PLANS, &[], usize::MAX)?;
-        lost.iter().try_for_each(|(_, transaction)| self.explain(transaction))
+        self.lost_plans()?.iter().try_for_each(|transaction| self.explain(transaction))
     }
 
     /// Takes in whom one output paid. With its `order`'s digest, that is the whole order.

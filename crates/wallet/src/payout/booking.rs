@@ -10,11 +10,11 @@ use super::objection::Objection;
 use super::past::Past;
 use super::plan::{File, Plan, total};
 use super::register::{Knowledge, Record};
-use super::rows::{Digest, MAX_NAME_BYTES, Name, Row};
+use super::rows::{Booking, Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
 use crate::log::{self, Interest};
 use crate::sync::STALL;
-use crate::{StopsHeard, Wallet, WalletError};
+use crate::{OpenOrder, StopsHeard, Wallet, WalletError};
 
 pub(super) const READS_IN_FLIGHT: usize = 512;
 
@@ -29,7 +29,8 @@ pub enum PayoutError {
     Wallet(#[from] WalletError),
 }
 
-/// One run of a payout: [`vet`](Payout::vet), a sync, [`book`](Payout::book) and [`pay`](Payout::pay).
+/// One run of a payout: [`vet`](Payout::vet), a [refresh](Wallet::refresh),
+/// [`book`](Payout::book) and [`pay`](Payout::pay).
 pub struct Payout<'a> {
     pub(super) wallet: Wallet,
     pub(super) file: File<'a>,
@@ -61,6 +62,22 @@ pub struct TakenOver {
     pub payout: Name,
     /// How many rows it has left unpaid.
     pub rows: usize,
+}
+
+impl TakenOver {
+    /// The payouts of these batches.
+    pub(super) fn list(past: &Past, closed: &BTreeSet<String>) -> Vec<TakenOver> {
+        let mut ended: Vec<TakenOver> = Vec::new();
+        for Booking { payout, rows, .. } in
+            past.bookings.iter().filter(|it| closed.contains(&it.id))
+        {
+            match ended.iter_mut().find(|it| it.payout == *payout) {
+                Some(known) => known.rows += rows.len(),
+                None => ended.push(TakenOver { payout: payout.clone(), rows: rows.len() }),
+            }
+        }
+        ended
+    }
 }
 
 impl Booked<'_> {
@@ -121,6 +138,13 @@ impl<'a> Payout<'a> {
         self
     }
 
+    /// Tells the run which lines are requests with an amount, each with its [id](crate::PaymentUri::payment_id).
+    #[must_use]
+    pub fn with_requests(mut self, requests: impl IntoIterator<Item = (u64, String)>) -> Self {
+        self.file.requests.extend(requests);
+        self
+    }
+
     /// Whether this very file, under this very id, gives a batch this id.
     pub fn brings(&self, id: &str) -> bool {
         Digest::in_id(id) == Some(self.file.digest)
@@ -133,36 +157,31 @@ impl<'a> Payout<'a> {
         self.wallet.waive_old_doubts().await
     }
 
-    /// Belongs before a sync, which finishes this copy's orders. It checks the file while they stand
-    /// still, and stops the batches that must not go on.
+    /// Belongs before a refresh, which finishes the payments that the log has decided. It checks the file while
+    /// those stand still.
     pub async fn vet(&mut self) -> Result<(), PayoutError> {
         self.wallet.0.keys.spending()?;
         self.learn().await?;
         if self.wallet.orders()?.is_empty() {
             return Ok(());
         }
-        let plan = Plan::new(&self.file, &self.past()?);
-        let ours: HashSet<_> = plan.batches.iter().map(|it| it.booking.id.clone()).collect();
-        let (ours, others): (Vec<_>, Vec<_>) =
-            self.waiting.iter().cloned().partition(|id| ours.contains(id));
-        // Even if the file is refused: its user corrects it by which rows these leave unpaid.
+        // No booking stands in the way of the rows that release 0.2.0 was paying, and none can close them.
         if self.leave.ignore_unfinished {
-            self.stop(others).await?;
+            self.stop(self.old_drafts()?.into_iter().map(|it| it.id).collect()).await?;
         }
-        // No booking stands in the way of the rows that release 0.2.0 was paying.
-        let drafts = self.wallet.drafted_orders()?.into_iter();
-        let drafts = drafts.filter(|it| Digest::in_id(&it.id).is_some() && !self.brings(&it.id));
-        if let rows @ 1.. = drafts.map(|it| it.recipients.len()).sum() {
+        if let rows @ 1.. = self.old_drafts()?.iter().map(|it| it.recipients.len()).sum() {
             return Err(Objection::OldPayoutWaits { rows }.into());
         }
-        // The sync may yet explain those.
+        // The refresh may yet explain those.
         let past = Past { lost_plans: 0, ..self.past()? };
-        let plan = Plan::new(&self.file, &past);
-        self.check(&plan, &past)?;
-        if total(plan.unpaid()) > self.wallet.funds() {
-            self.stop(ours).await?;
-        }
-        Ok(())
+        self.check(&Plan::new(&self.file, &past), &past).map(drop)
+    }
+
+    /// The batches of other files that release 0.2.0 left waiting here.
+    fn old_drafts(&self) -> Result<Vec<OpenOrder>, WalletError> {
+        let mut drafts = self.wallet.drafted_orders()?;
+        drafts.retain(|it| Digest::in_id(&it.id).is_some() && !self.brings(&it.id));
+        Ok(drafts)
     }
 
     /// Makes a plan that is safe and affordable, and has it in the log. It waits while the network is
@@ -181,6 +200,7 @@ impl<'a> Payout<'a> {
         wallet.0.keys.spending()?;
         wallet.await_import().await?;
         self.consult().await?;
+        wallet.explain_old_joins().await?;
         self.recall_lost_plans().await?;
         if self.waives {
             wallet.waive_old_doubts().await?;
@@ -191,9 +211,9 @@ impl<'a> Payout<'a> {
             let past = self.past()?;
             let plan = Plan::new(&self.file, &past);
             let rivals = self.check(&plan, &past)?;
-            let (needed, funds) = (total(plan.unpaid()), wallet.funds());
-            if needed > funds {
-                return Err(refuse(Objection::Insufficient { needed, funds }));
+            let needed = total(plan.unpaid());
+            if let Some(lack) = wallet.lack_for(&plan, &rivals, needed)? {
+                return Err(refuse(lack));
             }
             let seen = wallet.read(|books| books.seen_by(&plan.payout))?;
             let at_hand = wallet.await_change(needed).await?;
@@ -210,7 +230,14 @@ impl<'a> Payout<'a> {
                 return Ok(Booked { plan, taken_over });
             };
             wallet.record(&log::Record::Payout(Record::Book(book))).await?;
-            taken_over.extend(self.ended(&past, &rivals)?);
+            let mut closed = BTreeSet::new();
+            for id in rivals {
+                if wallet.read(|books| books.is_taken_over(&id))? {
+                    wallet.halt_order(&id);
+                    closed.insert(id);
+                }
+            }
+            taken_over.extend(TakenOver::list(&past, &closed));
         }
     }
 
@@ -220,25 +247,10 @@ impl<'a> Payout<'a> {
             return Ok(());
         }
         let plan = Plan::new(&self.file, &self.past()?);
-        self.send(plan.batches.iter().filter(|it| it.is_paid), || STALL, |_| ()).await?;
-        self.wallet.await_archive().await
-    }
-
-    /// Those of the `rivals` that are now closed, by payout.
-    fn ended(&self, past: &Past, rivals: &BTreeSet<String>) -> Result<Vec<TakenOver>, WalletError> {
-        let mut ended: Vec<TakenOver> = Vec::new();
-        for booking in past.bookings.iter().filter(|it| rivals.contains(&it.id)) {
-            if self.wallet.read(|books| books.is_taken_over(&booking.id))? {
-                match ended.iter_mut().find(|it| it.payout == booking.payout) {
-                    Some(known) => known.rows += booking.rows.len(),
-                    None => ended.push(TakenOver {
-                        payout: booking.payout.clone(),
-                        rows: booking.rows.len(),
-                    }),
-                }
-            }
+        if self.wallet.is_awake() || self.wakes_nothing_else(&plan)? {
+            self.send(plan.batches.iter().filter(|it| it.is_paid), || STALL, |_| ()).await?;
         }
-        Ok(ended)
+        self.wallet.await_archive().await
     }
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>, PayoutError> {
@@ -253,9 +265,9 @@ impl<'a> Payout<'a> {
 
     /// What this copy knows now.
     pub(super) fn past(&self) -> Result<Past, WalletError> {
-        let network = self.wallet.0.keys.network;
+        let (network, sent) = (self.wallet.0.keys.network, self.wallet.sent_requests(&self.file)?);
         self.wallet.read(|books| {
-            let mut past = Past::load(books, network, self.id)?;
+            let mut past = Past { sent, ..Past::load(books, network, self.id)? };
             for (id, is_silent) in &self.consulted {
                 if *is_silent && !past.paid.contains(id) && books.payout_of(id)?.is_some() {
                     past.add_silent(id.clone());
@@ -289,6 +301,7 @@ impl<'a> Payout<'a> {
         if let Some(name) = self.id {
             wallet.log_cancel_of(name).await?;
         }
+        wallet.explain_old_joins().await?;
         self.consult().await.and(read)
     }
 

@@ -255,6 +255,7 @@ impl Wallet {
             }
         }
         let paid = try_join_all(late).await?.into_iter().filter(|is_paid| *is_paid).count();
+        self.explain_old_joins().await?;
         self.durable().await?;
         let doubts = self.read(Books::old_doubts)?;
         let may_be_old = has_nameless || doubts.lost_plans > 0 || !is_surveyed;

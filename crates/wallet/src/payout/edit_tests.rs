@@ -90,7 +90,6 @@ impl Treasury {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")] // Known bug: same-id-pays-a-corrected-row-again
 fn under_one_id_no_row_is_added_while_a_booked_one_is_missing() {
     for corrected in [(3, 210, "node 17"), (3, 210, "node 18")] {
         let mut treasury = Treasury::default();
@@ -103,7 +102,6 @@ fn under_one_id_no_row_is_added_while_a_booked_one_is_missing() {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")] // Known bug: takeover-pays-old-and-new-request
 fn a_takeover_corrects_nothing_while_a_paid_row_is_unreported() {
     for corrected in [(2, 137, "deposit 9902"), (2, 138, "deposit 9902")] {
         let mut treasury = Treasury::default();
@@ -114,7 +112,6 @@ fn a_takeover_corrects_nothing_while_a_paid_row_is_unreported() {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")] // Known bug: takeover-corrects-a-paid-equal-row
 fn a_takeover_has_no_more_rows_than_it_closes() {
     for is_second in [false, true] {
         let mut treasury = Treasury::default();
@@ -133,7 +130,6 @@ fn a_takeover_has_no_more_rows_than_it_closes() {
 }
 
 #[test]
-#[should_panic(expected = "Repeats")] // Known bug: takeover-with-new-memos-is-refused
 fn a_takeover_follows_the_months_that_its_payout_followed() {
     let mut treasury = Treasury::default();
     treasury.finish("2027-03", &[(0, (1, 25, "March"))], PLAIN).unwrap();
@@ -150,6 +146,16 @@ fn next_months_payout_may_end_this_ones_with_any_rows() {
     treasury.book("2027-03", &[(0, (1, 25, "March"))], PLAIN).unwrap();
     treasury.finish("2027-04", &[(1, (1, 25, "April")), (2, (2, 25, "April"))], IGNORE).unwrap();
     assert_eq!(treasury.settled, [1, 2].into());
+}
+
+#[test]
+#[should_panic(expected = "paid twice")] // Known bug: takeover-swaps-a-paid-row-for-a-dropped-one
+fn a_row_that_was_shown_as_paid_cannot_be_corrected_in_the_place_of_an_unpaid_one() {
+    let mut treasury = Treasury::default();
+    let sheet = [(0, (1, 5, "Ann")), (1, (2, 6, "Bob"))];
+    treasury.finish("2027-03", &sheet[..1], PLAIN).unwrap();
+    treasury.book("2027-03", &sheet, PLAIN).unwrap();
+    treasury.finish("2027-03-fix", &[(0, (2, 5, "Ann"))], IGNORE).unwrap_err();
 }
 
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.
@@ -177,7 +183,6 @@ proptest! {
     })]
 
     #[test]
-    #[should_panic(expected = "paid twice")] // Known bug: same-id-pays-a-corrected-row-again
     fn who_follows_the_manual_pays_no_row_twice_whatever_is_edited_or_killed(
         payroll in prop::collection::vec((0..4u8, 1..4u64, prop::sample::select(&MEMOS[..])), 1..7),
         months in prop::collection::vec(

@@ -30,15 +30,26 @@ fn describe_old((mark, line): (Mark, u32)) -> String {
     format!("{place} of the earlier file ({} tokens)", Amount(mark.units))
 }
 
-/// A new row is a late addition only if it cannot be a booked row with one cell changed, or a copy.
-/// What this very file has booked is the rest of the same rows, from a run that was killed.
+/// The lines that cannot be told from other rows of the payout, if [`check`] refuses the file.
+pub fn doubtful_lines(plan: &Plan) -> HashSet<u64> {
+    let unpaid: HashSet<_> = plan.unpaid().flat_map(Batch::missing).map(|(mark, _)| mark).collect();
+    let mut lines = HashSet::new();
+    for batch in &plan.batches {
+        let is_doubtful = |mark| batch.place.is_none() || (batch.is_paid && unpaid.contains(&mark));
+        lines.extend(batch.present().filter(|it| is_doubtful(it.0)).map(|(_, row)| row.line));
+    }
+    lines
+}
+
+/// A new row is a late addition only if its address is new, and no booked row is missing that it could
+/// replace. What this very file has booked is the rest of the same rows, from a run that was killed.
 fn edited_rows(file: &File, plan: &Plan) -> Vec<(u64, String)> {
     let booked = plan.batches.iter().filter(|it| it.place.is_some() && !file.brought(&it.booking));
     let missing = booked.clone().flat_map(Batch::missing);
     let payees: HashSet<_> =
         booked.clone().flat_map(Batch::present).map(|(mark, _)| mark.payee).collect();
     let by_payee: HashMap<_, _> = missing.clone().map(|old| (old.0.payee, old)).collect();
-    let by_amount: HashMap<_, _> = missing.map(|old| (old.0.units, old)).collect();
+    let first_missing = missing.min_by_key(|(_, line)| *line);
     let lines: HashSet<_> = booked.flat_map(|batch| &batch.booking.rows).collect();
     let problem = |(mark, row): (Mark, &Row)| {
         let problem = if let Some(old) = by_payee.get(&mark.payee) {
@@ -49,7 +60,7 @@ fn edited_rows(file: &File, plan: &Plan) -> Vec<(u64, String)> {
         } else if payees.contains(&mark.payee) {
             "it was added, but the payout has its address already".to_owned()
         } else {
-            format!("it may be {} with another address", describe_old(*by_amount.get(&mark.units)?))
+            format!("it is new, and may replace one that is gone: {}", describe_old(first_missing?))
         };
         Some((row.line, problem))
     };

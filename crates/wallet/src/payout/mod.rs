@@ -9,7 +9,8 @@
 //! unbooked  what releases up to 0.2.0 paid, which booked nothing
 //! past      all that, as the rules need it
 //! plan      gives each row the id that pays it
-//! rules     refuses what may be a second payment (edits, repeats, others, months)
+//! rules     refuses what may be a second payment (edits, repeats, takeover, requests, others, months)
+//! funds     refuses what the wallet cannot afford
 //! booking   a run, up to its first payment
 //! paying    its batches
 //! results   what became of each row
@@ -25,6 +26,7 @@ mod edit_tests;
 mod edits;
 #[cfg(test)]
 mod fold_tests;
+mod funds;
 mod months;
 mod objection;
 mod others;
@@ -35,9 +37,11 @@ mod plan;
 mod races;
 mod register;
 mod repeats;
+mod requests;
 mod results;
 mod rows;
 mod rules;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod unbooked;
@@ -47,10 +51,10 @@ use std::collections::HashMap;
 pub use booking::{Booked, Payout, PayoutError, TakenOver};
 pub use cancel::Cancelled;
 pub(crate) use cancel::Cancels;
-pub use objection::{Objection, Problems};
+pub use objection::{Doubt, Objection, Problems};
 pub use paying::Failure;
 pub(crate) use register::Record;
-pub use results::{Rehearsal, Results, RowResult, Status};
+pub use results::{Rehearsal, Results, RowResult, Status, Survey};
 pub use rows::{Digest, MAX_NAME_BYTES, Name, ROWS_PER_BATCH, Row};
 pub use rules::Leave;
 
@@ -70,6 +74,31 @@ impl Wallet {
     /// Whether this is the id of a batch whose payout is cancelled or taken over.
     pub fn is_batch_stopped(&self, id: &str) -> Result<bool, WalletError> {
         Ok(self.read(|books| books.payout_bar(id))?.is_some())
+    }
+
+    /// How many batches of the payout with this `--id` have paid, and how many it has, as far as this copy has read.
+    pub fn paid_batches(&self, name: &str) -> Result<(usize, usize), WalletError> {
+        self.read(|books| {
+            let (batches, mut paid) = (books.standing(&Name::Given(name.to_owned()))?.batches, 0);
+            for (id, _) in &batches {
+                paid += usize::from(books.has_batch_paid(id)?);
+            }
+            Ok((paid, batches.len()))
+        })
+    }
+
+    /// The payouts that have rows left to pay and are not cancelled, as far as this copy has read.
+    pub fn unstopped_payouts(&self) -> Result<Vec<Name>, WalletError> {
+        let mut names = Vec::new();
+        for (id, (payout, _)) in self.read(|books| books.booked_ids())? {
+            if !names.contains(&payout)
+                && self.read(|books| books.may_have_paid_unseen(&id))?
+                && !self.is_batch_stopped(&id)?
+            {
+                names.push(payout);
+            }
+        }
+        Ok(names)
     }
 
     /// The `--id` of the payout that each payment's id belongs to, as far as this copy has read.

@@ -53,8 +53,8 @@ pub enum Objection {
     #[error("no row of this file is part of {0}; give the file and the --id that were paid")]
     NoRowBooked(Name),
     #[error(
-        "{0} was taken over, and pays no more. --status lists the rows that it left unpaid. If they \
-         are still owed, pay them from a file of their own, with a new --id and --ignore-unfinished"
+        "{0} was taken over, and pays no more. --status lists the rows that it left unpaid. If the \
+         takeover dropped some that are still owed, pay those from a file of their own, with a new --id"
     )]
     TakenOver(Name),
     #[error(
@@ -84,8 +84,9 @@ pub enum Objection {
     )]
     UnpaidRowsChanged { payout: Name, changes: String, is_cancelled: bool },
     #[error(
-        "{} of its rows differ from those of {payout}:\n{rows}\nWhat is paid cannot be changed. Pay a \
-         difference, or another payout, from a file of its own with a new --id",
+        "{} of its rows differ from those of {payout}:\n{rows}\nWhat is paid cannot be changed, and rows can be \
+         added only to the whole file. Pay a difference, or another payout, from a file of its own \
+         with a new --id",
         .rows.len()
     )]
     Edited { payout: Name, rows: Problems },
@@ -117,13 +118,17 @@ pub enum Objection {
     )]
     Unfinished { rows: Problems, is_cancelled: bool },
     #[error(
-        "{} of its rows may correct a payout that is not taken over:\n{rows}\n--ignore-unfinished \
-         would not end {spared}, which is unfinished: no row shares an address, an amount or a memo \
-         with its unpaid ones. If these rows replace it, first `cancel` its --id, and pay them from a \
-         file of their own without the option. If both are owed, pay them so too, or add --again",
+        "{} of its rows may correct rows that would not be closed:\n{rows}\n{doubt}. Only if these \
+         rows correct none, add --again",
         .rows.len()
     )]
-    SparesAnother { spared: Name, rows: Problems },
+    MayCorrect { rows: Problems, doubt: Doubt },
+    #[error(
+        "{} of its rows would pay a request a second time:\n{rows}\nLeave them out. To pay them once \
+         more, add --again",
+        .rows.len()
+    )]
+    PaidRequests { rows: Problems },
     #[error(
         "a payout of Thistle 0.2.0 or earlier is unfinished, and {rows} of its rows wait in this folder, \
          as `history` shows. If they are still owed, finish that one first, with its file and its --id. \
@@ -152,6 +157,45 @@ pub enum Objection {
          payment ends; add funds, or run it again later"
     )]
     ChangeIsOut { needed: Amount, at_hand: Amount },
+    #[error(
+        "the unpaid rows need {needed} tokens, but the wallet has {funds}, and {frozen} more that are \
+         frozen in a stalled cell; run it again once that has reopened, or add funds"
+    )]
+    Frozen { needed: Amount, funds: Amount, frozen: Amount },
+    #[error(
+        "the unpaid rows need {needed} tokens, but the payments that wait in this wallet leave only \
+         {left}; add funds, or `cancel` what `history` shows as waiting"
+    )]
+    Promised { needed: Amount, left: Amount },
+}
+
+/// Why a takeover pays no row that it has changed or added.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Doubt {
+    #[error("Rows may be paid by {0}, whose end a stalled cell hides. Wait for that to reopen")]
+    Silent(Name),
+    #[error(
+        "Some rows of {0} are paid, and no run has shown them so. To correct it, `cancel` it, list \
+         it anew with --dry-run, and keep just the rows that are not paid"
+    )]
+    Unreported(Name),
+    #[error(
+        "It would close {closed} unpaid rows, and has {rows}. To change any it must have one for each, \
+         so put back those that were dropped, and pay new ones from a file of their own"
+    )]
+    Miscounted { rows: usize, closed: usize },
+    #[error(
+        "--ignore-unfinished would not end {0}, which is unfinished: no row shares an address, an \
+         amount or a memo with its unpaid ones. If these rows replace it, first `cancel` its --id. Then \
+         pay them without the option"
+    )]
+    Spared(Name),
+    #[error(
+        "There is nothing to take over, and {0} has paid rows with such an amount or memo. Look at \
+         that payout, and if these rows are new, pay them without --ignore-unfinished"
+    )]
+    Finished(Name),
 }
 
 fn repeat_advice(is_begun: bool, may_be_cancelled: bool) -> &'static str {

@@ -29,7 +29,12 @@ impl Other<'_> {
     }
 
     pub fn is_unfinished(&self, past: &Past) -> bool {
-        self.bookings.iter().any(|it| past.is_open(&it.id))
+        self.has(|id| past.is_open(id))
+    }
+
+    /// Whether the id of any of its batches is `wanted`.
+    pub fn has(&self, wanted: impl Fn(&String) -> bool) -> bool {
+        self.bookings.iter().any(|it| wanted(&it.id))
     }
 
     /// The rows of the batches whose ids are `wanted`.

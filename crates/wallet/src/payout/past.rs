@@ -6,8 +6,9 @@ use thistle_money::NetworkId;
 use thistle_store::StoreError;
 
 use super::months::Month;
+use super::plan::Batch;
 use super::register::{IN_THE_LOG, Knowledge};
-use super::rows::{Booking, Name};
+use super::rows::{Booking, Mark, Name};
 use crate::books::Books;
 use crate::migrate::OldDoubts;
 
@@ -33,6 +34,8 @@ pub struct Past {
     /// Ids that an earlier release may have paid, in a slot that does not answer.
     pub silent: HashSet<String>,
     pub cancelled: HashSet<Name>,
+    /// The file's rows whose requests a single payment has paid, or is paying.
+    pub sent: HashSet<Mark>,
     /// How many pages of an earlier release are unread, and not waived.
     pub gaps: usize,
     /// How many of its transactions paid nobody knows whom, and are not waived.
@@ -119,6 +122,11 @@ impl Past {
         self.unbooked.insert(booking.id.clone());
         self.bookings.insert(self.undated, booking);
         (self.undated, self.imported) = (self.undated + 1, self.imported + 1);
+    }
+
+    /// Whether the log itself has booked the batch, and no earlier release.
+    pub fn has_logged(&self, batch: &Batch) -> bool {
+        batch.place.is_some_and(|place| place >= self.imported)
     }
 
     pub fn is_cancelled(&self, payout: &Name) -> bool {

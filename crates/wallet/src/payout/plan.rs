@@ -25,6 +25,8 @@ pub struct File<'a> {
     pub rows_per_batch: usize,
     /// The lines whose payment requests have expired.
     pub expired: HashSet<u64>,
+    /// The lines that are requests with an amount, each with the id that would pay it by itself.
+    pub requests: HashMap<u64, String>,
     name: Name,
 }
 
@@ -35,7 +37,14 @@ impl<'a> File<'a> {
         let digest = Digest::of(id, &rows.iter().map(|row| row.contents()).collect::<Vec<_>>());
         let rows = rows.into_iter().map(|row| (Mark::of(row.contents()), row)).collect();
         let (expired, name) = (HashSet::new(), Name::new(id, digest));
-        File { rows, digest, rows_per_batch: ROWS_PER_BATCH, expired, name }
+        File {
+            rows,
+            digest,
+            rows_per_batch: ROWS_PER_BATCH,
+            expired,
+            requests: HashMap::new(),
+            name,
+        }
     }
 
     /// The batches of a payout that has no rows but these.

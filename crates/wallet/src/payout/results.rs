@@ -8,12 +8,12 @@ use futures_util::{StreamExt, stream};
 use thistle_crypto::Hash;
 use thistle_money::OneTimeKey;
 
-use super::booking::{Payout, PayoutError, READS_IN_FLIGHT};
+use super::booking::{Payout, PayoutError, READS_IN_FLIGHT, TakenOver};
 use super::objection::Objection;
 use super::past::Past;
 use super::plan::{Batch, Plan, total};
 use super::register::{Knowledge, Record};
-use super::rules;
+use super::{edits, rules};
 use crate::history::Direction;
 use crate::payment::Order;
 use crate::{Finality, OrderState, WalletError, finality, log};
@@ -80,9 +80,19 @@ pub struct Results {
 pub struct Rehearsal {
     /// A row that is booked, and not known to be paid, is unknown.
     pub results: Results,
-    /// Whether the balance covers the rows that are not under way.
-    pub is_covered: bool,
+    /// The payouts that it would end.
+    pub takes_over: Vec<TakenOver>,
+    /// Why the balance does not cover the rows that are not under way.
+    pub lack: Option<Objection>,
     /// Why the payout cannot go on, although its rows are listed.
+    pub obstacle: Option<Objection>,
+}
+
+/// What the network says of a file's rows.
+pub struct Survey {
+    /// A row that cannot be told from another of the payout is unknown.
+    pub results: Results,
+    /// How the file differs from the payout, if a run would refuse it for that.
     pub obstacle: Option<Objection>,
 }
 
@@ -94,9 +104,9 @@ impl<'a> Payout<'a> {
         past.lost_plans = 0;
         let is_unlogged = self.wallet.read(|books| books.old_doubts())?.is_unlogged;
         let plan = Plan::new(&self.file, &past);
-        let obstacle = match rules::check(&self.file, &plan, &past, self.leave) {
-            Err(taken_over @ Objection::TakenOver(_)) => Some(taken_over),
-            checked => checked.map(|_| None)?,
+        let (rivals, obstacle) = match rules::check(&self.file, &plan, &past, self.leave) {
+            Err(taken_over @ Objection::TakenOver(_)) => (BTreeSet::new(), Some(taken_over)),
+            checked => (checked?, None),
         };
         let is_in_doubt = |it: &Batch| match it.place {
             Some(_) => past.is_open(&it.booking.id),
@@ -104,15 +114,13 @@ impl<'a> Payout<'a> {
         };
         let results = self.results(&plan, &past, is_in_doubt, |_| false)?;
         let needed = total(plan.unpaid().filter(|it| !self.waiting.contains(&it.booking.id)));
-        Ok(Rehearsal { results, is_covered: needed <= self.wallet.funds(), obstacle })
+        let lack = self.wallet.lack_for(&plan, &rivals, needed)?;
+        Ok(Rehearsal { results, takes_over: TakenOver::list(&past, &rivals), lack, obstacle })
     }
 
     /// Which rows are paid, and which of those are collected. It begins no payment. A
     /// row is unknown if no answer has come within `patience` of the one before.
-    pub async fn status(
-        &mut self,
-        patience: impl Fn() -> Duration,
-    ) -> Result<Results, PayoutError> {
+    pub async fn status(&mut self, patience: impl Fn() -> Duration) -> Result<Survey, PayoutError> {
         let wallet = self.wallet.clone();
         let is_settled = match wallet.client().timeout(patience(), self.learn()).await {
             Some(Ok(())) => true,
@@ -123,8 +131,9 @@ impl<'a> Payout<'a> {
         let past = self.past()?;
         let plan = Plan::new(&self.file, &past);
         let is_booked = |it: &Batch| it.place.is_some() && it.present().next().is_some();
+        let obstacle = edits::check(&self.file, &plan, &past).err();
         if !past.has_doubts && is_settled && !plan.batches.iter().any(is_booked) {
-            return Err(Objection::NoRowBooked(plan.payout).into());
+            return Err(obstacle.unwrap_or(Objection::NoRowBooked(plan.payout)).into());
         }
         if !wallet.is_watch_only() && self.wakes_nothing_else(&plan)? {
             // Repeating an id that has paid only gets its receipt.
@@ -154,7 +163,13 @@ impl<'a> Payout<'a> {
                 None => Status::Unknown,
             };
         }
-        Ok(results)
+        if obstacle.is_some() {
+            let doubtful = edits::doubtful_lines(&plan);
+            for row in results.rows.iter_mut().filter(|row| doubtful.contains(&row.line)) {
+                (row.status, row.key) = (Status::Unknown, None);
+            }
+        }
+        Ok(Survey { results, obstacle })
     }
 
     /// The rows' keys that an earlier release has paid. Any other row is final as soon as it is paid.
@@ -177,7 +192,7 @@ impl<'a> Payout<'a> {
     }
 
     /// Any request wakes all that the wallet has under way, even one that repeats a paid batch of the plan.
-    fn wakes_nothing_else(&self, plan: &Plan) -> Result<bool, WalletError> {
+    pub(super) fn wakes_nothing_else(&self, plan: &Plan) -> Result<bool, WalletError> {
         let wallet = &self.wallet;
         let paid: HashSet<_> =
             plan.batches.iter().filter(|it| it.is_paid).map(|it| &it.booking.id).collect();

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use super::edits;
 use super::objection::{Objection, Problems};
 use super::others::{Other, Others};
 use super::past::Past;
 use super::plan::{Batch, File, Plan};
 use super::repeats::Due;
 use super::rows::Mark;
+use super::takeover::Takeover;
+use super::{edits, requests};
 
 /// What the user has said is meant.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,19 +39,28 @@ pub fn check(
     if !is_begun {
         ensure_no_old_payout_continues(plan, past)?;
     }
-    let due = Due::new(plan, past);
+    let (due, new) = (Due::new(plan, past), Due::unjudged(plan, past));
     let is_takeover = leave.ignore_unfinished && !is_begun;
-    let rivals = rivals(&due, &others, past, is_takeover);
+    // A takeover may correct an address too, so for it an amount or a memo is enough.
+    let is_alike = new.likeness();
+    let rivals = rivals(&others, past, |it| due.has_payee(it) || (is_takeover && is_alike(it)));
     if !leave.again {
+        let mut followed = others.followed_by(&plan.payout);
+        let takeover = Takeover::new(&new, &others, past, &rivals, &followed);
+        if takeover.replaces_rows() || (leave.ignore_unfinished && is_begun) {
+            followed.extend(takeover.inherited(&plan.payout));
+        }
         let is_cancelled = |it: &Other| past.is_cancelled(it.name) && it.is_unfinished(past);
         let may_be_cancelled = others.all.iter().any(is_cancelled);
-        Problems::of(due.repeats(&others, &rivals, leave, is_takeover))
+        Problems::of(new.repeats(&others, &followed, &rivals, is_takeover))
             .refuse(|rows| Objection::Repeats { rows, is_begun, may_be_cancelled })?;
+        requests::check(file, plan, past, &others, &followed)?;
+        if is_takeover {
+            takeover.check(&followed)?;
+        }
     }
     if !leave.ignore_unfinished {
         ensure_no_payee_is_awaited(&due, &others, past)?;
-    } else if is_takeover && !leave.again {
-        ensure_takeover_spares_no_target(&due, &others, past, &rivals)?;
     }
     match plan.has_new_rows() {
         true if past.gaps > 0 => Err(Objection::UnreadPages),
@@ -67,15 +77,9 @@ fn ensure_no_new_row_has_expired(file: &File, plan: &Plan) -> Result<(), Objecti
         .refuse(|rows| Objection::Expired { rows })
 }
 
-/// The open ids of the payouts that have yet to pay one of the addresses. A takeover may correct an
-/// address too, so for it an amount or a memo is enough.
-fn rivals(due: &Due, others: &Others, past: &Past, is_takeover: bool) -> BTreeSet<String> {
-    let amounts: HashSet<_> = due.rows().map(|(mark, _)| mark.units).collect();
-    let memos: HashSet<_> = due.rows().map(|(mark, _)| mark.memo).collect();
-    let is_alike =
-        |it: Mark| amounts.contains(&it.units) || (it.has_memo() && memos.contains(&it.memo));
-    let is_met = |it: Mark| due.to(&it.payee).next().is_some() || (is_takeover && is_alike(it));
-    let met = others.all.iter().filter(|other| other.rows(|id| past.is_open(id)).any(is_met));
+/// The open ids of the payouts that have yet to pay a row which `is_met`.
+fn rivals(others: &Others, past: &Past, is_met: impl Fn(Mark) -> bool) -> BTreeSet<String> {
+    let met = others.all.iter().filter(|other| other.rows(|id| past.is_open(id)).any(&is_met));
     let ids = met.flat_map(|other| &other.bookings).map(|it| &it.id);
     ids.filter(|id| past.is_open(id)).cloned().collect()
 }
@@ -119,22 +123,4 @@ fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<(), Object
     let lines = old.flat_map(Batch::present).map(|(_, row)| row.line);
     Problems::of(lines.map(|line| (line, format!("it was paid by {}", plan.payout))))
         .refuse(|rows| Objection::OfAnOldFile { rows })
-}
-
-/// A row that corrects every cell of another shares nothing with it, and would be paid beside it. So
-/// while a payout is spared, each row must stand for one that the takeover ends.
-fn ensure_takeover_spares_no_target(
-    due: &Due,
-    others: &Others,
-    past: &Past,
-    rivals: &BTreeSet<String>,
-) -> Result<(), Objection> {
-    let is_spared = |id: &String| past.is_open(id) && !rivals.contains(id);
-    let Some(spared) = others.all.iter().rfind(|it| it.rows(is_spared).next().is_some()) else {
-        return Ok(());
-    };
-    let ended = others.all.iter().flat_map(|it| it.rows(|id| rivals.contains(id)));
-    let problem = |line| (line, "it stands for no row that would be ended".to_owned());
-    Problems::of(due.strangers_to(ended.collect()).into_iter().map(problem))
-        .refuse(|rows| Objection::SparesAnother { spared: spared.name.clone(), rows })
 }

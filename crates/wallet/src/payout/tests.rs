@@ -127,11 +127,11 @@ fn a_changed_file_pays_its_late_additions_and_nothing_else() {
         assert_eq!(treasury.pay(id, &[(3, 30), (2, 20), (1, 10), (2, 20)]), 0);
         assert_eq!(treasury.pay(id, &[(3, 30), (2, 20)]), 0);
         treasury.refuses(id, &[(2, 20), (1, 11)], "row 3: it is row 2 of the earlier file");
-        treasury.refuses(id, &[(9, 10), (2, 20)], "row 2: it may be row 2 of the earlier file");
+        treasury.refuses(id, &[(9, 10), (2, 20)], "row 2: it is new, and may replace one");
         treasury.refuses(id, &[(1, 10), (1, 10)], "row 3: it was added, but");
         assert_eq!(treasury.pay(id, &[(0, 10), (1, 10), (2, 20), (2, 20), (3, 30)]), 1);
-        assert_eq!(treasury.pay(id, &[(0, 10), (1, 10), (4, 40)]), 1);
-        assert_eq!(treasury.paid.len(), 6);
+        treasury.refuses(id, &[(0, 10), (1, 10), (4, 40)], "row 4: it is new, and may replace one");
+        assert_eq!(treasury.paid.len(), 5);
     }
 }
 
@@ -341,7 +341,8 @@ fn no_row_is_skipped_of_a_file_that_0_2_0_may_have_begun() {
             treasury.refuses(id, april, "may continue that one, or be a new payout");
         }
         assert_eq!(treasury.pay(id, &[(1, 10), (2, 20)]), 0);
-        assert_eq!(treasury.pay(id, &[(3, 30)]), 1);
+        let strangers = treasury.run(id, &[(3, 30)], Leave::default(), 9);
+        assert_eq!(strangers.ok(), id.is_empty().then_some(1));
         assert_eq!(treasury.run("april", &[(1, 10), (2, 20), (3, 30)], AGAIN, 9).unwrap(), 3);
     }
 }
@@ -360,11 +361,13 @@ fn a_takeover_of_a_monthly_payroll_pays_that_month_once() {
     treasury.pay("2027-02", &[(1, 10), (2, 20)]);
     treasury.run("2027-03", &[(1, 10), (2, 200)], Leave::default(), 0).unwrap();
     let error = treasury.try_refusal("fix", &[(1, 10), (1, 10), (2, 20)], IGNORE);
-    assert!(error.contains("1 of its rows would be paid a second time"), "{error}");
-    assert_eq!(treasury.run("fix", &[(2, 21)], IGNORE, 9).unwrap(), 1);
+    assert!(error.contains("It would close 2 unpaid rows, and has 3"), "{error}");
+    assert!(treasury.try_refusal("fix", &[(2, 21)], IGNORE).contains("and has 1"));
+    assert_eq!(treasury.run("fix", &[(2, 200)], IGNORE, 9).unwrap(), 1);
     assert!(treasury.try_refusal("slip", &[(2, 20)], IGNORE).contains("\"2027-02\""));
     treasury.refuses("2027-02-fix", &[(1, 10)], "a second time");
-    assert_eq!(treasury.pay("rest", &[(1, 10)]), 1);
+    treasury.refuses("rest", &[(1, 10)], "a second time");
+    assert_eq!(treasury.run("rest", &[(1, 10)], AGAIN, 9), Ok(1));
 }
 
 #[test]
@@ -393,8 +396,10 @@ fn a_takeover_of_one_payout_does_not_pay_beside_the_wrong_row_of_another() {
     treasury.memo = "March";
     treasury.run("bonus", &[(3, 30)], Leave::default(), 0).unwrap();
     let error = treasury.try_refusal("fix", &[(3, 31), (2, 11)], IGNORE);
-    assert!(error.contains("would not end the payout with --id \"march\""), "{error}");
-    assert!(error.contains("row 3:") && !error.contains("row 2:"), "{error}");
+    assert!(
+        error.contains("row 3:") && error.contains("close 1 unpaid rows, and has 2"),
+        "{error}"
+    );
     assert_eq!(treasury.run("fix", &[(3, 31)], IGNORE, 9).unwrap(), 1);
     treasury.refuses("bonus", &[(3, 30)], "was taken over");
     assert_eq!(treasury.pay("rest", &[(2, 11)]), 1);
@@ -419,9 +424,9 @@ fn a_takeover_refuses_the_correction_of_a_row_that_it_finds_paid() {
     let mut treasury = Treasury { memo: "February", ..Treasury::default() };
     treasury.pay("march", &[(1, 10)]);
     treasury.past.add_unreported(treasury.past.bookings[0].id.clone());
-    assert!(treasury.try_refusal("fix", &[(2, 10)], IGNORE).contains("another address was paid"));
+    assert!(treasury.try_refusal("fix", &[(2, 10)], IGNORE).contains("no run has shown them"));
     treasury.memo = "March";
-    assert!(treasury.try_refusal("fix", &[(1, 11)], IGNORE).contains("its address was paid"));
+    assert!(treasury.try_refusal("fix", &[(1, 11)], IGNORE).contains("no run has shown them"));
     assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
 }
 
@@ -448,14 +453,17 @@ fn a_takeover_refuses_a_corrected_address_whose_row_was_paid_meanwhile() {
         treasury.pay("march", &[(1, 10)]);
         treasury.pay("bonus", &[(2, 5)]);
         let error = treasury.try_refusal("fix", &[(3, 10)], IGNORE);
-        assert!(error.contains("another address was paid"), "{error}");
+        assert!(error.contains("nothing to take over"), "{error}");
     }
     // One batch is paid, and the other is not.
     let mut treasury = Treasury::default();
     treasury.run("march", &many(600), Leave::default(), 1).unwrap();
     let (paid, unpaid) = (treasury.paid[0].1, treasury.past.bookings[1].rows[0].0.units);
     let error = treasury.try_refusal("fix", &[(250, paid), (251, unpaid)], IGNORE);
-    assert!(error.contains("1 of its rows") && error.contains("row 2: the same row"), "{error}");
+    assert!(
+        error.contains("row 2: ") && error.contains("close 100 unpaid rows, and has 2"),
+        "{error}"
+    );
 }
 
 #[test]
@@ -479,8 +487,9 @@ fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addres
         let added = plan.entry(&treasury.past, &Default::default(), (0, 0)).unwrap().bookings;
         treasury.past.paid.extend(added.iter().take(batches).map(|it| it.id.clone()));
         treasury.past.bookings.extend(added);
-        let error = treasury.run("fix", &[(2, 5)], IGNORE, 9).expect_err("it would pay");
-        assert!(format!("{error:#}").contains("another address was paid"), "{error:#}");
+        // The manual has the file keep a row that is unpaid.
+        let error = treasury.try_refusal("fix", &[(2, 5), (2, 6)][..2 - batches.min(1)], IGNORE);
+        assert!(error.contains("row 2: it is no copy of an unpaid row"), "{error}");
     }
 }
 
@@ -490,7 +499,10 @@ fn a_takeover_corrects_only_as_many_addresses_as_were_unpaid() {
     treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
     for fix in [[(2, 10), (3, 10)], [(1, 10), (3, 10)], [(1, 11), (3, 10)]] {
         let error = treasury.try_refusal("fix", &fix, IGNORE);
-        assert!(error.contains("row 3: the same row with another address was paid"), "{error}");
+        assert!(
+            error.contains("and has 2") || error.contains("row 2: its address was paid"),
+            "{error}"
+        );
     }
 }
 
@@ -540,7 +552,9 @@ fn no_option_books_a_row_beside_a_gap() {
         for leave in [Leave::default(), AGAIN, IGNORE, BOTH] {
             for id in ["run-17", "run-18", "2027-03", ""] {
                 assert!(treasury.run(id, &[(1, 10), (2, 20), (3, 30)], leave, 9).is_err());
-                assert_eq!(treasury.run(id, &[(4, 40)], leave, 9), Err(Objection::UnreadPages));
+                // Its own payout takes a new row only beside the one that it is known to have.
+                let file = &[(4, 40), [(2, 20), (1, 10)][hidden]][..=usize::from(id == "run-17")];
+                assert_eq!(treasury.run(id, file, leave, 9), Err(Objection::UnreadPages));
             }
         }
         assert_eq!(treasury.paid.len(), 2);

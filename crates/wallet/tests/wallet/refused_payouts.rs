@@ -12,7 +12,6 @@ use crate::town::seeds;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[test]
-#[should_panic(expected = "ended the waiting order")] // Known bug: refused-payout-stops-another
 fn a_run_that_is_not_accepted_starts_and_stops_no_order() {
     for world_seed in seeds("REFUSAL_SEEDS", 0..4) {
         let (mut town, [first, _, shop]) = scene(world_seed, 7);
@@ -57,7 +56,6 @@ fn a_run_that_is_not_accepted_starts_and_stops_no_order() {
 }
 
 #[test]
-#[should_panic(expected = "it was not refused")] // Known bug: refused-payout-pays-a-stopped-one
 fn a_run_leaves_their_money_to_the_orders_that_it_would_wake() {
     let (mut town, [first, _, shop]) = scene(1, 7);
     let payee = town.create(3).wallet.address();
@@ -74,7 +72,6 @@ fn a_run_leaves_their_money_to_the_orders_that_it_would_wake() {
 }
 
 #[test]
-#[should_panic(expected = "add funds")] // Known bug: frozen-treasury-is-told-to-add-funds
 fn a_run_that_needs_frozen_money_says_so() {
     let mut told = 0;
     for world_seed in 0..4 {

@@ -6,7 +6,6 @@ use crate::market::{FORTUNE, Market, address, assert_fails};
 use crate::treasury::rows;
 
 #[test]
-#[should_panic(expected = "200")] // Known bug: unknown-query-field-pays
 fn no_route_ignores_a_field_of_its_query() {
     let market = Market::open(None);
     let (to, payer) = (address(&market.shop), &market.customer.full);
@@ -27,7 +26,6 @@ fn no_route_ignores_a_field_of_its_query() {
 }
 
 #[test]
-#[should_panic(expected = "404")] // Known bug: misencoded-id-called-unpaid
 fn a_query_that_is_not_utf_8_names_no_other_id() {
     let market = Market::open(None);
     let payer = &market.customer.full;
@@ -46,7 +44,6 @@ fn a_query_that_is_not_utf_8_names_no_other_id() {
 }
 
 #[test]
-#[should_panic(expected = "a proxy could")] // Known bug: read-token-changes-the-server
 fn only_a_name_that_is_in_use_keeps_its_double_from_being_cancelled() {
     let market = Market::open(None);
     let (to, payer) = (address(&market.shop), &market.customer.full);

@@ -4,6 +4,7 @@ mod earlier;
 mod gaps;
 mod intents;
 mod invoices;
+mod joins;
 mod keys;
 mod nameless_batches;
 mod notes;

@@ -199,7 +199,7 @@ fn a_look_at_a_payouts_status_finishes_no_interrupted_send() {
         let mut payout = Payout::new(&wallet, &rows, Some(NAME), Leave::default(), began)?;
         payout.status(|| Duration::from_secs(60)).await
     });
-    assert_eq!(results.unwrap().rows[0].status, Status::Uncollected);
+    assert_eq!(results.unwrap().results.rows[0].status, Status::Uncollected);
     town.world.run_for(Duration::from_secs(10));
     assert_eq!(takings(town, &bob), ["wages"]);
     town.sync(&copy);

@@ -1,0 +1,54 @@
+//! A join of an earlier release ended before it had archived its payment, whose plan is therefore lost.
+//!
+//! No wallet buys a ticket with a coin that was paid to its address. So a payment whose outputs have all
+//! become tickets was no payout. Each copy finds that out by itself.
+
+use thistle_client::Reading;
+use thistle_money::{Effect, OneTimeKey};
+
+use super::slots::Unknown;
+use crate::books::Books;
+use crate::history::Cause;
+use crate::{Wallet, WalletError};
+
+impl Wallet {
+    /// Ends the doubt about each lost plan that was a join's. One whose outputs cannot be read stays in doubt.
+    pub(crate) async fn explain_old_joins(&self) -> Result<(), WalletError> {
+        let lost = self.read(Books::lost_plans)?;
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let mut outputs = vec![Vec::new(); lost.len()];
+        self.read(|books| {
+            books.each_posting(|_, posting| {
+                if let Cause::Sent { transaction, .. } = posting.cause
+                    && let Some(at) = lost.iter().position(|it| *it == transaction)
+                {
+                    outputs[at].push(posting.output.key);
+                }
+            })
+        })?;
+        for (transaction, keys) in lost.iter().zip(outputs) {
+            if self.are_tickets(&keys).await? {
+                self.write(|books| books.explain(transaction))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn are_tickets(&self, keys: &[OneTimeKey]) -> Result<bool, WalletError> {
+        for key in keys {
+            match self.read_key(*key).await {
+                Ok(Reading::Valid(spend))
+                    if spend
+                        .transaction()
+                        .is_some_and(|it| matches!(it.effect, Effect::Ticket(_))) => {}
+                Err(Unknown::Error(error)) if error != WalletError::Unavailable => {
+                    return Err(error);
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(!keys.is_empty())
+    }
+}

@@ -1,0 +1,42 @@
+//! Whether the wallet can afford a plan, beside the orders that paying it would wake.
+
+use std::collections::BTreeSet;
+
+use thistle_money::Amount;
+
+use super::objection::Objection;
+use super::plan::Plan;
+use crate::books::Placed;
+use crate::{Wallet, WalletError};
+
+impl Wallet {
+    /// Why it cannot pay what the plan has `needed`, once the `rivals` are closed.
+    pub(super) fn lack_for(
+        &self,
+        plan: &Plan,
+        rivals: &BTreeSet<String>,
+        needed: Amount,
+    ) -> Result<Option<Objection>, WalletError> {
+        let (funds, frozen) = (self.funds(), self.balance().frozen);
+        if needed > funds {
+            return Ok(Some(match frozen {
+                Amount::ZERO => Objection::Insufficient { needed, funds },
+                _ => Objection::Frozen { needed, funds, frozen },
+            }));
+        }
+        let is_other = |id: &String| {
+            !rivals.contains(id) && plan.batches.iter().all(|it| it.booking.id != *id)
+        };
+        let mut left = funds;
+        for Placed { order, life, .. } in self.read(|books| books.placed_orders())? {
+            if let Some(id) = order.id.as_ref().filter(|id| !self.is_awake() && is_other(id))
+                && self.read(|books| books.admits_order(id, life))?
+                && !self.is_being_cancelled(id)?
+            {
+                // One that the wallet cannot afford will be refused.
+                left.0 = left.0.checked_sub(order.total()).unwrap_or(left.0);
+            }
+        }
+        Ok((needed > left).then_some(Objection::Promised { needed, left }))
+    }
+}

@@ -1,0 +1,88 @@
+//! What a takeover may pay. Nothing shows which row a changed one was, so rows are counted, and not matched.
+//!
+//! Copies of the rows that it closes are always safe. A changed row is safe if every row of the file
+//! replaces a closed one, and its user has been shown all that are paid.
+
+use std::collections::{BTreeSet, HashSet};
+
+use super::objection::{Doubt, Objection, Problems};
+use super::others::{Other, Others};
+use super::past::Past;
+use super::repeats::{Due, Tally};
+use super::rows::{Mark, Name};
+
+pub struct Takeover<'a> {
+    new: &'a Due<'a>,
+    others: &'a Others<'a>,
+    past: &'a Past,
+    rivals: &'a BTreeSet<String>,
+    /// The closed rows that its own stand for.
+    replaced: Vec<Mark>,
+}
+
+impl<'a> Takeover<'a> {
+    /// It replaces no row of the months that it has `followed` by its own name.
+    pub fn new(
+        new: &'a Due<'a>,
+        others: &'a Others<'a>,
+        past: &'a Past,
+        rivals: &'a BTreeSet<String>,
+        followed: &HashSet<&Name>,
+    ) -> Self {
+        let is_closed = |id: &String| rivals.contains(id) && !past.paid.contains(id);
+        let present = others.all.iter().filter(|it| !followed.contains(it.name));
+        let replaced = present.flat_map(|it| it.rows(is_closed)).collect();
+        Self { new, others, past, rivals, replaced }
+    }
+
+    pub fn replaces_rows(&self) -> bool {
+        !self.replaced.is_empty()
+    }
+
+    /// The payouts which those that it ends had followed. They may have taken over from others in turn.
+    pub fn inherited(&self, name: &Name) -> Vec<&'a Name> {
+        let is_ended = |id: &String| self.past.is_ended(id, self.rivals);
+        let ended = self.others.all.iter().filter(|it| it.has(is_ended));
+        let ours = ended.filter(|it| !it.is_of_another_month(name));
+        ours.flat_map(|it| self.others.followed_by(it.name)).collect()
+    }
+
+    pub fn check(&self, followed: &HashSet<&Name>) -> Result<(), Objection> {
+        let mut rows: Vec<_> = self.new.rows().collect();
+        let Some(doubt) = self.doubt(rows.len(), followed) else { return Ok(()) };
+        rows.sort_by_key(|(_, row)| row.line);
+        let mut closed = Tally::of(self.replaced.iter().copied());
+        let changed = rows.into_iter().filter(|(mark, _)| !closed.take(mark));
+        let problem = "it is no copy of an unpaid row that would be closed";
+        Problems::of(changed.map(|(_, row)| (row.line, problem.to_owned())))
+            .refuse(|rows| Objection::MayCorrect { rows, doubt })
+    }
+
+    /// Why a changed row, in a file of so many, may stand for one that is not closed.
+    fn doubt(&self, rows: usize, followed: &HashSet<&Name>) -> Option<Doubt> {
+        let (past, closed, is_alike) = (self.past, self.replaced.len(), self.new.likeness());
+        let latest = |is_wanted: &dyn Fn(&Other) -> bool| {
+            let mut present = self.others.all.iter().filter(|it| !followed.contains(it.name));
+            present.rfind(|it| is_wanted(it)).map(|it| it.name.clone())
+        };
+        // If it closes nothing, it may be meant for any payout.
+        let has = |other: &Other, ids: &HashSet<String>| {
+            let is_met = |it| self.new.has_payee(it) || is_alike(it);
+            other.has(|id| ids.contains(id)) && (closed == 0 || other.rows(|_| true).any(is_met))
+        };
+        if let Some(payout) = latest(&|it| has(it, &past.silent)) {
+            Some(Doubt::Silent(payout))
+        } else if let Some(payout) = latest(&|it| has(it, &past.unreported)) {
+            Some(Doubt::Unreported(payout))
+        } else if closed > 0 {
+            (rows != closed).then_some(Doubt::Miscounted { rows, closed })
+        } else if let Some(payout) = latest(&|it| it.is_unfinished(past)) {
+            Some(Doubt::Spared(payout))
+        } else {
+            latest(&|it| {
+                self.rivals.is_empty() && it.rows(|id| past.paid.contains(id)).any(&is_alike)
+            })
+            .map(Doubt::Finished)
+        }
+    }
+}
