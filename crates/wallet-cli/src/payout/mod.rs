@@ -141,6 +141,10 @@ impl<'a> Run<'a> {
         let booked = self.book();
         let own: BTreeSet<_> = booked.iter().flat_map(Booked::ids).cloned().collect();
         let outcome = booked.and_then(|booked| self.pay_rows(&booked));
+        if outcome.is_ok() && !self.session.waiting()?.is_empty() {
+            // It has woken those, and must tell of their ends. Its own rows are paid even if this fails.
+            let _ = self.session.sync(self.args.patience.for_sync());
+        }
         // The run has told of its own batches, and of those that it has taken over.
         let is_news = |id: &str| match self.session.wallet.order(id) {
             Ok(OrderState::Refused(SendError::IdClosed)) => !self.args.ignore_unfinished,
