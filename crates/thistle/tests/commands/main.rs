@@ -29,6 +29,7 @@ mod machines;
 mod many;
 mod old_files;
 mod old_shops;
+mod one_rule;
 mod operator;
 mod orders;
 #[cfg(target_os = "linux")]

@@ -10,7 +10,7 @@ use crate::market::{FORTUNE, Market, address};
 use crate::treasury::rows;
 
 /// Serves the customer anew, with a token that may pay 100 base units.
-fn restart(market: &mut Market, meanwhile: impl FnOnce(&std::path::Path)) -> Api {
+pub fn restart(market: &mut Market, meanwhile: impl FnOnce(&std::path::Path)) -> Api {
     market.customer.stop().unwrap();
     let folder = market.shop_folder().with_file_name("customer");
     meanwhile(&folder);
@@ -18,12 +18,12 @@ fn restart(market: &mut Market, meanwhile: impl FnOnce(&std::path::Path)) -> Api
     market.customer.api("clerk").unwrap()
 }
 
-fn pay(api: &Api, id: &str, to: &Value, amount: u64) -> u16 {
+pub fn pay(api: &Api, id: &str, to: &Value, amount: u64) -> u16 {
     let terms = json!({ "id": id, "to": to, "amount": amount, "check_first": true });
     api.call("/v1/payments", Some(&terms)).map_or(0, |(status, _)| status)
 }
 
-fn left(api: &Api) -> Value {
+pub fn left(api: &Api) -> Value {
     api.get("/v1/status").unwrap()["daily_left"].take()
 }
 

@@ -5,6 +5,7 @@ mod browser;
 mod copies;
 mod derived_ids;
 mod example;
+mod fates;
 mod invoices;
 mod limits;
 mod lost_payers;

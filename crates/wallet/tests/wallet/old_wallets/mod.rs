@@ -10,6 +10,7 @@ mod nameless_batches;
 mod notes;
 mod pages;
 mod payouts;
+mod repeats;
 mod unpaid_notes;
 
 use thistle_money::{Amount, Coin};

@@ -1,0 +1,195 @@
+//! The command follows the wallet's rules, as the library does, and so does each copy of a folder.
+
+use std::fs;
+use std::time::Duration;
+
+use thistle_embed::local::{Directory, Passphrase, Session};
+use thistle_embed::{Amount, Handle, Pay, Payment};
+
+use crate::holder::Scene;
+use crate::support::TOKEN;
+
+/// Runs `work` in a folder's wallet, and then ends that as a kill would, but for its disk.
+fn cut_short<T>(scene: &Scene, name: &str, work: impl FnOnce(&mut Session) -> T) -> T {
+    let directory = Directory::new(scene.folder.path(name));
+    work(&mut Session::open(directory, || Ok(Passphrase::default())).unwrap())
+}
+
+fn payment(scene: &Scene, id: &str, tokens: u64) -> Payment {
+    let terms = Payment::to(scene.bob.parse().unwrap(), Amount(tokens * TOKEN));
+    Payment { id: Some(id.into()), ..terms }
+}
+
+/// Leaves an order in Alice's store, of which the network has not heard.
+fn leave_waiting(scene: &Scene, id: &str, tokens: u64) {
+    cut_short(scene, "alice", |session| {
+        let (wallet, client) = (session.wallet.clone(), session.client());
+        let send = client.timeout(Duration::ZERO, wallet.send(payment(scene, id, tokens)));
+        assert_eq!(futures_util::FutureExt::now_or_never(send).flatten(), None);
+    });
+    assert!(scene.folder.run("wallet --dir alice history").contains("waiting"));
+}
+
+#[test]
+#[should_panic(expected = "the request has expired")] // Known bug: repeat-after-expiry-cancels-the-waiting-payment
+fn a_repeat_after_its_request_has_expired_finishes_the_waiting_order() {
+    let scene = Scene::new();
+    leave_waiting(&scene, "bill", 5);
+    let send = format!("wallet --dir alice send thistle:{}?amount=5&req-expires=1", scene.bob);
+    assert!(scene.folder.run(&format!("{send} --id bill")).contains("Finished"));
+    scene.folder.refuses(&format!("{send} --id late"), "has expired");
+    assert_eq!(scene.folder.synced_balance("bob"), 5 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "did not say \"NOT PAID")] // Known bug: failed-send-hides-that-a-waiting-payment-was-refused
+fn a_send_that_fails_tells_of_a_waiting_payment_that_was_refused() {
+    let scene = Scene::new();
+    leave_waiting(&scene, "rent", 500);
+    let send = format!("wallet --dir alice send {} 700 --id gift", scene.bob);
+    scene.folder.refuses(&send, "NOT PAID: the earlier payment of 500 tokens");
+}
+
+#[test]
+#[should_panic(expected = "it counts as refused")] // Known bug: library-calls-paid-id-refused
+fn a_slip_in_the_repeat_of_a_paid_id_is_no_refusal() {
+    let scene = Scene::new();
+    let alice = Handle::open(scene.folder.path("alice"), "").wait().unwrap();
+    let pay = |to: &str, units| Pay::new("rent", to, Amount(units));
+    alice.pay(pay(&scene.bob, 5)).wait().unwrap();
+    for slip in [
+        pay(&scene.bob, 5).after_refusal("1-00".to_owned()),
+        pay(&scene.bob, 5).memo("m".repeat(81)),
+        pay(&scene.bob, 0),
+        pay(&scene.bob[1..], 5),
+    ] {
+        let error = alice.pay(slip).wait().unwrap_err();
+        let is_denial = error.is_refusal() || error.to_string().contains("Nothing was paid");
+        assert!(!is_denial, "it counts as refused: {error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "cancelled or refused")] // Known bug: refused-id-is-refused-again-at-every-other-copy
+fn copies_that_have_not_heard_of_a_refusal_do_not_refuse_each_other_in_turn() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.copy("alice", "copy");
+    let send = |name, tokens| format!("wallet --dir {name} send {bob} {tokens} --id rent");
+    folder.refuses(&send("alice", 500), "the wallet has 100");
+    folder.refuses(&send("copy", 5), "run the command again");
+    folder.run(&send("alice", 5));
+    assert_eq!(folder.json(&send("copy", 5))["repeated"], true);
+    assert_eq!(folder.synced_balance("bob"), 5 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "it was listed twice")] // Known bug: history-lists-one-payment-twice
+fn a_payment_that_is_final_and_unfinished_is_listed_once() {
+    let scene = Scene::new();
+    scene.copy("alice", "copy");
+    let mut batch = payment(&scene, "rent", 5);
+    batch.recipients.push(batch.recipients[0].clone());
+    cut_short(&scene, "alice", |session| {
+        let wallet = session.wallet.clone();
+        session.block_on(wallet.send(batch)).unwrap().unwrap()
+    });
+    scene.folder.run("wallet --dir copy balance --timeout 100");
+    let history = scene.folder.json("wallet --dir copy history");
+    let kinds = Vec::from_iter(history.as_array().unwrap().iter().map(|row| &row["kind"]));
+    assert_eq!(kinds, ["received", "sent", "sent"], "it was listed twice");
+}
+
+#[test]
+#[should_panic(expected = "exit status: 0")] // Known bug: send-all-repeats-a-fixed-amount-at-other-copy
+fn all_repeats_at_any_copy_only_what_was_the_whole_balance() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let alice = folder.run("wallet --dir alice address");
+    let top_up = || folder.run(&format!("wallet --dir net/treasury send {} 7", alice.trim()));
+    scene.copy("alice", "copy");
+    top_up();
+    folder.run("wallet --dir alice sync");
+    // It takes one coin whole, and so has no change.
+    folder.run(&format!("wallet --dir alice send {bob} 7 --id part"));
+    folder.refuses(&format!("wallet --dir copy send {bob} all --id part"), "and not `all`");
+    // As release 0.5.0 sent `all`.
+    cut_short(&scene, "alice", |session| {
+        let wallet = session.wallet.clone();
+        session.block_on(wallet.send(payment(&scene, "old", 100))).unwrap().unwrap()
+    });
+    top_up();
+    let repeat = folder.json(&format!("wallet --dir copy send {bob} all --id old"));
+    assert_eq!((&repeat["repeated"], folder.synced_balance("copy")), (&true.into(), 7 * TOKEN));
+}
+
+#[test]
+#[should_panic(expected = "choose another id")] // Known bug: repeated-send-all-is-told-to-take-another-id
+fn all_gets_the_receipt_of_another_copy_that_had_more_to_send() {
+    let folder = crate::support::Folder::new();
+    let devnet = folder.devnet("net");
+    let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, "net/network.toml"));
+    let top_up = format!("wallet --dir net/treasury send {alice} 100");
+    folder.run(&top_up);
+    folder.run("wallet --dir alice sync");
+    let copy = |to| {
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-a")
+                .args(["alice", to].map(|it| folder.path(it)))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    copy("other");
+    // What a `send` leaves that is killed before it has ordered.
+    let untold = serde_json::json!({
+        "id": "sweep", "is_minted": false, "address": bob, "amount": 100 * TOKEN, "is_all": true, "memo": "",
+    });
+    let name = thistle_crypto::hash("thistle/untold-send", &"sweep").to_string();
+    folder.write(&format!("alice/untold-send-{}.json", &name[..32]), &untold.to_string());
+    copy("synced");
+    folder.run(&top_up);
+    let send = |name| folder.json(&format!("wallet --dir {name} send {bob} all --id sweep"));
+    let paid = send("other");
+    assert_eq!(send("alice")["key"], paid["key"]);
+    let said = String::from_utf8(folder.output("wallet --dir synced sync").stderr).unwrap();
+    assert!(!said.contains("NOT PAID"), "{said}");
+    assert_eq!(send("synced")["amount"], 200 * TOKEN);
+    drop(devnet);
+}
+
+#[test]
+#[should_panic(expected = "the cancel counted again")] // Known bug: finished-cancel-stops-a-later-payout
+fn a_cancel_whose_file_outlives_it_does_not_count_again() {
+    let scene = Scene::new();
+    let files = || {
+        let paths = fs::read_dir(scene.folder.path("alice")).unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(paths.filter(|it| it.to_string_lossy().contains("unfinished-cancel-")))
+    };
+    cut_short(&scene, "alice", |session| {
+        futures_util::FutureExt::now_or_never(session.wallet.cancel_by_name("march"))
+    });
+    let path = files().pop().unwrap();
+    let kept = fs::read(&path).unwrap();
+    scene.folder.run("wallet --dir alice sync");
+    scene.copy("alice", "copy");
+    for is_store_lost in [false, true] {
+        fs::write(&path, &kept).unwrap();
+        if is_store_lost {
+            fs::remove_dir_all(scene.folder.path("alice/store")).unwrap();
+        }
+        scene.folder.run("wallet --dir alice sync");
+        assert!(files().is_empty());
+    }
+    // A payout heeds any cancel that its folder had not heard of.
+    scene.folder.write("pay.csv", &format!("address,amount\n{},5\n", scene.bob));
+    let payout = scene.folder.output("wallet --dir copy payout pay.csv --id march");
+    assert!(payout.status.success(), "the cancel counted again");
+
+    // Release 0.5.0 kept the name alone.
+    fs::write(&path, "march").unwrap();
+    scene.folder.run("wallet --dir alice sync");
+    assert!(files().is_empty());
+}

@@ -1,0 +1,69 @@
+//! What has become of an id is for the log to say, and so is the same at every copy.
+
+use std::mem::discriminant;
+
+use thistle_crypto::hash;
+use thistle_protocol::Request;
+use thistle_wallet::{IdPeek, OrderState, SendError};
+
+use crate::freshness::drop_requests;
+use crate::orders::{SECOND, is_paid, scene, scene_of};
+use crate::restoring::watch_only;
+use crate::town::{Holder, named, seeds};
+
+/// All but a refusal's reason, which only the copy that gave it has.
+fn view(copy: &Holder, id: &str) -> impl PartialEq + std::fmt::Debug + use<> {
+    let state = copy.wallet.order(id).unwrap();
+    let is_closed = state == OrderState::Refused(SendError::IdClosed);
+    (discriminant(&state), is_closed, copy.wallet.last_refusal(id), copy.wallet.receipt(id))
+}
+
+#[test]
+#[should_panic(expected = "copies disagree")] // Known bug: refused-id-is-refused-again-at-every-other-copy
+fn synced_copies_agree_on_every_id_and_any_of_them_can_ask_again() {
+    for seed in seeds("FATE_SEEDS", 0..12) {
+        let (mut town, [first, second, shop, _]) = scene_of(seed);
+        let mut copies = [first, second, town.restore(1)];
+        let ids = ["a", "b", "c", "d", "e", "f"];
+        for step in 0..16_u8 {
+            let [copy, id, act, ..] = hash("fates", &(seed, step)).0.map(usize::from);
+            let (copy, id) = (&mut copies[copy % 3], ids[id % ids.len()]);
+            match act % 8 {
+                0..3 => _ = town.send(copy, named(id, &shop, 5000)),
+                3 => _ = town.send(copy, named(id, &shop, 1)),
+                4 => _ = is_paid(&mut town, copy, id),
+                5 => _ = town.ask(copy, async move |it| it.cancel_by_name(id).await).unwrap(),
+                6 => *copy = town.run_again(copy),
+                _ => *copy = town.seed_only(1),
+            }
+        }
+        for (turn, id) in ids.into_iter().enumerate() {
+            town.world.run_for(SECOND);
+            copies.iter().for_each(|copy| _ = town.sync(copy));
+            for copy in &copies {
+                assert_eq!(view(copy, id), view(&copies[0], id), "seed {seed}: copies disagree");
+            }
+            let answer = town.send(&copies[turn % 3], named(id, &shop, 1));
+            assert!(matches!(answer, Ok(_) | Err(SendError::IdClosed)), "seed {seed}: {answer:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cancel is passed over")] // Known bug: cancelled-id-is-404-at-other-copy
+fn a_look_does_not_pass_over_a_cancel_that_a_bid_has_left_open() {
+    let (mut town, [first, second, ..]) = scene();
+    let (bidder, watcher) = (town.restore(1), watch_only(&mut town, 1));
+    let bidder = town.run_again(&bidder);
+    town.ask(&first, async |it| it.cancel_by_name("rent").await).unwrap();
+    town.crash(&first);
+    drop_requests(&mut town, &bidder, |it| matches!(it, Request::Accept { .. }));
+    let wallet = bidder.wallet.clone();
+    town.world.spawn(bidder.id, async move { wallet.prepare_id("other").await });
+    town.world.run_for(5 * SECOND);
+    town.crash(&bidder);
+    let [watched, seen] =
+        [&watcher, &second].map(|copy| town.ask(copy, async |it| it.peek_id("rent").await));
+    assert_ne!(watched, Ok(IdPeek::Unpaid), "the cancel is passed over");
+    assert_eq!(seen, Ok(IdPeek::Closed));
+}

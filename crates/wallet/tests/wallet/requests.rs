@@ -1,0 +1,78 @@
+//! A payment request is paid once under its own id, whichever id has paid it before.
+
+use thistle_money::Amount;
+use thistle_wallet::{Payment, PaymentUri};
+
+use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
+use crate::town::{Holder, named, recipient};
+
+/// A request for 10 units, under its own id.
+fn request(shop: &Holder, memo: &str) -> Payment {
+    let (address, amount) = (shop.wallet.address(), Some(Amount(10)));
+    let id = PaymentUri { address, amount, memo: memo.into(), expires: None }.payment_id();
+    Payment { id, recipients: vec![recipient(address, 10, memo)] }
+}
+
+#[test]
+#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
+fn a_request_that_another_id_has_paid_is_refused_at_every_copy() {
+    for other_rows in [0, 3] {
+        let (mut town, [first, stale, shop, _]) = scene();
+        // It believes that it still has the turn.
+        town.attach(&stale, "turn", 1);
+        town.world.run_for(5 * SECOND);
+        let mut earlier = named("bill", &shop, 10);
+        earlier.recipients.splice(0..0, vec![recipient(shop.wallet.address(), 1, ""); other_rows]);
+        town.send(&first, earlier).unwrap();
+        let restored = town.seed_only(1);
+        for copy in [&stale, &first, &restored, &first] {
+            let refusal = town.send(copy, request(&shop, "bill")).expect_err("it was paid again");
+            assert!(refusal.is_refusal() && refusal.to_string().contains("already been paid"));
+        }
+        town.send(&first, request(&shop, "another bill")).unwrap();
+        town.send(&first, Payment { id: Some("again".into()), ..request(&shop, "bill") }).unwrap();
+        assert_shop_has(&mut town, &[&first, &stale], &shop, 30 + other_rows as u64);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
+fn a_copy_that_has_lost_its_turn_takes_back_a_proposal_whose_coin_is_still_free() {
+    let mut town = crate::town::Town::new(1, 7, &[(1, 10), (1, 100)]);
+    let (first, stale, shop) = (town.create(1), town.restore(1), town.create(2));
+    town.attach(&stale, "turn", 1);
+    town.world.run_for(SECOND);
+    let mut earlier = named("bill", &shop, 10);
+    earlier.recipients.push(recipient(shop.wallet.address(), 50, ""));
+    town.send(&first, earlier).unwrap();
+    town.send(&stale, request(&shop, "bill")).expect_err("it was paid again");
+    assert_shop_has(&mut town, &[&first, &stale], &shop, 60);
+}
+
+#[test]
+#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
+fn a_request_waits_for_an_equal_order_and_pays_only_if_that_does_not() {
+    for (beside, paid) in [(1, 11), (5000, 10)] {
+        let (mut town, [payer, _, shop, _]) = scene();
+        let mut earlier = named("bill", &shop, 10);
+        earlier.recipients.push(recipient(shop.wallet.address(), beside, ""));
+        town.world.isolate(payer.id);
+        ask_and_give_up(&mut town, &payer, earlier);
+        let payer = town.run_again(&payer);
+        let answer = town.send(&payer, request(&shop, "bill"));
+        assert_eq!(answer.is_ok(), paid == 10, "it was paid again, or not at all");
+        assert_shop_has(&mut town, &[&payer], &shop, paid);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
+fn a_request_with_no_memo_may_have_been_paid_with_any_but_not_as_another_request() {
+    for is_other_request in [true, false] {
+        let (mut town, [payer, _, shop, _]) = scene();
+        let earlier = if is_other_request { request(&shop, "a") } else { named("a", &shop, 10) };
+        town.send(&payer, earlier).unwrap();
+        let answer = town.send(&payer, request(&shop, ""));
+        assert_eq!(answer.is_ok(), is_other_request, "it was paid again, or not at all");
+    }
+}
