@@ -48,7 +48,7 @@ impl From<SendError> for Failure {
         let code = match error {
             SendError::Invalid(_) => Code::Invalid,
             SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
-            SendError::IdReused => Code::Conflict,
+            SendError::IdReused | SendError::RequestPaid => Code::Conflict,
             SendError::Withdrawn | SendError::IdClosed | SendError::IdDerived => Code::Cancelled,
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,

@@ -139,6 +139,12 @@ pub enum SendError {
     /// The idempotency key belongs to a payment with other recipients, amounts or memos.
     #[error("this id already paid a different payment. Nothing more was paid; choose another id")]
     IdReused,
+    /// The id is a payment request's own, and a payment under another id has had that request's terms.
+    #[error(
+        "this request has already been paid, or an equal payment was made to its address. Nothing more \
+         was paid; to pay it all the same, give it an id of your own"
+    )]
+    RequestPaid,
     /// The id was cancelled or refused, and the request does not follow that refusal.
     #[error(
         "this id was cancelled or refused, here or at another copy of the wallet. Nothing was paid. \

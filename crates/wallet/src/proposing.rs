@@ -69,8 +69,9 @@ impl Wallet {
         Ok(counts.then_some(built))
     }
 
-    /// Does what this copy can to keep an intent with the id out of the log.
-    pub(crate) fn withdraw_proposal(&self, id: &str) {
+    /// Does what this copy can to keep an intent with the id out of the log, and has its order look again.
+    pub(crate) fn take_back(&self, id: &str) {
+        self.unqueue(|order| order.id.as_deref() == Some(id));
         let pool = self.0.pool.borrow();
         let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(|it| it == id));
         proposals.for_each(|proposal| proposal.appending.withdraw());

@@ -229,6 +229,9 @@ impl Wallet {
             self.0.pool.borrow_mut().forget(&input.key);
         }
         self.change(|books| books.keep_open(&built, author == Author::EarlierRelease))?;
+        if author != Author::ThisRun {
+            self.give_way_to(&built.plan.orders)?;
+        }
         self.track(built, author)
     }
 

@@ -58,6 +58,9 @@ impl Books {
     pub fn post(&mut self, posting: Posting) -> Result<(), StoreError> {
         let name = posted_key(posting.cause.direction(), &posting.output.key);
         if let Some(sequence) = self.store.load::<u64>(POSTED, &name)? {
+            if let Cause::Sent { .. } = posting.cause {
+                self.index_requests_anew();
+            }
             self.store.save(HISTORY, &sequence.to_be_bytes(), &posting);
             return Ok(());
         }

@@ -12,11 +12,12 @@ use hex::FromHex;
 use thistle_crypto::PublicKey;
 use thistle_store::short::Text;
 
+use super::requests::is_of_request;
 use super::{Life, Stop};
 use crate::books::{Fate, IdState};
 use crate::log::Record;
 use crate::{
-    MAX_ID_BYTES, Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
+    MAX_ID_BYTES, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
 };
 
 /// How long a cancel that came too late waits for the payment, so that a command does not leave it half done.
@@ -36,17 +37,6 @@ pub(crate) fn is_derived(id: &str) -> bool {
 /// What a cancel does to the id.
 pub(crate) fn cancel_of(id: &str) -> Stop {
     if is_derived(id) { Stop::Refuse } else { Stop::Close }
-}
-
-/// Whether `id` is that of a request for this payment. A payer may add a memo to a request that has none.
-fn is_of_request(id: &str, recipients: &[Recipient]) -> bool {
-    let [Recipient { payee: Payee::Address(address), amount, memo }] = recipients else {
-        return false;
-    };
-    [memo.clone(), String::new()].into_iter().any(|memo| {
-        let request = PaymentUri { address: *address, amount: Some(*amount), memo, expires: None };
-        request.payment_id().as_deref() == Some(id)
-    })
 }
 
 /// Whether `id` has the form of a derived one, and is not that of a request for these terms.
@@ -170,8 +160,7 @@ impl Wallet {
     pub(crate) fn halt_order(&self, id: &str) {
         if let Some(handle) = self.0.orders.find(id) {
             handle.withdraw();
-            self.unqueue(|order| order.id.as_deref() == Some(id));
-            self.withdraw_proposal(id);
+            self.take_back(id);
             self.0.progress.notify_all();
         }
     }

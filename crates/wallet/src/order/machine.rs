@@ -192,6 +192,9 @@ impl Machine {
         // The order reaches the disk before it can be paid.
         let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
         try_join(consulted, wallet.durable()).await?;
+        if Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await? {
+            self.handle.doom(Refusal::RequestPaid);
+        }
         if wallet.is_being_cancelled(id)? || self.handle.cancelled.get().is_some() {
             return Ok(Stage::Opening);
         }

@@ -6,6 +6,7 @@
 //! life       how refusals divide an id's orders
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
+//! requests   paying a request once, whichever id has paid it
 //! used       what an id has paid, by looks that change nothing
 //! ids        ids that the wallet makes
 //! state      what callers are told about an order
@@ -16,6 +17,7 @@ mod cancel;
 mod ids;
 mod life;
 mod machine;
+mod requests;
 mod state;
 mod used;
 

@@ -111,6 +111,7 @@ pub(crate) enum Refusal {
     Frozen { needed: Amount, available: Amount, frozen: Amount },
     Stalled,
     Closed,
+    RequestPaid,
 }
 
 impl From<Refusal> for SendError {
@@ -124,6 +125,7 @@ impl From<Refusal> for SendError {
             Refusal::Withdrawn => Self::Withdrawn,
             Refusal::Closed => Self::IdClosed,
             Refusal::IdReused => Self::IdReused,
+            Refusal::RequestPaid => Self::RequestPaid,
             Refusal::Burnt => Self::Burnt,
         }
     }

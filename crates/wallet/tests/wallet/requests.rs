@@ -14,7 +14,6 @@ fn request(shop: &Holder, memo: &str) -> Payment {
 }
 
 #[test]
-#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
 fn a_request_that_another_id_has_paid_is_refused_at_every_copy() {
     for other_rows in [0, 3] {
         let (mut town, [first, stale, shop, _]) = scene();
@@ -36,7 +35,6 @@ fn a_request_that_another_id_has_paid_is_refused_at_every_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
 fn a_copy_that_has_lost_its_turn_takes_back_a_proposal_whose_coin_is_still_free() {
     let mut town = crate::town::Town::new(1, 7, &[(1, 10), (1, 100)]);
     let (first, stale, shop) = (town.create(1), town.restore(1), town.create(2));
@@ -50,7 +48,6 @@ fn a_copy_that_has_lost_its_turn_takes_back_a_proposal_whose_coin_is_still_free(
 }
 
 #[test]
-#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
 fn a_request_waits_for_an_equal_order_and_pays_only_if_that_does_not() {
     for (beside, paid) in [(1, 11), (5000, 10)] {
         let (mut town, [payer, _, shop, _]) = scene();
@@ -66,7 +63,6 @@ fn a_request_waits_for_an_equal_order_and_pays_only_if_that_does_not() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid again")] // Known bug: request-paid-with-an-id-is-paid-again-without
 fn a_request_with_no_memo_may_have_been_paid_with_any_but_not_as_another_request() {
     for is_other_request in [true, false] {
         let (mut town, [payer, _, shop, _]) = scene();

@@ -1,0 +1,138 @@
+//! A payment request is paid once under its own id, even if another id has paid it.
+//!
+//! The log does not say that a payment was meant for a request, so any with its terms counts. The proposer
+//! checks that, and not the fold, where it would change what old logs mean.
+
+use thistle_money::{Amount, NetworkId, WalletAddress};
+use thistle_store::{StoreError, StoreExt, Table};
+
+use crate::books::{Books, HEAD, IdState};
+use crate::history::{Cause, Posting};
+use crate::payment::{Destination, Line, Order};
+use crate::{Payee, PaymentUri, Recipient, Wallet, WalletError};
+
+/// The ids of the requests that other ids have paid, as far as the history is [`INDEXED`].
+const PAID_REQUESTS: Table = Table(110);
+const INDEXED: &[u8] = b"requests-indexed";
+const POSTINGS_PER_READ: usize = 1024;
+
+/// The requests that a payment may be for. A payer may add a memo to a request that has none.
+fn requests_for(
+    address: WalletAddress,
+    amount: Amount,
+    memo: &str,
+) -> impl Iterator<Item = String> {
+    [memo.to_owned(), String::new()].into_iter().filter_map(move |memo| {
+        PaymentUri { address, amount: Some(amount), memo, expires: None }.payment_id()
+    })
+}
+
+/// Whether `id` is that of a request for this payment.
+pub(super) fn is_of_request(id: &str, recipients: &[Recipient]) -> bool {
+    matches!(recipients, [Recipient { payee: Payee::Address(address), amount, memo }]
+        if requests_for(*address, *amount, memo).any(|it| it == id))
+}
+
+/// A payment under one request's id is for no other.
+fn names_its_request(id: Option<&str>) -> bool {
+    id.is_some_and(PaymentUri::is_payment_id)
+}
+
+/// An order under the id of its request.
+struct Request<'a> {
+    id: &'a str,
+    amount: Amount,
+    network: NetworkId,
+}
+
+impl<'a> Request<'a> {
+    fn of(order: &'a Order, network: NetworkId) -> Option<Self> {
+        let id = order.id.as_deref().filter(|id| PaymentUri::is_payment_id(id))?;
+        let [line] = &order.lines[..] else { return None };
+        Some(Self { id, amount: line.amount, network }).filter(|it| it.is_met_by(line))
+    }
+
+    fn is_met_by(&self, Line { to, amount, memo }: &Line) -> bool {
+        matches!(to, Destination::Wallet(keys) if *amount == self.amount
+            && requests_for(keys.address(self.network), *amount, memo).any(|it| it == self.id))
+    }
+
+    fn is_also_in(&self, order: &Order) -> bool {
+        !names_its_request(order.id.as_deref()) && order.lines.iter().any(|it| self.is_met_by(it))
+    }
+}
+
+impl Books {
+    /// Only a wallet that pays requests keeps the index.
+    fn has_paid(&mut self, request: &Request) -> Result<bool, StoreError> {
+        let mut indexed = self.store.load(HEAD, INDEXED)?.unwrap_or(0);
+        while let postings @ [.., (last, _)] = &self.postings(indexed, POSTINGS_PER_READ)?[..] {
+            for (_, Posting { output, memo, cause, .. }) in postings {
+                if let Cause::Sent { to: Some((keys, _)), id, .. } = cause
+                    && !names_its_request(id.as_deref())
+                {
+                    requests_for(keys.address(request.network), output.amount, memo)
+                        .for_each(|id| self.store.save(PAID_REQUESTS, id.as_bytes(), &()));
+                }
+            }
+            indexed = *last;
+            self.store.save(HEAD, INDEXED, &indexed);
+        }
+        Ok(self.store.get(PAID_REQUESTS, request.id.as_bytes())?.is_some())
+    }
+
+    /// A posting of an earlier release may learn late whom it paid.
+    pub(crate) fn index_requests_anew(&mut self) {
+        self.store.delete(HEAD, INDEXED);
+    }
+}
+
+impl Wallet {
+    /// Whether the order is a request's, and another id has paid that. Unless it `is_over`, it waits for any
+    /// such payment that is under way.
+    pub(super) async fn is_request_paid(
+        &self,
+        order: &Order,
+        is_over: impl Fn() -> bool,
+    ) -> Result<bool, WalletError> {
+        let Some(request) = Request::of(order, self.0.keys.network) else { return Ok(false) };
+        self.await_import().await?;
+        let is_moot = || Ok::<_, WalletError>(is_over() || self.is_id_taken(request.id)?);
+        self.until(|| Ok(is_moot()? || !self.is_under_way_otherwise(&request)?)).await?;
+        Ok(!is_moot()? && self.write(|books| books.has_paid(&request))?)
+    }
+
+    fn is_under_way_otherwise(&self, request: &Request) -> Result<bool, WalletError> {
+        for transfer in self.0.transfers.unsaved() {
+            if transfer.built.plan.orders.iter().any(|order| request.is_also_in(order)) {
+                self.finish_transfer(&transfer.built.id());
+                return Ok(true);
+            }
+        }
+        self.read(|books| {
+            for id in self.0.orders.by_id.borrow().keys().filter(|id| !names_its_request(Some(id)))
+            {
+                if books.placed(id)?.is_some_and(|it| request.is_also_in(&it.order))
+                    && matches!(books.id_state(id)?, IdState::Open(_))
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    /// Has this copy's orders for requests look again, if these `orders` of another copy pay those.
+    pub(crate) fn give_way_to(&self, orders: &[Order]) -> Result<(), WalletError> {
+        let ids = self.0.orders.by_id.borrow();
+        for id in ids.keys().filter(|id| names_its_request(Some(id))) {
+            if let Some(placed) = self.read(|books| books.placed(id))?
+                && let Some(request) = Request::of(&placed.order, self.0.keys.network)
+                && orders.iter().any(|order| request.is_also_in(order))
+            {
+                self.take_back(id);
+            }
+        }
+        Ok(())
+    }
+}
