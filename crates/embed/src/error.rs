@@ -57,7 +57,7 @@ pub enum Error {
     #[error("the wallet is overloaded, and did not take this call; repeat it shortly")]
     Busy,
     /// The recipient does not parse, or asks for another amount or memo.
-    #[error("{0}. Nothing was paid")]
+    #[error("{0}. This request paid nothing")]
     InvalidRequest(String),
     /// The payment request's time is over.
     #[error("the request has expired. Nothing was paid; ask for a new one")]
@@ -133,10 +133,16 @@ impl Error {
     /// for again. If not, its outcome is unknown, and a repeat with the same id finds it out.
     pub fn is_refusal(&self) -> bool {
         match self {
-            Self::InvalidRequest(_) | Self::Expired => true,
+            Self::Expired => true,
             Self::Send(error) => error.is_refusal(),
             _ => false,
         }
+    }
+
+    /// Whether a payment's call must be corrected before it is repeated. It has done nothing, and an earlier
+    /// call with its id may have paid or may yet.
+    pub fn is_invalid(&self) -> bool {
+        matches!(self, Self::InvalidRequest(_) | Self::Send(SendError::Invalid(_)))
     }
 }
 

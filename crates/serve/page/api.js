@@ -57,6 +57,7 @@ const REWORDINGS = [
   [/\. To ask again.*/, ""],
   [/^this id was cancelled.*/, "this payment was cancelled or refused. Nothing was paid"],
   [/^this id already paid.*/, "this was paid before, with other details. Nothing more was paid"],
+  [/This request paid nothing/, "Nothing was paid"],
   [/ in `to`/, ""],
   [/^a memo is at most \d+ bytes/, "the memo is too long"],
   [/`|\.$/g, ""],

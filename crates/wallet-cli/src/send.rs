@@ -340,10 +340,9 @@ fn begin(
         None => whole_balance(session, id.as_deref(), patience)?,
     };
     let mut this = untold(request, id.clone().unwrap_or_default(), amount, id.is_none());
+    let network = session.client().network().id();
+    this.payment().recipients[0].check(network).map_err(SendError::Invalid)?;
     if this.is_minted {
-        this.payment().recipients[0]
-            .check(session.client().network().id())
-            .map_err(SendError::Invalid)?;
         this.id = session.wallet.new_id()?;
     }
     Ok(this)

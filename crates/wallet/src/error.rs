@@ -93,8 +93,8 @@ pub enum InvalidPayment {
 /// Why a send gave no receipt. [`SendError::is_refusal`] tells whether the outcome is known.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
-    /// The request makes no sense.
-    #[error("{0}. Nothing was paid")]
+    /// The request makes no sense. That says nothing of earlier ones with its id.
+    #[error("{0}. This request paid nothing")]
     Invalid(InvalidPayment),
     /// The balance is too small.
     #[error("the payment needs {needed} tokens, but the wallet has {available}. Nothing was paid")]
@@ -188,11 +188,16 @@ pub enum SendError {
 
 impl SendError {
     /// Whether no copy of the wallet will pay this payment unless it is asked for again. If not, the
-    /// outcome is unknown, and a repeat with the same id finds it out.
+    /// outcome is unknown, and a valid repeat with the same id finds it out.
     pub fn is_refusal(&self) -> bool {
         !matches!(
             self,
-            Self::Busy | Self::IdStalled | Self::IdInUse | Self::WatchOnly | Self::Wallet(_)
+            Self::Invalid(_)
+                | Self::Busy
+                | Self::IdStalled
+                | Self::IdInUse
+                | Self::WatchOnly
+                | Self::Wallet(_)
         )
     }
 }

@@ -141,8 +141,9 @@ fn threads_runtimes_and_the_command_line_pay_one_id_once() {
     assert!(matches!(reused, Error::Send(SendError::IdReused)));
     let too_much = refusal(Pay::new("house", bob.address(), Amount(5000 * TOKEN)));
     assert!(matches!(too_much, Error::Send(SendError::Insufficient { .. })));
-    assert!(matches!(refusal(Pay::new("a", "nobody", Amount(1))), Error::InvalidRequest(_)));
-    let unnamed = refusal(Pay::new("", bob.address(), Amount(1)));
+    let invalid = |pay| alice.pay(pay).wait().err().filter(Error::is_invalid).unwrap();
+    assert!(matches!(invalid(Pay::new("a", "nobody", Amount(1))), Error::InvalidRequest(_)));
+    let unnamed = invalid(Pay::new("", bob.address(), Amount(1)));
     assert!(matches!(unnamed, Error::Send(SendError::Invalid(_))));
     assert!(alice.with_patience(Duration::MAX).cancel("rent").wait().unwrap());
     assert!(!alice.cancel("never sent").wait().unwrap());

@@ -51,7 +51,6 @@ fn a_send_that_fails_tells_of_a_waiting_payment_that_was_refused() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as refused")] // Known bug: library-calls-paid-id-refused
 fn a_slip_in_the_repeat_of_a_paid_id_is_no_refusal() {
     let scene = Scene::new();
     let alice = Handle::open(scene.folder.path("alice"), "").wait().unwrap();

@@ -191,7 +191,7 @@ fn bad_requests_are_refused_with_their_cause_and_pay_nothing() {
     let mistyped =
         format!("{}{}", &text[..text.len() - 1], if text.ends_with('q') { 'p' } else { 'q' });
     for (change, status, cause) in [
-        (json!({ "to": mistyped }), 400, "Nothing was paid"),
+        (json!({ "to": mistyped }), 400, "This request paid nothing"),
         (json!({ "to": format!("thistle:{text}?amount=9") }), 400, "asks for 9 tokens"),
         (json!({ "to": format!("thistle:{text}?memo=a"), "memo": "b" }), 400, "a memo of its own"),
         (json!({ "amount": 0 }), 400, "more than zero"),
