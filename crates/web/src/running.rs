@@ -21,6 +21,8 @@ const CANCELS: Table = Table(0);
 const ROUTES: Table = Table(1);
 /// What the page wants its next tab to know.
 const MEMORY: Table = Table(2);
+/// Release 0.5.0 kept only the names.
+const CANCEL_NONCES: Table = Table(3);
 /// A tab closes without warning, so routes are saved as they change, but no more often than this.
 const ROUTES_GAP: Duration = Duration::from_secs(5);
 
@@ -117,19 +119,23 @@ fn open<T>(
 
 /// An order that is lost with the wallet's records pays nothing, but a lost cancel lets another copy pay.
 fn keep_cancels(wallet: &Wallet, side: Side) -> Result<()> {
-    for (_, name) in side.borrow().range::<String>(CANCELS, &[], usize::MAX)? {
-        wallet.recall_cancel(&name)?;
+    let mut kept = Vec::new();
+    for (key, name) in side.borrow().range::<String>(CANCELS, &[], usize::MAX)? {
+        kept.push((name, side.borrow().load(CANCEL_NONCES, &key)?));
     }
-    wallet.observe_cancels(move |name, is_under_way| {
+    wallet.observe_cancels(move |name, nonce| {
         let mut side = side.borrow_mut();
-        match is_under_way {
-            true => side.save(CANCELS, name.as_bytes(), name),
-            false => side.delete(CANCELS, name.as_bytes()),
+        if let Some(nonce) = nonce {
+            side.save(CANCELS, name.as_bytes(), name);
+            side.save(CANCEL_NONCES, name.as_bytes(), &nonce);
+        } else {
+            side.delete(CANCELS, name.as_bytes());
+            side.delete(CANCEL_NONCES, name.as_bytes());
         }
         // The records have the cancel too, and a full disk must not keep it from the network.
         let _ = side.sync();
     });
-    Ok(())
+    Ok(kept.iter().try_for_each(|(name, nonce)| wallet.recall_cancel(name, *nonce))?)
 }
 
 async fn keep_routes(client: thistle_client::Client, side: Side) -> Result<(), StoreError> {

@@ -160,7 +160,6 @@ fn all_gets_the_receipt_of_another_copy_that_had_more_to_send() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel counted again")] // Known bug: finished-cancel-stops-a-later-payout
 fn a_cancel_whose_file_outlives_it_does_not_count_again() {
     let scene = Scene::new();
     let files = || {

@@ -53,7 +53,7 @@ struct Stored {
     nonce: [u8; 16],
 }
 
-type Observer = Box<dyn Fn(&str, bool)>;
+type Observer = Box<dyn Fn(&str, Option<[u8; 16]>)>;
 
 #[derive(Default)]
 pub(crate) struct Cancels(RefCell<Option<Observer>>);
@@ -109,7 +109,7 @@ impl Wallet {
     /// [Cancels](Wallet::cancel) the id, and stops the payout that has it for a name until a later run
     /// books that again. It goes on without its caller, and after a restart.
     pub async fn cancel_by_name(&self, name: &str) -> Result<Cancelled, WalletError> {
-        let cancel = self.store_name_cancel(name)?;
+        let cancel = self.store_name_cancel(name, self.client().random_bytes())?;
         self.run(async move |wallet| {
             let is_paid = wallet.decide_name_cancel(&cancel).await?;
             if is_paid { Ok(Cancelled::Paid) } else { wallet.fate_of_payout(&cancel.name).await }
@@ -125,16 +125,24 @@ impl Wallet {
         })
     }
 
-    /// Has `observer` told the name and `true` as each such cancel is stored, and `false` as it ends. It must
-    /// not call the wallet. What it records outlives the store, for [`Wallet::recall_cancel`].
-    pub fn observe_cancels(&self, observer: impl Fn(&str, bool) + 'static) {
+    /// Has `observer` told the name and the nonce of each such cancel as it is stored, and the name alone as it ends.
+    /// It must not call the wallet. What it records outlives the store, for [`Wallet::recall_cancel`].
+    pub fn observe_cancels(&self, observer: impl Fn(&str, Option<[u8; 16]>) + 'static) {
         self.0.name_cancels.0.replace(Some(Box::new(observer)));
     }
 
-    /// Stores a cancel of the name, unless the store still has it. It goes on as after a restart.
-    pub fn recall_cancel(&self, name: &str) -> Result<(), WalletError> {
-        if self.read(|books| books.name_cancel(name))?.is_none() {
-            let cancel = self.store_name_cancel(name)?;
+    /// Stores a cancel that the observer has recorded, unless the store still has it or has seen it end. It goes
+    /// on as after a restart. Releases up to 0.5.0 recorded no nonce.
+    pub fn recall_cancel(&self, name: &str, nonce: Option<[u8; 16]>) -> Result<(), WalletError> {
+        let nonce = nonce.unwrap_or_else(|| self.client().random_bytes());
+        if let Some(stored) = self.read(|books| books.name_cancel(name))? {
+            if stored.nonce != nonce {
+                self.tell_of_cancel(name, Some(stored.nonce));
+            }
+        } else if self.read(|books| books.has_counted(&nonce))? {
+            self.tell_of_cancel(name, None);
+        } else {
+            let cancel = self.store_name_cancel(name, nonce)?;
             self.resume_cancel(cancel.name.clone());
             self.resume_name_cancel(cancel);
         }
@@ -181,21 +189,21 @@ impl Wallet {
         Ok(self.read(|books| books.name_cancel(&cancel.name))?.as_ref() == Some(cancel))
     }
 
-    fn tell_of_cancel(&self, name: &str, is_under_way: bool) {
+    fn tell_of_cancel(&self, name: &str, nonce: Option<[u8; 16]>) {
         if let Some(observer) = &*self.0.name_cancels.0.borrow() {
-            observer(name, is_under_way);
+            observer(name, nonce);
         }
     }
 
     /// All of it reaches the disk together.
-    fn store_name_cancel(&self, name: &str) -> Result<Stored, WalletError> {
+    fn store_name_cancel(&self, name: &str, nonce: [u8; 16]) -> Result<Stored, WalletError> {
         self.0.keys.spending()?;
         if name.len() > MAX_NAME_BYTES {
             return Err(WalletError::Oversized);
         }
-        let cancel = Stored { name: name.to_owned(), nonce: self.client().random_bytes() };
+        let cancel = Stored { name: name.to_owned(), nonce };
         self.store_cancel(name, cancel_of(name))?;
-        self.tell_of_cancel(name, true);
+        self.tell_of_cancel(name, Some(nonce));
         self.change(|books| books.store.save(NAME_CANCELS, name.as_bytes(), &cancel))?;
         let batches = self.read(|books| books.standing(&Name::Given(name.to_owned())))?.batches;
         batches.iter().for_each(|(id, _)| self.halt_order(id));
@@ -227,7 +235,7 @@ impl Wallet {
 
     fn end_name_cancel(&self, cancel: &Stored) -> Result<(), WalletError> {
         if self.holds(cancel)? {
-            self.tell_of_cancel(&cancel.name, false);
+            self.tell_of_cancel(&cancel.name, None);
             self.change(|books| books.store.delete(NAME_CANCELS, cancel.name.as_bytes()))?;
             self.0.progress.notify_all();
         }
