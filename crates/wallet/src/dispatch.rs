@@ -14,7 +14,7 @@ use crate::books::End;
 use crate::choose::{self, Candidate};
 use crate::order::{Life, Refusal};
 use crate::payment::Order;
-use crate::plan::{Built, MAX_ORDERS_BYTES};
+use crate::plan::Built;
 use crate::pool::SILENT_AFTER;
 use crate::sync::STALL;
 use crate::{MAX_RECIPIENTS, Waiting, Wallet, WalletError};
@@ -39,7 +39,6 @@ type Outcome = Result<Option<(Rc<Built>, usize)>, Refusal>;
 struct Request {
     order: Order,
     units: u64,
-    size_bytes: usize,
     life: Life,
     waiting: Rc<Cell<Waiting>>,
     reply: oneshot::Sender<Outcome>,
@@ -61,7 +60,6 @@ struct Batch {
     requests: Vec<Request>,
     units: u64,
     lines: usize,
-    size_bytes: usize,
     /// The amounts of payments that the wallet can afford, but its usable coins cannot.
     waiting: Vec<u64>,
 }
@@ -72,15 +70,12 @@ impl Batch {
         let lines = self.lines + request.order.lines.len();
         let needs_merge = lines > MAX_LINES_OF_SEVERAL_COINS
             && request.units > largest.saturating_sub(self.units);
-        (self.requests.is_empty() || !needs_merge)
-            && lines <= MAX_RECIPIENTS
-            && self.size_bytes + request.size_bytes <= MAX_ORDERS_BYTES
+        (self.requests.is_empty() || !needs_merge) && lines <= MAX_RECIPIENTS
     }
 
     fn add(&mut self, request: Request) {
         self.units += request.units;
         self.lines += request.order.lines.len();
-        self.size_bytes += request.size_bytes;
         self.requests.push(request);
     }
 }
@@ -93,8 +88,7 @@ impl Wallet {
         waiting: Rc<Cell<Waiting>>,
     ) -> Outcome {
         let (reply, outcome) = oneshot::channel();
-        let (units, size_bytes) = (order.total(), order.size_bytes());
-        let request = Request { order, units, size_bytes, life, waiting, reply };
+        let request = Request { units: order.total(), order, life, waiting, reply };
         self.0.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
         outcome.await.unwrap_or(Ok(None))

@@ -68,7 +68,7 @@ impl From<thistle_client::Error> for WalletError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidPayment {
     /// No recipients, or more than one transaction holds.
-    #[error("a payment has 1 to {MAX_RECIPIENTS} recipients, fewer with long memos; split it")]
+    #[error("a payment has 1 to {MAX_RECIPIENTS} recipients; split it")]
     Size,
     /// An amount of zero.
     #[error("an amount must be more than zero")]

@@ -8,7 +8,6 @@ use thistle_money::{
 };
 
 use crate::InvalidPayment;
-use crate::plan::MAX_ORDERS_BYTES;
 
 /// The most recipients of one payment. The rest of a transaction's outputs are kept for change.
 pub const MAX_RECIPIENTS: usize = 1000;
@@ -120,9 +119,6 @@ impl Order {
         let lines = payment.recipients.iter().map(|recipient| recipient.line(network));
         let order = Order { id: payment.id.clone(), lines: lines.collect::<Result<_, _>>()? };
         Amount::checked_sum(order.amounts()).ok_or(InvalidPayment::Overflow)?;
-        if order.size_bytes() > MAX_ORDERS_BYTES {
-            return Err(InvalidPayment::Size);
-        }
         Ok(order)
     }
 
@@ -132,11 +128,6 @@ impl Order {
 
     pub fn total(&self) -> u64 {
         self.amounts().map(|amount| amount.0).sum()
-    }
-
-    /// What it adds to an intent, with its id's life.
-    pub fn size_bytes(&self) -> usize {
-        borsh::object_length(self).expect("an order is small") + size_of::<u32>()
     }
 
     /// Tells a repeat from another payment under the same id.

@@ -8,18 +8,13 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Coin, Input, MAX_INPUTS, MAX_OUTPUTS, NOTE_BYTES, NetworkId, Note, Origin,
-    Paid, Proof, PublicKeys, Sealer, Steering, Trail, TxId,
+    Amount, Assembled, Coin, Input, NetworkId, Note, Origin, Paid, Proof, PublicKeys, Sealer,
+    Steering, Trail, TxId,
 };
-use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 
 use crate::keyring::Keyring;
 use crate::payment::{Destination, Order};
 use crate::{Receipt, WalletError};
-
-/// The most that the orders of one transaction hold, which keeps its intent within one slot.
-pub(crate) const MAX_ORDERS_BYTES: usize =
-    MAX_SLOT_VALUE_BYTES - MAX_INPUTS * (NOTE_BYTES + 448) - MAX_OUTPUTS - 1024;
 
 /// The arguments from which any copy of the wallet builds the same transaction and notes.
 #[derive(Clone, Debug)]

@@ -6,7 +6,6 @@ use thistle_wallet::{MAX_ID_BYTES, MAX_RECIPIENTS, Payment};
 use crate::town::{Town, recipient, settled};
 
 #[test]
-#[should_panic(expected = "Invalid(Size)")] // Known bug: full-batch-with-memos-refused
 fn the_most_recipients_with_the_longest_memos_are_paid_and_restored() {
     let mut town = Town::new(1, 7, &[(1, 1500)]);
     let (payer, shop) = (town.create(1), town.create(2));

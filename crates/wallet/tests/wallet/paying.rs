@@ -177,7 +177,6 @@ fn a_refused_payment_leaves_its_id_and_the_money_free() {
     for (recipients, cause) in [
         (vec![], InvalidPayment::Size),
         (vec![recipient(here, 1, ""); MAX_RECIPIENTS + 1], InvalidPayment::Size),
-        (vec![recipient(here, 1, &"m".repeat(80)); MAX_RECIPIENTS], InvalidPayment::Size),
         (vec![recipient(here, 0, "")], InvalidPayment::ZeroAmount),
         (vec![recipient(here, u64::MAX, ""); 2], InvalidPayment::Overflow),
         (vec![recipient(here, 1, &"m".repeat(81))], InvalidPayment::Memo),
