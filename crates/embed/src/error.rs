@@ -60,7 +60,7 @@ pub enum Error {
     #[error("{0}. This request paid nothing")]
     InvalidRequest(String),
     /// The payment request's time is over.
-    #[error("the request has expired. Nothing was paid; ask for a new one")]
+    #[error("{}", SendError::Expired)]
     Expired,
     /// The wallet gave no receipt.
     #[error(transparent)]
@@ -162,6 +162,7 @@ impl From<SendError> for Error {
             SendError::Wallet(cause @ (WalletError::Closed | WalletError::Store(_))) => {
                 cause.into()
             }
+            SendError::Expired => Self::Expired,
             _ => Self::Send(error),
         }
     }

@@ -31,7 +31,7 @@ pub enum Outcome {
     /// No copy has paid it so far. Another may have an order for it, so only a
     /// [cancel](Handle::cancel) makes sure.
     NotYet {
-        /// Why this copy refused its last request, if it had one.
+        /// Why its last request was refused, if it had one.
         refusal: Option<SendError>,
     },
 }

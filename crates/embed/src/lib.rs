@@ -74,7 +74,7 @@ pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
 pub use thistle_sheets::{Collection, DecimalMark, Line, Report, RowResult, Sheet};
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{
-    Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
+    Asking, Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
     ProofError, Receipt, Recipient, SendError, SyncReport, Waiting, Wallet, WalletError,
 };
 

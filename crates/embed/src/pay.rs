@@ -8,7 +8,7 @@ use thistle_money::{Amount, NetworkId};
 use thistle_sheets::Line;
 use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
-    Cancelled, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee, Payment,
+    Asking, Cancelled, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee, Payment,
     PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
 };
 
@@ -94,7 +94,9 @@ impl Handle {
     pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
         let refusal = pay.after_refusal.clone();
         match pay.check(self.network()) {
-            Ok((payment, has_expired)) => self.place(payment, refusal, has_expired),
+            Ok((payment, has_expired)) => {
+                self.send_as(payment, Asking { has_expired, ..refusal.into() })
+            }
             Err(error) => Reply::new(async { Err(error) }),
         }
     }
@@ -106,7 +108,7 @@ impl Handle {
 
     /// Like [`Handle::send`], for an id that is [asked for again](Pay::after_refusal).
     pub fn send_after(&self, payment: Payment, refusal: Option<String>) -> Reply<Receipt> {
-        self.place(payment, refusal, false)
+        self.send_as(payment, refusal.into())
     }
 
     /// The name of the id's last refusal at this copy. `None` if it has had none, or can never be paid.
@@ -169,12 +171,8 @@ impl Handle {
         })
     }
 
-    fn place(
-        &self,
-        payment: Payment,
-        refusal: Option<String>,
-        has_expired: bool,
-    ) -> Reply<Receipt> {
+    /// Like [`Handle::send`], with all that can be said of how it is asked for.
+    pub fn send_as(&self, payment: Payment, asking: Asking) -> Reply<Receipt> {
         let (patience, gate) = (self.patience, Arc::clone(&self.gate));
         self.call(async move |wallet, client| {
             let id = payment.id.as_deref().unwrap_or_default();
@@ -183,25 +181,16 @@ impl Handle {
             let total = total.ok_or(SendError::Invalid(InvalidPayment::Overflow))?;
             let due = Due { id: id.to_owned(), amount: total, needs_booking: false };
             let _pass = gate.admit(&wallet, vec![due]).await?;
-            let pay = async {
-                // An order that was placed in time stands, and a repeat of it must learn its outcome.
-                if has_expired
-                    && !matches!(wallet.order(id)?, OrderState::UnderWay(_))
-                    && !wallet.is_paid(id.to_owned()).await.map_err(unstopped)?
-                {
-                    return Err(Error::Expired);
-                }
-                Ok(wallet.send_chosen(payment.clone(), refusal.clone()).await?)
-            };
+            let pay = wallet.send_chosen(payment.clone(), asking.clone());
             let Some(outcome) = client.timeout(patience, pay).await else {
                 // Such an id follows no refusal, whichever the caller names.
-                let refusal = refusal.filter(|_| !payment.has_lookalike_id());
+                let refusal = asking.refusal.filter(|_| !payment.has_lookalike_id());
                 return Err(match wallet.goes_on_with(&payment, refusal.as_deref())? {
                     true => unfinished(&wallet, id).await?,
                     false => SendError::IdInUse.into(),
                 });
             };
-            outcome
+            Ok(outcome?)
         })
     }
 }

@@ -50,13 +50,15 @@ impl From<SendError> for Failure {
             SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
             SendError::IdReused | SendError::RequestPaid => Code::Conflict,
             SendError::Withdrawn | SendError::IdClosed | SendError::IdDerived => Code::Cancelled,
+            SendError::Expired => Code::Expired,
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
             SendError::WatchOnly => Code::Forbidden,
             SendError::Busy => Code::Busy,
-            SendError::Wallet(_) | SendError::IdStalled | SendError::IdInUse => {
-                Code::OutcomeUnknown
-            }
+            SendError::Wallet(_)
+            | SendError::Outdated
+            | SendError::IdStalled
+            | SendError::IdInUse => Code::OutcomeUnknown,
         };
         code.because(reason_of(&error))
     }
@@ -129,7 +131,7 @@ pub async fn find(wallet: &Handle, id: String) -> Result<Value, Failure> {
         ),
         Ok(Outcome::Never(error)) => error.into(),
         Ok(Outcome::NotYet { refusal: Some(error) }) => Code::NotFound.because(format!(
-            "this id has not paid, and this server refused its last request: {}. If it was asked for \
+            "this id has not paid, and the wallet refused its last request: {}. If it was asked for \
              again at another copy of the wallet, cancel the id to be sure",
             reason_of(&error)
         )),

@@ -1,19 +1,17 @@
 //! `send`.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use jiff::Timestamp;
 use serde_json::json;
 use thistle_embed::Error;
-use thistle_embed::local::Directory;
+use thistle_embed::local::{Directory, unix_ms};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::{
-    IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
+    Asking, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
     Recipient, SendError, StopsHeard,
 };
 
 use crate::Session;
-use crate::cancel::in_time;
 use crate::meanwhile::Meanwhile;
 use crate::patience::Patience;
 use crate::report::STALLED_RECORDS;
@@ -152,11 +150,6 @@ fn pay(
     };
     earlier.retain(|untold| untold.id != this.id);
     let was_under_way = matches!(session.wallet.order(&this.id)?, OrderState::UnderWay(_));
-    if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
-        let is_paid = in_time(session, patience, async |it| it.is_paid(this.id.clone()).await)?;
-        let expired = anyhow!("the request has expired. Nothing was paid; ask for a new one");
-        ensure!(is_paid, this.fail(session, &expired));
-    }
     let is_paid = session.wallet.receipt(&this.id)?.is_some();
     // A named id that has an order or a receipt may have had it for other terms.
     if this.is_minted || !(was_under_way || is_paid) {
@@ -167,7 +160,8 @@ fn pay(
     }
     let pass_on = || if was_untold || !is_paid { meanwhile.add(&this) } else { Ok(()) };
     let refusal = session.wallet.last_refusal_before(&this.id, began)?;
-    let failure = match send(session, &this.payment(), refusal, patience)? {
+    let asking = Asking { refusal, has_expired: request.has_expired(unix_ms()), is_command: true };
+    let failure = match send(session, &this.payment(), &asking, patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && !has_own_id => {
             session.try_to_archive()?;
             pass_on()?;
@@ -456,21 +450,25 @@ fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse>
     })??)
 }
 
-/// The receipt or the refusal. Any other end leaves the outcome unknown, and is the outer error.
+/// The receipt, or why this copy will not pay. Any other end leaves the outcome unknown, and is the outer error.
 fn send(
     session: &mut Session,
     payment: &Payment,
-    refusal: Option<String>,
+    asking: &Asking,
     patience: &Patience,
 ) -> Result<Result<Receipt, SendError>> {
     let id = payment.id.as_deref().expect("a command's payment has an id");
-    let attempt =
-        session.handle().with_patience(patience.for_payment()).send_after(payment.clone(), refusal);
+    let attempt = session
+        .handle()
+        .with_patience(patience.for_payment())
+        .send_as(payment.clone(), asking.clone());
     let why = match session.block_on(attempt).unwrap_or_else(|error| Err(error.into())) {
         Ok(receipt) => return Ok(Ok(receipt)),
-        Err(Error::Send(refusal)) if refusal.is_refusal() || refusal == SendError::WatchOnly => {
-            return Ok(Err(refusal));
+        Err(Error::Expired) => return Ok(Err(SendError::Expired)),
+        Err(Error::Send(end @ (SendError::WatchOnly | SendError::Outdated))) => {
+            return Ok(Err(end));
         }
+        Err(Error::Send(refusal)) if refusal.is_refusal() => return Ok(Err(refusal)),
         Err(Error::Unfinished(why)) => {
             let why = why.map(|why| format!(" ({why})")).unwrap_or_default();
             format!("the payment did not finish in time{why}, so it")

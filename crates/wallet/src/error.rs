@@ -152,6 +152,15 @@ pub enum SendError {
          id's last refusal"
     )]
     Withdrawn,
+    /// The same for a [command](crate::Asking::is_command). Another copy may have asked for the id again.
+    #[error(
+        "this id was cancelled or refused after this command began, or at another copy of the wallet. \
+         This command paid nothing. If you still want it paid, run the command again"
+    )]
+    Outdated,
+    /// The payment request's time was over before any order for it was placed.
+    #[error("the request has expired. Nothing was paid; ask for a new one")]
+    Expired,
     /// The id was cancelled for good.
     #[error(
         "this id was cancelled, and can never pay. Nothing was paid; to pay after all, use a new id"
@@ -193,6 +202,7 @@ impl SendError {
         !matches!(
             self,
             Self::Invalid(_)
+                | Self::Outdated
                 | Self::Busy
                 | Self::IdStalled
                 | Self::IdInUse

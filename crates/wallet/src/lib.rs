@@ -71,7 +71,9 @@ pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
 pub use migrate::OldLine;
-pub use order::{IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
+pub use order::{
+    Asking, IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting,
+};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use payout::Cancelled;
 pub use proof::{PaymentProof, ProofError};

@@ -31,7 +31,6 @@ fn leave_waiting(scene: &Scene, id: &str, tokens: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the request has expired")] // Known bug: repeat-after-expiry-cancels-the-waiting-payment
 fn a_repeat_after_its_request_has_expired_finishes_the_waiting_order() {
     let scene = Scene::new();
     leave_waiting(&scene, "bill", 5);
@@ -69,7 +68,6 @@ fn a_slip_in_the_repeat_of_a_paid_id_is_no_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "cancelled or refused")] // Known bug: refused-id-is-refused-again-at-every-other-copy
 fn copies_that_have_not_heard_of_a_refusal_do_not_refuse_each_other_in_turn() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;

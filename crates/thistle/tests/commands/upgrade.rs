@@ -132,7 +132,7 @@ fn what_0_4_0_left_under_way_ends_as_it_would_have() {
         }
         assert_eq!(folder.json(&send(wallet, "32 --id waits --memo waits"))["repeated"], true);
     }
-    folder.refuses(&send("again", "64 --id refused"), "Nothing was paid");
+    folder.refuses(&send("again", "64 --id refused"), "This command paid nothing");
     assert_eq!(folder.json("wallet --dir payroll payout pay.csv --id march")["already_paid"], 2);
     assert_eq!(folder.synced_balance("payee"), 87 * TOKEN);
 }

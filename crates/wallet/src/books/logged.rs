@@ -95,8 +95,17 @@ impl Books {
 
     pub fn log_stop(&mut self, id: &str, life: Life, stop: Stop) -> Result<(), StoreError> {
         if let IdState::Open(open) = self.id_state(id)? {
-            self.log_id(id, IdState::Open(open.max(life).after(stop)));
+            self.log_life(id, open.max(life).after(stop))?;
         }
+        Ok(())
+    }
+
+    /// Whichever copy has stopped the id, this one has now heard of it.
+    pub fn log_life(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
+        if life > self.known_life(id)? && !life.is_closed() {
+            self.hear_refusal(id)?;
+        }
+        self.log_id(id, IdState::Open(life));
         Ok(())
     }
 

@@ -5,7 +5,9 @@ use thistle_crypto::Hash;
 use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
+use super::{
+    Books, CANCELS, GIVEN_AMOUNTS, IdState, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID,
+};
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
 use crate::{MAX_REFUSED_ORDERS, Receipt, StopsHeard};
@@ -62,14 +64,32 @@ impl Books {
         Ok(self.refused(id)?.map(|(refusal, _)| refusal))
     }
 
-    /// `None` also if an earlier release recorded the refusal.
-    pub fn refused_at(&self, id: &str) -> Result<Option<StopsHeard>, StoreError> {
-        self.store.load(REFUSED_AT, id.as_bytes())
+    /// Why this copy refused the id, unless another has stopped it since.
+    pub fn last_reason(&self, id: &str) -> Result<Option<Refusal>, StoreError> {
+        let known = self.known_life(id)?;
+        Ok(self.refused(id)?.filter(|(_, life)| *life == known).map(|(refusal, _)| refusal))
     }
 
-    /// The life that follows the id's last refusal at this copy. Another copy's may have begun a later one.
+    /// When this copy heard of the id's last refusal. `None` also if it gave that before release 0.5.0.
+    pub fn refused_at(&self, id: &str) -> Result<Option<StopsHeard>, StoreError> {
+        let is_foreign = self.last_reason(id)?.is_none();
+        let heard = self.store.load(REFUSED_AT, id.as_bytes())?;
+        Ok(heard.or(is_foreign.then_some(StopsHeard::UNCOUNTED)))
+    }
+
+    pub(super) fn hear_refusal(&mut self, id: &str) -> Result<(), StoreError> {
+        let heard = self.hear_stop()?;
+        self.store.save(REFUSED_AT, id.as_bytes(), &heard);
+        Ok(())
+    }
+
+    /// The life that follows the id's last refusal. An upgraded store may know of one that the log has yet to import.
     pub fn known_life(&self, id: &str) -> Result<Life, StoreError> {
-        Ok(self.refused(id)?.map_or(Life::FIRST, |(_, life)| life))
+        let own = self.refused(id)?.map_or(Life::FIRST, |(_, life)| life);
+        Ok(match self.id_state(id)? {
+            IdState::Open(logged) => own.max(logged),
+            IdState::Taken { .. } => own,
+        })
     }
 
     /// Ends the id's order.
@@ -79,8 +99,7 @@ impl Books {
         refusal: &Refusal,
         next: Life,
     ) -> Result<(), StoreError> {
-        let heard = self.hear_stop()?;
-        self.store.save(REFUSED_AT, id.as_bytes(), &heard);
+        self.hear_refusal(id)?;
         let next = next.max(self.known_life(id)?);
         let refusal = next.explain(refusal.clone());
         self.store.save(REFUSED, id.as_bytes(), &(&refusal, next));

@@ -26,6 +26,11 @@ const STOPS_HEARD: &[u8] = b"stops-heard";
 )]
 pub struct StopsHeard(pub u64);
 
+impl StopsHeard {
+    /// Stands for when release 0.5.0 folded another copy's refusal, which it did not count.
+    pub(super) const UNCOUNTED: Self = Self(1);
+}
+
 pub(super) type Observer = Box<dyn Fn(StopsHeard)>;
 
 impl Books {
@@ -42,6 +47,15 @@ impl Books {
 }
 
 impl Wallet {
+    /// Makes this run later than [`StopsHeard::UNCOUNTED`], if an earlier one has folded anything.
+    pub(crate) fn hear_uncounted_stops(&self) -> Result<(), WalletError> {
+        let has_folded = self.read(|books| Ok(books.cursor.entries() > 0))?;
+        if has_folded && self.stops_heard()? < StopsHeard::UNCOUNTED {
+            self.write(Books::hear_stop)?;
+        }
+        Ok(())
+    }
+
     /// The present moment, for a run that begins now.
     pub fn stops_heard(&self) -> Result<StopsHeard, WalletError> {
         self.read(Books::stops_heard)

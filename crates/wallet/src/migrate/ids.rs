@@ -57,7 +57,7 @@ impl Books {
     pub(super) fn log_unpaid(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
         if !self.has_logged_id(id)? {
             self.store.save(UNPAID, id.as_bytes(), &());
-            self.log_id(id, IdState::Open(life));
+            self.log_life(id, life)?;
         }
         Ok(())
     }

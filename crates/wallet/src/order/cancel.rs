@@ -13,7 +13,7 @@ use thistle_crypto::PublicKey;
 use thistle_store::short::Text;
 
 use super::requests::is_of_request;
-use super::{Life, Stop};
+use super::{Asking, Life, Stop};
 use crate::books::{Fate, IdState};
 use crate::log::Record;
 use crate::{
@@ -69,12 +69,13 @@ impl Wallet {
     pub async fn send_chosen(
         &self,
         payment: Payment,
-        refusal: Option<String>,
+        asking: impl Into<Asking>,
     ) -> Result<Receipt, SendError> {
+        let asking = asking.into();
         if !payment.has_lookalike_id() {
-            return self.send_after(payment, refusal).await;
+            return self.send_as(payment, &asking).await;
         }
-        match self.send_after(payment, None).await {
+        match self.send_as(payment, &Asking { refusal: None, is_command: false, ..asking }).await {
             Err(SendError::Withdrawn) => Err(SendError::IdDerived),
             answer => answer,
         }

@@ -24,7 +24,7 @@ use thistle_client::sync::Notify;
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
-use super::{Life, Refusal, Stop, Waiting};
+use super::{Asking, Life, Refusal, Stop, Waiting};
 use crate::books::{Fate, IdState, Placed};
 use crate::payment::Order;
 use crate::{Receipt, SendError, Wallet, WalletError};
@@ -47,6 +47,7 @@ enum Stage {
 
 struct Caller {
     is_repeat: bool,
+    is_command: bool,
     answer: oneshot::Sender<Answer>,
 }
 
@@ -71,12 +72,12 @@ impl Handle {
         !self.is_doomed() && self.digest == Some(order.digest()) && life <= self.life
     }
 
-    pub fn ask(&self, is_repeat: bool) -> oneshot::Receiver<Answer> {
+    pub fn ask(&self, is_repeat: bool, asking: &Asking) -> oneshot::Receiver<Answer> {
         assert!(self.refusal.borrow().is_none(), "an order that is being refused takes no caller");
         let (answer, receiver) = oneshot::channel();
         let mut callers = self.callers.borrow_mut();
         callers.retain(|caller| !caller.answer.is_canceled());
-        callers.push(Caller { is_repeat, answer });
+        callers.push(Caller { is_repeat, is_command: asking.is_command, answer });
         receiver
     }
 
@@ -91,8 +92,8 @@ impl Handle {
         self.refusal.borrow_mut().get_or_insert(refusal).clone()
     }
 
-    fn has_callers(&self) -> bool {
-        self.callers.borrow().iter().any(|caller| !caller.answer.is_canceled())
+    fn has_caller(&self, is_meant: impl Fn(&Caller) -> bool) -> bool {
+        self.callers.borrow().iter().any(|it| !it.answer.is_canceled() && is_meant(it))
     }
 
     pub fn is_doomed(&self) -> bool {
@@ -106,6 +107,8 @@ pub(super) struct Machine {
     handle: Rc<Handle>,
     backoff: Backoff,
     has_looked: bool,
+    /// It has ended by a refusal that is older than its callers.
+    is_outdated: bool,
 }
 
 impl Machine {
@@ -132,6 +135,7 @@ impl Machine {
             handle: handle.clone(),
             backoff,
             has_looked: false,
+            is_outdated: false,
         };
         wallet.spawn(async move |_| {
             let answer = machine.run().await;
@@ -161,7 +165,7 @@ impl Machine {
             self.wallet.write(|books| books.record_refused(id, refusal, self.placed.life))?;
         }
         self.wallet.durable().await?;
-        Ok(ending?)
+        if self.is_outdated { Err(SendError::Outdated) } else { Ok(ending?) }
     }
 
     fn answer(&self, answer: &Answer) {
@@ -192,7 +196,9 @@ impl Machine {
         // The order reaches the disk before it can be paid.
         let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
         try_join(consulted, wallet.durable()).await?;
-        if Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await? {
+        let is_request_paid =
+            Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await?;
+        if is_request_paid {
             self.handle.doom(Refusal::RequestPaid);
         }
         if wallet.is_being_cancelled(id)? || self.handle.cancelled.get().is_some() {
@@ -213,8 +219,10 @@ impl Machine {
         if !wallet.read(|books| books.admits_order(id, self.placed.life))? {
             self.handle.withdraw();
             // The id may have been asked for again elsewhere. Only an answer has to rule that out.
-            if life > self.placed.life && !self.handle.has_callers() {
-                self.placed.life = life;
+            if life > self.placed.life
+                && !self.handle.has_caller(|it| !it.is_command || is_request_paid)
+            {
+                (self.placed.life, self.is_outdated) = (life, !life.is_closed());
                 return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
             }
         }

@@ -31,7 +31,7 @@ use thistle_money::{Amount, OneTimeKey, TxId};
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
 pub(crate) use state::Refusal;
-pub use state::{MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
+pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{IdPeek, IdUse};
 
 use crate::books::{Fate, IdState, Placed, Unpaid};
@@ -92,24 +92,33 @@ impl Wallet {
         payment: Payment,
         refusal: Option<String>,
     ) -> Result<Receipt, SendError> {
+        self.send_as(payment, &refusal.into()).await
+    }
+
+    pub(crate) async fn send_as(
+        &self,
+        payment: Payment,
+        asking: &Asking,
+    ) -> Result<Receipt, SendError> {
+        let refusal = asking.refusal.as_deref();
         let order = Order::new(&payment, self.0.keys.network).map_err(SendError::Invalid)?;
         if self.0.keys.is_watch_only() {
             return Err(SendError::WatchOnly);
         }
         let Some(id) = order.id.clone() else {
-            return self.request(order, Life::FIRST).await;
+            return self.request(order, Life::FIRST, asking).await;
         };
-        let life = self.life_of_request(&id, refusal.as_deref())?;
+        let life = self.life_of_request(&id, refusal)?;
         // An earlier release may have paid it, so an id whose old slot is stalled waits for that cell.
         let is_paid = self.receipt(&id)?.is_some();
-        let request = self.request(order, life);
+        let request = self.request(order, life, asking);
         if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }
         let answer = self.unless_id_stalled(&id, request).await;
         let Some(answer) = answer else {
             self.durable().await?;
-            let goes_on = self.goes_on_with(&payment, refusal.as_deref())?;
+            let goes_on = self.goes_on_with(&payment, refusal)?;
             return Err(if goes_on { SendError::IdStalled } else { SendError::IdInUse });
         };
         answer
@@ -137,11 +146,20 @@ impl Wallet {
         life.map_err(SendError::Invalid)
     }
 
-    async fn request(&self, order: Order, life: Life) -> Result<Receipt, SendError> {
+    async fn request(
+        &self,
+        order: Order,
+        life: Life,
+        asking: &Asking,
+    ) -> Result<Receipt, SendError> {
         self.wake();
+        let mut is_late = asking.has_expired;
         let answer = loop {
             let Some(id) = &order.id else {
-                break self.place(order, life)?.ask(false);
+                if is_late {
+                    return Err(SendError::Expired);
+                }
+                break self.place(order, life)?.ask(false, asking);
             };
             self.await_cancel(id).await?;
             if let Some(paid) = self.read(|books| books.receipt_for(&order))? {
@@ -149,8 +167,14 @@ impl Wallet {
                 return Ok(paid?);
             }
             let ended = match self.0.orders.find(id) {
-                None => break self.place(order, life)?.ask(false),
-                Some(handle) if handle.takes(&order, life) => break handle.ask(true),
+                None if std::mem::take(&mut is_late) => {
+                    match Box::pin(self.is_paid(id.clone())).await? {
+                        true => continue,
+                        false => return Err(SendError::Expired),
+                    }
+                }
+                None => break self.place(order, life)?.ask(false, asking),
+                Some(handle) if handle.takes(&order, life) => break handle.ask(true, asking),
                 Some(handle) => handle.ended.notified(),
             };
             ended.await;
@@ -188,7 +212,8 @@ impl Wallet {
         if let Some(order) = self.drafted_orders()?.into_iter().find(|order| order.id == id) {
             return Ok(OrderState::UnderWay(order));
         }
-        let refusal = self.read(|books| books.refusal(id))?;
+        let (life, own) = self.read(|books| Ok((books.known_life(id)?, books.last_reason(id)?)))?;
+        let refusal = own.or((life > Life::FIRST).then(|| life.explain(Refusal::Withdrawn)));
         Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
     }
 
@@ -345,6 +370,7 @@ impl Wallet {
 
     /// Picks up the orders that an earlier run left under way.
     pub(crate) fn reload_orders(&self) -> Result<(), WalletError> {
+        self.hear_uncounted_stops()?;
         for placed in self.read(|books| books.placed_orders())? {
             let id = placed.order.id.as_deref().expect("only orders with ids are stored");
             let is_cancelled = self.is_being_cancelled(id)?;

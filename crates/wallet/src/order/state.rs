@@ -1,4 +1,4 @@
-//! What callers are told about an order.
+//! What callers say, and are told, about an order.
 
 use std::fmt;
 
@@ -7,6 +7,24 @@ use thistle_money::Amount;
 
 use crate::{Receipt, Recipient, SendError};
 
+/// How a payment is asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Asking {
+    /// The [refusal](crate::Wallet::last_refusal) of its id that it follows.
+    pub refusal: Option<String>,
+    /// Its payment request's time is over. An order that was placed in time stands.
+    pub has_expired: bool,
+    /// Its caller follows whatever its copy has heard of. If that is [outdated](SendError::Outdated), the id
+    /// is not refused once more, which would outdate every other copy in turn.
+    pub is_command: bool,
+}
+
+impl From<Option<String>> for Asking {
+    fn from(refusal: Option<String>) -> Self {
+        Self { refusal, ..Self::default() }
+    }
+}
+
 /// What one copy of the wallet knows of an id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OrderState {
@@ -14,9 +32,9 @@ pub enum OrderState {
     UnderWay(OpenOrder),
     /// Its spends are saved, and its recipients told.
     Paid(Receipt),
-    /// This copy refused it. No copy has paid it or will, unless it has been asked for again since.
+    /// It was refused or cancelled. No copy has paid it or will, unless it has been asked for again since.
     Refused(SendError),
-    /// This copy has no record of it. Another may have paid it, or have it under way.
+    /// This copy has read nothing of it. Another may have paid it, or have it under way.
     Unknown,
 }
 

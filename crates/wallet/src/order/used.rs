@@ -3,9 +3,10 @@
 use futures_util::future::try_join;
 use thistle_money::Amount;
 
+use super::Stop;
 use crate::books::IdState;
 use crate::log::{Interest, Record};
-use crate::{Wallet, WalletError};
+use crate::{Wallet, WalletError, payout};
 
 /// What the log said of an id when [`Wallet::peek_id`] was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +82,23 @@ impl Wallet {
 
     /// The id's state, and the open records that might change it.
     async fn read_id(&self, id: &str) -> Result<(IdState, Vec<Record>), WalletError> {
-        let (open, ()) = try_join(self.read_log(Interest::Id(id)), self.consult_old_id(id)).await?;
+        let (mut open, ()) =
+            try_join(self.read_log(Interest::Id(id)), self.consult_old_id(id)).await?;
+        // Its writer may have been told that the cancel holds.
+        if open.iter().any(|record| closes(record, id)) {
+            self.0.keys.spending().map_err(|_| WalletError::Undecided)?;
+            self.0.log.confirm().await?;
+            open.clear();
+        }
         self.finish_transfers();
         Ok((self.read(|books| books.id_state(id))?, open))
+    }
+}
+
+fn closes(record: &Record, wanted: &str) -> bool {
+    match record {
+        Record::Stopped { id, stop, .. } => *stop == Stop::Close && id.0 == wanted,
+        Record::Payout(payout::Record::Cancel(cancel)) => cancel.closes_id && cancel.name == wanted,
+        _ => false,
     }
 }

@@ -19,7 +19,6 @@ fn view(copy: &Holder, id: &str) -> impl PartialEq + std::fmt::Debug + use<> {
 }
 
 #[test]
-#[should_panic(expected = "copies disagree")] // Known bug: refused-id-is-refused-again-at-every-other-copy
 fn synced_copies_agree_on_every_id_and_any_of_them_can_ask_again() {
     for seed in seeds("FATE_SEEDS", 0..12) {
         let (mut town, [first, second, shop, _]) = scene_of(seed);
@@ -50,7 +49,6 @@ fn synced_copies_agree_on_every_id_and_any_of_them_can_ask_again() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel is passed over")] // Known bug: cancelled-id-is-404-at-other-copy
 fn a_look_does_not_pass_over_a_cancel_that_a_bid_has_left_open() {
     let (mut town, [first, second, ..]) = scene();
     let (bidder, watcher) = (town.restore(1), watch_only(&mut town, 1));
