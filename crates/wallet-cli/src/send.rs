@@ -110,8 +110,11 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;
-    let outcome = pay(&mut session, &asked, &meanwhile, &args.patience, began, format);
+    let mut earlier = Untold::list(&session)?;
+    let outcome =
+        pay(&mut session, &asked, &mut earlier, &meanwhile, &args.patience, began, format);
     // Nothing may fail a command whose payment is made.
+    let _ = tell_unpaid(&mut session, &earlier);
     let _ = batches.tell_unpaid(&session, |_| true);
     outcome
 }
@@ -131,9 +134,11 @@ fn refuse_queued_repeat(meanwhile: &Meanwhile, asked: &Asked) -> Result<()> {
     Ok(())
 }
 
+/// Takes its own payment out of the `earlier` ones.
 fn pay(
     session: &mut Session,
     asked: &Asked,
+    earlier: &mut Vec<Untold>,
     meanwhile: &Meanwhile,
     patience: &Patience,
     began: StopsHeard,
@@ -141,8 +146,7 @@ fn pay(
 ) -> Result<()> {
     let Asked { request, naming, .. } = asked;
     let has_own_id = matches!(naming, Naming::Given(_));
-    let mut earlier = Untold::list(session)?;
-    let repeat = find_repeat(session, &earlier, asked, meanwhile, patience)?;
+    let repeat = find_repeat(session, earlier, asked, meanwhile, patience)?;
     let was_untold = repeat.is_some();
     let this = match repeat {
         Some(repeat) => repeat,
@@ -156,12 +160,16 @@ fn pay(
         this.keep(session)?;
     }
     if !(was_under_way || is_paid || this.is_minted) {
-        session.wallet.set_given_amount(&this.id, request.amount)?;
+        session.wallet.note_amount(&this.id, this.amount, request.amount.is_none())?;
     }
     let pass_on = || if was_untold || !is_paid { meanwhile.add(&this) } else { Ok(()) };
     let refusal = session.wallet.last_refusal_before(&this.id, began)?;
     let asking = Asking { refusal, has_expired: request.has_expired(unix_ms()), is_command: true };
-    let failure = match send(session, &this.payment(), &asking, patience)? {
+    let mut answer = send(session, &this.payment(), &asking, patience)?;
+    if answer == Err(SendError::IdReused) && this.is_all {
+        answer = send(session, &this.as_paid(session)?, &asking, patience)?;
+    }
+    let failure = match answer {
         Ok(receipt) if receipt.repeated && !was_under_way && !has_own_id => {
             session.try_to_archive()?;
             pass_on()?;
@@ -171,7 +179,6 @@ fn pay(
             print(request, &this.id, &receipt, was_under_way, format)?;
             session.try_to_archive()?;
             // This payment is made, so nothing that follows may fail the command.
-            let _ = tell_unpaid(session, &earlier);
             match pass_on() {
                 Ok(()) => this.release(session),
                 Err(error) => notice!("{error:#}"),
@@ -414,14 +421,15 @@ fn print(
 /// What `all` stands for. With an id that has been used, that is what it stood for then.
 fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -> Result<Amount> {
     session.sync(patience.for_sync()).context("no new payment was begun")?;
-    if let Some(id) = id {
-        if let OrderState::UnderWay(order) = session.wallet.order(id)? {
-            return Ok(order.recipients[0].amount);
-        }
-        if let IdUse::Paid(amount) | IdUse::Proposed(Some(amount)) = id_use(session, id, patience)?
-        {
-            return Ok(amount);
-        }
+    if let Some(id) = id
+        && let Some(amount) = amount_of(session, id, patience)?
+    {
+        ensure!(
+            session.wallet.was_whole_balance(id, amount)?,
+            "the id {id:?} belongs to a payment of {amount} tokens, which was given that amount, and not \
+             `all`. Nothing more was paid; to send the rest, use a new --id"
+        );
+        return Ok(amount);
     }
     let balance = session.wallet.balance();
     if balance.has_stalled_records {
@@ -438,6 +446,18 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
     }
     ensure!(balance.spendable > Amount::ZERO, "the wallet has nothing to send");
     Ok(balance.spendable)
+}
+
+/// What the id pays, or has paid.
+fn amount_of(session: &mut Session, id: &str, patience: &Patience) -> Result<Option<Amount>> {
+    if let OrderState::UnderWay(order) = session.wallet.order(id)? {
+        return Ok(Some(order.recipients[0].amount));
+    }
+    Ok(match id_use(session, id, patience)? {
+        IdUse::Paid(amount) => Some(amount),
+        IdUse::Proposed(amount) => amount,
+        IdUse::Unpaid | IdUse::Closed => None,
+    })
 }
 
 fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse> {

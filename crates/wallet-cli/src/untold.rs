@@ -97,6 +97,12 @@ impl Untold {
         Payment { id: Some(self.id.clone()), recipients: vec![Recipient { payee, amount, memo }] }
     }
 
+    /// The same, unless another copy has sent `all` under the id, where that stood for another amount.
+    pub fn as_paid(&self, session: &Session) -> Result<Payment> {
+        let swept = if self.is_all { session.wallet.swept_by(&self.id)? } else { None };
+        Ok(Untold { amount: swept.unwrap_or(self.amount), ..self.clone() }.payment())
+    }
+
     /// Release 0.3.0 kept a minted id in the store alone.
     fn is_minted_in_store(&self, session: &Session) -> Result<bool> {
         Ok(session.wallet.minted_id(&self.terms())?.as_ref() == Some(&self.id))
@@ -194,11 +200,10 @@ pub(crate) fn tell_unpaid(session: &mut Session, earlier: &[Untold]) -> Result<(
         let refusal = match wallet.order(id)? {
             OrderState::UnderWay(_) => continue,
             OrderState::Refused(refusal) => refusal,
-            // With a receipt at hand this only compares the terms.
-            OrderState::Paid(_) => match session.block_on(wallet.send(untold.payment()))? {
-                Err(refusal @ SendError::IdReused) => refusal,
-                _ => continue,
-            },
+            OrderState::Paid(_) if wallet.goes_on_with(&untold.as_paid(session)?, None)? => {
+                continue;
+            }
+            OrderState::Paid(_) => SendError::IdReused,
             OrderState::Unknown => {
                 let command = if Digest::in_id(id).is_some() { "payout" } else { "send" };
                 notice!(

@@ -41,7 +41,6 @@ fn a_repeat_after_its_request_has_expired_finishes_the_waiting_order() {
 }
 
 #[test]
-#[should_panic(expected = "did not say \"NOT PAID")] // Known bug: failed-send-hides-that-a-waiting-payment-was-refused
 fn a_send_that_fails_tells_of_a_waiting_payment_that_was_refused() {
     let scene = Scene::new();
     leave_waiting(&scene, "rent", 500);
@@ -98,7 +97,6 @@ fn a_payment_that_is_final_and_unfinished_is_listed_once() {
 }
 
 #[test]
-#[should_panic(expected = "exit status: 0")] // Known bug: send-all-repeats-a-fixed-amount-at-other-copy
 fn all_repeats_at_any_copy_only_what_was_the_whole_balance() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
@@ -121,7 +119,6 @@ fn all_repeats_at_any_copy_only_what_was_the_whole_balance() {
 }
 
 #[test]
-#[should_panic(expected = "choose another id")] // Known bug: repeated-send-all-is-told-to-take-another-id
 fn all_gets_the_receipt_of_another_copy_that_had_more_to_send() {
     let folder = crate::support::Folder::new();
     let devnet = folder.devnet("net");

@@ -97,8 +97,8 @@ fn send_all_at_another_copy_says_what_its_id_has_paid_and_pays_no_more() {
     let Scene { folder, bob, .. } = &scene;
     folder.run(&format!("wallet --dir alice send {bob} 1 --id rent"));
     scene.rebuild("restore", "again", "wallet --dir alice seed-words");
-    let said = folder.run(&format!("wallet --dir again send {bob} all --id rent"));
-    assert!(said.starts_with("This id has already paid 1 tokens"), "{said}");
+    folder
+        .refuses(&format!("wallet --dir again send {bob} all --id rent"), "a payment of 1 tokens");
     assert_eq!(folder.synced_balance("again"), 99 * TOKEN);
 }
 

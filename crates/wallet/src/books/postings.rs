@@ -24,6 +24,8 @@ fn posted_key(direction: Direction, key: &OneTimeKey) -> Vec<u8> {
 }
 
 impl Books {
+    pub const POSTINGS_PER_READ: usize = 1024;
+
     pub fn sequence_of(
         &self,
         direction: Direction,
@@ -41,6 +43,19 @@ impl Books {
         let first = after.saturating_add(1);
         let found = self.range(HISTORY, &first.to_be_bytes(), limit)?;
         Ok((first..=u64::MAX).zip(found).map(|(at, (_, posting))| (at, posting)).collect())
+    }
+
+    /// Visits the history up to the posting with the number `last`.
+    pub fn visit_postings(
+        &mut self,
+        last: u64,
+        mut visit: impl FnMut(&mut Self, Posting) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        for after in (0..last).step_by(Self::POSTINGS_PER_READ) {
+            let postings = self.postings(after, Self::POSTINGS_PER_READ)?.into_iter();
+            postings.take_while(|(at, _)| *at <= last).try_for_each(|(_, it)| visit(self, it))?;
+        }
+        Ok(())
     }
 
     /// Appends the posting, or replaces the one that is there for its output.

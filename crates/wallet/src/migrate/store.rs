@@ -19,7 +19,7 @@ use super::record::Record;
 use crate::attachments::{ATTACHMENTS, Attachment};
 use crate::books::{Books, Fate, HEAD, PARKED, PARKED_SINCE, Totals, missing};
 use crate::claim::Claim;
-use crate::history::{Cause, Posting};
+use crate::history::Cause;
 use crate::keyring::Keyring;
 use crate::log::Chore;
 use crate::order::{Life, Refusal};
@@ -43,7 +43,6 @@ const REGISTER: Table = Table(41);
 const OBSOLETE: [u8; 16] = [6, 11, 13, 21, 26, 31, 32, 33, 34, 35, 36, 37, 38, 45, 52, 53];
 /// In [`PARKED_SINCE`], once a note has been left to the archive alone.
 const HAS_SLEPT: &[u8] = b"has-slept";
-const POSTINGS_AT_ONCE: usize = 4096;
 
 #[derive(BorshDeserialize)]
 struct OldTotals {
@@ -254,19 +253,6 @@ impl Books {
         })?;
         if !lost.is_empty() {
             self.log_old_later(Record::Kept(lost.into_iter().map(Keepsake::LostPlan).collect()));
-        }
-        Ok(())
-    }
-
-    /// Visits the history up to the posting with the number `last`.
-    pub(super) fn visit_postings(
-        &mut self,
-        last: u64,
-        mut visit: impl FnMut(&mut Self, Posting) -> Result<(), StoreError>,
-    ) -> Result<(), StoreError> {
-        for after in (0..last).step_by(POSTINGS_AT_ONCE) {
-            let postings = self.postings(after, POSTINGS_AT_ONCE)?.into_iter();
-            postings.take_while(|(at, _)| *at <= last).try_for_each(|(_, it)| visit(self, it))?;
         }
         Ok(())
     }

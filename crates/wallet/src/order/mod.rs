@@ -7,6 +7,7 @@
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
 //! requests   paying a request once, whichever id has paid it
+//! sweeps     whether an id's amount stood for the whole balance
 //! used       what an id has paid, by looks that change nothing
 //! ids        ids that the wallet makes
 //! state      what callers are told about an order
@@ -19,6 +20,7 @@ mod life;
 mod machine;
 mod requests;
 mod state;
+mod sweeps;
 mod used;
 
 use std::cell::{Cell, RefCell};
@@ -26,7 +28,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, OneTimeKey, TxId};
+use thistle_money::{OneTimeKey, TxId};
 
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
@@ -318,17 +320,6 @@ impl Wallet {
             Ok(())
         })?;
         Ok(self.flush()?)
-    }
-
-    /// Notes, before an id is ordered, the amount that was given, or none for the whole balance. The
-    /// network records only the amount, so no other copy learns this.
-    pub fn set_given_amount(&self, id: &str, amount: Option<Amount>) -> Result<(), WalletError> {
-        self.change(|books| books.set_given_amount(id, amount.map(|it| it.0)))
-    }
-
-    /// Whether this copy has [noted](Wallet::set_given_amount) that the id was given this amount.
-    pub fn has_given_amount(&self, id: &str, amount: Amount) -> Result<bool, WalletError> {
-        self.read(|books| books.has_given_amount(id, amount.0))
     }
 
     fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {

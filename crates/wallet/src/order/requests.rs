@@ -14,7 +14,6 @@ use crate::{Payee, PaymentUri, Recipient, Wallet, WalletError};
 /// The ids of the requests that other ids have paid, as far as the history is [`INDEXED`].
 const PAID_REQUESTS: Table = Table(110);
 const INDEXED: &[u8] = b"requests-indexed";
-const POSTINGS_PER_READ: usize = 1024;
 
 /// The requests that a payment may be for. A payer may add a memo to a request that has none.
 fn requests_for(
@@ -66,7 +65,8 @@ impl Books {
     /// Only a wallet that pays requests keeps the index.
     fn has_paid(&mut self, request: &Request) -> Result<bool, StoreError> {
         let mut indexed = self.store.load(HEAD, INDEXED)?.unwrap_or(0);
-        while let postings @ [.., (last, _)] = &self.postings(indexed, POSTINGS_PER_READ)?[..] {
+        while let postings @ [.., (last, _)] = &self.postings(indexed, Self::POSTINGS_PER_READ)?[..]
+        {
             for (_, Posting { output, memo, cause, .. }) in postings {
                 if let Cause::Sent { to: Some((keys, _)), id, .. } = cause
                     && !names_its_request(id.as_deref())
