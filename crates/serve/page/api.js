@@ -56,6 +56,7 @@ const exact = (key, value, context) => (AMOUNT_FIELDS.has(key) && value !== null
 const REWORDINGS = [
   [/\. To ask again.*/, ""],
   [/^this id was cancelled.*/, "this payment was cancelled or refused. Nothing was paid"],
+  [/^this id was refused before, and at that time/, "this payment was refused"],
   [/^this id already paid.*/, "this was paid before, with other details. Nothing more was paid"],
   [/This request paid nothing/, "Nothing was paid"],
   [/ in `to`/, ""],

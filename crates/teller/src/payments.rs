@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use thistle_embed::{Error, Handle, Outcome, Pay, Reply};
 use thistle_money::Amount;
 use thistle_wallet::{
-    InvalidPayment, MAX_ID_BYTES, OpenOrder, Payee, Receipt, Recipient, RefusedOrder, SendError,
-    Wallet, WalletError,
+    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, Recipient, RefusedOrder,
+    SendError, Wallet, WalletError,
 };
 
 use crate::Search;
@@ -86,9 +86,23 @@ fn failure(error: Error) -> Failure {
     }
 }
 
+/// The first answer may have been lost, so a repeat gets its reason, if this copy gave it.
+async fn refused_before(wallet: &Handle, id: String) -> Failure {
+    match wallet.ask(move |wallet| wallet.order(&id)).await {
+        Ok(Ok(OrderState::Refused(reason))) if reason != SendError::Withdrawn => {
+            let text = format!("this id was refused before, and at that time: {reason}");
+            Failure::from(reason).code.because(text)
+        }
+        _ => SendError::Withdrawn.into(),
+    }
+}
+
 /// A refusal that need not be the id's last word says how to ask again.
 async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Failure {
-    let failure = failure(error);
+    let failure = match error {
+        Error::Send(SendError::Withdrawn) => refused_before(wallet, id.clone()).await,
+        error => failure(error),
+    };
     if failure.may_be_asked_again()
         && let Ok(Ok(Some(refusal))) = wallet.ask(move |wallet| wallet.refusal_to_follow(&id)).await
     {

@@ -29,7 +29,7 @@ impl Wallet {
     }
 
     /// Asks some working group, whose answers bring the list, unless that is current.
-    async fn learn_stalls(&self) {
+    pub(crate) async fn learn_stalls(&self) {
         let client = self.client().with_patience(LIST_PATIENCE);
         let keys = std::iter::repeat_with(|| PublicKey(client.random_bytes())).take(64);
         let mut open = keys.filter(|key| !self.is_stalled(&Address::of(key)));

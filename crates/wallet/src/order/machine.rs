@@ -1,7 +1,7 @@
 //! The stages of one order.
 //!
 //! ```text
-//!            ┌───────────── its intent did not count, or it lacked money and a sync was due
+//!            ┌───────────── its intent did not count, a sync was due, or it has waited for a stall
 //!            v           │
 //! start ─> Opening ─> Paying ───────────────────────> Ended: paid
 //!            │  │        │ no money
@@ -14,11 +14,12 @@
 //! No other copy knows of an order with no id, so its refusal needs no record.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::try_join;
+use futures_util::future::{select, try_join};
 use thistle_client::Backoff;
 use thistle_client::sync::Notify;
 use thistle_crypto::Hash;
@@ -62,6 +63,7 @@ pub(super) struct Handle {
     /// The id's new life, once a cancel at this copy has ended the order.
     pub cancelled: Cell<Option<Life>>,
     pub waiting: Rc<Cell<Waiting>>,
+    doomed: Notify,
     pub ended: Notify,
 }
 
@@ -85,6 +87,7 @@ impl Handle {
     pub fn withdraw(&self) {
         self.doom(Refusal::Withdrawn);
         self.waiting.set(Waiting::Refusal);
+        self.doomed.notify_all();
     }
 
     /// Returns the first reason given.
@@ -107,6 +110,9 @@ pub(super) struct Machine {
     handle: Rc<Handle>,
     backoff: Backoff,
     has_looked: bool,
+    has_reached_log: bool,
+    /// Why its id was refused before, if it ends for not following that.
+    earlier_reason: Option<Refusal>,
     /// It has ended by a refusal that is older than its callers.
     is_outdated: bool,
 }
@@ -121,6 +127,7 @@ impl Machine {
             refusal: RefCell::default(),
             cancelled: Cell::new(None),
             waiting: Rc::new(Cell::new(Waiting::Network)),
+            doomed: Notify::new(),
             ended: Notify::new(),
         });
         orders.recipients.update(|count| count + order.lines.len());
@@ -135,6 +142,8 @@ impl Machine {
             handle: handle.clone(),
             backoff,
             has_looked: false,
+            has_reached_log: false,
+            earlier_reason: None,
             is_outdated: false,
         };
         wallet.spawn(async move |_| {
@@ -162,6 +171,8 @@ impl Machine {
         };
         let ending = ending.map_err(|refusal| self.placed.life.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
+            let earlier = self.earlier_reason.as_ref().filter(|_| *refusal == Refusal::Withdrawn);
+            let refusal = earlier.unwrap_or(refusal);
             self.wallet.write(|books| books.record_refused(id, refusal, self.placed.life))?;
         }
         self.wallet.durable().await?;
@@ -218,6 +229,7 @@ impl Machine {
         }
         if !wallet.read(|books| books.admits_order(id, self.placed.life))? {
             self.handle.withdraw();
+            self.earlier_reason = wallet.read(|books| books.last_reason(id))?;
             // The id may have been asked for again elsewhere. Only an answer has to rule that out.
             if life > self.placed.life
                 && !self.handle.has_caller(|it| !it.is_command || is_request_paid)
@@ -255,8 +267,46 @@ impl Machine {
             {
                 Box::pin(self.look_for_funds()).await?
             }
+            Err(refusal) if refusal.ends_with_a_stall() && order.id.is_some() => {
+                Box::pin(self.meet_stall(refusal)).await?
+            }
             Err(refusal) => Stage::Refusing(self.handle.doom(refusal)),
         })
+    }
+
+    /// The list of stalled cells outlasts an outage. So it refuses an order only while the first caller still
+    /// waits for an answer, and the log can take one. Anyone else has been told that the order goes on.
+    async fn meet_stall(&mut self, refusal: Refusal) -> Result<Stage, WalletError> {
+        let wallet = &self.wallet;
+        if !self.handle.has_caller(|it| !it.is_repeat) {
+            self.await_change().await?;
+        } else if std::mem::replace(&mut self.has_reached_log, true) {
+            return Ok(Stage::Refusing(self.handle.doom(refusal)));
+        } else {
+            wallet.persist(async |_| Ok(wallet.0.log.read().await?)).await?;
+        }
+        Ok(Stage::Opening)
+    }
+
+    /// Each attempt takes the turn from other copies, so there is none until it might end otherwise.
+    async fn await_change(&mut self) -> Result<(), WalletError> {
+        let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
+        let id = order.id.as_deref().expect("only an order that can be cancelled waits");
+        let outlook = || {
+            let is_admitted = wallet.read(|books| books.admits_order(id, *life))?;
+            let is_live = is_admitted && !self.handle.is_doomed();
+            Ok::<_, WalletError>(is_live.then(|| (wallet.client().stalls(), wallet.funds())))
+        };
+        let Some(before) = outlook()? else { return Ok(()) };
+        self.handle.waiting.set(Waiting::Stalled);
+        wallet.0.progress.notify_all();
+        while outlook()?.is_some_and(|(stalls, funds)| stalls == before.0 && funds <= before.1) {
+            select(pin!(self.backoff.wait()), self.handle.doomed.notified()).await;
+            if !wallet.is_online() && !self.handle.is_doomed() {
+                wallet.learn_stalls().await;
+            }
+        }
+        Ok(())
     }
 
     /// Only a look that begins now will do.

@@ -132,6 +132,18 @@ pub(crate) enum Refusal {
     RequestPaid,
 }
 
+impl Refusal {
+    /// Whether the order could be paid if every stalled cell reopened.
+    pub fn ends_with_a_stall(&self) -> bool {
+        match self {
+            Self::Frozen { needed, available, frozen } => {
+                needed.0 <= available.0.saturating_add(frozen.0)
+            }
+            other => *other == Self::Stalled,
+        }
+    }
+}
+
 impl From<Refusal> for SendError {
     fn from(refusal: Refusal) -> Self {
         match refusal {

@@ -12,7 +12,6 @@ use crate::payouts::{heard, rows, run};
 use crate::town::{Town, silence};
 
 #[test]
-#[should_panic(expected = "it does not wait")] // Known bug: healed-outage-refuses-waiting-orders
 fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_at_its_payee_or_its_coin() {
     for is_frozen in [false, true] {
         let mut town = Town::new(1, 60, &Vec::from_iter((1..30).map(|name| (name, 1000))));

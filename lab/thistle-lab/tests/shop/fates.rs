@@ -96,7 +96,6 @@ fn a_refusal_in_an_old_store_does_not_free_the_charge_of_a_later_order() {
 }
 
 #[test]
-#[should_panic(expected = "nobody cancelled")] // Known bug: healed-outage-refuses-waiting-orders
 fn a_repeat_of_a_refused_request_is_told_the_reason() {
     let market = Market::open(None);
     let terms = json!({ "id": "a", "to": address(&market.customer), "amount": 1 });

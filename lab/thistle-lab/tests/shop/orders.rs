@@ -35,7 +35,7 @@ fn an_order_under_way_is_listed_and_unknown_and_a_refusal_holds_on_both_copies()
 
     // The money is there now, but a mere repeat could be a late one.
     let (status, refused) = second.full.call("/v1/payments", Some(&payment)).unwrap();
-    assert_eq!((status, &refused["code"]), (422, &json!("cancelled")));
+    assert_eq!((status, &refused["code"]), (422, &json!("insufficient_funds")));
     let mut again = payment.clone();
     again["after_refusal"] = json!("1-00");
     assert_fails(first, "/v1/payments", Some(again.clone()), 400, "not one of its id's");
