@@ -106,10 +106,11 @@ impl Reader {
     /// Reads the entries `after` a number, or else all of them and then the orders that are under way.
     /// A running wallet must be [durable](Wallet::durable) before the first read.
     pub fn new(wallet: &Wallet, after: Option<u64>) -> Result<Reader, WalletError> {
-        let orders = match after {
+        let mut orders = match after {
             None => [wallet.unnamed_orders()?, wallet.orders()?].concat(),
             Some(_) => Vec::new(),
         };
+        orders.retain(|order| !order.is_sent);
         Ok(Reader {
             after: after.unwrap_or(0),
             last: wallet.entries_made(),

@@ -206,10 +206,11 @@ fn describe_terms(
 }
 
 fn describe_order(order: &OpenOrder) -> Value {
-    let OpenOrder { id, unix_ms, recipients, waiting } = order;
+    let OpenOrder { id, unix_ms, recipients, waiting, is_sent } = order;
     let total = Amount::checked_sum(recipients.iter().map(|recipient| recipient.amount));
     let mut shown = describe_terms(id, *unix_ms, total, recipients.len(), &recipients[0]);
     shown["waiting"] = waiting.name().into();
+    shown["sent"] = (*is_sent).into();
     shown["reason"] = waiting.to_string().into();
     shown
 }

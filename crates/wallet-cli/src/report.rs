@@ -121,6 +121,12 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
     } else if is_partial {
         notice!("INCOMPLETE: {STALLED_RECORDS}.");
     }
+    for order in session.wallet.orders()?.iter().filter(|order| order.is_sent) {
+        notice!(
+            "The payment with the id {:?} is sent, but its recipients may not see it until you `sync`.",
+            order.id
+        );
+    }
     let mut out = BufWriter::new(io::stdout().lock());
     if args.csv {
         write!(out, "{CSV_HEADER}")?;

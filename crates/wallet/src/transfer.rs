@@ -25,6 +25,8 @@ use crate::{Waiting, Wallet, WalletError};
 
 /// Transaction to its plan and whether an earlier release made it, until it has ended.
 const OPEN: Table = Table(75);
+/// An open transaction to [which of its lines are told](Wallet::told_lines), once anybody has asked.
+const TOLD: Table = Table(111);
 
 /// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
 /// It comes before an idle leader says that it rests, which would otherwise have to say so twice.
@@ -65,11 +67,6 @@ impl Transfer {
 
     pub fn is_of_this_run(&self) -> bool {
         self.author == Author::ThisRun
-    }
-
-    /// Whether this run has seen an inbox take the note of one line of an order.
-    pub fn is_told(&self, position: usize, line: usize) -> bool {
-        self.telling.borrow().upgrade().is_some_and(|it| it.is_told(position, line))
     }
 
     /// The change that is still to come. Earlier releases spent some before it was saved.
@@ -158,6 +155,20 @@ impl Wallet {
         } else {
             Waiting::Telling
         }
+    }
+
+    /// For each line of each order, whether an inbox is known to have its note. No later run takes that back.
+    pub(crate) fn told_lines(&self, transfer: &Transfer) -> Result<Vec<Vec<bool>>, WalletError> {
+        let (id, orders) = (transfer.built.id(), &transfer.built.plan.orders);
+        let none = || Vec::from_iter(orders.iter().map(|order| vec![false; order.lines.len()]));
+        let mut told = self.read(|books| books.store.load(TOLD, &id.0.0))?.unwrap_or_else(none);
+        if let Some(telling) = transfer.telling.borrow().upgrade() {
+            for (position, lines) in told.iter_mut().enumerate() {
+                (0..).zip(lines).for_each(|(line, it)| *it |= telling.is_told(position, line));
+            }
+            self.change(|books| books.store.save(TOLD, &id.0.0, &told))?;
+        }
+        Ok(told)
     }
 
     pub(crate) fn wake(&self) {
@@ -406,7 +417,9 @@ impl Wallet {
         };
         transfer.task.take().into_iter().for_each(|task| self.abort(task));
         self.0.transfers.idle.borrow_mut().retain(|it| it != id);
-        self.change(|books| books.store.delete(OPEN, &id.0.0))?;
+        self.change(|books| {
+            [OPEN, TOLD].into_iter().for_each(|it| books.store.delete(it, &id.0.0))
+        })?;
         // A burn does not undo what this copy saw saved before it.
         if is_burnt && !transfer.is_saved() {
             self.write(|books| books.record_burnt(&transfer.built))?;

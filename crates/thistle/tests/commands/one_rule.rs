@@ -80,7 +80,6 @@ fn copies_that_have_not_heard_of_a_refusal_do_not_refuse_each_other_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "it was listed twice")] // Known bug: history-lists-one-payment-twice
 fn a_payment_that_is_final_and_unfinished_is_listed_once() {
     let scene = Scene::new();
     scene.copy("alice", "copy");

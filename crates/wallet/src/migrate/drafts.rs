@@ -70,7 +70,13 @@ impl Wallet {
                 let waiting =
                     if self.is_being_cancelled(&id)? { Waiting::Refusal } else { Waiting::Network };
                 let recipients = lines.iter().map(|it| it.recipient(self.0.keys.network)).collect();
-                found.push(OpenOrder { id, unix_ms: plan.unix_ms, recipients, waiting });
+                found.push(OpenOrder {
+                    id,
+                    unix_ms: plan.unix_ms,
+                    recipients,
+                    waiting,
+                    is_sent: false,
+                });
             }
         }
         Ok(found)

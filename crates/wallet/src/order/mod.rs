@@ -256,6 +256,7 @@ impl Wallet {
             unix_ms: plan.unix_ms,
             recipients: order.lines.iter().map(|it| it.recipient(self.0.keys.network)).collect(),
             waiting,
+            is_sent: transfer.is_saved(),
         };
         plan.orders.iter().map(describe).collect()
     }
@@ -273,12 +274,14 @@ impl Wallet {
         if let Some((digest, receipt)) = self.read(|books| books.receipt(id))? {
             return Ok(Some((digest, receipt.outputs.iter().map(|it| Some(it.key)).collect())));
         }
-        Ok(self.transfer_of(id)?.filter(|it| it.is_saved()).and_then(|transfer| {
-            let orders = &transfer.built.plan.orders;
-            let position = orders.iter().position(|it| it.id.as_deref() == Some(id))?;
-            let outputs = transfer.built.receipt(position).outputs.into_iter().enumerate();
-            let keys = outputs.map(|(line, it)| transfer.is_told(position, line).then_some(it.key));
-            Some((orders[position].digest(), keys.collect()))
+        let Some(transfer) = self.transfer_of(id)?.filter(|it| it.is_saved()) else {
+            return Ok(None);
+        };
+        let (orders, told) = (&transfer.built.plan.orders, self.told_lines(&transfer)?);
+        Ok(orders.iter().position(|it| it.id.as_deref() == Some(id)).map(|position| {
+            let outputs = transfer.built.receipt(position).outputs.into_iter();
+            let keys = outputs.zip(&told[position]).map(|(it, is_told)| is_told.then_some(it.key));
+            (orders[position].digest(), keys.collect())
         }))
     }
 
@@ -334,7 +337,9 @@ impl Wallet {
 
     fn describe(&self, placed: Placed) -> Result<OpenOrder, WalletError> {
         let id = placed.order.id.expect("only orders with ids are stored");
-        let waiting = if let Some(transfer) = self.transfer_of(&id)? {
+        let transfer = self.transfer_of(&id)?;
+        let is_sent = transfer.as_ref().is_some_and(|it| it.is_saved());
+        let waiting = if let Some(transfer) = transfer {
             self.waiting_of(&transfer)
         } else if self.is_being_cancelled(&id)? {
             Waiting::Refusal
@@ -345,7 +350,7 @@ impl Wallet {
         };
         let lines = placed.order.lines.iter();
         let recipients = lines.map(|line| line.recipient(self.0.keys.network)).collect();
-        Ok(OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting })
+        Ok(OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting, is_sent })
     }
 
     fn place(&self, order: Order, life: Life) -> Result<Rc<Handle>, SendError> {

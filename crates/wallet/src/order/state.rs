@@ -38,7 +38,7 @@ pub enum OrderState {
     Unknown,
 }
 
-/// An order that is neither paid nor refused.
+/// An order that has neither a receipt nor a refusal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OpenOrder {
     /// Its idempotency key.
@@ -49,6 +49,8 @@ pub struct OpenOrder {
     pub recipients: Vec<Recipient>,
     /// Why it has not ended.
     pub waiting: Waiting,
+    /// It is final, and in the history. Only its notes are left to post.
+    pub is_sent: bool,
 }
 
 /// How many [`RefusedOrder`]s a copy keeps.

@@ -47,7 +47,6 @@ fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_at_its_payee_or_its_c
 }
 
 #[test]
-#[should_panic(expected = "a paid row was taken back")] // Known bug: status-forgets-paid-rows-in-an-outage
 fn a_row_that_a_run_has_called_paid_stays_so_while_another_of_its_batch_is_untold() {
     let (mut town, [payer, _, shop, bank]) = scene();
     let file = rows([&shop, &bank].map(|it| (it.wallet.address(), 10, String::new())));
