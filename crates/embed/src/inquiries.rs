@@ -41,7 +41,14 @@ impl Handle {
     /// network could say, and does not.
     pub fn outcome(&self, id: impl Into<String>) -> Reply<Outcome> {
         let (id, patience) = (id.into(), self.patience);
-        self.call(async move |wallet, client| Ok(look_up(&wallet, &client, &id, patience).await?))
+        self.call(async move |wallet, client| {
+            let outcome = look_up(&wallet, &client, &id, patience).await?;
+            let Outcome::Paid(receipt) = &outcome else { return Ok(outcome) };
+            match client.timeout(patience, wallet.make_final(&id, receipt)).await {
+                Some(Err(burnt @ SendError::Burnt)) => Ok(Outcome::Never(burnt)),
+                settled => Ok(settled.ok_or(Error::Unavailable)?.map(|()| outcome)?),
+            }
+        })
     }
 
     /// The final payment to this wallet that has this key, which its payer takes from its receipt.
@@ -75,19 +82,15 @@ impl Handle {
         })
     }
 
-    /// The proof of this wallet's payment to `key`, for anyone to check. `None` if it knows of no such
-    /// payment to an address.
+    /// The proof of this wallet's payment to `key`, for anyone to check. `None` if no copy has made such a
+    /// payment to an address. While one is under way, it fails with [`Error::Unavailable`].
     pub fn prove(&self, key: OneTimeKey) -> Reply<Option<PaymentProof>> {
         let patience = self.patience;
         self.call(async move |wallet, client| {
-            if let Some(proof) = wallet.prove(&key)? {
-                return Ok(Some(proof));
-            }
-            let read = client.timeout(patience, wallet.read_archive()).await;
-            let proof = wallet.prove(&key)?;
-            if proof.is_none() {
-                read.ok_or(Error::Unavailable)??;
-            }
+            let found = client.timeout(patience, wallet.find_proof(&key)).await;
+            let proof = found.ok_or(Error::Unavailable)??;
+            // Whoever checks the proof learns whether it is final.
+            let _ = client.timeout(patience, wallet.settle_proven(&key)).await;
             Ok(proof)
         })
     }

@@ -118,7 +118,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Send(args) => send::run(directory?, args, format),
         Command::Cancel(args) => cancel::run(directory?, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
-        Command::Prove(args) => proofs::prove(&Session::open_in(directory?)?, &args, format),
+        Command::Prove(args) => proofs::prove(&mut Session::open_in(directory?)?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),
         Command::Note(args) => proofs::note(&mut Session::open_in(directory?)?, &args, format),
         Command::Serve(args) => serve(Session::open_in(directory?)?, &args, format),

@@ -1,6 +1,7 @@
 //! `prove`, `note`, `check-proof` and `verify`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -15,6 +16,9 @@ use crate::report::STALLED_RECORDS;
 use crate::setup::NetworkFile;
 
 const NO_SUCH_PAYMENT: &str = "this wallet knows of no payment to an address with that key; run `sync`, and see `history --csv`";
+
+/// A proof needs no network, so an outage must not hold it up for long.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ProveArgs {
@@ -79,8 +83,16 @@ fn known<T>(session: &Session, of_payment: Option<T>) -> Result<T> {
     of_payment.context(NO_SUCH_PAYMENT)
 }
 
-pub fn prove(session: &Session, args: &ProveArgs, format: Format) -> Result<()> {
-    let proof = known(session, session.wallet.prove(&args.key)?)?;
+pub fn prove(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let proof = known(session, wallet.prove(&args.key)?)?;
+    if session.block_on(client.timeout(SETTLE_PATIENCE, wallet.settle_proven(&args.key)))?
+        != Some(Ok(()))
+    {
+        notice!(
+            "An earlier release made this payment, and it may not be final until you run this again."
+        );
+    }
     format.print(&json!({ "proof": proof.to_string() }), &proof)
 }
 

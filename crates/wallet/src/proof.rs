@@ -13,7 +13,7 @@ use thistle_money::{
 use thistle_protocol::ShortId;
 
 use crate::finality::{Finality, finality};
-use crate::history::{Cause, Direction};
+use crate::history::{Cause, Direction, Posting};
 use crate::{Wallet, WalletError};
 
 /// Then comes a version, and a colon.
@@ -78,6 +78,44 @@ impl Wallet {
         Ok(self.proof_and_memo(key)?.map(|(proof, _)| proof))
     }
 
+    /// The same for a payment by any copy. `None` means that none was final when the call began, and that
+    /// the log had none under way.
+    pub async fn find_proof(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>, WalletError> {
+        if let Some(proof) = self.prove(key)? {
+            return Ok(Some(proof));
+        }
+        let read = self.read_archive().await;
+        let is_under_way = || {
+            let pays = |it: &Assembled| it.transaction().outputs().iter().any(|it| it.key == *key);
+            self.0.transfers.unsaved().iter().any(|it| pays(&it.built.assembled))
+        };
+        if is_under_way() {
+            // Another transaction's cell may be the silent one.
+            let _ = self.check_transfers().await;
+        }
+        match self.prove(key)? {
+            None if is_under_way() => Err(WalletError::Unavailable),
+            None => read.map(|()| None),
+            proof => Ok(proof),
+        }
+    }
+
+    /// Has the proof of our payment to `key` pass, even if an earlier release made it and nobody has collected it.
+    pub async fn settle_proven(&self, key: &OneTimeKey) -> Result<(), WalletError> {
+        if let Some(Posting { output, cause: Cause::Sent { transaction, .. }, .. }) =
+            self.sent_to(key)?
+        {
+            self.settle_old(transaction, &output).await?;
+        }
+        Ok(())
+    }
+
+    fn sent_to(&self, key: &OneTimeKey) -> Result<Option<Posting>, WalletError> {
+        self.read(|books| {
+            books.sequence_of(Direction::Out, key)?.map(|it| books.posting(it)).transpose()
+        })
+    }
+
     /// The note of the payment that we made to `key`, to be handed over if its inbox cannot be reached.
     pub async fn note(&self, key: &OneTimeKey) -> Result<Option<Note>, WalletError> {
         let Some((proof, memo)) = self.proof_and_memo(key)? else { return Ok(None) };
@@ -88,13 +126,7 @@ impl Wallet {
         &self,
         key: &OneTimeKey,
     ) -> Result<Option<(PaymentProof, String)>, WalletError> {
-        let posting = self.read(|books| {
-            books
-                .sequence_of(Direction::Out, key)?
-                .map(|sequence| books.posting(sequence))
-                .transpose()
-        })?;
-        Ok(posting.and_then(|posting| match posting.cause {
+        Ok(self.sent_to(key)?.and_then(|posting| match posting.cause {
             Cause::Sent { to: Some((keys, secret)), transaction, .. } => {
                 let to = keys.address(self.0.keys.network);
                 let (output, memo) = (posting.output, Some(posting.memo.clone()));

@@ -72,13 +72,14 @@ fn goes_on(release: &str) {
 
     // The words alone lead to the archive, the id, the fresh address and its uncollected note.
     restore(folder, "alice", "again");
+    folder.refuses(&check_proof, "not final");
     for wallet in ["again", "alice"] {
         assert_eq!(folder.run(&format!("wallet --dir {wallet} address")).trim(), alice);
         assert_eq!(folder.json(&format!("wallet --dir {wallet} {rent}"))["repeated"], true);
         assert_eq!(folder.synced_balance(wallet), 77 * TOKEN);
         assert_eq!(memos(folder, wallet), ["March", "tip", "wages"]);
     }
-    folder.refuses(&check_proof, "not final");
+    assert_eq!(folder.json(&check_proof)["final"], true, "a repeat has reported it");
     assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
     assert_eq!(folder.json(&check_proof)["final"], true);
 

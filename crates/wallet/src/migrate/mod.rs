@@ -45,6 +45,7 @@ mod sales;
 mod slots;
 mod spends;
 mod store;
+mod unsettled;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

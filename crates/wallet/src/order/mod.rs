@@ -113,7 +113,13 @@ impl Wallet {
         let life = self.life_of_request(&id, refusal)?;
         // An earlier release may have paid it, so an id whose old slot is stalled waits for that cell.
         let is_paid = self.receipt(&id)?.is_some();
-        let request = self.request(order, life, asking);
+        let request = async {
+            let receipt = self.request(order, life, asking).await?;
+            if receipt.repeated {
+                Box::pin(self.make_final(&id, &receipt)).await?;
+            }
+            Ok(receipt)
+        };
         if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }

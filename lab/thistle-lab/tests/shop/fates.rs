@@ -22,7 +22,6 @@ fn pay_elsewhere(market: &Market, id: &str, units: u64) -> Receipt {
 }
 
 #[test]
-#[should_panic(expected = "the payment is denied")] // Known bug: standby-denies-proof
 fn a_standby_proves_a_payment_as_soon_as_another_copy_has_made_it() {
     let market = Market::open(None);
     market.await_balance(&market.customer, FORTUNE);

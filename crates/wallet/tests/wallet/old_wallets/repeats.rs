@@ -5,7 +5,6 @@ use super::{ALICE, scene};
 use crate::town::named;
 
 #[test]
-#[should_panic(expected = "it is not final")] // Known bug: repeated-old-send-is-not-final
 fn a_repeat_reports_an_old_payment_only_once_it_is_final_and_then_needs_no_network() {
     let (mut town, alice, coins, bob) = scene(1, 7);
     let rent = alice.intent(&coins, "rent", bob.wallet.address(), 900);

@@ -1,0 +1,60 @@
+//! Making final what an earlier release has paid. It wrote no settles, and left that to the recipient.
+
+use futures_util::future::join_all;
+use thistle_money::{Input, Lock, Source, TxId};
+use thistle_store::{StoreExt, Table};
+
+use super::slots::Unknown;
+use crate::finality::has_moved_on;
+use crate::payout::Digest;
+use crate::settles::Unsettled;
+use crate::{Finality, Receipt, SendError, Wallet, WalletError, finality};
+
+/// The transactions of earlier releases that this copy has seen to be final.
+const FINAL: Table = Table(112);
+
+impl Wallet {
+    /// Returns once the payment of this id's receipt is final, as all but an earlier release's are at once.
+    pub async fn make_final(&self, id: &str, receipt: &Receipt) -> Result<(), SendError> {
+        // Whoever is given a bare key's origin settles it.
+        let (Some(output), []) = (receipt.outputs.first(), &receipt.origins[..]) else {
+            return Ok(());
+        };
+        let attempt = async |client| match self.settle_old(receipt.transaction, output).await {
+            // A payout's status tells of each row whether it is final.
+            Err(WalletError::Unavailable) if Digest::in_id(id).is_some() => Ok(true),
+            doubt @ (Ok(false) | Err(WalletError::Unavailable)) => {
+                match finality(&client, output.key).await {
+                    Finality::Final(_) | Finality::Forfeited => Ok(true),
+                    Finality::NotYet => doubt,
+                    Finality::Unknown => Err(WalletError::Unavailable),
+                }
+            }
+            verdict => verdict,
+        };
+        if self.persist(attempt).await? { Ok(()) } else { Err(SendError::Burnt) }
+    }
+
+    /// One attempt for the transaction that paid `output`. False if one of its keys was burnt first.
+    pub(crate) async fn settle_old(&self, id: TxId, output: &Input) -> Result<bool, WalletError> {
+        let Source::Lead(lead) = output.source else { return Ok(true) };
+        if self.0.keys.is_new_seed
+            || self.read(|books| books.store.get(FINAL, &id.0.0))?.is_some()
+            || self.prove(&output.key)?.is_some_and(|proof| !proof.needs_collection())
+        {
+            return Ok(true);
+        }
+        let found = self.read_transaction(lead, id).await.map_err(Unknown::error)?;
+        let (Some(assembled), client) = (found, self.client()) else { return Ok(false) };
+        let settle = |lock: Lock| {
+            self.unless_stalled(move || lock.address(), self.settle(&client, lock, None))
+        };
+        let settles = join_all(assembled.locks().map(settle)).await;
+        if settles.contains(&Some(Err(Unsettled::Burnt))) {
+            return Ok(has_moved_on(&client, &assembled).await?);
+        } else if !settles.iter().all(|it| matches!(it, Some(Ok(_)))) {
+            return Err(WalletError::Unavailable);
+        }
+        self.change(|books| books.store.save(FINAL, &id.0.0, &())).map(|()| true)
+    }
+}
