@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::future::LocalBoxFuture;
 use thistle_money::Amount;
-use thistle_wallet::Wallet;
+use thistle_wallet::{Fingerprint, Wallet};
 
 use crate::{Error, Handle};
 
@@ -18,8 +18,8 @@ pub struct Due {
     pub id: String,
     /// The sum for all its recipients.
     pub amount: Amount,
-    /// It is a payout's batch, and is ordered only once the log has its booking.
-    pub needs_booking: bool,
+    /// `None` for a payout's batch, which is ordered only once the log has its booking.
+    pub request: Option<Fingerprint>,
 }
 
 /// Decides which payments a [handle](Handle::behind) may order.

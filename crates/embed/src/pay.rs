@@ -179,13 +179,14 @@ impl Handle {
             check_id(id)?;
             let total = Amount::checked_sum(payment.recipients.iter().map(|it| it.amount));
             let total = total.ok_or(SendError::Invalid(InvalidPayment::Overflow))?;
-            let due = Due { id: id.to_owned(), amount: total, needs_booking: false };
+            // Such an id follows no refusal, whichever the caller names.
+            let refusal = asking.refusal.as_deref().filter(|_| !payment.has_lookalike_id());
+            let request = Some(wallet.fingerprint(&payment, refusal)?);
+            let due = Due { id: id.to_owned(), amount: total, request };
             let _pass = gate.admit(&wallet, vec![due]).await?;
             let pay = wallet.send_chosen(payment.clone(), asking.clone());
             let Some(outcome) = client.timeout(patience, pay).await else {
-                // Such an id follows no refusal, whichever the caller names.
-                let refusal = asking.refusal.filter(|_| !payment.has_lookalike_id());
-                return Err(match wallet.goes_on_with(&payment, refusal.as_deref())? {
+                return Err(match wallet.goes_on_with(&payment, refusal)? {
                     true => unfinished(&wallet, id).await?,
                     false => SendError::IdInUse.into(),
                 });

@@ -160,8 +160,7 @@ impl Run {
         let (wallet, rows, mut passes) = (&self.wallet, payout.sheet().payments(), Vec::new());
         let mut run = payout.start(wallet, &rows)?;
         let admit = async |batches: Vec<_>| {
-            let dues =
-                batches.into_iter().map(|(id, amount)| Due { id, amount, needs_booking: true });
+            let dues = batches.into_iter().map(|(id, amount)| Due { id, amount, request: None });
             gate.admit(wallet, dues.collect()).await.map(|pass| passes.push(pass))
         };
         let booked = async {

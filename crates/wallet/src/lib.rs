@@ -72,7 +72,8 @@ pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
 pub use migrate::OldLine;
 pub use order::{
-    Asking, IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting,
+    Asking, Fingerprint, IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder,
+    Waiting,
 };
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use payout::Cancelled;

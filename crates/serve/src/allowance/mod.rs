@@ -3,14 +3,17 @@
 //! Tallies change only on the wallet's thread, so no order begins or ends between a look at the wallet
 //! and what follows from it. They have a store of their own, since the others are rebuilt when lost.
 
+mod age;
 mod scribe;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::LocalBoxFuture;
@@ -18,11 +21,12 @@ use thistle_client::Client;
 use thistle_embed::Error;
 use thistle_embed::local::{Due, Gate, Pass, unix_ms};
 use thistle_money::Amount;
-use thistle_wallet::{OrderState, Wallet, WalletError};
+use thistle_wallet::{OrderState, SendError, Wallet, WalletError};
 use tokio::sync::oneshot;
 
+use self::age::{Minute, Moment};
 use self::scribe::{Scribe, ScribeThread};
-use self::tally::{Fate, Minute, Tally};
+use self::tally::{Asked, Fate, Tally};
 use crate::DailyLimit;
 
 const FOLDER: &str = "limits";
@@ -54,10 +58,10 @@ impl Allowances {
         let load = |limit: &DailyLimit| {
             let mut tally = Tally::default();
             found.extract_if(.., |it| it.0 == limit.name).for_each(|(_, it)| tally.load(it));
-            let (limit, tally) = (limit.clone(), tally.into());
             Allowance(Arc::new(Account {
-                limit,
-                tally,
+                limit: limit.clone(),
+                started: (Instant::now(), tally.run),
+                tally: tally.into(),
                 scribe: thread.scribe(),
                 has_read_log: false.into(),
             }))
@@ -109,6 +113,8 @@ pub(crate) struct Allowance(Arc<Account>);
 
 struct Account {
     limit: DailyLimit,
+    /// When this run began, and the tally's running time then.
+    started: (Instant, Minute),
     tally: Mutex<Tally>,
     scribe: Scribe,
     /// Until this run has read the log, its store may be an old one that lacks a booking.
@@ -128,7 +134,12 @@ impl Allowance {
     pub fn left(&self, wallet: &Wallet) -> Result<Amount, WalletError> {
         let ids = self.tally().charged_ids();
         self.settle(wallet, &ids)?;
-        Ok(Amount(self.tally().left_of(self.limit().0, now())))
+        Ok(Amount(self.tally().left_of(self.limit().0, self.now())))
+    }
+
+    fn now(&self) -> Moment {
+        let (instant, run) = self.0.started;
+        Moment { date: unix_ms() / 60_000, run: run + instant.elapsed().as_secs() / 60 }
     }
 
     fn tally(&self) -> MutexGuard<'_, Tally> {
@@ -136,10 +147,10 @@ impl Allowance {
     }
 
     fn settle(&self, wallet: &Wallet, ids: &[String]) -> Result<(), WalletError> {
-        let (mut tally, now) = (self.tally(), now());
+        let (mut tally, now) = (self.tally(), self.now());
         let has_read_log = self.0.has_read_log.load(Ordering::Relaxed);
         ids.iter()
-            .try_for_each(|id| tally.settle(id, now, || fate_of(wallet, id, has_read_log)))?;
+            .try_for_each(|id| tally.settle(id, now, |it| fate_of(wallet, id, it, has_read_log)))?;
         if !tally.unsaved.is_empty() {
             // If a crash loses these, the next run settles them again.
             drop(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)));
@@ -149,9 +160,9 @@ impl Allowance {
 
     /// Charges all of `dues` or none, and gives word of when that is durable.
     fn charge(&self, dues: &[Due]) -> Result<oneshot::Receiver<()>, Error> {
-        let (mut tally, limit, now) = (self.tally(), self.limit(), now());
+        let (mut tally, limit, now) = (self.tally(), self.limit(), self.now());
         let left = Amount(tally.left_of(limit.0, now));
-        let costs = dues.iter().map(|it| tally.cost_of(&it.id, it.amount.0));
+        let costs = dues.iter().map(|it| tally.cost_of(&it.id, it.amount.0, now));
         let cost = Amount(costs.fold(0, u64::saturating_add));
         if cost > left {
             return Err(Error::Barred(format!(
@@ -161,7 +172,7 @@ impl Allowance {
         } else if cost > Amount::ZERO && tally.count_charges() >= MAX_CHARGES {
             return Err(Error::Busy);
         }
-        dues.iter().for_each(|it| tally.charge(&it.id, it.amount.0, now, it.needs_booking));
+        dues.iter().for_each(|it| tally.charge(&it.id, it.amount.0, now, it.request));
         Ok(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)))
     }
 }
@@ -208,19 +219,27 @@ impl Drop for Caller {
     }
 }
 
-fn fate_of(wallet: &Wallet, id: &str, has_read_log: bool) -> Result<Fate, WalletError> {
+/// A refusal in the store frees nothing by itself, since it may be older than the request that was charged.
+fn fate_of(
+    wallet: &Wallet,
+    id: &str,
+    asked: &Asked,
+    has_read_log: bool,
+) -> Result<Fate, WalletError> {
+    if let Asked::By(requests) = asked
+        && requests
+            .iter()
+            .try_fold(true, |all, it| wallet.is_ruled_out(id, *it).map(|it| all && it))?
+    {
+        return Ok(Fate::Stopped);
+    }
     Ok(match wallet.order(id)? {
         OrderState::Paid(receipt) => Fate::Paid(receipt.outputs.iter().map(|it| it.amount.0).sum()),
         OrderState::UnderWay(_) => Fate::UnderWay,
         _ if wallet.is_id_taken(id)? => Fate::Paid(u64::MAX),
-        OrderState::Refused(_) => Fate::Stopped,
-        OrderState::Unknown if wallet.is_restoring() => Fate::UnderWay,
-        OrderState::Unknown if wallet.is_batch_stopped(id)? => Fate::Stopped,
-        OrderState::Unknown if has_read_log && !wallet.is_batch_booked(id)? => Fate::Unbooked,
-        OrderState::Unknown => Fate::Unheard,
+        OrderState::Refused(SendError::IdClosed) => Fate::Stopped,
+        _ if has_read_log && wallet.is_batch_stopped(id)? => Fate::Stopped,
+        _ if has_read_log && !wallet.is_batch_booked(id)? => Fate::Unbooked,
+        _ => Fate::Unheard,
     })
-}
-
-fn now() -> Minute {
-    unix_ms() / 60_000
 }

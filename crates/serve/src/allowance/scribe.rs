@@ -8,7 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::tally::Record;
 
-/// A token's name and a minute or an id, to that name and the [`Record`].
+/// A token's name and a [place](Record::place), to that name and the [`Record`].
 const RECORDS: Table = Table(0);
 const JOBS_PER_SYNC: usize = 1024;
 
@@ -78,12 +78,10 @@ impl Scribe {
 }
 
 fn write(store: &mut DiskStore, name: &str, record: &Record) {
-    let (key, units) = match record {
-        Record::Paid { minute, units } => (format!("{name} at {minute}"), units),
-        Record::Charged { id, units, .. } => (format!("{name} for {id}"), units),
-    };
-    match units {
-        0 => store.delete(RECORDS, key.as_bytes()),
-        _ => store.save(RECORDS, key.as_bytes(), &(name, record)),
+    let (place, is_deletion) = record.place();
+    let key = format!("{name} {place}");
+    match is_deletion {
+        true => store.delete(RECORDS, key.as_bytes()),
+        false => store.save(RECORDS, key.as_bytes(), &(name, record)),
     }
 }

@@ -3,21 +3,79 @@
 use std::collections::{BTreeMap, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_wallet::Fingerprint;
 
-/// Since 1970.
-pub type Minute = u64;
+use super::age::{Age, Minute, Moment};
 
-/// A payment counts for the rest of its minute, and for this many more.
-const DAY_MINUTES: Minute = 24 * 60;
+/// A charge with more kinds of request stands for any.
+const MAX_REQUESTS: usize = 16;
 
-/// A change to what is on disk. Zero units delete the record.
+/// A change to what is on disk. Zero units delete the record. Add variants at the end, and change nothing.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    Paid { minute: Minute, units: u64 },
-    Charged { id: String, minute: Minute, units: u64, needs_booking: bool },
+    /// Of release 0.5.0, as is the next.
+    OldPaid {
+        minute: Minute,
+        units: u64,
+    },
+    OldCharged {
+        id: String,
+        minute: Minute,
+        units: u64,
+        needs_booking: bool,
+    },
+    Paid(Sum),
+    Charged {
+        id: String,
+        sum: Sum,
+        asked: Asked,
+    },
+    /// The running time so far.
+    Run(Minute),
 }
 
-/// What the wallet knows of an id.
+impl Record {
+    /// Which of a token's records it replaces, and whether it only deletes that.
+    pub fn place(&self) -> (String, bool) {
+        match self {
+            Self::OldPaid { minute, units } => (format!("at {minute}"), *units == 0),
+            Self::Paid(Sum { units, age }) => (format!("at {}", age.since.date), *units == 0),
+            Self::OldCharged { id, units, .. }
+            | Self::Charged { id, sum: Sum { units, .. }, .. } => {
+                (format!("for {id}"), *units == 0)
+            }
+            Self::Run(_) => ("run".to_owned(), false),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Sum {
+    units: u64,
+    age: Age,
+}
+
+/// Who has asked for an id.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Asked {
+    /// Only payouts, which order nothing that is not booked.
+    ByPayouts,
+    By(Vec<Fingerprint>),
+    ByAny,
+}
+
+impl Asked {
+    fn add(&mut self, request: Option<Fingerprint>) {
+        match (&mut *self, request) {
+            (Self::ByPayouts, None) => {}
+            (Self::By(known), Some(it)) if known.contains(&it) => {}
+            (Self::By(known), Some(it)) if known.len() < MAX_REQUESTS => known.push(it),
+            _ => *self = Self::ByAny,
+        }
+    }
+}
+
+/// What the wallet knows of the requests for an id.
 #[derive(Clone, Copy)]
 pub enum Fate {
     /// At most this much.
@@ -30,54 +88,85 @@ pub enum Fate {
 }
 
 struct Charge {
-    units: u64,
-    /// Of its last request.
-    minute: Minute,
+    /// It is as old as its last request.
+    sum: Sum,
+    asked: Asked,
     /// The calls that may still order it.
     callers: usize,
     /// An earlier run made it, and the store that had its order may be lost.
     is_inherited: bool,
-    /// Only payouts have asked for it.
-    needs_booking: bool,
+    /// This store has no such order, so it counts only for a day.
+    is_lost: bool,
+}
+
+impl Charge {
+    fn new(sum: Sum, asked: Asked, is_inherited: bool) -> Self {
+        Self { sum, asked, callers: 0, is_inherited, is_lost: false }
+    }
+
+    fn units(&self, now: Moment) -> u64 {
+        if self.is_lost && !self.sum.age.counts(now) { 0 } else { self.sum.units }
+    }
+
+    fn record(&self, id: &str) -> Record {
+        Record::Charged { id: id.to_owned(), sum: self.sum, asked: self.asked.clone() }
+    }
 }
 
 #[derive(Default)]
 pub struct Tally {
-    paid: BTreeMap<Minute, u64>,
+    /// By date.
+    paid: BTreeMap<Minute, Sum>,
     charges: HashMap<String, Charge>,
-    /// The sum of both.
-    used: u128,
+    /// The running time that is on disk.
+    pub run: Minute,
     /// They reach the disk together, and in order.
     pub unsaved: Vec<Record>,
 }
 
 impl Tally {
     pub fn load(&mut self, record: Record) {
-        let (Record::Paid { units, .. } | Record::Charged { units, .. }) = record;
-        self.used += u128::from(units);
+        let old = |date, units| Sum { units, age: Age::new(Moment { date, run: 0 }) };
         match record {
-            Record::Paid { minute, .. } => drop(self.paid.insert(minute, units)),
-            Record::Charged { id, minute, needs_booking, .. } => {
-                self.charges.insert(
-                    id,
-                    Charge { units, minute, callers: 0, is_inherited: true, needs_booking },
-                );
+            Record::OldPaid { minute, units } => self.load(Record::Paid(old(minute, units))),
+            Record::OldCharged { id, minute, units, needs_booking } => {
+                let asked = if needs_booking { Asked::ByPayouts } else { Asked::ByAny };
+                self.load(Record::Charged { id, sum: old(minute, units), asked });
             }
+            Record::Paid(sum) => drop(self.paid.insert(sum.age.since.date, sum)),
+            Record::Charged { id, sum, asked } => {
+                drop(self.charges.insert(id, Charge::new(sum, asked, true)))
+            }
+            Record::Run(run) => self.run = run,
         }
     }
 
-    pub fn left_of(&mut self, limit: u64, now: Minute) -> u64 {
-        while let Some(old) = self.paid.first_entry().filter(|it| it.key() + DAY_MINUTES < now) {
-            let (minute, units) = old.remove_entry();
-            self.used -= u128::from(units);
-            self.unsaved.push(Record::Paid { minute, units: 0 });
+    pub fn left_of(&mut self, limit: u64, now: Moment) -> u64 {
+        self.note_run(now);
+        self.paid.retain(|_, sum| {
+            if sum.age.is_over(now) {
+                sum.units = 0;
+            }
+            if sum.units == 0 || sum.age.heed(now) {
+                self.unsaved.push(Record::Paid(*sum));
+            }
+            sum.units > 0
+        });
+        let paid = self.paid.values().filter(|it| it.age.counts(now)).map(|it| it.units);
+        paid.chain(self.charges.values().map(|it| it.units(now))).fold(limit, u64::saturating_sub)
+    }
+
+    /// An empty tally writes nothing.
+    fn note_run(&mut self, now: Moment) {
+        if now.run > self.run && !(self.paid.is_empty() && self.charges.is_empty()) {
+            self.run = now.run;
+            self.unsaved.push(Record::Run(now.run));
         }
-        u128::from(limit).saturating_sub(self.used) as u64
     }
 
     /// An id pays once, so it counts with the most that any request has named.
-    pub fn cost_of(&self, id: &str, units: u64) -> u64 {
-        units.saturating_sub(self.charges.get(id).map_or(0, |it| it.units))
+    pub fn cost_of(&self, id: &str, units: u64, now: Moment) -> u64 {
+        units.saturating_sub(self.charges.get(id).map_or(0, |it| it.units(now)))
     }
 
     pub fn count_charges(&self) -> usize {
@@ -89,15 +178,15 @@ impl Tally {
     }
 
     /// The caller must [leave](Self::leave) once it can order no more.
-    pub fn charge(&mut self, id: &str, units: u64, minute: Minute, needs_booking: bool) {
-        self.used += u128::from(self.cost_of(id, units));
-        let new = Charge { units, minute, callers: 0, is_inherited: false, needs_booking };
+    pub fn charge(&mut self, id: &str, units: u64, now: Moment, request: Option<Fingerprint>) {
+        let asked = request.map_or(Asked::ByPayouts, |_| Asked::By(Vec::new()));
+        let new = Charge::new(Sum { units, age: Age::new(now) }, asked, false);
         let charge = self.charges.entry(id.to_owned()).or_insert(new);
-        (charge.units, charge.minute) = (charge.units.max(units), charge.minute.max(minute));
-        charge.callers += 1;
-        charge.needs_booking &= needs_booking;
-        let Charge { units, minute, needs_booking, .. } = *charge;
-        self.unsaved.push(Record::Charged { id: id.to_owned(), minute, units, needs_booking });
+        charge.sum = Sum { units: charge.units(now).max(units), age: charge.sum.age.renewed(now) };
+        charge.asked.add(request);
+        (charge.callers, charge.is_lost) = (charge.callers + 1, false);
+        self.unsaved.push(charge.record(id));
+        self.note_run(now);
     }
 
     pub fn leave(&mut self, id: &str) {
@@ -109,94 +198,40 @@ impl Tally {
     pub fn settle<E>(
         &mut self,
         id: &str,
-        now: Minute,
-        fate: impl FnOnce() -> Result<Fate, E>,
+        now: Moment,
+        fate: impl FnOnce(&Asked) -> Result<Fate, E>,
     ) -> Result<(), E> {
-        let Some(charge) = self.charges.get(id).filter(|it| it.callers == 0) else { return Ok(()) };
-        let paid = match fate()? {
-            Fate::Paid(units) => units.min(charge.units),
-            Fate::UnderWay => return Ok(()),
-            Fate::Unbooked if charge.needs_booking => 0,
+        self.note_run(now);
+        let Some(charge) = self.charges.get_mut(id).filter(|it| it.callers == 0) else {
+            return Ok(());
+        };
+        let paid = match fate(&charge.asked)? {
+            Fate::Paid(units) => units.min(charge.sum.units),
+            Fate::UnderWay => {
+                // With no fingerprint to go by, this store's order is taken for the one that was charged.
+                charge.is_inherited &= matches!(charge.asked, Asked::By(_));
+                charge.is_lost = false;
+                return Ok(());
+            }
+            Fate::Unbooked if charge.asked == Asked::ByPayouts => 0,
             Fate::Unheard | Fate::Unbooked
-                if charge.is_inherited && now <= charge.minute + DAY_MINUTES =>
+                if charge.is_inherited && !charge.sum.age.is_over(now) =>
             {
+                charge.is_lost = true;
+                self.unsaved.extend(charge.sum.age.heed(now).then(|| charge.record(id)));
                 return Ok(());
             }
             Fate::Stopped | Fate::Unheard | Fate::Unbooked => 0,
         };
-        self.used -= u128::from(charge.units - paid);
         if paid > 0 {
-            // The clock may have been set back meanwhile.
-            let minute = now.max(charge.minute);
-            let units = self.paid.entry(minute).or_default();
-            *units += paid;
-            self.unsaved.push(Record::Paid { minute, units: *units });
+            let age = charge.sum.age.renewed(now);
+            let sum = self.paid.entry(age.since.date).or_insert(Sum { units: 0, age });
+            *sum = Sum { units: sum.units.saturating_add(paid), age };
+            self.unsaved.push(Record::Paid(*sum));
         }
+        charge.sum.units = 0;
+        self.unsaved.push(charge.record(id));
         self.charges.remove(id);
-        self.unsaved.push(Record::Charged {
-            id: id.to_owned(),
-            minute: now,
-            units: 0,
-            needs_booking: false,
-        });
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn settle(tally: &mut Tally, id: &str, now: Minute, fate: Fate) -> u64 {
-        tally.settle(id, now, || Ok::<_, ()>(fate)).unwrap();
-        tally.left_of(100, now)
-    }
-
-    #[test]
-    fn a_payment_counts_from_its_request_until_a_day_after_it_is_made() {
-        let mut tally = Tally::default();
-        tally.charge("a", 60, 0, false);
-        tally.leave("a");
-        assert_eq!(settle(&mut tally, "a", 5000, Fate::UnderWay), 40);
-        assert_eq!(settle(&mut tally, "a", 6000, Fate::Paid(60)), 40);
-        assert_eq!([0, 7440, 7441].map(|now| tally.left_of(100, now)), [40, 40, 100]);
-    }
-
-    #[test]
-    fn an_id_counts_once_with_its_highest_amount_and_is_freed_only_by_its_last_caller() {
-        let mut tally = Tally::default();
-        [30, 50, 30].into_iter().for_each(|units| tally.charge("a", units, 0, false));
-        for _ in 0..2 {
-            tally.leave("a");
-            assert_eq!(settle(&mut tally, "a", 0, Fate::Stopped), 50);
-        }
-        tally.leave("a");
-        assert_eq!(settle(&mut tally, "a", 0, Fate::Paid(30)), 70);
-    }
-
-    #[test]
-    fn a_charge_whose_order_a_restart_may_have_lost_counts_for_a_day_unless_it_is_stopped() {
-        let (mut before, mut tally) = (Tally::default(), Tally::default());
-        ["a", "b"].into_iter().for_each(|id| before.charge(id, 20, 10, false));
-        before.unsaved.into_iter().for_each(|record| tally.load(record));
-        tally.charge("new", 20, 10, false);
-        tally.leave("new");
-        assert_eq!(settle(&mut tally, "new", 10, Fate::Unheard), 60);
-        assert_eq!(settle(&mut tally, "a", 1450, Fate::Unheard), 60);
-        assert_eq!(settle(&mut tally, "b", 1450, Fate::Stopped), 80);
-        assert_eq!(settle(&mut tally, "a", 1451, Fate::Unheard), 100);
-    }
-
-    #[test]
-    fn a_payout_that_was_killed_before_its_booking_costs_nothing() {
-        let (mut before, mut tally) = (Tally::default(), Tally::default());
-        before.charge("batch", 20, 0, true);
-        before.charge("payment", 30, 0, false);
-        before.unsaved.into_iter().for_each(|record| tally.load(record));
-        tally.charge("payment", 30, 0, true);
-        tally.leave("payment");
-        assert_eq!(settle(&mut tally, "batch", 0, Fate::Unheard), 50);
-        assert_eq!(settle(&mut tally, "batch", 0, Fate::Unbooked), 70);
-        assert_eq!(settle(&mut tally, "payment", 0, Fate::Unbooked), 70);
     }
 }

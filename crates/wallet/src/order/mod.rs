@@ -34,7 +34,7 @@ pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
 pub(crate) use state::Refusal;
 pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
-pub use used::{IdPeek, IdUse};
+pub use used::{Fingerprint, IdPeek, IdUse};
 
 use crate::books::{Fate, IdState, Placed, Unpaid};
 use crate::payment::Order;

@@ -1,12 +1,15 @@
 //! What an id has been used for, by looks that change nothing.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join;
+use thistle_crypto::Hash;
 use thistle_money::Amount;
 
-use super::Stop;
+use super::{Life, Stop};
 use crate::books::IdState;
 use crate::log::{Interest, Record};
-use crate::{Wallet, WalletError, payout};
+use crate::payment::Order;
+use crate::{Payment, SendError, Wallet, WalletError, payout};
 
 /// What the log said of an id when [`Wallet::peek_id`] was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +35,34 @@ pub enum IdUse {
     Paid(Amount),
 }
 
+/// Tells one request for an id from the others: its terms, and the refusal that it follows. Callers store it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint {
+    digest: Hash,
+    life: Life,
+}
+
 impl Wallet {
+    /// That of the request which [`Wallet::send_after`] would make.
+    pub fn fingerprint(
+        &self,
+        payment: &Payment,
+        refusal: Option<&str>,
+    ) -> Result<Fingerprint, SendError> {
+        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        let life = self.life_of_request(order.id.as_deref().unwrap_or_default(), refusal)?;
+        Ok(Fingerprint { digest: order.digest(), life })
+    }
+
+    /// Whether the log shows that this request for the id has not paid, and never can. That holds however
+    /// old the store is.
+    pub fn is_ruled_out(&self, id: &str, request: Fingerprint) -> Result<bool, WalletError> {
+        Ok(match self.read(|books| books.id_state(id))? {
+            IdState::Open(life) => life > request.life,
+            IdState::Taken { order, .. } => order != request.digest,
+        })
+    }
+
     /// One look at the log, which a watch-only wallet can take too. Unlike [`Wallet::is_paid`], it
     /// does not keep a copy from paying the id later. [`Wallet::order`] then knows what it has found.
     pub async fn peek_id(&self, id: &str) -> Result<IdPeek, WalletError> {

@@ -37,7 +37,6 @@ fn a_standby_proves_a_payment_as_soon_as_another_copy_has_made_it() {
 }
 
 #[test]
-#[should_panic(expected = "a conflict was charged")] // Known bug: conflict-uses-up-daily-limit
 fn a_request_whose_id_has_paid_other_terms_costs_its_token_nothing() {
     let mut market = Market::open(None);
     let (to, clerk) = (&address(&market.shop), &restart(&mut market, |_| {}));
@@ -50,7 +49,6 @@ fn a_request_whose_id_has_paid_other_terms_costs_its_token_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it is still charged")] // Known bug: cancel-does-not-free-daily-limit
 fn a_cancel_at_another_copy_frees_the_charge_of_an_order_that_is_lost() {
     let mut market = Market::open(None);
     let (to, clerk) = (&address(&market.shop), &restart(&mut market, |_| {}));
@@ -70,7 +68,6 @@ fn a_cancel_at_another_copy_frees_the_charge_of_an_order_that_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the charge was freed")] // Known bug: old-store-frees-a-daily-charge
 fn a_refusal_in_an_old_store_does_not_free_the_charge_of_a_later_order() {
     let mut market = Market::open(None);
     let (to, folder) = (&address(&market.shop), market.shop_folder().with_file_name("customer"));

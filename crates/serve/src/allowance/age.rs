@@ -1,0 +1,55 @@
+//! How long something counts. The date may be wrong, so it only hides a row. Running time alone ends one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub type Minute = u64;
+
+/// A row counts for the rest of its minute, and for this many more.
+const DAY_MINUTES: Minute = 24 * 60;
+
+/// A moment by two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Moment {
+    /// Since 1970.
+    pub date: Minute,
+    /// How long servers have run with this tally, at least.
+    pub run: Minute,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Age {
+    pub since: Moment,
+    /// The first date seen that lay over a day before that. If it was the right one, the row is no younger.
+    set_back_to: Option<Minute>,
+}
+
+impl Age {
+    pub fn new(since: Moment) -> Self {
+        Self { since, set_back_to: None }
+    }
+
+    /// Begins anew, but under no earlier date.
+    pub fn renewed(self, now: Moment) -> Self {
+        Self::new(Moment { date: now.date.max(self.since.date), ..now })
+    }
+
+    pub fn is_over(self, now: Moment) -> bool {
+        now.run > self.since.run + DAY_MINUTES
+    }
+
+    pub fn counts(self, now: Moment) -> bool {
+        let date = self.set_back_to.filter(|_| self.is_far_ahead(now)).unwrap_or(self.since.date);
+        now.date <= date + DAY_MINUTES
+    }
+
+    /// Returns whether it has changed.
+    pub fn heed(&mut self, now: Moment) -> bool {
+        let is_news = self.set_back_to.is_none() && self.is_far_ahead(now);
+        self.set_back_to = self.set_back_to.or(is_news.then_some(now.date));
+        is_news
+    }
+
+    fn is_far_ahead(self, now: Moment) -> bool {
+        self.since.date > now.date + DAY_MINUTES
+    }
+}
