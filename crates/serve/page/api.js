@@ -8,7 +8,7 @@
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "named" | "lost", key: string, payment_id?: string | null, completes_invoice?: boolean }} WalletEvent
  * @typedef {Transfer & { id: string, recipients: number, reason: string }} Terms
- * @typedef {Terms & { waiting: string }} Order
+ * @typedef {Terms & { waiting: string, sent?: boolean }} Order
  * @typedef {Terms & { refusal: string | null }} RefusedOrder
  * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
  * @typedef {{ amount: bigint, repeated: boolean }} Receipt

@@ -124,7 +124,7 @@ export async function getOrders() {
   const ids = all.orders.map(({ id }) => id);
   markOpenOrders(ids);
   const { events } = ids.length ? await get("history") : { events: [] };
-  sent = new Set(ids.filter((id) => sent.has(id) || events.some((it) => it.type === "sent" && it.payment_id === id)));
+  sent = new Set(ids.filter((id, at) => sent.has(id) || all.orders[at].sent || events.some((it) => it.type === "sent" && it.payment_id === id)));
   const untold = sent.size === 1 ? "A payment is paid, but its recipient has" : `${sent.size} payments are paid, but their recipients have`;
   say("untold", sent.size ? `${untold} not been told yet, and cannot see the money. ${host.ifClosed}` : "", "hint");
   return { ...all, orders: all.orders.filter(({ id }) => !sent.has(id)), count: all.count - sent.size };

@@ -21,6 +21,7 @@ const UNKNOWN = "This payment may or may not have gone through. Trying again can
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
 const OVER_LIMIT = "That is more than this token may still pay today. Nothing was paid.";
 const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
+const PAID_OTHERWISE = "This request was paid before, or an equal payment was made to its address. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can.";
 const UNTOLD = "This payment is paid, but its recipient has not been told yet.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
@@ -170,7 +171,7 @@ async function newAttempt(isMeantTwice) {
     return null;
   }
   const isRequest = Boolean(request.payment_id);
-  if (isRequest && (await findPayment(id).catch(() => null))) {
+  if (isRequest && (paidId === id || (await findPayment(id).catch(() => null)))) {
     if (isMeantTwice && paidId === id) return { wallet, id: minted.id, to, amount, memo, isRequest: false };
     [paidId, twinId] = [id, ""];
     say("send-result", twin ? `${PAID_BEFORE} Another payment of it is waiting, too.` : PAID_BEFORE, "hint");
@@ -202,7 +203,10 @@ async function send(isMeantTwice) {
   } catch (error) {
     const { code, message, refusal } = failure(error);
     if (refusal) lastRefused = { id: current.id, refusal };
-    if (code === "cancelled") conclude(CANCELLED, "error");
+    if (code === "conflict" && current.isRequest) {
+      conclude(PAID_OTHERWISE, "error");
+      [paidId, element("twice").hidden] = [current.id, false];
+    } else if (code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(code)) conclude(message, "error");
     else if (code !== "over_limit") say("send-result", UNKNOWN);
     // A limit turns away one request, and says nothing of an earlier one.

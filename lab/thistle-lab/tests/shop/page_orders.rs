@@ -174,3 +174,18 @@ fn dismissing_a_refusal_leaves_another_of_the_same_millisecond() {
     ));
     assert_eq!(left, 1);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_request_that_another_id_has_paid_is_paid_again_only_if_that_is_meant() {
+    let market = Market::open(None);
+    let (browser, to) = (unlocked(&market), address(&market.shop));
+    market.pay("order-17", &to, 2_000_000, "bill");
+    browser.paste("#to", &format!("thistle:{}?amount=2&memo=bill", to.as_str().unwrap()));
+    browser.await_value("amount", "2");
+    browser.click("#pay");
+    browser.await_text("#send-result", "was paid before");
+    market.await_balance(&market.shop, 2_000_000);
+    browser.click("#twice");
+    market.await_balance(&market.shop, 4_000_000);
+}
