@@ -14,6 +14,7 @@ mod foreign_stores;
 #[cfg(target_os = "linux")]
 #[path = "../../../runtime/tests/foreigner/mod.rs"]
 mod foreigner;
+mod front_ends;
 #[cfg(target_os = "linux")]
 mod gateways;
 mod hardships;
