@@ -297,3 +297,12 @@ fn an_overloaded_gateway_drops_old_requests_instead_of_falling_behind() {
     rig.wait_until(|status| status.forwarded_bytes / 1000 + status.dropped_datagrams == 4000);
     assert!(rig.status().dropped_datagrams > 2000, "{:?}", rig.status());
 }
+
+#[test]
+#[should_panic(expected = "400")] // Known bug: forwarded-port-shuts-gateway
+fn a_proxy_may_name_the_wallets_port_too() {
+    let rig = Rig::new(|settings| settings.proxy = Some([127, 0, 0, 9].into()));
+    for address in ["192.0.2.1:50123", "[2001:db8::1]:50123", "[2001:db8::1]", "2001:db8::1"] {
+        rig.round_trip(&mut rig.wallet(9, Some(address)).unwrap());
+    }
+}

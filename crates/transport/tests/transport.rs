@@ -1,5 +1,7 @@
 //! Two or more endpoints, joined by a wire that the tests control.
 
+mod strangers;
+
 use std::{collections::BTreeSet, net::SocketAddr};
 
 use rand::{RngExt, SeedableRng, seq::SliceRandom};

@@ -5,13 +5,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::Accepted;
-use thistle_money::{Amount, Effect, Input, Transaction};
+use thistle_crypto::{SecretKey, hash, puzzle};
+use thistle_money::{Address, Amount, Effect, Input, Transaction};
 use thistle_overlay::GroupId;
-use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
-use thistle_protocol::{Message, Request};
+use thistle_protocol::inbox::{Keeper, NoteId, Pass, toll_subject};
+use thistle_protocol::limits::{BASE_WORK, MAX_SLOT_VALUE_BYTES};
+use thistle_protocol::{Message, Reply, Request, SpendState};
 use thistle_world::{Envelope, Id, Purse, Verdict};
 
 use crate::Scene;
+use crate::inboxes::note;
 
 fn sum(scene: &mut Scene, measure: impl Fn(&Envelope) -> usize + 'static) -> Rc<Cell<usize>> {
     let total = Rc::new(Cell::new(0));
@@ -25,10 +28,49 @@ fn sum(scene: &mut Scene, measure: impl Fn(&Envelope) -> usize + 'static) -> Rc<
 
 /// Sends `node` one request each millisecond.
 fn flood(scene: &mut Scene, flooder: Id, node: Id, requests: impl Iterator<Item = Request>) {
+    flood_at(1, scene, flooder, node, requests);
+}
+
+fn flood_at(
+    per_millisecond: u64,
+    scene: &mut Scene,
+    flooder: Id,
+    node: Id,
+    requests: impl Iterator<Item = Request>,
+) {
     for (id, request) in (1..).zip(requests) {
         scene.world.send(flooder, node, Message::request(id, GroupId::NONE, request));
-        scene.world.run_for(Duration::from_millis(1));
+        if id % per_millisecond == 0 {
+            scene.world.run_for(Duration::from_millis(1));
+        }
     }
+}
+
+fn bytes_to(scene: &mut Scene, client: Id) -> Rc<Cell<usize>> {
+    sum(scene, move |it| if it.to == client { it.message.encode().len() } else { 0 })
+}
+
+fn replies_to(scene: &mut Scene, client: Id, counts: fn(&Reply) -> bool) -> Rc<Cell<usize>> {
+    sum(scene, move |it| {
+        let is_one = matches!(&it.message, Message::Reply { body, .. } if counts(body));
+        usize::from(it.to == client && is_one)
+    })
+}
+
+/// For an inbox of the reader's own.
+fn pass(scene: &Scene, reader: Id) -> Pass {
+    let key = scene.world.peer(reader).key;
+    Pass::new(scene.world.network().id(), &SecretKey::from_seed(&key.0), &key)
+}
+
+fn watch(pass: Pass) -> Request {
+    Request::List { pass, after: None, watch: true }
+}
+
+fn post(pass: &Pass, number: u32) -> Request {
+    let (inbox, note) = (Address::of(&pass.inbox), Box::new(note(number)));
+    let nonce = puzzle::solve(&toll_subject(&inbox, NoteId::of(&note)), BASE_WORK);
+    Request::Post { inbox, note, nonce }
 }
 
 /// Returns the peek at a slot of the largest size.
@@ -146,4 +188,87 @@ fn junk_with_sixteen_parents_starts_no_more_checks_than_the_room_for_writes_allo
     assert!(checks.get() < 5000 * 6, "{} checks for junk", checks.get());
     let honest = scene.paid(100).pay(101).0;
     assert!(matches!(scene.offer(node, &honest), thistle_protocol::Reply::Acknowledged(_)));
+}
+
+#[test]
+#[should_panic(expected = "in one second")] // Known bug: pushes-pass-the-reply-limit
+fn pushes_draw_only_their_subnets_share_and_a_watcher_that_misses_one_is_told_to_list() {
+    let mut scene = Scene::new(7);
+    let (flooder, node) = (scene.world.add_client(), scene.world.nodes()[0]);
+    let (pass, sent) = (pass(&scene, flooder), bytes_to(&mut scene, flooder));
+    let told =
+        replies_to(&mut scene, flooder, |it| matches!(it, Reply::NoteIds { more: true, .. }));
+    let posts = (0..1000).map(|number| post(&pass, number));
+    flood(&mut scene, flooder, node, std::iter::repeat_n(watch(pass), 16).chain(posts));
+    assert!(sent.get() < 6 << 20, "{} bytes in one second", sent.get());
+    assert!(told.get() > 0);
+}
+
+#[test]
+#[should_panic(expected = "in one second")] // Known bug: pushes-pass-the-reply-limit
+fn zones_draw_only_their_subnets_share_whether_asked_for_or_sent_as_corrections() {
+    let mut scene = Scene::new(13);
+    let (node, address) = (scene.world.nodes()[0], Address(hash("address", &0)));
+    let wrong = borsh::from_slice(&[7; size_of::<GroupId>()]).unwrap();
+    for (group, request) in
+        [(GroupId::NONE, Request::Locate(address)), (wrong, Request::Read(address))]
+    {
+        let flooder = scene.world.add_client();
+        let sent = bytes_to(&mut scene, flooder);
+        for id in 0..15_000 {
+            scene.world.send(flooder, node, Message::request(id, group, request.clone()));
+            scene.world.run_for(Duration::from_secs(1) / 15_000);
+        }
+        assert!((3 << 20..6 << 20).contains(&sent.get()), "{} bytes in one second", sent.get());
+    }
+}
+
+#[test]
+#[should_panic(expected = "no note is pushed")] // Known bug: one-address-takes-every-watch
+fn one_address_that_watches_all_it_can_takes_no_watch_from_an_earlier_or_a_later_one() {
+    let mut scene = Scene::new(7);
+    let [early, flooder, late] = [(); 3].map(|()| scene.world.add_client());
+    let node = scene.world.nodes()[0];
+    let start = |scene: &mut Scene, shop| {
+        flood(scene, shop, node, std::iter::once(watch(pass(scene, shop))));
+        scene.world.run_for(Duration::from_millis(500));
+    };
+    start(&mut scene, early);
+    let own = pass(&scene, flooder);
+    let others = (0..140_000u128).map(|it| watch(Pass { keeper: Keeper(it.to_le_bytes()), ..own }));
+    flood_at(40, &mut scene, flooder, node, others);
+    start(&mut scene, late);
+    for shop in [early, late] {
+        let pushed = replies_to(&mut scene, shop, |it| matches!(it, Reply::Notes(_)));
+        assert_eq!(scene.ask(node, post(&pass(&scene, shop), 1)), Reply::Done);
+        assert_eq!(pushed.get(), 1, "no note is pushed");
+    }
+}
+
+#[test]
+#[should_panic(expected = "was not held")] // Known bug: one-address-takes-every-watch
+fn one_address_that_checks_all_it_can_keeps_no_other_check_from_being_held() {
+    let mut scene = Scene::new(7);
+    let ([flooder, other], node) =
+        ([(); 2].map(|()| scene.world.add_client()), scene.world.nodes()[0]);
+    let spend = scene.paid(100).pay(101).0;
+    let absent = (0..40_000).map(|it| Request::Check(Address(hash("absent", &it))));
+    flood_at(100, &mut scene, flooder, node, absent);
+    flood(&mut scene, other, node, std::iter::once(Request::Check(spend.address())));
+    scene.world.run_for(Duration::from_millis(200));
+    let told = replies_to(&mut scene, other, |it| *it != Reply::State(SpendState::Absent));
+    assert!(matches!(scene.offer(node, &spend), Reply::Acknowledged(_)));
+    assert_eq!(told.get(), 1, "its check was not held");
+}
+
+#[test]
+#[should_panic(expected = "swells")] // Known bug: empty-places-swell-a-message
+fn a_write_brings_no_more_places_for_certificates_than_a_spend_can_have_parents() {
+    let spend = Box::new(Scene::new(7).world.purse(0).pay(1).0);
+    let write = Request::Write { spend, parents: vec![None; 200_000], has_settle: false };
+    let Ok(Request::Write { parents, .. }) = borsh::from_slice(&borsh::to_vec(&write).unwrap())
+    else {
+        panic!("it is no write")
+    };
+    assert_eq!(parents.len(), thistle_money::MAX_INPUTS, "it swells in the backlog");
 }
