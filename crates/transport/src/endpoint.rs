@@ -6,13 +6,14 @@ use thistle_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::{
     ReceiveError, SendError, Transmit,
-    datagram::{Header, Nonce, VERSION},
+    datagram::{Header, Nonce, Stream, VERSION},
     frame::{self, Frame, Token},
     limits::{HELD_MICROS, MESSAGE_BYTES, OUTBOX_BYTES, SINGLE_MESSAGE_BYTES},
     links::{Identity, Links},
     outbox::{Outbox, Warrant},
     path::Path,
     reassembly::Reassembly,
+    restarts::Restarts,
 };
 
 /// Whether peers can be expected to trust this endpoint's address.
@@ -57,11 +58,13 @@ pub enum Delivery<'a> {
 
 /// One identity's end of the transport. Times are microseconds on any monotonic clock.
 pub struct Endpoint {
+    role: Role,
     /// It tells peers of other versions its own.
     names_version: bool,
     identity: Identity,
     links: Links,
     outbox: Outbox,
+    restarts: Restarts,
     from_trusted: Reassembly,
     from_strangers: Reassembly,
 }
@@ -98,6 +101,8 @@ impl Endpoint {
     /// `seed` must be secret and never used twice with one key, because nonces come from it.
     pub fn new(secret: SecretKey, network: Hash, role: Role, seed: [u8; 32]) -> Self {
         Self {
+            role,
+            restarts: Restarts::new(),
             names_version: role == Role::Node,
             identity: Identity::new(secret, network, seed),
             links: Links::default(),
@@ -207,11 +212,70 @@ impl Endpoint {
         mut deliver: impl FnMut(Delivery),
     ) -> Result<(), ReceiveError> {
         let header = Header::read(datagram)?;
-        let (Header { version, sender, nonce }, Origin { address, trusted, asked }) =
-            (header, origin);
-        if version != VERSION {
-            return self.meet_version(now_micros, &header, origin, datagram);
+        let slot = self.links.find(&header.sender);
+        if self.role == Role::Client && slot.is_none() {
+            Err(ReceiveError::Unasked)
+        } else if header.version != VERSION {
+            self.meet_version(now_micros, &header, origin, datagram)
+        } else if self.role == Role::Node
+            && let Some(slot) = slot
+            && let Some(last) = self.links[slot].window.stream
+            && last != header.nonce.stream
+        {
+            self.meet_stream(now_micros, (slot, last), &header, origin, datagram)?;
+            let run = (header.sender, header.nonce.stream, origin.address);
+            for mut earlier in self.restarts.take(&run) {
+                _ = self.take(
+                    now_micros,
+                    Header::read(&earlier)?,
+                    origin,
+                    &mut earlier,
+                    &mut deliver,
+                );
+            }
+            self.take(now_micros, header, origin, datagram, deliver)
+        } else {
+            self.take(now_micros, header, origin, datagram, deliver)
         }
+    }
+
+    /// Lets the datagram's stream follow the `last` if it returns the challenge. Otherwise holds it, and sends that.
+    fn meet_stream(
+        &mut self,
+        now_micros: u64,
+        (slot, last): (usize, Stream),
+        &Header { sender, nonce, .. }: &Header,
+        origin: Origin,
+        datagram: &[u8],
+    ) -> Result<(), ReceiveError> {
+        let (link, mut copy) = (&mut self.links[slot], datagram.to_vec());
+        // An aside has no frames of control.
+        let control = Control::read(link.keys.open(nonce, &mut copy)?).unwrap_or_default();
+        let token = self.identity.succession_token(&sender, last);
+        if control.proof == Some(token) {
+            link.window.follow(nonce.stream);
+            return Ok(());
+        }
+        self.restarts.hold(now_micros, (sender, nonce.stream, origin.address), datagram);
+        link.asked = origin.asked;
+        if self.outbox.queued_bytes() < OUTBOX_BYTES {
+            self.outbox.queue((slot, link), origin.address, Warrant::Stray, |frames| {
+                Frame::Challenge { token, urgent: true }.write(frames);
+                // The peer may be waiting for the same from this end.
+                control.challenge.into_iter().for_each(|it| Frame::Proof(it).write(frames));
+            });
+        }
+        Err(ReceiveError::Restarted)
+    }
+
+    fn take(
+        &mut self,
+        now_micros: u64,
+        Header { sender, nonce, .. }: Header,
+        Origin { address, trusted, asked }: Origin,
+        datagram: &mut [u8],
+        mut deliver: impl FnMut(Delivery),
+    ) -> Result<(), ReceiveError> {
         let from = Remote { key: sender, address, trusted };
         let datagram_bytes = datagram.len();
         let (slot, mut frames) = self.authenticate(from, nonce, datagram)?;
@@ -276,11 +340,15 @@ impl Endpoint {
 
     /// The memory taken by incomplete messages, and by those that wait for validation.
     pub fn buffered_bytes(&self) -> usize {
-        self.from_trusted.bytes() + self.from_strangers.bytes() + self.outbox.held.bytes()
+        self.from_trusted.bytes()
+            + self.from_strangers.bytes()
+            + self.outbox.held.bytes()
+            + self.restarts.0.bytes()
     }
 
     fn expire(&mut self, now_micros: u64) {
         self.outbox.held.trim(now_micros);
+        self.restarts.0.trim(now_micros);
         self.from_trusted.expire(now_micros);
         self.from_strangers.expire(now_micros);
     }

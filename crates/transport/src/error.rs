@@ -31,6 +31,12 @@ pub enum ReceiveError {
     /// Seen before, or too old to tell.
     #[error("the datagram is a duplicate")]
     Replayed,
+    /// It came to a client from a key that the client has not written to.
+    #[error("the datagram is from a key that was not asked")]
+    Unasked,
+    /// Its sender was last heard in another stream. It is delivered once this one has returned a challenge.
+    #[error("the sender has restarted, or the datagram is a recording")]
+    Restarted,
     /// Its key is in use at another address. The new address has been challenged.
     #[error("the sender has a new address, which must be validated first")]
     Moved,

@@ -15,6 +15,7 @@ mod path;
 mod pool;
 mod reassembly;
 mod replay;
+mod restarts;
 
 pub use datagram::{QUIET_VERSION, VERSION, claimed_sender};
 pub use endpoint::{Delivery, Endpoint, Origin, Remote, Role};

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::{
-    datagram::{Nonce, PairKeys, VERSION},
+    datagram::{Nonce, PairKeys, Stream, VERSION},
     frame::Token,
     limits::{CACHED_PEERS, VALIDATION_MICROS},
     path::Path,
@@ -57,6 +57,11 @@ impl Identity {
         let epoch = now_micros / VALIDATION_MICROS;
         let subject = (self.seed, epoch, peer, ip.octets(), address.port());
         truncated(hash("thistle/transport/token", &subject))
+    }
+
+    /// What `peer` must return in a new stream for that to follow `last`. No earlier stream has seen it.
+    pub fn succession_token(&self, peer: &PublicKey, last: Stream) -> Token {
+        truncated(hash("thistle/transport/succession", &(self.seed, peer, last)))
     }
 
     /// Whether `token` was sent to `address` in this epoch or the last.

@@ -54,7 +54,7 @@ pub(crate) enum Warrant {
     Known,
     /// It is the link's unvalidated path, and gets what its credit pays for.
     Credit,
-    /// It is not where the peer was last heard. It gets one bare challenge.
+    /// It is not where the peer was last heard. It gets one challenge, which one among the frames overrides.
     Stray,
     /// The batch is one small datagram that is sealed already.
     Sealed,

@@ -9,7 +9,8 @@ const WORDS: u32 = 16;
 /// Streams have no order, so a datagram of another stream starts the window afresh.
 #[derive(Default)]
 pub(crate) struct ReplayWindow {
-    stream: Stream,
+    /// `None` until the peer has been heard.
+    pub stream: Option<Stream>,
     newest_word: u32,
     seen: [u64; WORDS as usize],
 }
@@ -17,15 +18,19 @@ pub(crate) struct ReplayWindow {
 impl ReplayWindow {
     pub fn is_new(&self, nonce: Nonce) -> bool {
         let (word, bit) = locate(nonce);
-        nonce.stream != self.stream
+        Some(nonce.stream) != self.stream
             || word > self.newest_word
             || (self.newest_word - word < WORDS && self.seen[(word % WORDS) as usize] & bit == 0)
     }
 
-    pub fn record(&mut self, nonce: Nonce) {
-        if nonce.stream != self.stream {
-            *self = Self { stream: nonce.stream, ..Self::default() };
+    pub fn follow(&mut self, stream: Stream) {
+        if Some(stream) != self.stream {
+            *self = Self { stream: Some(stream), ..Self::default() };
         }
+    }
+
+    pub fn record(&mut self, nonce: Nonce) {
+        self.follow(nonce.stream);
         let (word, bit) = locate(nonce);
         for reused in (self.newest_word + 1..=word).take(WORDS as usize) {
             self.seen[(reused % WORDS) as usize] = 0;

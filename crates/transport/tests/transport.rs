@@ -424,11 +424,13 @@ fn an_address_that_never_speaks_gets_only_a_few_probes() {
 }
 
 #[test]
-fn a_restarted_peer_is_heard_at_once() {
+fn a_restarted_peer_is_heard_after_one_round_trip_without_a_resend() {
     let mut receiver = Host::member(2);
     for life in 0..3 {
         let mut sender = Host { trusting: true, ..Host::new(1, life, Role::Node, NETWORK) };
         sender.send(&receiver, &[life]);
+        sender.flush_to(&mut receiver);
+        receiver.flush_to(&mut sender);
         sender.flush_to(&mut receiver);
     }
     assert_eq!(receiver.take(), [[0], [1], [2]]);
@@ -539,7 +541,9 @@ fn another_version_is_named_and_told_this_one_with_no_more_bytes() {
         assert_eq!(answers.len(), 4);
         for (to, answer) in answers {
             assert_eq!((to, answer[0], answer.len()), (address(1), 5, 65));
-            assert_eq!(Host::client(1).receive(node.address, &answer), Ok(()));
+            let mut client = Host::client(1);
+            client.send(&node, b"request");
+            assert_eq!(client.receive(node.address, &answer), Ok(()));
         }
         assert!(node.take().is_empty());
     }

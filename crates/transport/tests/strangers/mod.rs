@@ -7,7 +7,6 @@ fn life(number: u32, life: u8) -> Host {
 }
 
 #[test]
-#[should_panic(expected = "believed")] // Known bug: gateway-tells-a-wallet-to-upgrade
 fn a_client_hears_only_keys_that_it_has_written_to() {
     let (mut node, mut client) = (Host::member(1), Host::client(2));
     let datagrams = [node.datagrams_for(&client, b"news").remove(0), sealed_in(6, &[])];
@@ -19,7 +18,6 @@ fn a_client_hears_only_keys_that_it_has_written_to() {
 }
 
 #[test]
-#[should_panic(expected = "a recording")] // Known bug: replay-delays-a-dead-nodes-eviction
 fn recordings_of_any_number_of_a_peers_runs_deliver_nothing_in_any_order_from_anywhere() {
     let (mut receiver, mut recorded) = (Host::member(2), Vec::new());
     for run in 0..20 {
