@@ -42,11 +42,7 @@ impl Certifier {
         let is_alike = |it: &&Acknowledgement| it.statement == statement;
         let items = self.heard.of(&group).filter(is_alike).map(|it| it.batch_item(network));
         let forged = client.forged(items.collect()).await;
-        // A liar that named a new incarnation each time could help two spends, and never be evicted.
-        let is_misnamed = |it: &&Acknowledgement| {
-            !group.members().iter().any(|seat| (seat.key, seat.stage) == (it.signer, it.stage))
-        };
-        let misnamed = self.heard.of(&group).filter(is_misnamed).map(|it| it.signer);
+        let misnamed = self.heard.of(&group).filter(|it| !it.is_from(&group)).map(|it| it.signer);
         for signer in Vec::from_iter(misnamed.chain(forged.into_iter().map(|(key, ..)| key))) {
             self.heard.remove(&signer);
             exchange.reject(&signer);

@@ -42,6 +42,8 @@ const LISTING_GAP: Duration = Duration::from_millis(500);
 
 /// How long a note's id is remembered after a member last showed it.
 const ID_MEMORY: Duration = WATCH.saturating_mul(2);
+/// All are forgotten when there are this many, about 13 MiB, since a liar can push notes for free.
+const MAX_SEEN_IDS: usize = 400_000;
 
 /// Notes held for a reader that is behind, about 18 MiB. The rest wait in the inbox.
 const MAX_UNREAD_NOTES: usize = 16_384;
@@ -52,7 +54,7 @@ type OnHint = Rc<dyn Fn(&Hint)>;
 
 /// The notes of one inbox: first those that wait, then each new one. It runs until dropped.
 ///
-/// A note comes once, unless a member shows it again minutes after it was cleared.
+/// A note comes once, unless a member shows it again minutes after it was cleared, or after a flood of others.
 pub struct Watch {
     feed: Feed,
     task: Task<()>,
@@ -188,6 +190,9 @@ impl Sink for Feed {
 impl Feed {
     fn add(&self, id: NoteId, note: Note) {
         let mut state = self.state.borrow_mut();
+        if state.seen.len() >= MAX_SEEN_IDS {
+            state.seen = HashMap::new();
+        }
         state.seen.insert(id, self.client.now());
         state.unread.push_back(note);
         self.changed.notify_all();

@@ -30,6 +30,7 @@ pub struct Acknowledgement {
     /// Its incarnation. One incarnation never acknowledges two transactions at one address.
     pub stage: Stage,
     /// The siblings on the way from the statement to the signed root.
+    #[borsh(deserialize_with = "crate::bounded::first::<{ MAX_DEPTH + 1 }, _>")]
     pub path: Vec<Hash>,
     /// On the network, the incarnation and the root.
     pub signature: Signature,
@@ -132,6 +133,12 @@ impl Acknowledgement {
             && self.statement.tx != other.statement.tx
     }
 
+    /// Whether it names a member of `group`, in the incarnation that it has there. A liar that named a new one
+    /// each time could help two spends, and never be evicted.
+    pub fn is_from(&self, group: &Group) -> bool {
+        group.members().iter().any(|seat| (seat.key, seat.stage) == (self.signer, self.stage))
+    }
+
     /// Whether `signer` signed this.
     pub fn verify(&self, network: NetworkId) -> bool {
         self.signer.verify(&self.digest(network), &self.signature)
@@ -159,7 +166,7 @@ pub enum CertificateError {
     /// One of them is for another address or transaction.
     #[error("the certificate holds an acknowledgement of another spend")]
     OtherSpend,
-    /// One of them is not from a member.
+    /// One of them is not from a member, or names another incarnation of it.
     #[error("the certificate holds an acknowledgement from outside its group")]
     Outsider,
     /// A member appears twice.
@@ -192,7 +199,7 @@ impl Certificate {
                 return Err(CertificateError::MixedGroups);
             } else if acknowledgement.statement != self.statement {
                 return Err(CertificateError::OtherSpend);
-            } else if !group.contains(&signer) {
+            } else if !acknowledgement.is_from(group) {
                 return Err(CertificateError::Outsider);
             } else if signatures.iter().any(|(earlier, _, _)| *earlier == signer) {
                 return Err(CertificateError::Repeated);

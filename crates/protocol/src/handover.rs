@@ -6,6 +6,7 @@ use thistle_money::NetworkId;
 use thistle_overlay::{Cell, Position, Prefix, Stage, View};
 
 use crate::Level;
+use crate::limits::MAX_PAGE_ENTRIES;
 use crate::replication::Cursor;
 
 /// One step of a handover.
@@ -40,6 +41,7 @@ pub struct Ask {
     /// From a node that wants to drop records: the end of its log, which members must copy.
     pub handing_over: Option<Cursor>,
     /// Nodes that left and have not answered, whose farewells the asker would like.
+    #[borsh(deserialize_with = "crate::bounded::first::<MAX_PAGE_ENTRIES, _>")]
     pub missing: Vec<Position>,
     /// From a node that is leaving for good: report only once you hold this stage of mine.
     pub left: Option<Stage>,

@@ -4,6 +4,7 @@
 //! variants here is the format: a new [`Level`] may add variants at the end, and change nothing else.
 
 mod acknowledgement;
+mod bounded;
 mod founders;
 mod gateway_url;
 pub mod handover;

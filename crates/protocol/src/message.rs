@@ -92,6 +92,7 @@ pub enum Request {
         /// The spend, with its witness.
         spend: Box<Spend>,
         /// A certificate for each parent, in order. A member reads those that are left out, or do not fit.
+        #[borsh(deserialize_with = "crate::bounded::first::<{ thistle_money::MAX_INPUTS }, _>")]
         parents: Vec<Option<ShortCertificate>>,
         /// The spend's settle comes with it, so the acknowledgement is to be a vouch.
         has_settle: bool,

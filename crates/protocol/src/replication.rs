@@ -13,6 +13,7 @@ use thistle_overlay::{Cell, Position, Stage};
 use thistle_ticket::Admission;
 
 use crate::inbox::{Clearance, NoteId};
+use crate::limits::MAX_PAGE_ENTRIES;
 use crate::slot::{Ballot, Slot};
 use crate::{Held, Mark, Record, ShortId};
 
@@ -368,9 +369,15 @@ pub enum Answer {
     },
     /// The first of the items asked for, as many as fit, with `None` for any that is gone. A slot
     /// that a spend has replaced since it was listed is answered with that spend.
-    Items(Vec<Option<Item>>),
+    Items(
+        #[borsh(deserialize_with = "crate::bounded::first::<MAX_PAGE_ENTRIES, _>")]
+        Vec<Option<Item>>,
+    ),
     /// For each spend asked about, its version, or else that of its key's record.
-    Versions(Vec<Option<SpendVersion>>),
+    Versions(
+        #[borsh(deserialize_with = "crate::bounded::first::<MAX_PAGE_ENTRIES, _>")]
+        Vec<Option<SpendVersion>>,
+    ),
     /// The sender's next chunk.
     Chunk {
         /// Its name.
@@ -385,6 +392,7 @@ pub enum Answer {
         /// The first incarnation of its disk. It knows nothing of the marks that earlier ones gave.
         since: Option<Stage>,
         /// `None` where it has another view than the asker.
+        #[borsh(deserialize_with = "crate::bounded::first::<MAX_PAGE_ENTRIES, _>")]
         spends: Vec<Option<Recollection>>,
     },
 }

@@ -48,6 +48,7 @@ pub struct ShortAcknowledgement {
     /// The signer's place in the group.
     pub member: u8,
     /// Without the sibling that makes a vouch.
+    #[borsh(deserialize_with = "crate::bounded::first::<MAX_DEPTH, _>")]
     pub path: Vec<Hash>,
     /// As in [`Acknowledgement`].
     pub signature: Signature,

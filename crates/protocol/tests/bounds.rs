@@ -11,7 +11,6 @@ fn received<T: borsh::BorshSerialize + borsh::BorshDeserialize>(sent: &T) -> T {
 }
 
 #[test]
-#[should_panic(expected = "padding")] // Known bug: lying-member-fills-a-wallets-memory
 fn a_padded_acknowledgement_arrives_short_and_still_convicts_its_signer() {
     let (network, secret) = (NetworkId(Hash([1; 32])), SecretKey::from_seed(&[1; 32]));
     let statements = Vec::from_iter((0..32).map(|it| {
@@ -30,7 +29,6 @@ fn a_padded_acknowledgement_arrives_short_and_still_convicts_its_signer() {
 }
 
 #[test]
-#[should_panic(expected = "swells")] // Known bug: empty-places-swell-a-message
 fn an_answer_of_empty_places_is_cut_to_what_can_be_asked() {
     let places = 200_000;
     for sent in [

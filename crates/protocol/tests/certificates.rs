@@ -102,7 +102,6 @@ fn a_batch_of_any_size_signs_each_of_its_statements_and_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "left: Ok")] // Known bug: certificate-ignores-incarnations
 fn another_incarnation_of_a_member_is_an_outsider() {
     let (own, later) = (statement(0, &group(0..7)), Stage(Stage::FOUNDER.0 + 2));
     let last = Acknowledgement::sign_all(network(), &secret(4), later, &[own]).pop();
