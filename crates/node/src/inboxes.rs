@@ -10,67 +10,96 @@ use thistle_protocol::inbox::{
     Clearance, Countersignature, NoteId, Pass, hint_toll_subject, toll_subject,
 };
 use thistle_protocol::limits::{BASE_WORK, FIRST_NOTES, MAX_NOTE_IDS, WATCH};
-use thistle_protocol::{Refusal, Reply, Time};
+use thistle_protocol::{Refusal, Reply, Sender, Time};
 
 use crate::outbox::Asker;
 use crate::shared::Shared;
-use crate::{Result, toll};
+use crate::{Result, places, toll};
 
-/// Beyond this many watched inboxes a listing is answered, but nothing is pushed. A watch takes two.
-const MAX_WATCHED_INBOXES: usize = 128 * 1024;
+/// The places of all watchers, which subnets [share](places). A watch takes two.
+const MAX_PLACES: usize = 128 * 1024;
 const MAX_WATCHERS_PER_INBOX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Inboxes {
     watchers: BTreeMap<Address, Vec<(Asker, Time)>>,
+    places: usize,
 }
 
 impl Inboxes {
     /// Starts or renews a watch, and returns whether it has started one.
     pub fn watch(&mut self, now: Time, pass: &Pass, asker: Asker) -> bool {
+        if self.places >= MAX_PLACES {
+            self.forget_expired(now);
+            let holders = self.watchers.values().flatten().map(|(it, _)| Sender::of(&it.peer));
+            let mut are_kept = places::share_out(holders, MAX_PLACES);
+            self.retain(|_| are_kept.next() == Some(true));
+        }
         pass.addresses().map(|inbox| self.watch_one(now, inbox, asker))[0]
     }
 
     fn watch_one(&mut self, now: Time, inbox: Address, asker: Asker) -> bool {
-        if self.watchers.len() >= MAX_WATCHED_INBOXES && !self.watchers.contains_key(&inbox) {
-            return false;
-        }
         let watchers = self.watchers.entry(inbox).or_insert_with(|| Vec::with_capacity(1));
+        self.places -= watchers.len();
         let is_new = watchers.extract_if(.., |(other, _)| other.is_same(&asker)).count() == 0;
         if watchers.len() == MAX_WATCHERS_PER_INBOX {
             watchers.remove(0);
         }
         watchers.push((asker, now + WATCH));
+        self.places += watchers.len();
         is_new
     }
 
-    /// A push promises nothing, so it does not wait for the sync.
+    /// A push promises nothing, so it does not wait for the sync. A watcher that has had its share of bytes
+    /// is only told that there is more to list.
     pub fn push(&self, shared: &mut Shared, inbox: &Address, id: NoteId) -> Result {
-        let Some(watchers) = self.watchers.get(inbox) else { return Ok(()) };
-        let Some(note) = shared.records.note(inbox, id)? else { return Ok(()) };
-        let group = shared.sealed_group(inbox).map_or(GroupId::NONE, |group| group.id());
-        for (asker, _) in watchers.iter().filter(|(_, expires)| *expires > shared.now) {
-            let notes = Reply::Notes(vec![Note::clone(&note)]);
-            shared.outbox.send_now(asker.peer, asker.reply(group, notes));
+        if self.watchers.contains_key(inbox)
+            && let Some(note) = shared.records.note(inbox, id)?
+        {
+            let group = shared.sealed_group(inbox).map_or(GroupId::NONE, |group| group.id());
+            let more = Reply::NoteIds { ids: Vec::new(), more: true, notes: Vec::new() };
+            self.tell(shared, inbox, group, Reply::Notes(vec![*note]), Some(more));
         }
         Ok(())
     }
 
     /// Nothing is stored, so its price never rises.
     pub fn hint(&self, shared: &mut Shared, inbox: &Address, hint: Box<Hint>, nonce: u64) {
-        let Some(watchers) = self.watchers.get(inbox) else { return };
-        if puzzle::meets(&hint_toll_subject(inbox, &hint), nonce, BASE_WORK) {
-            for (asker, _) in watchers.iter().filter(|(_, expires)| *expires > shared.now) {
-                shared
-                    .outbox
-                    .send_now(asker.peer, asker.reply(GroupId::NONE, Reply::Hint(hint.clone())));
+        if self.watchers.contains_key(inbox)
+            && puzzle::meets(&hint_toll_subject(inbox, &hint), nonce, BASE_WORK)
+        {
+            self.tell(shared, inbox, GroupId::NONE, Reply::Hint(hint), None);
+        }
+    }
+
+    /// Sends `news` to each watcher whose share has room for it, and `otherwise` to the rest.
+    fn tell(
+        &self,
+        shared: &mut Shared,
+        inbox: &Address,
+        group: GroupId,
+        news: Reply,
+        otherwise: Option<Reply>,
+    ) {
+        let (now, bytes) = (shared.now, borsh::object_length(&news).unwrap_or(0));
+        for (asker, _) in self.watchers[inbox].iter().filter(|(_, expires)| *expires > now) {
+            let news = shared.may_push(&asker.peer, bytes).then_some(&news);
+            if let Some(reply) = news.or(otherwise.as_ref()) {
+                shared.outbox.send_now(asker.peer, asker.reply(group, reply.clone()));
             }
         }
     }
 
     pub fn forget_expired(&mut self, now: Time) {
+        self.retain(|expires| expires > now);
+    }
+
+    fn retain(&mut self, mut is_kept: impl FnMut(Time) -> bool) {
+        self.places = 0;
         self.watchers.retain(|_, watchers| {
-            watchers.retain(|(_, expires)| *expires > now);
+            watchers.retain(|(_, expires)| is_kept(*expires));
+            watchers.shrink_to_fit();
+            self.places += watchers.len();
             !watchers.is_empty()
         });
     }

@@ -32,6 +32,7 @@ mod outbox;
 mod pacer;
 mod past_views;
 mod pipelines;
+mod places;
 mod records;
 mod replication;
 mod reply_shares;

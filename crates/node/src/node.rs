@@ -515,6 +515,12 @@ impl Machine for Node {
         self.shared.pipelines.note_transfer(now, &peer.key);
     }
 
+    fn note_resent(&mut self, now: Time, peer: &Peer, bytes: usize) {
+        if !self.shared.is_node(peer) {
+            self.shared.reply_shares.owe(now, thistle_protocol::Sender::of(peer), bytes);
+        }
+    }
+
     fn advance(&mut self, now: Time) {
         self.guarded(now, Self::advance_all);
     }

@@ -38,26 +38,32 @@ impl ReplyShares {
     /// `reply`, or `Busy` if it is large and it is not the turn of `sender` or its subnet.
     pub fn charge(&mut self, now: Time, sender: Sender, reply: Reply) -> Reply {
         let bytes = borsh::object_length(&reply).unwrap_or(0);
-        if bytes <= FREE_BYTES {
-            return reply;
+        let may_go = bytes <= FREE_BYTES || self.draw(now, sender, bytes);
+        if may_go { reply } else { Reply::Refused(Refusal::Busy) }
+    }
+
+    /// Whether it is the turn of `sender` and its subnet. If so, they owe `bytes` more.
+    pub fn draw(&mut self, now: Time, sender: Sender, bytes: usize) -> bool {
+        self.pay_off(now);
+        let debt = self.debts.get(&sender.subnet).copied().unwrap_or(0);
+        let own = self.sent_to_port.get(&sender).copied().unwrap_or(0);
+        let taken = debt + if self.company.meet(now, sender) { own } else { 0 };
+        let has_turn = taken < self.share() && self.debt_of_all + bytes <= BURST_BYTES;
+        let may_go = has_turn || taken + bytes <= ASSURED_BYTES;
+        if may_go {
+            self.owe(now, sender, bytes);
         }
-        if self.period_ends <= now {
-            self.pay_off(now);
-        }
-        let share = self.share();
+        may_go
+    }
+
+    /// Counts `bytes` that go to `sender` in any case.
+    pub fn owe(&mut self, now: Time, sender: Sender, bytes: usize) {
+        self.pay_off(now);
         let debt = self.debts.entry(sender.subnet).or_default();
-        let own = self.sent_to_port.entry(sender).or_default();
-        let left_for_others = if self.company.meet(now, sender) { *own } else { 0 };
-        let wanted = *debt + bytes + left_for_others;
-        let has_turn = *debt + left_for_others < share && self.debt_of_all + bytes <= BURST_BYTES;
-        if !has_turn && wanted > ASSURED_BYTES {
-            return Reply::Refused(Refusal::Busy);
-        }
         self.debtors += usize::from(*debt <= ASSURED_BYTES && *debt + bytes > ASSURED_BYTES);
         *debt += bytes;
-        *own += bytes;
+        *self.sent_to_port.entry(sender).or_default() += bytes;
         self.debt_of_all = BURST_BYTES.min(self.debt_of_all + bytes);
-        reply
     }
 
     /// What each debtor gets in a period.
@@ -66,6 +72,9 @@ impl ReplyShares {
     }
 
     fn pay_off(&mut self, now: Time) {
+        if now < self.period_ends {
+            return;
+        }
         let periods = 1 + (now - self.period_ends).div_duration_f64(PERIOD) as usize;
         let each = self.share().saturating_mul(periods);
         self.debts.retain(|_, debt| {
@@ -94,6 +103,15 @@ mod tests {
         let replies =
             std::iter::repeat_with(|| shares.charge(now, Sender::of(&peer(0)), reply.clone()));
         replies.take_while(|it| *it == reply).count() * borsh::object_length(&reply).unwrap()
+    }
+
+    #[test]
+    fn what_was_sent_again_is_paid_off_before_more_is_drawn() {
+        let mut shares = ReplyShares::default();
+        let sender = Sender { subnet: Subnet::around([10, 0, 0, 1].into()), port: 1 };
+        shares.owe(Time(0), sender, 8 << 20);
+        assert_eq!(drain(&mut shares, Time(0) + 6 * PERIOD, 1), 0);
+        assert!(drain(&mut shares, Time(0) + 8 * PERIOD, 1) > 0);
     }
 
     #[test]

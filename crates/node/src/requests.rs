@@ -208,12 +208,12 @@ impl Requests {
             Request::Spends(keys) => {
                 let (reply, read) = scan::spends(shared, keys)?;
                 self.strangers.charge(shared.now, read);
-                shared.within_share(asker, reply)
+                reply
             }
             Request::Scan { prefix, after, is_brief } => {
                 let (reply, read) = scan::page(shared, *prefix, *after, *is_brief)?;
                 self.strangers.charge(shared.now, read);
-                shared.within_share(asker, reply)
+                reply
             }
             Request::StandingAside(position)
                 if shared.roster().group(*position).contains(&shared.key) =>
@@ -231,6 +231,7 @@ impl Requests {
             }
             _ => return Ok(Some(arrival)),
         };
+        let reply = shared.within_share(asker, reply);
         shared.answer(asker, address, GroupId::NONE, reply);
         Ok(None)
     }

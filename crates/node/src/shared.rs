@@ -150,6 +150,11 @@ impl Shared {
         self.reply_shares.charge(self.now, Sender::of(&asker.peer), reply)
     }
 
+    /// Whether `bytes` that it has not just asked for may go to `peer`. A client's are charged to its share.
+    pub fn may_push(&mut self, peer: &Peer, bytes: usize) -> bool {
+        self.is_node(peer) || self.reply_shares.draw(self.now, Sender::of(peer), bytes)
+    }
+
     pub fn refuse(&mut self, asker: &Asker, group: GroupId, refusal: Refusal) {
         self.counters.refused += 1;
         self.outbox.send_now(asker.peer, asker.reply(group, Reply::Refused(refusal)));
@@ -164,7 +169,9 @@ impl Shared {
 
     pub fn send_zone(&mut self, asker: &Asker, address: &Address) {
         let zone = Reply::Zone(Box::new(self.roster().zone(position_of(address))));
-        self.outbox.send_now(asker.peer, asker.reply(GroupId::NONE, zone));
+        if let zone @ Reply::Zone(_) = self.within_share(asker, zone) {
+            self.outbox.send_now(asker.peer, asker.reply(GroupId::NONE, zone));
+        }
     }
 
     /// Sends the zone to an asker that believes in another group than `group`.

@@ -43,6 +43,9 @@ pub trait Machine {
     /// Takes word that a long message to or from `peer` is getting on, and so is slow and not lost.
     fn note_transfer(&mut self, _now: Time, _peer: &Peer) {}
 
+    /// Takes word that `bytes` of its messages go to `peer` again, since `peer` says that it lacks them.
+    fn note_resent(&mut self, _now: Time, _peer: &Peer, _bytes: usize) {}
+
     /// Does the work that the batch left, and whatever has become due.
     fn advance(&mut self, now: Time);
 
@@ -77,6 +80,10 @@ impl<M: Machine + ?Sized> Machine for Box<M> {
 
     fn note_transfer(&mut self, now: Time, peer: &Peer) {
         (**self).note_transfer(now, peer);
+    }
+
+    fn note_resent(&mut self, now: Time, peer: &Peer, bytes: usize) {
+        (**self).note_resent(now, peer, bytes);
     }
 
     fn advance(&mut self, now: Time) {

@@ -293,6 +293,9 @@ impl Driver {
                         machine.note_transfer(now, &from);
                         whole.into_iter().for_each(|message| hand_over(machine, message));
                     }
+                    if let Some(bytes) = self.streams.take_resent_bytes() {
+                        machine.note_resent(now, &from, bytes);
+                    }
                 }
                 message => hand_over(machine, message),
             }

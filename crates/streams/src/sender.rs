@@ -25,7 +25,9 @@ pub(crate) struct Sender {
     pending: Vec<Pending>,
     /// Until then the path is taken not to carry bursts.
     pub wary_until: Time,
-    lost_packets: u64,
+    lost_bytes: u64,
+    /// What of that the caller has not been told.
+    pub resent_bytes: usize,
     pushed_bytes: u64,
 }
 
@@ -45,7 +47,7 @@ impl Sender {
         name: u64,
         message: &[u8],
     ) {
-        let bytes: usize = self.pending.iter().map(|it| it.whole.len()).sum();
+        let bytes = self.pending_bytes();
         let has_room = self.pending.len() < MESSAGES && bytes + message.len() <= most_bytes;
         if self.pending.iter().any(|it| it.name == name) {
             self.doubt_path(now, quic);
@@ -59,8 +61,10 @@ impl Sender {
 
     /// Forgets what has arrived, and gives QUIC all that the receiver has room for.
     pub fn advance(&mut self, now: Time, quic: &mut Connection) {
-        let lost_packets = quic.stats().path.lost_packets;
-        if std::mem::replace(&mut self.lost_packets, lost_packets) < lost_packets {
+        let lost_bytes = quic.stats().path.lost_bytes;
+        let newly_lost = lost_bytes - std::mem::replace(&mut self.lost_bytes, lost_bytes);
+        self.resent_bytes += newly_lost as usize;
+        if newly_lost > 0 {
             self.doubt_path(now, quic);
         }
         while let Some(event) = quic.poll() {
@@ -86,6 +90,10 @@ impl Sender {
         if has_queue(quic) {
             self.wary_until = now + MEMORY;
         }
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.iter().map(|it| it.whole.len()).sum()
     }
 
     pub fn is_wasteful(&self, quic: &Connection) -> bool {

@@ -27,6 +27,7 @@ pub struct Streams {
     refusals: Recent<PublicKey, Time>,
     outbox: VecDeque<(Peer, Message)>,
     faults: usize,
+    resent_bytes: usize,
 }
 
 /// What a message shares with its repeats. A repeated question may draw a longer page.
@@ -55,7 +56,16 @@ impl Streams {
     pub fn new(seed: [u8; 32]) -> Self {
         let (senders, receivers, outbox) = Default::default();
         let (sent, refusals) = (Recent::new(REMEMBERED_MESSAGES), Recent::new(CONNECTIONS));
-        Self { seed: Hash(seed), senders, receivers, sent, refusals, outbox, faults: 0 }
+        Self {
+            seed: Hash(seed),
+            senders,
+            receivers,
+            sent,
+            refusals,
+            outbox,
+            faults: 0,
+            resent_bytes: 0,
+        }
     }
 
     /// Takes over a `message`, whose encoding is `bytes`, or returns false if the caller is to send it.
@@ -116,6 +126,7 @@ impl Streams {
         if let Step::Back(packet) = step {
             connection.receive(now, &packet);
             connection.with(|quic| end.advance(now, quic));
+            self.resent_bytes += std::mem::take(&mut end.resent_bytes);
             if !connection.with(|quic| end.is_wasteful(quic))? {
                 return Some(Vec::new());
             }
@@ -124,8 +135,14 @@ impl Streams {
         }
         // As a burst, or a peer could have them sent over and over.
         let sender = self.senders.remove(&from.key)?;
+        self.resent_bytes += sender.pending_bytes();
         self.burst(from, sender);
         None
+    }
+
+    /// The bytes that go again because of what was [received](Self::receive) since the last call.
+    pub fn take_resent_bytes(&mut self) -> Option<usize> {
+        Some(std::mem::take(&mut self.resent_bytes)).filter(|bytes| *bytes > 0)
     }
 
     /// Hands back what a connection that has ended did not deliver.

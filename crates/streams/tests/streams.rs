@@ -215,3 +215,23 @@ fn a_peer_that_garbles_its_packets_leaves_nothing_behind() {
         assert!(pair.ends.iter().all(|it| it.connections() == 0), "seed {seed}");
     }
 }
+
+#[test]
+fn what_a_peer_draws_by_claiming_loss_is_told_to_the_caller() {
+    let (mut pair, bytes, mut packets) = (Pair::new(), 200_000, 0);
+    let is_forth = |it: &stream::Message| matches!(it.step, Step::Forth(_));
+    pair.send(&message(bytes));
+    pair.run(MEMORY, |packet| {
+        packets += u32::from(is_forth(packet));
+        (!is_forth(packet) || packets % 2 == 1).then_some(DELAY / 400)
+    });
+    let sent: usize = pair
+        .sent
+        .iter()
+        .filter(|it| is_forth(it))
+        .map(|it| Message::Stream(it.clone()).encode().len())
+        .sum();
+    assert!(pair.arrived.len() == 1 && sent > bytes * 3 / 2, "{sent}");
+    let told = pair.ends[0].take_resent_bytes().unwrap();
+    assert!((bytes + told).abs_diff(sent) < sent / 10, "{told} of {sent}");
+}

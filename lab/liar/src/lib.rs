@@ -124,6 +124,10 @@ impl Machine for Liar {
         self.node.note_transfer(now, peer);
     }
 
+    fn note_resent(&mut self, now: Time, peer: &Peer, bytes: usize) {
+        self.node.note_resent(now, peer, bytes);
+    }
+
     fn advance(&mut self, now: Time) {
         while let Some(entry) = self.stalled.first_entry().filter(|entry| entry.key().0 <= now) {
             let (from, message) = entry.remove();

@@ -53,6 +53,10 @@ impl Machine for NextNode {
         self.node.note_transfer(now, peer);
     }
 
+    fn note_resent(&mut self, now: Time, peer: &Peer, bytes: usize) {
+        self.node.note_resent(now, peer, bytes);
+    }
+
     fn advance(&mut self, now: Time) {
         self.node.advance(now);
     }

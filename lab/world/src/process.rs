@@ -114,6 +114,9 @@ impl Process {
                 machine.note_transfer(now, &from);
                 whole.into_iter().for_each(|message| machine.handle(now, from, message));
             }
+            if let Some(bytes) = streams.take_resent_bytes() {
+                machine.note_resent(now, &from, bytes);
+            }
         } else if let Some(program) = &mut self.program {
             program.machine().handle(now, from, message);
         }

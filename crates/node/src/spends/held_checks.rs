@@ -1,18 +1,18 @@
 //! Questions about a spend that is not marked yet. They are answered the moment it is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Reply, Time};
+use thistle_protocol::{Reply, Sender, Time};
 use thistle_rules::Pledge;
 
-use crate::Result;
 use crate::outbox::Asker;
 use crate::shared::Shared;
+use crate::{Result, places};
 
-/// Beyond this many, none is held. The asker asks again.
+/// Subnets [share](places) so many. An asker that loses its place asks again.
 const MAX_HELD: usize = 32 * 1024;
 
 /// Who waits, and for what.
@@ -34,9 +34,17 @@ pub(super) struct HeldChecks {
 
 impl HeldChecks {
     pub fn hold(&mut self, now: Time, address: Address, waiter: Waiter) {
-        let (Waiter::State(asker) | Waiter::Acknowledgement(asker)) = waiter;
+        let asker = waiter.asker();
         let name = (address, asker.peer.key, asker.id);
-        if self.expiries.len() < MAX_HELD && self.held.insert(name, waiter).is_none() {
+        if self.expiries.len() >= MAX_HELD {
+            let holders = self.held.values().map(|it| Sender::of(&it.asker().peer));
+            let mut are_kept = places::share_out(holders, MAX_HELD);
+            self.held.retain(|_, _| are_kept.next() == Some(true));
+            // A check that was answered and asked again has two.
+            let mut names = BTreeSet::from_iter(self.held.keys());
+            self.expiries.retain(|(_, name)| names.remove(name));
+        }
+        if self.held.insert(name, waiter).is_none() {
             self.expiries.push_back((now + HOLD, name));
         }
     }
@@ -82,6 +90,11 @@ impl HeldChecks {
 }
 
 impl Waiter {
+    fn asker(&self) -> Asker {
+        let (Self::State(asker) | Self::Acknowledgement(asker)) = self;
+        *asker
+    }
+
     pub fn answer(self, shared: &mut Shared, address: &Address) -> Result {
         let Some(group) = shared.sealed_group(address) else { return Ok(()) };
         match self {

@@ -191,7 +191,6 @@ fn junk_with_sixteen_parents_starts_no_more_checks_than_the_room_for_writes_allo
 }
 
 #[test]
-#[should_panic(expected = "in one second")] // Known bug: pushes-pass-the-reply-limit
 fn pushes_draw_only_their_subnets_share_and_a_watcher_that_misses_one_is_told_to_list() {
     let mut scene = Scene::new(7);
     let (flooder, node) = (scene.world.add_client(), scene.world.nodes()[0]);
@@ -205,7 +204,6 @@ fn pushes_draw_only_their_subnets_share_and_a_watcher_that_misses_one_is_told_to
 }
 
 #[test]
-#[should_panic(expected = "in one second")] // Known bug: pushes-pass-the-reply-limit
 fn zones_draw_only_their_subnets_share_whether_asked_for_or_sent_as_corrections() {
     let mut scene = Scene::new(13);
     let (node, address) = (scene.world.nodes()[0], Address(hash("address", &0)));
@@ -224,7 +222,6 @@ fn zones_draw_only_their_subnets_share_whether_asked_for_or_sent_as_corrections(
 }
 
 #[test]
-#[should_panic(expected = "no note is pushed")] // Known bug: one-address-takes-every-watch
 fn one_address_that_watches_all_it_can_takes_no_watch_from_an_earlier_or_a_later_one() {
     let mut scene = Scene::new(7);
     let [early, flooder, late] = [(); 3].map(|()| scene.world.add_client());
@@ -246,7 +243,6 @@ fn one_address_that_watches_all_it_can_takes_no_watch_from_an_earlier_or_a_later
 }
 
 #[test]
-#[should_panic(expected = "was not held")] // Known bug: one-address-takes-every-watch
 fn one_address_that_checks_all_it_can_keeps_no_other_check_from_being_held() {
     let mut scene = Scene::new(7);
     let ([flooder, other], node) =
@@ -262,7 +258,6 @@ fn one_address_that_checks_all_it_can_keeps_no_other_check_from_being_held() {
 }
 
 #[test]
-#[should_panic(expected = "swells")] // Known bug: empty-places-swell-a-message
 fn a_write_brings_no_more_places_for_certificates_than_a_spend_can_have_parents() {
     let spend = Box::new(Scene::new(7).world.purse(0).pay(1).0);
     let write = Request::Write { spend, parents: vec![None; 200_000], has_settle: false };
