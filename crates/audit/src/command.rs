@@ -79,7 +79,7 @@ fn audit_with(
     let (walker, _line) = open(&host.client(), cache_dir, genesis_file)?;
     let audit = driver.block_on(&mut host, walker.audit())?;
     if host.client().lost_since().is_some() {
-        notice!("{}", nobody_answers(network_file));
+        notice!("{}{}", nobody_answers(network_file), host.client().gateway_failures());
     }
     Ok((audit?, walker))
 }

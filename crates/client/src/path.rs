@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_protocol::{Peer, Time};
+use thistle_protocol::{GatewayUrl, Peer, Time};
 
 use crate::Client;
 use crate::sync::Notify;
@@ -15,11 +15,16 @@ use crate::sync::Notify;
 const WITNESSED_FOR: Duration = Duration::from_secs(30);
 /// Work that is retried in vain can keep a slow link busy too.
 const LONGEST_CARRYING: Duration = Duration::from_secs(600);
+/// So many failed gateways are named, each with a reason of at most so many characters.
+const NAMED_GATEWAYS: usize = 3;
+const REASON_CHARACTERS: usize = 200;
 
 #[derive(Default)]
 pub(crate) struct Path {
     seeds: Vec<Peer>,
     changed: Notify,
+    /// The latest first.
+    failures: Vec<(GatewayUrl, String)>,
 }
 
 impl Client {
@@ -37,6 +42,23 @@ impl Client {
         let mut path = self.shared.path.borrow_mut();
         path.seeds = seeds;
         path.changed.notify_all();
+    }
+
+    /// A gateway was dialled, and is of use unless there is a `failure`. It may have chosen some of those words.
+    pub fn note_gateway(&self, url: &GatewayUrl, failure: Option<&str>) {
+        let failures = &mut self.shared.path.borrow_mut().failures;
+        failures.retain(|(other, _)| other != url);
+        if let Some(failure) = failure {
+            let reason = failure.chars().filter(|it| !it.is_control()).take(REASON_CHARACTERS);
+            failures.insert(0, (url.clone(), reason.collect()));
+            failures.truncate(NAMED_GATEWAYS);
+        }
+    }
+
+    /// Why the last gateways could not be used: a sentence for each, after a space.
+    pub fn gateway_failures(&self) -> String {
+        let failures = &self.shared.path.borrow().failures;
+        failures.iter().map(|(url, why)| format!(" The gateway {url} failed: {why}.")).collect()
     }
 
     /// The path is a stream that takes about so many bytes now, or with `None` one that drops what it cannot carry.

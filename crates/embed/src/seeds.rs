@@ -74,7 +74,8 @@ impl Seeds {
 
     fn tell_if_lost(&self) {
         if self.client.lost_since().is_some() && !self.has_told.replace(true) {
-            self.directory.tell(&nobody_answers(&self.directory.network_file()));
+            let advice = nobody_answers(&self.directory.network_file());
+            self.directory.tell(&(advice + &self.client.gateway_failures()));
         }
     }
 

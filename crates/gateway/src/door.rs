@@ -22,14 +22,14 @@ const ACCEPTS_PER_ROUND: usize = 32;
 const BACKLOG: i32 = 4096;
 
 /// Why a request is turned down.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Refusal(pub StatusCode, pub &'static str);
 
 const NO_WEBSOCKET: Refusal = Refusal(
     StatusCode::BAD_REQUEST,
     "this is a Thistle gateway, and takes only short WebSocket requests",
 );
-const NO_ADDRESS: Refusal = Refusal(
+pub(crate) const NO_ADDRESS: Refusal = Refusal(
     StatusCode::BAD_REQUEST,
     "the proxy must put the wallet's IP address last in X-Forwarded-For",
 );
@@ -144,7 +144,13 @@ fn judge(request: &Request, mut source: IpAddr, proxy: Option<IpAddr>) -> Result
         // Only the last is the proxy's own word. The wallet may have written the others.
         let header = request.headers().get_all("x-forwarded-for").iter().next_back();
         let last = header.and_then(|value| value.to_str().ok()?.rsplit(',').next());
-        source = last.and_then(|text| text.trim().parse().ok()).ok_or(NO_ADDRESS)?;
+        source = last.and_then(|text| forwarded_ip(text.trim())).ok_or(NO_ADDRESS)?;
     }
     Ok(Visitor { subnet: Subnet::around(source), response })
+}
+
+/// Some proxies add the wallet's port, or brackets.
+fn forwarded_ip(text: &str) -> Option<IpAddr> {
+    let with_port = text.parse().map(|address: SocketAddr| address.ip());
+    with_port.or_else(|_| text.trim_matches(['[', ']']).parse()).ok()
 }

@@ -16,7 +16,7 @@ use crate::Status;
 use crate::bucket::Bucket;
 use crate::connection::{Connection, Id, Rest, open_port};
 use crate::destinations::Destinations;
-use crate::door::{Refusal, Visitor};
+use crate::door::{NO_ADDRESS, Refusal, Visitor};
 use crate::limits::{
     CONNECTION_PARTS, QUEUE_BYTES, SUBNET_ARRIVAL_BURST, SUBNET_ARRIVALS_PER_S, SUBNET_CONNECTIONS,
     SUBNET_PARTS, SUBNETS,
@@ -92,6 +92,11 @@ impl Relay {
 
     pub fn refuse(&mut self, stream: TcpStream, refusal: Refusal) {
         self.status.refused_connections += 1;
+        if refusal == NO_ADDRESS
+            && !std::mem::replace(&mut self.status.lacks_forwarded_address, true)
+        {
+            tracing::warn!("the gateway turns wallets down: {}", refusal.1);
+        }
         refusal.send(stream);
     }
 
@@ -103,6 +108,7 @@ impl Relay {
         visitor: Visitor,
         registry: &Registry,
     ) {
+        self.status.lacks_forwarded_address = false;
         let (subnet, rate) = (visitor.subnet, self.bytes_per_s / CONNECTION_PARTS);
         let room = self.make_room(now, subnet);
         let udp = match room.and_then(|()| open_port(self.udp_ip, id, registry).map_err(|_| FULL)) {

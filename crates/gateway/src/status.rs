@@ -18,6 +18,9 @@ pub struct Status {
     pub accepted_connections: u64,
     /// Requests that it turned down, and connections that it closed to make room.
     pub refused_connections: u64,
+    /// The last wallet was turned down because the proxy did not say where it came from.
+    #[serde(default)]
+    pub lacks_forwarded_address: bool,
     /// From wallets to nodes.
     pub forwarded_bytes: u64,
     /// From nodes to wallets.

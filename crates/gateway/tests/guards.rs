@@ -299,10 +299,12 @@ fn an_overloaded_gateway_drops_old_requests_instead_of_falling_behind() {
 }
 
 #[test]
-#[should_panic(expected = "400")] // Known bug: forwarded-port-shuts-gateway
-fn a_proxy_may_name_the_wallets_port_too() {
+fn a_proxy_may_name_the_wallets_port_too_and_one_that_names_nobody_shows_in_the_status() {
     let rig = Rig::new(|settings| settings.proxy = Some([127, 0, 0, 9].into()));
+    assert_eq!(rig.wallet(9, Some("192.0.2.1:port")).err(), Some(400));
+    rig.wait_until(|status| status.lacks_forwarded_address);
     for address in ["192.0.2.1:50123", "[2001:db8::1]:50123", "[2001:db8::1]", "2001:db8::1"] {
         rig.round_trip(&mut rig.wallet(9, Some(address)).unwrap());
     }
+    rig.wait_until(|status| !status.lacks_forwarded_address);
 }

@@ -3,7 +3,7 @@
 use std::{
     error::Error,
     io::{self, Read, Write},
-    net::{Shutdown, TcpStream, ToSocketAddrs},
+    net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs},
     sync::{Arc, OnceLock, Weak, mpsc},
     thread,
 };
@@ -34,6 +34,7 @@ pub(crate) struct Tunnel {
 
 /// Dropping this ends the attempt.
 pub(crate) struct Dial {
+    pub url: GatewayUrl,
     outcome: mpsc::Receiver<Result<(Tunnel, Welcome), DialError>>,
     tcp: Arc<OnceLock<TcpStream>>,
 }
@@ -42,6 +43,7 @@ impl Dial {
     pub fn start(url: GatewayUrl, waker: Waker) -> Self {
         let ((sender, outcome), tcp) = (mpsc::channel(), Arc::default());
         let (slot, failure, bell) = (Arc::downgrade(&tcp), sender.clone(), waker.clone());
+        let dial = Self { url: url.clone(), outcome, tcp };
         let work = move || {
             let log = |error: &_| tracing::info!(%url, %error, "a gateway is of no use");
             drop(sender.send(open(&url, &slot).inspect_err(log)));
@@ -51,7 +53,7 @@ impl Dial {
             drop(failure.send(Err(error.into())));
             waker.wake();
         }
-        Self { outcome, tcp }
+        dial
     }
 
     pub fn outcome(&mut self) -> Option<Result<(Tunnel, Welcome), DialError>> {
@@ -106,12 +108,34 @@ fn open(
 }
 
 fn connect(url: &GatewayUrl) -> io::Result<TcpStream> {
-    let addresses =
-        Vec::from_iter((url.host(), url.port()).to_socket_addrs()?.take(MOST_ADDRESSES));
+    let addresses = worth_trying((url.host(), url.port()).to_socket_addrs()?);
     let mut outcome = Err(io::ErrorKind::NotFound.into());
     for address in &addresses {
         let patience = DIAL_PATIENCE / 2 / addresses.len() as u32;
         outcome = outcome.or_else(|_| TcpStream::connect_timeout(address, patience));
     }
     outcome
+}
+
+/// The families take turns, since a resolver lists all of one first, and the route to that may be broken.
+fn worth_trying(resolved: impl Iterator<Item = SocketAddr>) -> Vec<SocketAddr> {
+    let mut counts = [0; 2];
+    let mut turns = Vec::from_iter(resolved.map(|address| {
+        let count = &mut counts[usize::from(address.is_ipv4())];
+        *count += 1;
+        (*count, address)
+    }));
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().map(|(_, address)| address).take(MOST_ADDRESSES).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_other_family_is_tried_second_however_many_addresses_the_first_has() {
+        let (v6, v4) = (|it| SocketAddr::from(([it; 16], 1)), SocketAddr::from(([1; 4], 1)));
+        assert_eq!(worth_trying((1..9u8).map(v6).chain([v4])), [v6(1), v4, v6(2), v6(3)]);
+    }
 }

@@ -115,7 +115,7 @@ impl Driver {
         }
         let outcome = work(self, &mut Piloted { host, pilot: &mut pilot });
         let waker = self.waker();
-        self.socket.tunnels.follow(&mut pilot, &waker);
+        self.socket.tunnels.follow(&mut pilot, &host.client(), &waker);
         self.pilot = Some(pilot);
         outcome
     }

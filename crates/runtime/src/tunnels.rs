@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use rustix::event::{PollFd, PollFlags};
+use thistle_client::Client;
 use thistle_transport::Transmit;
 use thistle_tunnel::{Action, Frame, Line, Pilot};
 use tungstenite::{Error, Message};
@@ -31,19 +32,25 @@ pub(crate) struct Tunnels {
 }
 
 impl Tunnels {
-    /// Tells the pilot what has happened, and does what it asks.
-    pub fn follow(&mut self, pilot: &mut Pilot, waker: &Waker) {
+    /// Tells the pilot what has happened and the `client` why, and does what the pilot asks.
+    pub fn follow(&mut self, pilot: &mut Pilot, client: &Client, waker: &Waker) {
         self.ended.take().into_iter().for_each(|line| pilot.closed(now(), line));
         for (line, dial) in &mut self.dials {
             match dial.outcome() {
                 Some(Ok((tunnel, welcome))) => {
+                    let is_foreign = welcome.network != client.network().id();
+                    client
+                        .note_gateway(&dial.url, is_foreign.then_some("it serves another network"));
                     pilot.opened(now(), *line, welcome);
                     if let Some(url) = pilot.gateway().filter(|_| pilot.line() == Some(*line)) {
                         tracing::info!(%url, "using a gateway");
                         (self.open, self.has_unread) = (Some((*line, tunnel)), true);
                     }
                 }
-                Some(Err(_)) => pilot.closed(now(), *line),
+                Some(Err(error)) => {
+                    client.note_gateway(&dial.url, Some(&error.to_string()));
+                    pilot.closed(now(), *line);
+                }
                 None => {}
             }
         }

@@ -75,7 +75,7 @@ pub fn run(args: &Args) -> Result<()> {
     let fresh =
         driver.block_on(&mut host, client.renew_seeds(&known))?.map_err(|_| {
             match client.lost_since() {
-                Some(_) => anyhow!(nobody_answers(&path)),
+                Some(_) => anyhow!(nobody_answers(&path) + &client.gateway_failures()),
                 None => anyhow!("no whole group answered, so nothing was written; try again later"),
             }
         })?;

@@ -18,6 +18,13 @@ pub fn advice(status: &GatewayStatus) -> Option<String> {
     if status.address.is_none() {
         return Some("The gateway has stopped. The log says why; restart the node.".into());
     }
+    if status.lacks_forwarded_address {
+        return Some(
+            "The gateway turns wallets down. Have its proxy put each wallet's IP address last in \
+             X-Forwarded-For."
+                .into(),
+        );
+    }
     (status.connections >= status.max_connections).then(|| {
         "The gateway is full. Have more nodes offer one, or raise `max_connections` in node.toml and \
          the limit on open files."
