@@ -16,6 +16,7 @@ const TRUSTED: u8 = 1;
 const MOVED: u8 = 2;
 const UNSEALED: u8 = 4;
 const LATE: u8 = 8;
+const RESTARTED: u8 = 16;
 
 struct Pair {
     sender: SecretKey,
@@ -37,8 +38,8 @@ fn socket(port: u16) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], port))
 }
 
-fn seal(counter: u32, frames: &[u8]) -> Vec<u8> {
-    let nonce = (u128::from(counter) << 96).to_le_bytes();
+fn seal(stream: bool, counter: u32, frames: &[u8]) -> Vec<u8> {
+    let nonce = (u128::from(counter) << 96 | u128::from(stream)).to_le_bytes();
     let header = [&[VERSION], &PAIR.sender.public().0[..], &nonce].concat();
     let (sealed, tag) = Aegis128L::<TAG_BYTES>::new(&PAIR.key, &nonce).encrypt(frames, &header);
     [&header, &sealed, &tag[..]].concat()
@@ -53,7 +54,8 @@ pub fn feed(mut input: &[u8]) -> bool {
         let has = |flag: u8| flags & flag != 0;
         now_micros += if has(LATE) { 20_000_000 } else { 1000 };
         counter += 1;
-        let mut datagram = if has(UNSEALED) { frames.to_vec() } else { seal(counter, frames) };
+        let mut datagram =
+            if has(UNSEALED) { frames.to_vec() } else { seal(has(RESTARTED), counter, frames) };
         let from = Remote {
             key: PAIR.sender.public(),
             address: socket(1 + u16::from(has(MOVED))),

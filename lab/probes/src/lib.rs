@@ -4,9 +4,11 @@
 
 mod datagram;
 mod disk;
+mod gateway;
 mod messages;
 mod records;
 mod scene;
+mod streams;
 mod text;
 
 pub use scene::{Forger, MEMO, PAYMENT_ID, Scene, WALLETS};
@@ -22,18 +24,24 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 5] = [DATAGRAM, DISK, MESSAGES, RECORDS, TEXT];
+pub const TARGETS: [Target; 7] = [DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, STREAMS, TEXT];
 
 /// The transport's header, frames and reassembly.
 pub const DATAGRAM: Target =
     Target { name: "datagram", feed: datagram::feed, examples: datagram::examples };
 /// A store's head and journal.
 pub const DISK: Target = Target { name: "disk", feed: disk::feed, examples: disk::examples };
+/// Requests and WebSocket messages to a running gateway, and the frames that either end reads.
+pub const GATEWAY: Target =
+    Target { name: "gateway", feed: gateway::feed, examples: gateway::examples };
 /// Every message, and what a running node does with it.
 pub const MESSAGES: Target =
     Target { name: "messages", feed: messages::feed, examples: messages::examples };
 /// Spends, the inside of notes, the genesis file and saved routes.
 pub const RECORDS: Target =
     Target { name: "records", feed: records::feed, examples: records::examples };
+/// QUIC's packets, to both ends of a connection.
+pub const STREAMS: Target =
+    Target { name: "streams", feed: streams::feed, examples: streams::examples };
 /// All that people type, paste or keep in text files.
 pub const TEXT: Target = Target { name: "text", feed: text::feed, examples: text::examples };

@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use thistle_probes::{DATAGRAM, DISK, MESSAGES, RECORDS, Scene, TEXT, Target};
+use thistle_probes::{DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, STREAMS, Scene, TEXT, Target};
 use thistle_protocol::Message;
 
 /// Makes up to three changes of the kinds that break parsers.
@@ -63,6 +63,16 @@ fn mutated_messages_cause_no_panic_in_a_running_node() {
 #[test]
 fn mutated_records_cause_no_panic() {
     survives(&RECORDS, 20_000);
+}
+
+#[test]
+fn mutated_stream_packets_cause_no_fault_and_hold_up_no_other_peer() {
+    survives(&STREAMS, 20_000);
+}
+
+#[test]
+fn mutated_requests_and_frames_do_not_stop_a_gateway() {
+    survives(&GATEWAY, 3_000);
 }
 
 #[test]
