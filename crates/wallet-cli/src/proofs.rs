@@ -110,7 +110,7 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     let is_final =
         driver.block_on(&mut host, async move { checked.check_for(&client, to).await })?;
     if host.client().lost_since().is_some() {
-        notice!("{}", nobody_answers(&args.file.network));
+        notice!("{}{}", nobody_answers(&args.file.network), host.client().gateway_failures());
     }
     ensure!(is_final != Err(ProofError::NeedsAddress), "{} with --to", ProofError::NeedsAddress);
     let is_final = is_final?;
