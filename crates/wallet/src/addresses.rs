@@ -22,9 +22,15 @@ impl Books {
         Ok((0..=self.totals.fresh_addresses).chain(placed.into_iter().map(|it| it.1)).collect())
     }
 
-    /// Those, and the ones that an unread page of an earlier release may have given out.
-    fn possible_addresses(&self) -> Result<BTreeSet<u32>, StoreError> {
-        Ok(self.address_numbers()?.into_iter().chain(self.addresses_in_gaps()).collect())
+    /// Those, and the ones that an open record, or an unread page of an earlier release, may have given out.
+    pub fn possible_addresses(&self) -> Result<BTreeSet<u32>, StoreError> {
+        let unsure = (1..=self.expected_addresses).chain(self.addresses_in_gaps());
+        Ok(self.address_numbers()?.into_iter().chain(unsure).collect())
+    }
+
+    /// The address may have been given out. So its inboxes are read, but this copy gives it to nobody.
+    pub fn expect_address(&mut self, number: u32) {
+        self.expected_addresses = self.expected_addresses.max(number.min(MAX_ADDRESSES - 1));
     }
 
     /// The address has been given out, as the log or a payment to it shows.

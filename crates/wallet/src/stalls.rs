@@ -120,7 +120,7 @@ impl Wallet {
         let is_hidden = |number| self.inboxes(number).places.iter().any(|it| stalls.contains(it));
         // A store that fails here stops the wallet at its next use.
         let hides_inbox =
-            || books.address_numbers().ok().is_none_or(|it| it.into_iter().any(is_hidden));
+            || books.possible_addresses().ok().is_none_or(|it| it.into_iter().any(is_hidden));
         self.has_gaps()
             || (!stalls.is_empty() && (hides_inbox() || self.0.claims.may_be_final(memo)))
     }

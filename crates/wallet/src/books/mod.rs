@@ -113,6 +113,8 @@ pub(crate) struct Books {
     pub is_watch_only: bool,
     /// How many rows [`UNCHECKED`] has outside stalled cells.
     pub doubted_coins: u64,
+    /// The highest number of an address that this run has seen in an open record.
+    pub expected_addresses: u32,
     pub import: Import,
     stop_observer: Option<stops::Observer>,
 }
@@ -154,6 +156,7 @@ impl Books {
             is_watch_only: keys.is_watch_only(),
             frost: frost::Frost::default(),
             doubted_coins: 0,
+            expected_addresses: 0,
             stop_observer: None,
         };
         books.load_frost()?;

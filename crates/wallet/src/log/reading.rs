@@ -23,6 +23,8 @@ pub(crate) enum Interest<'a> {
     Money,
     /// What has become of one id.
     Id(&'a str),
+    /// All payments, addresses and attachments, but not what has been stopped or booked.
+    Archive,
     Everything,
     /// That, and that a watch-only copy is left in doubt of nothing.
     Watchers,
@@ -35,7 +37,8 @@ impl Interest<'_> {
             (_, Record::Ended { is_burnt, .. }) => !is_burnt,
             (_, Record::Dropped(_)) => false,
             (_, Record::Old(record)) => record.is_news(),
-            (Self::Everything, _) => true,
+            (Self::Archive, Record::Stopped { .. } | Record::Payout(_)) => false,
+            (Self::Archive | Self::Everything, _) => true,
             (Self::Id(wanted), Record::Intent(intent)) => {
                 intent.plan().map_or(true, |plan| plan.ids().any(|id| id == wanted))
             }
@@ -56,7 +59,9 @@ impl Wallet {
     /// Takes in what other copies, and earlier lives of this one, have logged. Only `Ok` says that this
     /// is all: [`WalletError::UnreadPages`] and [`WalletError::Undecided`] come after taking in the rest.
     pub async fn read_archive(&self) -> Result<(), WalletError> {
-        self.catch_up(Interest::Everything).await?;
+        // A watch-only copy cannot close an open record, and asks after an id by itself.
+        let interest = if self.is_watch_only() { Interest::Archive } else { Interest::Everything };
+        self.catch_up(interest).await?;
         // The history shows only what is on disk.
         self.durable().await?;
         self.check_archive()
@@ -125,7 +130,7 @@ impl Wallet {
         Ok((doubts, is_ahead))
     }
 
-    /// Uses a record that is true whether or not it is decided. False if it is not of that kind.
+    /// Uses a record that does no harm if it is never decided. False if it is not of that kind.
     pub(super) fn take_open(&self, record: &Record) -> Result<bool, WalletError> {
         match record {
             // Only the log's order gives such a payment its memo.
@@ -148,6 +153,16 @@ impl Wallet {
             Record::Parked { address_number, note, since_unix_ms } if self.is_watch_only() => {
                 let claim = Claim::new(*address_number, thistle_money::Note::clone(note));
                 Collector(self).adopt(claim, *since_unix_ms)?;
+            }
+            Record::Address { number, .. } => {
+                self.0.books.borrow_mut().expect_address(*number);
+                self.watch_inboxes()?;
+            }
+            // Its writer has seen the spend, and then a log without it.
+            Record::Lost { coin, unix_ms } if self.is_watch_only() => {
+                if self.read(|books| books.unspent(&coin.key))?.is_some() {
+                    self.write(|books| books.record_lost(*coin, *unix_ms))?;
+                }
             }
             _ => return Ok(false),
         }

@@ -14,7 +14,6 @@ use crate::undecided::leave_a_promise;
 
 /// One command gives out an address and is killed at once. The next is killed at each of its messages.
 #[test]
-#[should_panic(expected = "it is blind")] // Known bug: watch-only-wallet-goes-blind-after-a-fresh-address
 fn a_view_key_sees_every_payment_wherever_a_writer_is_killed() {
     const MAX_MESSAGES: u32 = 200;
     for seed in seeds("THISTLE_KILLED_WRITER_SEEDS", 0..3) {
@@ -47,7 +46,6 @@ fn a_view_key_sees_every_payment_wherever_a_writer_is_killed() {
 }
 
 #[test]
-#[should_panic(expected = "it is blind")] // Known bug: stall-hides-fresh-address-from-watch-only
 fn and_whichever_home_stalls_afterwards() {
     for home in 0..3 {
         let mut town = Town::new(1, 7, &[(1, 1000)]);
@@ -63,7 +61,6 @@ fn and_whichever_home_stalls_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "it is blind")] // Known bug: watch-only-wallet-goes-blind-after-a-fresh-address
 fn a_server_watches_an_open_address_and_gives_it_to_nobody() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, owner) = (town.create(1), town.create(2));
@@ -80,7 +77,6 @@ fn a_server_watches_an_open_address_and_gives_it_to_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "it is blind")] // Known bug: watch-only-wallet-goes-blind-after-a-fresh-address
 fn an_open_cancel_leaves_no_invoice_in_doubt() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let owner = town.create(1);
