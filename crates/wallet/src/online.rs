@@ -10,7 +10,6 @@ use thistle_client::Watch;
 use thistle_money::Note;
 use thistle_protocol::Time;
 
-use crate::books::Totals;
 use crate::claim::{Claim, Collector, Cue};
 use crate::log::Interest;
 use crate::pool::Bid;
@@ -33,18 +32,15 @@ pub(crate) struct Online {
     standing: Cell<usize>,
     /// When the wallet last caught up, or was made. Going online again is no reason to do it sooner.
     caught_up_at: Cell<Time>,
-    /// An earlier run may have proposed a payment that the books do not have.
-    pub may_have_lost_orders: Cell<bool>,
 }
 
 impl Online {
-    pub fn new(totals: &Totals, now: Time) -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
             rounds: Cell::new(None),
             watchers: RefCell::default(),
             standing: Cell::new(0),
             caught_up_at: Cell::new(now),
-            may_have_lost_orders: Cell::new(totals.restoring || totals.was_online),
         }
     }
 }
@@ -67,9 +63,6 @@ impl Wallet {
     }
 
     fn begin_online(&self) -> Result<(), WalletError> {
-        if !self.write(|books| Ok(std::mem::replace(&mut books.totals.was_online, true)))? {
-            self.flush()?;
-        }
         self.watch_inboxes()?;
         Collector(self).resume()?;
         self.tend_coins()

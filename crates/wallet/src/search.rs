@@ -1,8 +1,8 @@
 //! Finding what happened while this copy was not looking.
 //!
 //! ```text
-//! list the inboxes ──┬─► claim their notes ──┬─► try the parked ─┬─► finish open transactions
-//!                    └─► read the log ───────┘                   └─► log, and clear
+//! list the inboxes ─┬─► claim their notes ─┬─► try the parked ─┬─► confirm the log ─► finish open transactions
+//!                   └─► read the log ──────┘                   └─► log, and clear
 //! ```
 
 use std::cell::RefCell;
@@ -67,25 +67,24 @@ impl<'a> Search<'a> {
         wallet.heed_stalls()?;
         found.inspect_err(|_| freshness.doubt())?;
         let check = async {
-            let lost_orders = &wallet.0.online.may_have_lost_orders;
-            if lost_orders.get() && !wallet.is_watch_only() {
+            // The log comes after the credits, so that no spending is missing that came before one.
+            if wallet.is_watch_only() {
+                wallet.catch_up(Interest::Money).await?;
+            } else {
                 // An intent that one member holds could come back after the user has paid anew.
                 wallet.0.log.confirm().await?;
                 wallet.finish_transfers();
             }
-            lost_orders.set(false);
             if !wallet.is_online() && !wallet.is_watch_only() {
                 wallet.wait_while_progressing(|| Ok(wallet.moving_transfers())).await?;
             }
             self.check_spending().await?;
-            let (is_online, is_answered) =
-                (wallet.is_online(), wallet.0.claims.are_all_answered(None));
+            let is_answered = wallet.0.claims.are_all_answered(None);
             wallet.change(|books| {
                 books.totals.restoring &= !is_answered || books.doubted_coins > 0;
                 if is_answered {
                     books.end_first_listing();
                 }
-                books.totals.was_online = is_online;
             })?;
             if !wallet.is_restoring() {
                 freshness.searched_from(start);

@@ -148,7 +148,7 @@ impl Wallet {
             inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),
             clearing: Clearing::default(),
-            online: Online::new(&books.totals, client.now()),
+            online: Online::new(client.now()),
             progress: Notify::new(),
             opened_at: client.now(),
             flushes: Flushes::new(client.now()),

@@ -90,7 +90,7 @@ pub(crate) struct Totals {
     /// The length of the list in `trade.rs`.
     pub trades: u64,
     pub restoring: bool,
-    /// The books may lack an order: they may have been copied while an online wallet paid.
+    /// Unused, and kept for the encoding.
     pub was_online: bool,
 }
 

@@ -88,7 +88,6 @@ fn a_payment_that_the_log_may_yet_refuse_is_still_in_the_balance() {
 }
 
 #[test]
-#[should_panic(expected = "it came back")] // Known bug: old-backup-says-unpaid-and-the-payment-comes-back
 fn a_payment_that_a_synced_backup_lacks_never_comes_back() {
     let mut town = Town::new(1, 7, &[(1, 100)]);
     let (first, shop) = (town.create(1), town.create(2));
