@@ -116,7 +116,8 @@ pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure
     let NewPayment { id, to, amount, memo, after_refusal, check_first } = payment;
     check_id(&id)?;
     if check_first {
-        wallet.ask(Wallet::check_before_paying).await?;
+        let id = id.clone();
+        wallet.ask(move |wallet| wallet.check_before_paying(id)).await?;
     }
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
     answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay)).await

@@ -1,7 +1,7 @@
 //! Turning the queue of payments into transactions.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -50,7 +50,8 @@ pub(crate) struct Queue {
     dispatch_is_due: bool,
     recheck_is_due: bool,
     is_bidding: bool,
-    must_check_log: bool,
+    /// The ids that wait for a reading of the log.
+    unchecked: BTreeSet<String>,
     dispatched_at: Option<Time>,
 }
 
@@ -110,10 +111,17 @@ impl Wallet {
         Ok(())
     }
 
-    /// Has the next payment spend a round trip on seeing that the log answers, before it is proposed. If an
-    /// outage has just begun, the payment can then still be cancelled.
-    pub fn check_before_paying(&self) {
-        self.0.queue.borrow_mut().must_check_log = true;
+    /// Keeps the payment with this id from being proposed until the log has answered a reading that begins
+    /// now. If an outage has just begun, the payment can then still be cancelled.
+    pub fn check_before_paying(&self, id: String) {
+        if self.0.queue.borrow_mut().unchecked.insert(id.clone()) {
+            self.spawn(async move |wallet| {
+                wallet.persist(async |_| Ok(wallet.0.log.read().await?)).await?;
+                wallet.0.queue.borrow_mut().unchecked.remove(&id);
+                wallet.coins_changed();
+                Ok(())
+            });
+        }
     }
 
     /// Sends queued orders back to look at their ids.
@@ -147,10 +155,6 @@ impl Wallet {
             wallet.client().sleep(wallet.transaction_gap()?.saturating_sub(since)).await;
             let mut place = None;
             if !wallet.0.queue.borrow().requests.is_empty() {
-                if wallet.0.queue.borrow().must_check_log && wallet.0.log.is_leading() {
-                    wallet.persist(async |_| Ok(wallet.0.log.read().await?)).await?;
-                }
-                wallet.0.queue.borrow_mut().must_check_log = false;
                 place = Some(wallet.client().await_place().await);
                 wallet.lead().await?;
             }
@@ -258,7 +262,7 @@ impl Wallet {
             .fold(0, u64::saturating_add);
         let largest = choose::total(&self.usable_coins(End::Largest, 0, 1)?);
         let at_best = shares.funds().saturating_add(proposed);
-        let requests = &mut self.0.queue.borrow_mut().requests;
+        let Queue { requests, unchecked, .. } = &mut *self.0.queue.borrow_mut();
         let mut batch = Batch::default();
         let mut overtaken = Vec::new();
         while overtaken.len() < MAX_OVERTAKEN
@@ -270,6 +274,9 @@ impl Wallet {
                 && !self.read(|books| books.admits_order(id, request.life))?
             {
                 let _ = request.reply.send(Ok(None));
+            } else if request.order.id.as_ref().is_some_and(|id| unchecked.contains(id)) {
+                request.waiting.set(Waiting::Network);
+                overtaken.push(request);
             } else if request.units <= budget - batch.units {
                 if self.can_reach_recipients(&request.order) {
                     batch.add(request);

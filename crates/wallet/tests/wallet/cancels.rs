@@ -122,7 +122,7 @@ fn an_order_that_checks_first_proposes_nothing_in_an_outage() {
         let id = payer.wallet.new_id().unwrap();
         town.world.run_for(SECOND);
         town.world.partition(&[payer.id], &town.world.nodes()[heard_by..]);
-        payer.wallet.check_before_paying();
+        payer.wallet.check_before_paying(id.clone());
         ask_and_give_up(&mut town, &payer, named(&id, &shop, 30));
         let waiting = payer.wallet.orders().unwrap()[0].waiting;
         assert_eq!(waiting, thistle_wallet::Waiting::Network, "it had been proposed");

@@ -116,7 +116,6 @@ fn a_payment_that_a_synced_backup_lacks_never_comes_back() {
 }
 
 #[test]
-#[should_panic(expected = "it had been proposed")] // Known bug: check-first-order-cannot-be-cancelled
 fn an_earlier_orders_check_does_not_serve_a_later_one() {
     let mut town = Town::new(1, 7, &[(1, 100), (1, 100)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -124,7 +123,7 @@ fn an_earlier_orders_check_does_not_serve_a_later_one() {
     let ids = [(); 2].map(|()| payer.wallet.new_id().unwrap());
     town.world.run_for(5 * SECOND);
     let order = |town: &mut Town, id: &str, units| {
-        payer.wallet.check_before_paying();
+        payer.wallet.check_before_paying(id.into());
         town.start(&payer, named(id, &shop, units))
     };
     let _earlier = order(&mut town, &ids[0], 1);
