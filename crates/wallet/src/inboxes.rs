@@ -98,7 +98,7 @@ impl Wallet {
         Ok((lists.into_iter().flatten().flatten().collect(), is_whole))
     }
 
-    pub(crate) async fn list_spare(
+    async fn list_spare(
         &self,
         address_number: u32,
         is_known: impl Fn(NoteId) -> bool,

@@ -1,11 +1,11 @@
-//! Running continuously, with a watch on each address's inbox.
+//! Running continuously, with a watch on both inboxes of each address.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all, try_join4};
+use futures_util::future::{try_join, try_join4};
 use thistle_client::Watch;
 use thistle_money::Note;
 use thistle_protocol::Time;
@@ -135,14 +135,7 @@ impl Wallet {
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         let look =
             async { self.catch_up(Interest::Watchers).await.and(search.check_spending().await) };
-        look.await.inspect_err(|_| self.0.freshness.doubt())?;
-        // A payer may have taken an inbox for stalled while this wallet did not.
-        let list = async |number| self.list_spare(number, |_| false).await;
-        let spares = try_join_all(self.address_numbers()?.map(list)).await;
-        if !spares.is_ok_and(|spares| spares.iter().all(Vec::is_empty)) {
-            self.0.freshness.doubt();
-        }
-        Ok(())
+        look.await.inspect_err(|_| self.0.freshness.doubt())
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.
@@ -161,8 +154,8 @@ impl Wallet {
     async fn watch_inbox(&self, number: u32) -> Result<(), WalletError> {
         let inboxes = self.inboxes(number);
         let (watch, address) = (self.client().watch(inboxes.first()), inboxes.places[0]);
+        // A payer may take the first for stalled while this wallet does not.
         let spare = async {
-            self.until_stalled(|| address).await;
             let watch = self.client().watch(inboxes.spare());
             self.claim_pushes(number, watch, |note| self.0.spare_notes.add(number, note)).await
         };

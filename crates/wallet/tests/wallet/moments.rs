@@ -143,7 +143,6 @@ fn an_earlier_orders_check_does_not_serve_a_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "it is not credited")] // Known bug: paused-shop-misses-event-after-stall
 fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
