@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from town.facts import DAILY_TOKENS, INVOICE, LIMITED, WALLED, Facts, Said, amounts, is_command, is_old, rows
+from town.facts import DAILY_TOKENS, INVOICE, LIMITED, WALLED, Facts, Said, is_command, is_old, rows
 from user.books import name_of
 from user.fleet import SUPPLY_TOKENS
 from user.program import KILLED, PATIENCE_S, Entry
@@ -84,7 +84,7 @@ def no_denial(facts: Facts) -> Found:
 
 def true_balances(facts: Facts) -> Found:
     """A complete balance lies between the least and the most that was possible. The last are exact."""
-    paid, asks = facts.paid(), facts.entries("send", "payout")
+    paid = facts.paid()
     for entry in (entry for entry in facts.answered("balance", "sync", "restore") if not is_old(entry)):
         about, answer, least, most = entry["about"], entry["answer"], 0, 0
         if not answer["complete"]:
@@ -98,10 +98,6 @@ def true_balances(facts: Facts) -> Found:
                 least, most = least + surely, most + maybe
             elif facts.payer[amount] == about["owner"]:
                 least, most = least - maybe, most - surely
-        # While a server proposes an order it takes the amount off, also if a rival or a cancel then wins.
-        own = (it for it in asks if it["about"]["folder"] == about["folder"])
-        under_way = (it for it in own if it["start_s"] < entry["end_s"] and entry["start_s"] < it["end_s"])
-        least -= sum({amount for it in under_way for amount in amounts(it)} - facts.truth.keys())
         held = 0 if about.get("last") else answer["pending"] + answer["frozen"]
         if not least <= answer["spendable"] + held <= most:
             yield f"{name_of(entry)} shows {answer}, not {least}..{most}"

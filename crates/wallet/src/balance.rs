@@ -2,6 +2,7 @@
 
 use thistle_money::Amount;
 
+use crate::history::Cause;
 use crate::plan::Plan;
 use crate::pool::SILENT_AFTER;
 use crate::{Wallet, WalletError};
@@ -11,8 +12,8 @@ use crate::{Wallet, WalletError};
 pub struct Balance {
     /// Final money that no payment is using. Merging coins does not change it.
     pub spendable: Amount,
-    /// Change on its way back. In a watch-only wallet, also payments of earlier releases that have yet to
-    /// be collected. In any, payments that were made to a key in a stalled cell.
+    /// Change on its way back, and all the coins of a payment that the log may yet refuse. Also payments that
+    /// were made to a key in a stalled cell, and in a watch-only wallet, uncollected ones of earlier releases.
     pub pending: Amount,
     /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens.
     pub frozen: Amount,
@@ -27,15 +28,33 @@ impl Wallet {
     /// The balance as of this copy's last look at the network. [`Wallet::checked_balance`] looks again.
     pub fn balance(&self) -> Balance {
         let (has_stalled_records, complete) = (self.hides_records(), self.is_up_to_date());
-        let Shares { at_hand, merging, returning, frozen } = self.shares();
+        let Shares { at_hand, merging, returning, proposed, frozen } = self.shares();
         let income = self.0.books.borrow().totals.unsettled_units;
         Balance {
             spendable: Amount(at_hand.saturating_add(merging)),
-            pending: Amount(returning.saturating_add(income)),
+            pending: Amount(returning.saturating_add(proposed).saturating_add(income)),
             frozen: Amount(frozen),
             has_stalled_records,
             complete,
         }
+    }
+
+    /// The same, without the payments that have come in since the entry `last`, and that the log lacks.
+    pub(crate) fn balance_without_news(&self, last: u64) -> Result<Balance, WalletError> {
+        let mut balance = self.balance();
+        self.read(|books| {
+            for (_, posting) in books.postings(last, usize::MAX)? {
+                let key = &posting.output.key;
+                let is_spent = books.knows_coin(key)? && books.unspent(key)?.is_none();
+                let is_income = matches!(posting.cause, Cause::Received { .. });
+                if is_income && !is_spent && !books.is_income_logged(key)? {
+                    let Balance { frozen, spendable, .. } = &mut balance;
+                    let Amount(share) = if books.is_frozen(key) { frozen } else { spendable };
+                    *share = share.saturating_sub(posting.output.amount.0);
+                }
+            }
+            Ok(balance)
+        })
     }
 
     /// What is spendable, with the change that is on its way back. Pending income may never come.
@@ -55,12 +74,13 @@ impl Wallet {
         let frozen = books.frost.coins.iter().filter(|(key, _)| !pool.is_held(key));
         let frozen = frozen.fold(0, |total: u64, (_, units)| total.saturating_add(*units));
         let at_hand = books.totals.unspent_units.saturating_sub(frozen);
-        let mut shares = Shares { at_hand, merging: 0, returning: 0, frozen };
+        let mut shares = Shares { at_hand, merging: 0, returning: 0, proposed: 0, frozen };
         for proposal in pool.proposals() {
             let plan = &proposal.built.plan;
-            let held = plan.inputs.iter().map(|input| input.amount.0).sum();
+            let held: u64 = plan.inputs.iter().map(|input| input.amount.0).sum();
             shares.at_hand = shares.at_hand.saturating_sub(held);
             shares.expect(plan, plan.change_units());
+            shares.proposed = shares.proposed.saturating_add(held - plan.change_units());
         }
         for transfer in self.0.transfers.unsaved() {
             let change = transfer.change_to_come(&books);
@@ -89,6 +109,8 @@ pub(crate) struct Shares {
     at_hand: u64,
     merging: u64,
     returning: u64,
+    /// What undecided intents would pay. They may not count, and give it back.
+    pub proposed: u64,
     pub frozen: u64,
 }
 

@@ -251,17 +251,8 @@ impl Wallet {
 
     fn take_batch(&self, budget: u64) -> Result<Batch, WalletError> {
         let shares = self.shares();
-        // An undecided intent may not count and give its money back, so a refusal must not count on it.
-        let proposed = self
-            .0
-            .pool
-            .borrow()
-            .proposals()
-            .flat_map(|it| &it.built.plan.orders)
-            .map(Order::total)
-            .fold(0, u64::saturating_add);
         let largest = choose::total(&self.usable_coins(End::Largest, 0, 1)?);
-        let at_best = shares.funds().saturating_add(proposed);
+        let at_best = shares.funds().saturating_add(shares.proposed);
         let Queue { requests, unchecked, .. } = &mut *self.0.queue.borrow_mut();
         let mut batch = Batch::default();
         let mut overtaken = Vec::new();

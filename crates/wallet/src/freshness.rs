@@ -160,11 +160,27 @@ impl Wallet {
     ///
     /// An online wallet learns what it has missed. Any other only looks, and leaves the rest to a sync.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
-        let outlook = self.confirm(&Scope::Coins, patience).await;
+        let (deadline, asked_at) = (self.now() + patience, self.entries_made());
+        let mut outlook = self.confirm(&Scope::Coins, patience).await;
         let mut balance = self.balance();
-        balance.complete = outlook == Outlook::Complete;
+        if outlook == Outlook::Complete && self.is_online() && self.entries_made() > asked_at {
+            match self.client().timeout(deadline - self.now(), self.balance_by_log()).await {
+                Some(Ok(read)) => balance = read,
+                _ => outlook = Outlook::Behind,
+            }
+        }
+        balance.complete = outlook == Outlook::Complete && !balance.has_stalled_records;
         balance.has_stalled_records |= outlook == Outlook::Hidden;
         balance
+    }
+
+    /// The balance with no income that is newer than its spending. Other copies may have paid before any
+    /// credit, so it reads the log, and leaves out what only a note has brought meanwhile.
+    async fn balance_by_log(&self) -> Result<Balance, WalletError> {
+        let credited = self.entries_made();
+        self.catch_up(Interest::Money).await?;
+        self.until(|| self.read(|books| Ok(books.doubted_coins == 0))).await?;
+        self.balance_without_news(credited)
     }
 
     /// Whether the history holds every incoming payment, and the network can be reached now.

@@ -26,7 +26,6 @@ fn total(balance: Balance) -> u64 {
 /// One copy pays 100 and is paid 100 in turn, so the wallet has 900 or 1,000 at every moment. Each kind of
 /// request of the copy that is asked is slow in its own measure.
 #[test]
-#[should_panic(expected = "it never had")] // Known bug: complete-balance-above-all-the-wallet-ever-had
 fn a_complete_balance_has_all_that_was_final_and_no_more_than_the_wallet_ever_had() {
     for world_seed in seeds("THISTLE_MOMENT_SEEDS", 0..8) {
         let mut town = Town::new(world_seed, 7, &[(1, 1000), (2, 1_000_000)]);
@@ -73,7 +72,6 @@ fn a_complete_balance_has_all_that_was_final_and_no_more_than_the_wallet_ever_ha
 }
 
 #[test]
-#[should_panic(expected = "it is taken off")] // Known bug: complete-balance-lacks-a-payment-never-made
 fn a_payment_that_the_log_may_yet_refuse_is_still_in_the_balance() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
