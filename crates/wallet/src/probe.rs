@@ -4,16 +4,19 @@
 //! would tie up all the others, so a transaction of several asks first. So does a command, which loses no
 //! time by it. An online wallet risks a single coin unasked, and keeps that one small.
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, try_join_all};
+use futures_util::{StreamExt, stream};
 use thistle_client::Client;
 use thistle_money::{Coin, Lock, OneTimeKey};
 
-use crate::books::Fate;
+use crate::books::{Books, Fate};
 use crate::finality::{Finality, finality};
 use crate::log::{Interest, Record};
 use crate::plan::Built;
 use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};
+
+const CHECKS_IN_FLIGHT: usize = 256;
 
 impl Wallet {
     /// Whether these coins may go into one transaction now. If not, their groups are being asked.
@@ -61,6 +64,58 @@ impl Wallet {
         Ok(())
     }
 
+    /// Asks after every coin outside stalled cells, since other software tells the log nothing. Returns how
+    /// many had no answer.
+    pub(crate) async fn check_coins(&self) -> Result<u64, WalletError> {
+        let (client, coins) = (self.client(), self.read(Books::all_coins)?);
+        let ask = async |(_, key): (u64, OneTimeKey)| {
+            (key, self.unless_stalled(|| key.address(), finality(&client, key)).await)
+        };
+        let (mut unheard, mut spent, mut silent) = (coins.len(), Vec::new(), Vec::new());
+        let mut answers = stream::iter(coins).map(ask).buffer_unordered(CHECKS_IN_FLIGHT);
+        // In an outage, each further lot would wait out its own time-out.
+        while silent.len() < CHECKS_IN_FLIGHT
+            && let Some((key, answer)) = answers.next().await
+        {
+            unheard -= 1;
+            match answer {
+                Some(Finality::Final(_) | Finality::Forfeited) => spent.push(key),
+                Some(Finality::Unknown) => silent.push(key),
+                Some(Finality::NotYet) | None => {}
+            }
+        }
+        drop(answers);
+        self.heed_stalls()?;
+        if !spent.is_empty() {
+            self.account_for(&spent).await?;
+        }
+        silent.retain(|key| !self.is_stalled(&key.address()));
+        Ok((unheard + silent.len()) as u64)
+    }
+
+    /// Takes coins out of the balance whose keys have been seen to be spent.
+    async fn account_for(&self, spent: &[OneTimeKey]) -> Result<(), WalletError> {
+        // A copy logs its intent before it signs, so what the log lacks is other software's.
+        self.catch_up(Interest::Money).await?;
+        let lose = async |key| {
+            let Some(Coin { input: coin, .. }) = self.read(|books| books.unspent(key))? else {
+                return Ok(());
+            };
+            if self.read(|books| books.is_doubted(key))? {
+                // An earlier release may have paid with it, which the importer will find out.
+                Ok(())
+            } else if self.is_watch_only() {
+                let unix_ms = self.unix_ms();
+                self.write(|books| books.record_lost(coin, unix_ms))
+            } else {
+                self.record(&Record::Lost { coin, unix_ms: self.unix_ms() }).await
+            }
+        };
+        try_join_all(spent.iter().map(lose)).await?;
+        // The history shows only what is on disk.
+        self.durable().await
+    }
+
     /// False if the coin is frozen or gone.
     async fn ask_after(&self, client: &Client, coin: &Coin) -> Result<bool, WalletError> {
         let key = coin.input.key;
@@ -77,13 +132,7 @@ impl Wallet {
         }
         match own {
             Some(Finality::Final(_) | Finality::Forfeited) => {
-                // A copy logs its intent before it signs, so what the log lacks is other software's.
-                self.catch_up(Interest::Money).await?;
-                if is_at_hand()? {
-                    self.record(&Record::Lost { coin: coin.input, unix_ms: self.unix_ms() })
-                        .await?;
-                }
-                Ok(false)
+                self.account_for(&[key]).await.map(|()| false)
             }
             Some(Finality::NotYet) if parents.iter().all(|it| matches!(it, Some(Ok(_)))) => {
                 Ok(true)

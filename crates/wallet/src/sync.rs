@@ -29,7 +29,7 @@ pub struct SyncReport {
 
 impl Wallet {
     /// Claims what is in the inboxes, finishes interrupted payments, learns what other copies have
-    /// done, merges some dust, and logs all that. What is out of reach does not stop the rest.
+    /// done, merges some dust, logs all that, and asks after every coin. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
             wallet.wake();
@@ -44,6 +44,11 @@ impl Wallet {
                 report = SyncReport { received: report.received, ..wallet.sync_now().await? };
                 report.unfinished += wallet.count_orders();
             }
+            let unchecked = wallet.check_coins().await;
+            if unchecked != Ok(0) {
+                wallet.0.freshness.doubt();
+            }
+            report.unfinished += unchecked?;
             Ok(report)
         })
         .await
@@ -65,7 +70,7 @@ impl Wallet {
         }
         let tried = self.0.transfers.all();
         if result.is_ok() {
-            // An idle sync costs the same however many coins there are.
+            // An idle sync moves no money.
             let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
             self.merge_some_dust(merges).await?;
             result = self.archive().await;

@@ -3,6 +3,7 @@
 //! The last entries that a reading shows may be *open*: decided or not. A writer that is at work soon
 //! shows which. Otherwise only a copy with the seed can tell, by having a head of its own decided.
 
+use futures_util::future::join_all;
 use thistle_log::Reading;
 
 use super::{Income, Record};
@@ -169,7 +170,7 @@ impl Wallet {
         Ok(true)
     }
 
-    /// An open intent whose spend is saved was decided, and any other has paid nobody yet. Only a sync
+    /// An open intent with a saved spend was decided, and any other has paid nobody yet. Only a sync
     /// with the seed would find out more.
     async fn go_by_spends(&self, open: Vec<Record>) -> Result<(), WalletError> {
         let mut result = Ok(());
@@ -179,13 +180,13 @@ impl Wallet {
                 continue;
             };
             let plan = intent.plan()?;
-            match finality(&self.client(), plan.inputs[0].key).await {
-                Finality::Final(id) if id == intent.transaction => {
-                    self.open_transfer(self.rebuild(plan, id)?, Author::Another)?;
-                }
-                Finality::Final(_) => {}
-                Finality::NotYet if self.is_watch_only() => {}
-                _ => result = Err(WalletError::Undecided),
+            let client = self.client();
+            let found = join_all(plan.inputs.iter().map(|it| finality(&client, it.key))).await;
+            let is_unpaid = self.is_watch_only() && found.iter().all(|it| *it == Finality::NotYet);
+            if found.contains(&Finality::Final(intent.transaction)) {
+                self.open_transfer(self.rebuild(plan, intent.transaction)?, Author::Another)?;
+            } else if !is_unpaid && !found.iter().any(|it| matches!(it, Finality::Final(_))) {
+                result = Err(WalletError::Undecided);
             }
         }
         result

@@ -304,15 +304,14 @@ fn a_coin_burnt_by_other_software_is_reported_and_blocks_no_other() {
     town.drain(&alice, 60);
 }
 
-/// This pins a limit: no sync asks after a coin.
 #[test]
-fn one_that_no_payment_has_chosen_counts_until_one_does() {
+fn a_sync_finds_one_that_no_payment_has_chosen() {
     let (mut town, alice, shop) = burn_a_coin(900);
     town.send(&alice, plain(&shop, 40)).unwrap();
     town.sync(&alice);
-    assert_eq!(alice.wallet.balance(), settled(960));
-    assert!(town.send(&alice, plain(&shop, 500)).unwrap_err().is_refusal());
+    assert_eq!(alice.wallet.balance(), settled(60));
     assert!(has_lost(&alice, 900));
+    assert!(town.send(&alice, plain(&shop, 500)).unwrap_err().is_refusal());
     town.drain(&alice, 60);
 }
 

@@ -156,7 +156,6 @@ fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
 }
 
 #[test]
-#[should_panic(expected = "a spent coin counts")] // Known bug: complete-balance-counts-a-spent-coin
 fn no_sync_counts_a_coin_that_other_software_has_spent() {
     let copies: [fn(&mut Town, &Holder) -> Holder; 3] =
         [Town::run_again, |town, _| town.seed_only(1), |town, _| watch_only(town, 1)];
@@ -178,7 +177,6 @@ fn no_sync_counts_a_coin_that_other_software_has_spent() {
 }
 
 #[test]
-#[should_panic(expected = "it may be spent")] // Known bug: complete-balance-counts-a-spent-coin
 fn nor_is_it_complete_while_a_coins_group_is_silent() {
     let mut town = Town::new(1, 7, &[(1, 900)]);
     let alice = town.create(1);
