@@ -19,7 +19,7 @@ pub struct SyncReport {
     /// Our transactions that are not yet final or whose recipients are not told, and coins and notes whose
     /// groups did not answer.
     pub unfinished: u64,
-    /// Notes that are contested, that an earlier release left unpaid, or that need a later one.
+    /// Notes that are contested, or that an earlier release left unpaid.
     pub waiting_notes: u64,
     /// Notes whose groups did not answer, so that they may well be paid.
     pub unknown_notes: u64,

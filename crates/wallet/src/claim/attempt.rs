@@ -24,14 +24,7 @@ fn begin<'a>(
     may_write: bool,
 ) -> Result<Begun<'a>, WalletError> {
     let keys = &wallet.0.keys;
-    let received = match opened {
-        Ok(received) => received,
-        Err(NoteError::Version) => {
-            let age = wallet.read(|books| books.age_of(claim, wallet.unix_ms()))?;
-            return Ok(Begun::Found(Finding::Unreadable.at(age)));
-        }
-        Err(_) => return Ok(Begun::Found(Finding::Dead)),
-    };
+    let Ok(received) = opened else { return Ok(Begun::Found(Finding::Dead)) };
     if wallet.read(|books| books.is_credited(&received.coin.input.key))? {
         return Ok(Begun::Found(Finding::Credited));
     }

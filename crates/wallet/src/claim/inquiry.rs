@@ -47,11 +47,10 @@ pub(super) struct Inquiry<'a> {
 impl Inquiry<'_> {
     pub async fn find(&self) -> Result<Finding, WalletError> {
         let Some(parents) = &self.received.parents else { return Ok(Finding::Credited) };
-        let finding = match &self.collection {
-            None => self.judge(self.settles(parents).await),
-            Some(collection) => Box::pin(self.collect(parents, collection)).await?,
-        };
-        Ok(finding.at(self.wallet.read(|books| books.age_of(self.claim, self.wallet.unix_ms()))?))
+        match &self.collection {
+            None => Ok(self.judge(self.settles(parents).await)),
+            Some(collection) => Box::pin(self.collect(parents, collection)).await,
+        }
     }
 
     fn judge(&self, settles: Settles) -> Finding {

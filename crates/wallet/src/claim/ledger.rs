@@ -16,8 +16,7 @@ use crate::log::{Arrival, Chore, Income, Record};
 const HIDDEN_CLAIMS: Table = Table(63);
 /// The ids of parked claims that this store has found contested.
 const CONTESTED: Table = Table(101);
-/// Id to claim, for the notes that only a later release can read, once they are no longer parked.
-const SHELVED: Table = Table(76);
+// Table 76 may have junk that release 0.5.0 kept.
 
 /// Set from an upgrade until every note in the inboxes has had an answer.
 const FIRST_LISTING: &[u8] = b"first-listing";
@@ -44,11 +43,7 @@ impl Books {
         Ok(claim.answers > 0 && self.store.get(CONTESTED, &claim.id().0)?.is_some())
     }
 
-    /// The time since the claim's first answer.
-    pub(super) fn age_of(&self, claim: &Claim, now_unix_ms: u64) -> Result<Duration, StoreError> {
-        Ok(Duration::from_millis(now_unix_ms.saturating_sub(self.date_of(claim, now_unix_ms)?)))
-    }
-
+    /// That of the claim's first answer.
     fn date_of(&self, claim: &Claim, now_unix_ms: u64) -> Result<u64, StoreError> {
         let date =
             if claim.answers > 0 { self.store.load(PARKED_SINCE, &claim.id().0)? } else { None };
@@ -82,7 +77,7 @@ impl Books {
     /// Returns the claim, if it was parked.
     pub(super) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         let claim = self.parked(id)?;
-        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED, SHELVED] {
+        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED] {
             self.store.delete(table, &id.0);
         }
         Ok(claim)
@@ -139,9 +134,7 @@ impl Books {
             self.park(&claim, since);
             return Ok(Some(apparent_age));
         }
-        if next == Next::Shelve {
-            self.store.save(SHELVED, &id.0, &claim);
-        } else if claim.archived {
+        if claim.archived {
             self.log_later(Record::Dropped(id));
         }
         // Most claims end at once. A deletion for each would pile up in the table that every look scans.

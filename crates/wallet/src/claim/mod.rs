@@ -126,7 +126,7 @@ impl Claims {
 
     /// How many parked notes are not paid, and may yet be.
     pub fn count_waiting(&self) -> u64 {
-        self.count(|it| matches!(it, Finding::Contested { .. } | Finding::Unreadable))
+        self.count(|it| matches!(it, Finding::Contested { .. }))
     }
 
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
@@ -206,12 +206,11 @@ impl Collector<'_> {
         retry.await
     }
 
-    /// The claims that are parked, or have an attempt under way, but for those known to be unreadable.
+    /// The claims that are parked, or have an attempt under way.
     pub fn open_claims(self) -> Result<Vec<Hash>, WalletError> {
         let mut ids = BTreeSet::from_iter(self.0.read(|books| books.parked_ids())?);
         ids.extend(self.claims().active.borrow().keys());
-        let answered = self.claims().answered.borrow();
-        Ok(ids.into_iter().filter(|id| answered.get(id) != Some(&Finding::Unreadable)).collect())
+        Ok(ids.into_iter().collect())
     }
 
     /// The memos of the claims that were open at this call and still are, or `None` if some may have any.
@@ -358,7 +357,6 @@ impl Collector<'_> {
                 claims.unanswered.borrow_mut().insert(id, silent_since);
                 self.set_alarm(id, (wallet.since(silent_since) / 16).min(MAX_UNANSWERED_GAP));
             }
-            (Finding::Unreadable, _) => self.set_alarm(id, MAX_RETRY_GAP),
             (_, Some(age)) => self.set_alarm(id, age / 16),
         }
         if wallet.is_online() {

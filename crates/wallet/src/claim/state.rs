@@ -5,24 +5,16 @@
 //!    │
 //!    ▼            no answer: nothing changes, and the wallet is not up to date
 //! in its inbox ───────────────────────────────────────────────┐ final ───► credited
-//!    │ contested, in a stalled cell, or unreadable            ├─ junk ───► gone
+//!    │ contested, or in a stalled cell                        ├─ junk ───► gone
 //!    ▼                                                        │
 //! in the log ─────────────────────────────────────────────────┘
 //! ```
 //!
 //! A payer posts a note only once its spends are saved. So one whose spends are denied is junk for good.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
 use thistle_money::Note;
-
-/// Junk can be aimed at a cell that never reopens, so a note there counts as hidden money only for this long.
-const HIDDEN_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
-
-/// A note of a later version is counted as waiting for this long, which tells its holder to upgrade.
-const SHELVED_AFTER: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// A note, and our efforts on it. The store holds this encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -60,24 +52,9 @@ pub(crate) enum Finding {
         /// Nothing that can be read rules out that another copy has credited it.
         may_be_final: bool,
     },
-    /// A later release may find money in it.
-    Unreadable,
-    /// The same, and it has waited so long that this release no longer counts it.
-    Shelved,
 }
 
 impl Finding {
-    /// What it comes to for a claim of this age.
-    pub fn at(self, age: Duration) -> Self {
-        match self {
-            Self::Stalled { is_paid, .. } if age >= HIDDEN_FOR => {
-                Self::Stalled { is_paid, may_be_final: false }
-            }
-            Self::Unreadable if age >= SHELVED_AFTER => Self::Shelved,
-            finding => finding,
-        }
-    }
-
     /// Whether the payment is shown as pending.
     pub fn is_pending(self) -> bool {
         matches!(self, Self::Paid | Self::Stalled { is_paid: true, .. })
@@ -93,8 +70,6 @@ pub(crate) enum Next {
     Wait,
     /// Its note moves from the inbox to the log, and it is tried again.
     Archive,
-    /// The log and the store keep it for a later release.
-    Shelve,
 }
 
 impl Claim {
@@ -112,7 +87,6 @@ impl Claim {
         match finding {
             Finding::Credited | Finding::Dead => return Next::End,
             Finding::Unknown => return Next::Wait,
-            Finding::Shelved if self.archived => return Next::Shelve,
             _ => {}
         }
         self.answers = self.answers.saturating_add(1);

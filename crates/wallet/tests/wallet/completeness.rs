@@ -157,7 +157,7 @@ fn a_payment_whose_settle_is_stalled_may_be_final_and_is_credited_however_late_t
     let balance = look(&mut town, &standby);
     assert!(balance.has_stalled_records && !balance.complete, "it may be final");
     let standby = visit(&mut town, &standby, 400);
-    assert_eq!((look(&mut town, &standby), inbox(&mut town, &standby)), (settled(0), vec![]));
+    assert_eq!((look(&mut town, &standby), inbox(&mut town, &standby)), (balance, vec![]));
     town.crash(&standby);
     town.reopen(&gone);
     let restored = town.restore(2);

@@ -7,7 +7,6 @@ use thistle_store::MemoryStore;
 
 use crate::completeness::has_receipts_with;
 use crate::hostile::{loosen, post, write};
-use crate::junk::{LATER_VERSION, rubbish};
 use crate::restoring::inbox;
 use crate::town::{Holder, OLD, Town, plain, settled};
 use crate::troubling_notes::{contest, decide};
@@ -42,19 +41,6 @@ fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
         town.sync(&shop);
         assert_eq!(shop.wallet.balance(), settled(100), "the payment is lost");
     }
-}
-
-#[test]
-fn a_note_of_a_later_version_is_kept_for_each_address_that_got_it() {
-    let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let shop = town.create(2);
-    let other = fresh_address(&mut town, &shop);
-    let note = rubbish(LATER_VERSION, 1).remove(0);
-    post_at(&mut town, other, &note);
-    town.sync(&shop);
-    post_at(&mut town, shop.wallet.address(), &note);
-    assert_eq!(town.sync(&shop).waiting_notes, 2, "one for each address");
-    assert_eq!(inbox(&mut town, &shop), []);
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub fn visit(town: &mut Town, holder: &Holder, day: u64) -> Holder {
 }
 
 #[test]
-fn junk_of_every_kind_leaves_the_inbox_soon_and_the_store_in_a_month() {
+fn junk_of_every_kind_soon_leaves_the_inbox_and_the_store() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);
@@ -65,11 +65,8 @@ fn junk_of_every_kind_leaves_the_inbox_soon_and_the_store_in_a_month() {
     );
     post(&mut town, &shop, notes);
     town.world.run_for(Duration::from_secs(300));
-    assert_eq!((inbox(&mut town, &shop), parked(&shop)), (vec![], 100));
-    let shop = visit(&mut town, &shop, 29);
-    assert_eq!(town.sync(&shop).waiting_notes, 100);
-    let (shop, restored) =
-        (visit(&mut town, &shop, 31), open_on(&mut town, 2, 31, MemoryStore::new()));
+    assert_eq!((inbox(&mut town, &shop), parked(&shop)), (vec![], 0));
+    let restored = town.seed_only(2);
     for copy in [shop, restored] {
         assert_eq!(town.sync(&copy).waiting_notes, 0);
         assert_eq!((parked(&copy), copy.wallet.balance()), (0, settled(0)));
@@ -130,7 +127,7 @@ fn bury_an_honest_note(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&m
 fn one_sync_finds_a_late_payment_under_any_amount_of_junk() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let shop = town.create(2);
-    bury_an_honest_note(&mut town, &shop, |town| assert_eq!(town.sync(&shop).waiting_notes, 3400));
+    bury_an_honest_note(&mut town, &shop, |town| assert_eq!(town.sync(&shop).waiting_notes, 0));
     assert_eq!(town.sync(&shop).received, 1);
     assert_eq!(shop.wallet.balance(), settled(70));
 }

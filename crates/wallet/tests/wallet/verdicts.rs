@@ -17,7 +17,6 @@ fn behave(town: &mut Town, node: Id, tactic: Tactic) {
 }
 
 #[test]
-#[should_panic(expected = "it may be final")] // Known bug: complete-balance-lacks-a-payment-after-a-wrong-date
 fn no_date_of_any_run_makes_a_balance_complete() {
     let (mut town, standby, _) = stall_a_final_payment(0, false);
     standby.wallet.flush().unwrap();
@@ -53,7 +52,6 @@ fn three_denials_are_no_answer() {
 }
 
 #[test]
-#[should_panic(expected = "they are kept")] // Known bug: junk-notes-stay-in-the-log-for-ever
 fn noise_is_junk_whatever_version_it_names() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let shop = town.create(2);
