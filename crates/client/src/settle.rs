@@ -36,6 +36,8 @@ pub enum Settled {
     Contested {
         /// The parent's key has signed twice, as no honest payer's does.
         is_burnt: bool,
+        /// A majority denies the settle, so it was not saved when the write began. Otherwise it may be.
+        is_denied: bool,
     },
 }
 
@@ -66,6 +68,31 @@ impl Client {
     /// The same, but it stops before the step that would change anything.
     pub async fn peek_at_settle(&self, lock: Lock, linger: Duration) -> Result<Settled, Error> {
         Settle::new(self, lock, linger, false).run_and_report(None).await
+    }
+
+    /// Whether every member denies the settle, with [`SHORT_LINGER`] for the slowest. A majority's denials leave
+    /// room for a mark, which can still spread. It changes nothing.
+    pub async fn is_denied_by_all(&self, lock: Lock) -> Result<bool, Error> {
+        let mut exchange = Exchange::start(self, Request::Settle { lock, vouches: None }).await?;
+        let (mut denials, mut due) = (Tally::new(), None);
+        loop {
+            if let Some(Answer { from, group, reply }) = exchange.next().await? {
+                if !matches!(reply, Reply::Settle { settle: Stance::Denies, .. }) {
+                    return Ok(false);
+                }
+                denials.insert(from.key, group, ());
+            }
+            let count = denials.count(exchange.group());
+            if count == exchange.group().members().len() {
+                return Ok(true);
+            } else if count >= self.quorum().majority() {
+                let due = *due.get_or_insert(self.now() + SHORT_LINGER);
+                if due <= self.now() {
+                    return Ok(false);
+                }
+                exchange.set_alarm(due);
+            }
+        }
     }
 
     /// Writes any settle that `spend` rests on, and gives the certificates that its write should carry.
@@ -200,7 +227,8 @@ impl<'a> Settle<'a> {
             let count =
                 |denies: fn(&&Denials) -> bool| self.answers.of(&group).filter(denies).count();
             let burn = self.burns.of(&group).next().copied();
-            if count(|it| it.settle) >= majority {
+            let is_denied = count(|it| it.settle) >= majority;
+            if is_denied {
                 if let Some(proof) = burn
                     && (self.burns.count(&group) >= majority
                         || self.client.write_back(&proof).await?)
@@ -240,7 +268,7 @@ impl<'a> Settle<'a> {
                     if burn.is_some() { self.linger.min(SHORT_LINGER) } else { self.linger };
                 let end = *answered_at.get_or_insert(self.client.now()) + linger;
                 if end <= self.client.now() {
-                    return Ok(Settled::Contested { is_burnt: burn.is_some() });
+                    return Ok(Settled::Contested { is_burnt: burn.is_some(), is_denied });
                 }
                 exchange.set_alarm(end);
                 exchange.extend();

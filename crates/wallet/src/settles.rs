@@ -119,7 +119,11 @@ impl Wallet {
                 Ok(Settled::Vouched) => Unsettled::Vouched,
                 Ok(Settled::Unpaid) => Unsettled::Unpaid,
                 Ok(Settled::Burnt) => Unsettled::Burnt,
-                Ok(Settled::Contested { is_burnt }) => Unsettled::Contested { is_burnt },
+                // The silent members and the liars may be all that keeps an honest payment from showing.
+                Ok(Settled::Contested { is_burnt: false, is_denied: false }) => {
+                    Unsettled::Unanswered
+                }
+                Ok(Settled::Contested { is_burnt, .. }) => Unsettled::Contested { is_burnt },
                 Err(_) => Unsettled::Unanswered,
             })
         };

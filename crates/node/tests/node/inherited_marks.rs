@@ -105,7 +105,10 @@ fn nor_is_a_settle_denied_or_its_child_refused_while_its_mark_is_being_inherited
 
     let child = coin.pay(101).0;
     assert_ne!(is_settled(&mut scene, lock), Ok(false));
-    assert_eq!(scene.settle(lock, None), Ok(Settled::Contested { is_burnt: true }));
+    assert_eq!(
+        scene.settle(lock, None),
+        Ok(Settled::Contested { is_burnt: true, is_denied: false })
+    );
     assert_eq!(scene.write(&child), Err(Error::Unknown));
     scene.world.lift(cut);
     scene.world.run_for(3 * SOON);

@@ -25,6 +25,8 @@ const WARY_FOR: Duration = Duration::from_secs(60);
 enum Settles {
     Unpaid,
     Burnt,
+    /// The same by a majority's word, but some member may have a mark.
+    Marked,
     ContestedAndBurnt,
     Stalled,
     Unanswered,
@@ -58,6 +60,7 @@ impl Inquiry<'_> {
         let is_frozen = self.wallet.is_stalled(&self.received.coin.input.key.address());
         match settles {
             Settles::Unpaid | Settles::Burnt => Finding::Dead,
+            Settles::Marked => Finding::Marked,
             Settles::ContestedAndBurnt => Finding::Contested { is_burnt: true },
             Settles::Stalled | Settles::Unanswered if self.claim.is_burnt => {
                 Finding::Contested { is_burnt: true }
@@ -89,7 +92,7 @@ impl Inquiry<'_> {
         {
             found = found.min(next);
         }
-        if found <= Settles::Burnt {
+        if found <= Settles::Marked {
             wary_until.set(wallet.now() + WARY_FOR);
         }
         found
@@ -108,7 +111,10 @@ impl Inquiry<'_> {
             Some(Ok(_)) => Settles::Saved,
             Some(Err(Unsettled::Vouched)) => Settles::Vouched,
             Some(Err(Unsettled::Unpaid)) => Settles::Unpaid,
-            Some(Err(Unsettled::Burnt)) => Settles::Burnt,
+            Some(Err(Unsettled::Burnt)) => match Box::pin(client.is_denied_by_all(lock)).await {
+                Ok(true) => Settles::Burnt,
+                _ => Settles::Marked,
+            },
             Some(Err(Unsettled::Contested { is_burnt: true })) => Settles::ContestedAndBurnt,
             Some(Err(Unsettled::Contested { is_burnt: false })) => Settles::Contested,
             Some(Err(Unsettled::Unanswered)) if !self.wallet.is_stalled(&lock.address()) => {
@@ -135,7 +141,9 @@ impl Inquiry<'_> {
             Some(Finality::Unknown) if !wallet.is_stalled(&key.address()) => {
                 // Lone marks of such a release can keep it so, and the payer's burn keeps them from spreading.
                 return match self.settles(parents).await {
-                    Settles::Burnt | Settles::ContestedAndBurnt if self.is_undecided().await => {
+                    Settles::Burnt | Settles::Marked | Settles::ContestedAndBurnt
+                        if self.is_undecided().await =>
+                    {
                         Ok(Finding::Contested { is_burnt: true })
                     }
                     Settles::Saved if self.may_collect() => self.write(collection).await,
@@ -148,10 +156,12 @@ impl Inquiry<'_> {
             && wallet.read(|books| books.may_be_inherited(self.claim))?;
         Ok(match self.settles(parents).await {
             Settles::Unpaid if is_inherited => Finding::Contested { is_burnt: false },
-            Settles::Burnt | Settles::ContestedAndBurnt if is_hidden => {
+            Settles::Burnt | Settles::Marked | Settles::ContestedAndBurnt if is_hidden => {
                 Finding::Stalled { is_paid: false, may_be_final: true }
             }
-            Settles::Burnt if is_inherited => Finding::Contested { is_burnt: true },
+            Settles::Burnt | Settles::Marked if is_inherited => {
+                Finding::Contested { is_burnt: true }
+            }
             Settles::Vouched | Settles::Saved
                 if !is_hidden && wallet.is_stalled(&collection.coin.input.key.address()) =>
             {

@@ -50,6 +50,9 @@ const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
 const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
 /// The longest pause for a claim that got no answer, so that the end of an outage is soon noticed.
 const MAX_UNANSWERED_GAP: Duration = Duration::from_secs(5);
+/// One burnt key can give any number of [marked](Finding::Marked) notes, and each costs every look. So a new one
+/// is junk while this many notes wait. Its payer has cheated, and can still hand it over.
+const MAX_MARKED: u64 = 256;
 /// Notes stay in their inboxes until they are logged. Between this many and twice as many are remembered.
 const RECENT_NOTES: usize = 32_768;
 
@@ -126,7 +129,7 @@ impl Claims {
 
     /// How many parked notes are not paid, and may yet be.
     pub fn count_waiting(&self) -> u64 {
-        self.count(|it| matches!(it, Finding::Contested { .. }))
+        self.count(|it| matches!(it, Finding::Contested { .. } | Finding::Marked))
     }
 
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
@@ -339,7 +342,13 @@ impl Collector<'_> {
         }
         claims.memos.borrow_mut().learn(id, &opened);
         claims.opened.notify_all();
-        let finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
+        let mut finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
+        if finding == Finding::Marked
+            && !claim.archived
+            && wallet.read(|books| books.count(PARKED, MAX_MARKED))? >= MAX_MARKED
+        {
+            finding = Finding::Dead;
+        }
         let now_unix_ms = wallet.unix_ms();
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;

@@ -36,9 +36,12 @@ pub(crate) enum Finding {
     Credited,
     /// The note is rubbish, or is of no payment that an honest payer has made.
     Dead,
-    /// Some group did not answer.
+    /// Its payer has burnt a key, and a majority denies the settle. But some member may have a mark, which
+    /// can still spread.
+    Marked,
+    /// Some group did not answer, or too few of it deny the settle.
     Unknown,
-    /// Its settles are neither saved nor denied, or an earlier release's payer has yet to pay.
+    /// It is not final, but may yet be. Under a burn, fewer than a majority may deny it.
     Contested {
         /// A key that pays it has signed twice.
         is_burnt: bool,
@@ -90,7 +93,7 @@ impl Claim {
             _ => {}
         }
         self.answers = self.answers.saturating_add(1);
-        self.is_burnt |= finding == Finding::Contested { is_burnt: true };
+        self.is_burnt |= matches!(finding, Finding::Marked | Finding::Contested { is_burnt: true });
         if self.archived { Next::Wait } else { Next::Archive }
     }
 }

@@ -123,30 +123,6 @@ fn one_honest_mark_and_two_liars_are_not_final() {
     assert_eq!(town.restore(2).wallet.balance(), settled(0));
 }
 
-/// No honest payer's note reads as burnt, so the wallet keeps none. The cheat can still hand it over.
-#[test]
-fn a_settle_that_is_saved_after_it_was_denied_under_a_burn_is_credited_by_import() {
-    let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    let loose = loosen(&mut town, &payer, 100);
-    let [(spend, note), (conflict, _)] = [0, 1].map(|variant| loose.promise(&town, &shop, variant));
-    assert!(write(&mut town, spend));
-    post(&mut town, &shop, vec![note.clone()]);
-    let hush = hush(&mut town, 3);
-    _ = town.try_sync(&shop);
-    assert!(!write(&mut town, conflict));
-    // One marker denies its mark.
-    let liar = town.world.nodes()[0];
-    town.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
-    assert_eq!(town.sync(&shop).waiting_notes, 0);
-    assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
-    town.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Honest));
-    town.world.lift(hush);
-    town.world.run_for(Duration::from_secs(30));
-    shop.wallet.import(&note).unwrap();
-    town.drain(&shop, 100);
-}
-
 #[test]
 fn a_settle_whose_write_is_never_answered_is_judged_by_reading() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);

@@ -34,7 +34,6 @@ fn no_date_of_any_run_makes_a_balance_complete() {
 }
 
 #[test]
-#[should_panic(expected = "it is final")] // Known bug: complete-balance-lacks-a-contested-final-payment
 fn three_denials_are_no_answer() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, nodes) = (town.create(1), town.create(2), town.world.nodes());
@@ -63,7 +62,6 @@ fn noise_is_junk_whatever_version_it_names() {
 
 /// One of the three markers denies its mark, and the other two are heard or not.
 #[test]
-#[should_panic(expected = "it was cleared")] // Known bug: note-of-a-final-payment-is-cleared-as-junk
 fn a_settle_that_is_saved_after_it_was_denied_under_a_burn_is_credited() {
     for are_markers_heard in [true, false] {
         let mut town = Town::new(1, 7, &[(1, 1000)]);
@@ -91,6 +89,6 @@ fn a_lone_mark_under_a_burn_keeps_a_bounded_number_of_notes() {
     let copies = (0..600).map(|_| receiver.reseal(&note, client.random_bytes()).unwrap());
     post(&mut town, &shop, copies.collect());
     town.sync(&shop);
-    assert!(parked(&shop) <= 256 && parked(&town.restore(2)) <= 256);
+    assert!([parked(&shop), parked(&town.restore(2))].iter().all(|it| (1..=256).contains(it)));
     assert_eq!((look(&mut town, &shop), inbox(&mut town, &shop)), (settled(0), vec![]));
 }
