@@ -13,7 +13,7 @@ use thistle_protocol::Time;
 use crate::claim::{Claim, Collector, Cue};
 use crate::log::Interest;
 use crate::pool::Bid;
-use crate::search::Search;
+use crate::search::{LogCheck, Search};
 use crate::{Wallet, WalletError};
 
 /// How often an idle wallet looks for what other copies have done.
@@ -129,7 +129,7 @@ impl Wallet {
         let (online, search) = (&self.0.online, Search::new(self));
         online.caught_up_at.set(self.now());
         if !self.0.freshness.knows_the_past() || self.is_watch_only() {
-            return search.run().await;
+            return search.run(LogCheck::Confirm).await;
         }
         // A note that is cleared before the watch stands is in the log by then.
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;

@@ -26,6 +26,16 @@ const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 type Listing = (u32, Arc<Receiver>, (Vec<Note>, Result<(), WalletError>));
 
+/// How a search ends with the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LogCheck {
+    /// It has a head decided, if it has the seed. Otherwise an intent that one member holds could come back
+    /// after the user has paid anew.
+    Confirm,
+    /// It only reads, for an order, whose intent or refusal will take a head.
+    Read,
+}
+
 pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
     /// The claims that it has tried in vain.
@@ -58,7 +68,7 @@ impl<'a> Search<'a> {
     }
 
     /// The whole search. It fails if an inbox or the log is out of reach, but does the rest first.
-    pub async fn run(&self) -> Result<(), WalletError> {
+    pub async fn run(&self, log_check: LogCheck) -> Result<(), WalletError> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.begin_finishing();
         let start = freshness.start();
@@ -68,10 +78,9 @@ impl<'a> Search<'a> {
         found.inspect_err(|_| freshness.doubt())?;
         let check = async {
             // The log comes after the credits, so that no spending is missing that came before one.
-            if wallet.is_watch_only() {
+            if wallet.is_watch_only() || log_check == LogCheck::Read {
                 wallet.catch_up(Interest::Money).await?;
             } else {
-                // An intent that one member holds could come back after the user has paid anew.
                 wallet.0.log.confirm().await?;
                 wallet.finish_transfers();
             }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::search::Search;
+use crate::search::{LogCheck, Search};
 use crate::tending::MAX_MERGES;
 use crate::transfer::Transfer;
 use crate::{Kind, Wallet, WalletError};
@@ -33,7 +33,7 @@ impl Wallet {
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
             wallet.wake();
-            let mut report = wallet.sync_now().await?;
+            let mut report = wallet.sync_now(LogCheck::Confirm).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if wallet.count_cancels()? > 0 {
                 wallet.wait_while_progressing(|| wallet.count_cancels()).await?;
@@ -41,7 +41,10 @@ impl Wallet {
             }
             if wallet.count_orders() > 0 {
                 wallet.wait_while_progressing(|| Ok(wallet.count_orders())).await?;
-                report = SyncReport { received: report.received, ..wallet.sync_now().await? };
+                report = SyncReport {
+                    received: report.received,
+                    ..wallet.sync_now(LogCheck::Confirm).await?
+                };
                 report.unfinished += wallet.count_orders();
             }
             let unchecked = wallet.check_coins().await;
@@ -57,16 +60,16 @@ impl Wallet {
     /// A [sync](Wallet::sync) that wakes no order and waits for none, for a request that may yet be refused.
     /// It finishes only the payments that the log has decided.
     pub async fn refresh(&self) -> Result<SyncReport, WalletError> {
-        self.run(async |wallet| wallet.sync_now().await).await
+        self.run(async |wallet| wallet.sync_now(LogCheck::Confirm).await).await
     }
 
-    pub(crate) async fn sync_now(&self) -> Result<SyncReport, WalletError> {
+    async fn sync_now(&self, log_check: LogCheck) -> Result<SyncReport, WalletError> {
         let first_sequence = self.read(|books| Ok(books.totals.last_sequence))?;
         let (mut search, start) = (Search::new(self), self.0.freshness.start());
-        let mut result = search.run().await;
+        let mut result = search.run(log_check).await;
         if result.is_ok() && self.0.freshness.has_lapsed_since(start) {
             search = Search::new(self);
-            result = search.run().await;
+            result = search.run(log_check).await;
         }
         let tried = self.0.transfers.all();
         if result.is_ok() {
@@ -76,7 +79,7 @@ impl Wallet {
             result = self.archive().await;
         }
         if result.is_ok() && search.has_left_notes() {
-            result = Search::new(self).run().await.and(self.archive().await);
+            result = Search::new(self).run(log_check).await.and(self.archive().await);
         }
         if result.is_ok() && !self.is_online() && !self.is_watch_only() {
             // Taking the turn may have brought what another copy has just begun.
@@ -112,7 +115,7 @@ impl Wallet {
         if freshness.is_sought.replace(true) {
             return self.until(|| Ok(!freshness.is_sought.get())).await;
         }
-        let synced = self.sync_now().await;
+        let synced = self.sync_now(LogCheck::Read).await;
         if !freshness.has_searched() {
             // What it did find may be enough, so the payment is tried again before the next sync.
             self.client().backoff().wait().await;
