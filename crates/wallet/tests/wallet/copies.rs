@@ -205,7 +205,7 @@ fn an_intent_that_another_copy_has_overtaken_adds_nothing_to_the_balance_and_tak
         task
     });
     let units = || slow.wallet.balance().spendable.0 + slow.wallet.balance().pending.0;
-    assert_eq!(units(), 550);
+    assert_eq!((units(), slow.wallet.funds().0), (1000, 550));
     town.send(&quick, named("shared", &shop, 200)).unwrap();
     let (writer, reader) = (quick.wallet.clone(), slow.wallet.clone());
     let written = town.world.client(quick.id).spawn(async move { writer.archive().await });

@@ -5,14 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::Task;
-use thistle_liar::{Plot, Tactic};
 use thistle_money::{Lock, Source};
 use thistle_protocol::{Message, Record, Reply, SpendState};
 use thistle_wallet::{PaymentProof, ProofError};
 use thistle_world::Id;
 
-use crate::hostile::{burn_under_a_settle, hush, loosen, post, verify, write};
-use crate::restoring::{inbox, watch_only};
+use crate::hostile::{burn_under_a_settle, verify};
+use crate::restoring::watch_only;
 use crate::town::{Town, finish_with_replacements, plain, settled};
 
 fn check(town: &mut Town, checker: Id, proof: &PaymentProof) -> Task<Result<bool, ProofError>> {

@@ -259,7 +259,7 @@ fn merges_never_lower_the_balance_wherever_a_sync_is_cut_short() {
 }
 
 #[test]
-fn an_idle_sync_and_a_complete_balance_cost_the_same_with_ten_coins_and_with_thousands() {
+fn a_coin_costs_a_complete_balance_nothing_and_an_idle_sync_one_question() {
     for coins in [10, 4000] {
         let mut town = Town::new(1, 7, &[(1, 10_000)]);
         let (payer, shop) = (town.create(1), town.create(2));
@@ -285,8 +285,10 @@ fn an_idle_sync_and_a_complete_balance_cost_the_same_with_ten_coins_and_with_tho
         town.sync(&shop);
         let (start, _) = (town.world.now(), requests.take());
         town.sync(&shop);
-        assert_eq!(requests.take(), 7 * (2 + 2), "with {coins} coins");
-        assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
+        // Two inboxes, a reading and two heads for two homes, and the coins in lots.
+        let held = shop.wallet.coins().unwrap().len() as u32;
+        assert_eq!(requests.take(), 7 * (2 + 3 * 2 + held), "with {coins} coins");
+        assert!(town.world.now() - start < ROUND_TRIP * (9 + 2 * held.div_ceil(256)) / 2);
         town.send(&payer, plain(&shop, 1)).unwrap();
         let start = town.world.now();
         assert_eq!(town.sync(&shop).received, 1);
@@ -322,7 +324,7 @@ fn merges_that_the_log_never_took_lower_no_balance() {
     for round in 1..=3 {
         shower(&mut town, &payer, &shop, 1, 1);
         assert_eq!(town.try_sync(&shop).err(), Some(thistle_wallet::WalletError::Unavailable));
-        assert_eq!(shop.wallet.balance(), settled(3600 + round));
+        assert_eq!(shop.wallet.balance(), Balance { complete: false, ..settled(3600 + round) });
     }
     town.world.lift(filter);
     town.sync(&shop);

@@ -157,8 +157,11 @@ fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
 
 #[test]
 fn no_sync_counts_a_coin_that_other_software_has_spent() {
-    let copies: [fn(&mut Town, &Holder) -> Holder; 3] =
-        [Town::run_again, |town, _| town.seed_only(1), |town, _| watch_only(town, 1)];
+    let copies: [fn(&mut Town, &Holder) -> Holder; 3] = [
+        |town, it| town.open(1, it.disk.snapshot()),
+        |town, _| town.seed_only(1),
+        |town, _| watch_only(town, 1),
+    ];
     for copy in copies {
         let mut town = Town::new(1, 7, &[(1, 900), (1, 100)]);
         let (alice, shop) = (town.create(1), town.create(2));

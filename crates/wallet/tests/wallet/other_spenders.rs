@@ -155,12 +155,12 @@ fn keep_house_alone(town: &mut Town, payer: &Holder, holder: &Holder) {
 }
 
 #[test]
-fn a_watch_only_copy_asks_after_no_coin_and_follows_each_payment() {
+fn a_watch_only_copy_asks_after_each_coin_and_follows_each_payment() {
     let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
     let (owner, shop) = (town.create(1), town.create(2));
     let watcher = crate::restoring::watch_only(&mut town, 1);
     town.sync(&watcher);
-    assert_eq!(coins_asked_after_by_a_sync(&mut town, &watcher), 0);
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &watcher), 4);
     for (units, left) in [(500, 90), (40, 50), (45, 5)] {
         town.send(&owner, plain(&shop, units)).unwrap();
         town.sync(&watcher);

@@ -130,7 +130,7 @@ fn money_moves_on_the_moment_that_it_is_final() {
 }
 
 #[test]
-fn an_idle_wallet_only_renews_its_watch() {
+fn an_idle_wallet_only_renews_its_two_watches() {
     let (mut town, payer, shop) = online_pair();
     shop.wallet.go_offline();
     town.world.run_for(Duration::from_secs(70));
@@ -147,7 +147,7 @@ fn an_idle_wallet_only_renews_its_watch() {
         town.world.run_for(Duration::from_secs(120));
         let sent = sent.take();
         assert!(sent.iter().all(|is_renewal| *is_renewal));
-        assert!(sent.len() <= 7 * 6, "{} in window {window}", sent.len());
+        assert!(sent.len() <= 2 * 7 * 6, "{} in window {window}", sent.len());
     }
 }
 

@@ -226,8 +226,7 @@ fn a_served_wallet_archives_in_one_round_trip() {
         });
         in_round_trips(town.world.now() - start)
     });
-    // The first page of a run has to be prepared.
-    assert_eq!(times, [2.0, 1.0, 1.0]);
+    assert_eq!(times, [1.0; 3]);
 }
 
 /// Pays as a command does. Returns the round trips until that is final, and from the receipt to the exit.
@@ -292,7 +291,7 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
 }
 
 #[test]
-fn a_sync_with_one_receipt_takes_five_round_trips() {
+fn a_sync_with_one_receipt_takes_six_round_trips() {
     let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
     for (coins, id) in (1..).zip(["a", "b", "c", "d", "e"]) {
@@ -300,12 +299,15 @@ fn a_sync_with_one_receipt_takes_five_round_trips() {
         shop = next_command(&mut town, &shop, true);
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
-        assert_eq!(in_round_trips(town.world.now() - start), 5.0);
-        // One head. These entries fill a page, which a second head names.
-        let accepts = if id == "c" { 28 + 21 } else { 14 };
+        assert_eq!(in_round_trips(town.world.now() - start), 6.0);
+        // One head, and one that rests. These entries fill a page, which the second names.
+        let checks = 7 * coins;
+        let accepts = if id == "c" { 28 + 21 } else { 28 };
         assert_eq!(
             shown(&requests),
-            format!("Accept {accepts}, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"),
+            format!(
+                "Accept {accepts}, Check {checks}, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"
+            ),
             "for {id}"
         );
         assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Refusal, Reply, Request};
-use thistle_wallet::{Payment, Waiting, WalletError};
+use thistle_wallet::{Balance, Payment, Waiting, WalletError};
 use thistle_world::{Filter, Purse, Verdict};
 
 use crate::freshness::shower;
@@ -33,11 +33,13 @@ fn a_stuck_coin_blocks_no_other() {
     let start = town.world.now();
     town.send(&alice, plain(&shop, 40)).unwrap();
     assert!(town.world.now() - start < Duration::from_secs(3));
-    let restored = town.restore(1);
-    assert_eq!(restored.wallet.balance(), settled(960), "the silent coin is in an intent");
+    let restored = town.seed_only(1);
+    assert_eq!(town.try_sync(&restored).unwrap().unfinished, 1, "the silent coin may be spent");
+    assert_eq!(restored.wallet.balance(), Balance { complete: false, ..settled(960) });
+    town.send(&restored, plain(&shop, 10)).unwrap();
     town.world.lift(filter);
     town.world.finish(large).unwrap();
-    town.drain(&restored, 460);
+    town.drain(&restored, 450);
 }
 
 #[test]

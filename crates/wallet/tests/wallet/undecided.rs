@@ -85,7 +85,7 @@ fn a_sync_with_the_seed_lifts_a_promise_that_hides_the_last_entry_from_a_watcher
     let (first, stale) = (town.create(1), town.create(1));
     town.attach(&first, "name", 1);
     // It dies before it can say that the entry is decided.
-    let first = town.run_again(&first);
+    let [first, stale] = [&first, &stale].map(|copy| town.run_again(copy));
     leave_a_promise(&mut town, &stale);
     let watcher = watch_only(&mut town, 1);
     assert!(town.read_archive(&watcher).is_err(), "no promise hides the entry");
