@@ -398,3 +398,22 @@ fn the_stored_format_is_pinned() {
         borsh::to_vec(&(1_u64, true, first_event())).unwrap()
     );
 }
+
+#[test]
+#[should_panic(expected = "it was paid")] // Known bug: paid-invoice-becomes-underpaid
+fn no_later_terms_reopen_an_invoice_that_an_event_has_completed() {
+    for (later, amount) in [(Some(20), 10), (None, 10), (Some(7), 7)] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        books.adopt("a", terms(10), Past::Open, 9).unwrap();
+        books.record(received(0, 10, "invoice:a"), Past::Open).unwrap();
+        books.adopt("a", Terms { amount: later.map(Amount), ..terms(0) }, Past::Open, 9).unwrap();
+        let invoice = books.invoice("a").unwrap().unwrap();
+        assert_eq!(
+            (invoice.terms, invoice.owed()),
+            (terms(amount), Some(Amount::ZERO)),
+            "it was paid"
+        );
+        assert_eq!(completions(&books).len(), 1);
+    }
+}

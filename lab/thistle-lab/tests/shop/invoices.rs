@@ -231,3 +231,26 @@ fn deposits_that_come_during_an_upgrade_name_their_invoices_of_the_first_format(
         assert_eq!(told, json!(["received", 7]), "it names no invoice: {event}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it shows no doubt")] // Known bug: paid-invoice-hides-overpayment
+fn a_paid_invoice_counts_every_final_payment_or_says_that_it_may_not() {
+    let mut market = Market::open(None);
+    let invoice = bill(&market.shop.receive, json!({ "reference": "order", "amount": 100 }));
+    market.pay("one", &invoice["uri"], 100, "");
+    market.events(&market.shop.receive, 2);
+    market.reopen_shop(None, |market| {
+        market.pay("two", &invoice["address"], 100, "invoice:order");
+        market.strike_three(FaultKind::Pause);
+    });
+    let ask = || market.shop.receive.get("/v1/invoices/order").unwrap();
+    let unchecked = ask();
+    assert_eq!(unchecked["status"], "paid");
+    assert_eq!(unchecked["complete"], false, "it shows no doubt");
+    market.strike_three(FaultKind::Resume);
+    market.wait_until("the invoice is checked", || {
+        let answer = ask();
+        assert!(answer["complete"] == false || answer["overpaid"] == 100, "{answer}");
+        answer["complete"] == true
+    });
+}
