@@ -50,6 +50,8 @@ pub(crate) struct Bill {
     address: WalletAddress,
     memo: String,
     backed_up: bool,
+    /// `received` has every payment that was final before the request.
+    complete: bool,
 }
 
 /// The invoices that this run has offered and told nobody of. A repeat after a 503 finds them new.
@@ -81,7 +83,7 @@ impl Moment {
         invoice.status(self.unix_ms, self.has_all_payments)
     }
 
-    fn bill(self, invoice: Invoice, backed_up: bool, is_unseen: bool) -> Bill {
+    fn bill(self, invoice: Invoice, attachment: Option<Attachment>, is_unseen: bool) -> Bill {
         let (terms, memo, status) =
             (invoice.terms, memo_of(&invoice.reference), self.status(&invoice));
         let is_payable = match status {
@@ -110,7 +112,8 @@ impl Moment {
             uri: is_payable.then(|| request.to_string()),
             address: self.address,
             memo: request.memo,
-            backed_up,
+            backed_up: attachment.is_some_and(|it| it.is_archived && Terms::of(&it) == Ok(terms)),
+            complete: self.has_all_payments,
         }
     }
 }
@@ -138,7 +141,7 @@ struct Found {
 
 impl Found {
     fn bill(self, moment: Moment, is_unseen: bool) -> Bill {
-        moment.bill(self.invoice, self.attachment.is_some_and(|it| it.is_archived), is_unseen)
+        moment.bill(self.invoice, self.attachment, is_unseen)
     }
 }
 
@@ -272,15 +275,9 @@ pub(crate) async fn find(
     let reference = name.text.clone();
     check_reference(&reference)?;
     let look_up = || look_up(&shop, &reference, NETWORK_PATIENCE);
-    match look_up().await? {
-        Some(found) if found.invoice.progress() == Status::Paid => {
-            return Ok(Json(found.bill(Moment::new(&shop, false), false)));
-        }
-        Some(_) => {}
-        None => {
-            let archive = read_archive(&shop).await?;
-            name.vet(&shop, look_up().await?.ok_or_else(|| missing(&archive))).await?;
-        }
+    if look_up().await?.is_none() {
+        let archive = read_archive(&shop).await?;
+        name.vet(&shop, look_up().await?.ok_or_else(|| missing(&archive))).await?;
     }
     let has_all_payments = shop.has_payments(Some(&reference)).await?;
     let found = look_up().await?.ok_or_else(Failure::busy)?;
@@ -331,7 +328,7 @@ pub(crate) async fn list(
     let invoices = shop.wallet.ask(move |wallet| {
         let bill = |invoice: Invoice| {
             let attachment = wallet.attachment(&memo_of(&invoice.reference))?;
-            Ok(moment.bill(invoice, attachment.is_some_and(|it| it.is_archived), false))
+            Ok(moment.bill(invoice, attachment, false))
         };
         found.into_iter().map(bill).collect::<Result<_, WalletError>>()
     });

@@ -57,6 +57,12 @@ impl Books {
     ) -> Result<(), StoreError> {
         let known = self.terms(reference)?;
         if known != Some(terms) {
+            // A watch-only server's own terms give way to the log's, but what it has called paid stays so.
+            let completed =
+                self.takings(reference)?.filter(|it| it.is_completed && known.is_some());
+            if completed.is_some_and(|it| terms.amount.is_none_or(|due| due > it.received)) {
+                return Ok(());
+            }
             if let Some(known) = known {
                 self.store.delete(LISTED, &place_in_list(reference, known));
             }

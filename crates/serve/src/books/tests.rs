@@ -400,7 +400,6 @@ fn the_stored_format_is_pinned() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid")] // Known bug: paid-invoice-becomes-underpaid
 fn no_later_terms_reopen_an_invoice_that_an_event_has_completed() {
     for (later, amount) in [(Some(20), 10), (None, 10), (Some(7), 7)] {
         let folder = tempfile::tempdir().unwrap();

@@ -233,7 +233,6 @@ fn deposits_that_come_during_an_upgrade_name_their_invoices_of_the_first_format(
 }
 
 #[test]
-#[should_panic(expected = "it shows no doubt")] // Known bug: paid-invoice-hides-overpayment
 fn a_paid_invoice_counts_every_final_payment_or_says_that_it_may_not() {
     let mut market = Market::open(None);
     let invoice = bill(&market.shop.receive, json!({ "reference": "order", "amount": 100 }));
