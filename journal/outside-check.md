@@ -71,7 +71,7 @@ None was traced to the product.
 | `long-outage`, `long-split` | 15 keys "never read burnt". The lab read each once, and got no quorum: within 3 s of the healing, or as the outage began. Writes or settles saw every burn within about 7 s of the healing. | The lab reads again, within the same 60 s. The rule is unchanged. |
 | `savers-stalls-liars` | Audits gave up a zone early in a stall, and said `incomplete`. The same zone had reopened 19 s before, and a list is checked every 20 s. | **The rule is looser:** it allows that. Another tester accepted the change. |
 | `upgrade-stall`, from 0.1.0 and 0.2.0 | A view key showed old uncollected payments as `pending`, as the manual says, and the driver waited for that to end. | The shop's seed syncs once. |
-| `town` | A complete balance was too low by one order, which its server was proposing and which then lost its id to another copy. The manual promises only that it is not too high. | **The rule is looser:** it allows for orders under way at that server. Nobody else has checked this change. |
+| `town` | A complete balance was too low by one order, which its server was proposing and which then lost its id to another copy. The manual promises only that it is not too high. | **The rule is looser:** it allowed for orders under way at that server. That hid [a bug](bugs/complete-balance-lacks-a-payment-never-made.md), and has been undone. |
 | `copies-two-homes` | The driver found no victims to aim at among the devnet's random positions, and raised an error before any fault. That also cancels the runs that have not begun. | Nothing. It and those were started again. |
 | `inside-slow` | Its rollbacks found no node that the premise allowed, so it failed `coverage`. | Nothing. |
 | `liars`, `split` | Three keys were "never read back": no read began after their certificates were recorded. Each had read burnt twice or more, and its settle as saved. | Nothing, so this can recur. The lab should read such a key once more. |

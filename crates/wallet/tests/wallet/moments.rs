@@ -155,6 +155,18 @@ fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
     assert_eq!(shop.wallet.balance(), settled(100), "it is not credited");
 }
 
+/// Alice has coins of 900 and 100, and other software has spent the first.
+fn spend_a_coin_by_hand() -> (Town, Holder) {
+    let mut town = Town::new(1, 7, &[(1, 900), (1, 100)]);
+    let (alice, shop) = (town.create(1), town.create(2));
+    let keys = WalletKeys::from_seed(&seed(1).0);
+    let (input, origin) = town.world.genesis().output(0).unwrap();
+    let coin = keys.view().own_coin(input, origin).unwrap();
+    let (spend, _) = Loose { secret: keys.secret(&coin), coin }.promise(&town, &shop, 0);
+    assert!(pay(&mut town, spend));
+    (town, alice)
+}
+
 #[test]
 fn no_sync_counts_a_coin_that_other_software_has_spent() {
     let copies: [fn(&mut Town, &Holder) -> Holder; 3] = [
@@ -163,13 +175,7 @@ fn no_sync_counts_a_coin_that_other_software_has_spent() {
         |town, _| watch_only(town, 1),
     ];
     for copy in copies {
-        let mut town = Town::new(1, 7, &[(1, 900), (1, 100)]);
-        let (alice, shop) = (town.create(1), town.create(2));
-        let keys = WalletKeys::from_seed(&seed(1).0);
-        let (input, origin) = town.world.genesis().output(0).unwrap();
-        let coin = keys.view().own_coin(input, origin).unwrap();
-        let (spend, _) = Loose { secret: keys.secret(&coin), coin }.promise(&town, &shop, 0);
-        assert!(pay(&mut town, spend));
+        let (mut town, alice) = spend_a_coin_by_hand();
         let copy = copy(&mut town, &alice);
         for synced in [&copy, &alice, &copy] {
             town.sync(synced);
@@ -180,7 +186,15 @@ fn no_sync_counts_a_coin_that_other_software_has_spent() {
 }
 
 #[test]
-fn nor_is_it_complete_while_a_coins_group_is_silent() {
+#[should_panic(expected = "a spent coin counts")] // Known bug: complete-balance-counts-a-spent-coin
+fn nor_does_a_look_at_the_balance() {
+    let (mut town, alice) = spend_a_coin_by_hand();
+    let balance = look(&mut town, &alice);
+    assert!(!balance.complete || balance == settled(100), "a spent coin counts");
+}
+
+#[test]
+fn no_sync_is_complete_while_a_coins_group_is_silent() {
     let mut town = Town::new(1, 7, &[(1, 900)]);
     let alice = town.create(1);
     let quiet = silence(&mut town, &alice, vec![alice.wallet.coins().unwrap()[0].key.address()]);

@@ -75,3 +75,15 @@ fn a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished() {
         assert_eq!(report.unfinished, 0, "{complaint}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the sync took")] // Known bug: lossy-sync-leaves-merges
+fn a_sync_of_a_thousand_payments_at_one_megabit_ends_within_a_minute() {
+    let (mut town, shop) = paid_shop(0, 1000);
+    let width = Width { kbit_per_s: 1000, queue: Duration::from_secs(1) };
+    let (link, start) = (town.world.narrow(&[shop.id], width), town.world.now());
+    let report = town.try_sync(&shop);
+    let (took, bytes) = (town.world.now() - start, link.offered_bytes());
+    assert!(took < Duration::from_secs(60), "the sync took {took:?} and {bytes} bytes: {report:?}");
+    assert_eq!(shop.wallet.balance(), settled(1000));
+}
