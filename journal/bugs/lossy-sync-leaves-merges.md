@@ -7,4 +7,7 @@ That also happened in 1 run of 3 before streams. Nothing is lost.
 
 **Cause.** Not traced. The unfinished ones are probably the sync's own merges of small coins. A stream takes loss for congestion, which would explain the time.
 
-**Test.** `a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished` passes, since a sync now waits for merges that are still in the log's queue. The slowness remains, and has no test.
+**Test.** `a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished` passes, since a sync now waits for merges that are still in the log's queue. The slowness remains.
+
+**On a narrow link.** Another independent tester (a model) saw a sync of 1,000 payments run for over 130 s at 1 Mbit/s. On the virtual network it ends right, after 315 s and 42 MB. So there the link is full, and only fewer bytes would help.
+`a_sync_of_a_thousand_payments_at_one_megabit_ends_within_a_minute` is expected to fail.
