@@ -174,6 +174,7 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("paid_twice", lambda t: t.add("wages", {"owed": [["", 1]]}, [{"memo": "", "amount": 1}] * 2)),
     ("row_unpaid", lambda t: t.add("wages", {"owed": [["", 1]] * 2}, [{"memo": "", "amount": 1}])),
     ("invoice", lambda t: t.invoice(0, "open")),
+    ("invoice", lambda t: t.invoice(0, "unknown")["answer"].update(complete=True)),
     ("invoice", lambda t: t.invoice(0, "unknown")["answer"].update(amount=11)),
     ("invoice", lambda t: t.made["answer"].update(received=10, status="paid")),
     ("invoice", lambda t: t.add("invoice", t.till(reference="17"), None, 404)),
