@@ -177,6 +177,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "older than one seen before")] // Known bug: wrong-date-ages-a-new-seat
+    fn a_row_with_too_early_a_date_ages_no_seat() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut registrar = Registrar::new(folder.path());
+        note(&mut registrar, &[1], 900);
+        note(&mut registrar, &[1, 2], 5);
+        assert_eq!(ages(&registrar, [1, 2]), [100, 100], "it is older than one seen before it");
+    }
+
+    #[test]
     fn a_full_file_forgets_only_seats_that_have_long_gone() {
         let folder = tempfile::tempdir().unwrap();
         let mut registrar = Registrar { most: 8, ..Registrar::new(folder.path()) };

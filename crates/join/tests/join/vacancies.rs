@@ -234,3 +234,34 @@ fn a_join_that_waits_for_one_seat_takes_another_that_falls_idle_meanwhile() {
     scene.world.leave(scene.node);
     assert_eq!(scene.world.finish(taking).unwrap(), Some(1));
 }
+
+#[test]
+#[should_panic(expected = "a ticket would be bought")] // Known bug: join-buys-a-ticket-beside-an-idle-seat
+fn no_stall_lets_a_join_pass_an_idle_seat_by() {
+    let mut refusals = 0;
+    for (seed, reopens) in (0..12).zip([true, false].into_iter().cycle()) {
+        let mut scene = Scene::new(seed);
+        let (machine, seat) = (scene.world.add_client(), scene.seat());
+        scene.world.leave(scene.node);
+        scene.await_exit();
+        scene.world.settle();
+        let place = scene.world.roster().live()[seed as usize].position;
+        let near = scene.world.roster().nearest(place, 3);
+        let lost = Vec::from_iter(near.iter().map(|it| scene.world.id_of(&it.key).unwrap()));
+        lost.iter().for_each(|node| scene.world.crash(*node));
+        scene.world.run_for(Duration::from_secs(100));
+        let client = scene.world.client(machine);
+        let taking = async move { take_any(&client, &[seat], &home(1), |_, _| {}).await };
+        let taking = scene.world.spawn(machine, taking);
+        scene.world.run_for(Duration::from_secs(15));
+        lost.iter().filter(|_| reopens).for_each(|node| scene.world.restart(*node));
+        match scene.world.finish(taking) {
+            Ok(taken) => assert_eq!(taken, Some(0), "a ticket would be bought in seed {seed}"),
+            Err(error) => {
+                assert!(!reopens && error.to_string().contains("--new-seat"), "{seed}: {error}");
+                refusals += 1;
+            }
+        }
+    }
+    assert!(refusals > 0);
+}

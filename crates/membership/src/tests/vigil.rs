@@ -1,7 +1,9 @@
 //! The wait on a store of an earlier release.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
+use thistle_overlay::Peer;
 use thistle_protocol::{Machine, Message, Time};
 
 use super::fleet::Fleet;
@@ -14,6 +16,8 @@ struct Upgraded {
     waiting: BTreeMap<usize, Vigil>,
     /// They answer every ping, as started nodes and liars do.
     started: Vec<usize>,
+    /// Those that are no longer at their seats' addresses.
+    moved: BTreeMap<usize, SocketAddr>,
     now: Time,
 }
 
@@ -29,6 +33,10 @@ impl Upgraded {
     fn run(&mut self, fleet: &Fleet, rounds: u32) -> usize {
         let numbers = BTreeMap::from_iter(fleet.nodes.iter().map(|it| it.peer.key).zip(0..));
         let pong = message::Message::Pong { nonce: 0, levels: Default::default() }.encode();
+        let whereabouts = |number: usize| {
+            let peer = fleet.nodes[number].peer;
+            Peer { address: self.moved.get(&number).copied().unwrap_or(peer.address), ..peer }
+        };
         for _ in 0..rounds {
             self.now = self.now.max(fleet.wire.now) + seconds(1);
             let mut stirred = Vec::from_iter(self.waiting.keys().copied());
@@ -38,13 +46,14 @@ impl Upgraded {
                 for (peer, message) in Vec::from_iter(std::iter::from_fn(|| vigil.poll_transmit()))
                 {
                     let (from, to, message) = match numbers[&peer.key] {
+                        to if whereabouts(to) != peer => continue,
                         to if self.started.contains(&to) => {
                             (to, from, Message::Membership(pong.clone()))
                         }
                         to => (from, to, message),
                     };
                     if let Some(vigil) = self.waiting.get_mut(&to) {
-                        vigil.handle(self.now, fleet.nodes[from].peer, message);
+                        vigil.handle(self.now, whereabouts(from), message);
                         stirred.retain(|it| *it != to);
                         stirred.insert(0, to);
                     }
@@ -98,4 +107,31 @@ fn a_latecomer_starts_on_the_word_of_three_seeds_or_of_three_in_a_group_but_not_
         upgraded.started.push(started[2]);
         assert_eq!(upgraded.run(&fleet, 1), 1);
     }
+}
+
+#[test]
+#[should_panic(expected = "two thirds never waited at once")] // Known bug: upgrade-starts-on-nodes-that-went-back
+fn one_that_has_just_gone_back_does_not_count_with_a_latecomer() {
+    for gap_s in 0..12 {
+        let (mut fleet, mut upgraded) = (Fleet::found(9, 5), Upgraded::default());
+        upgraded.take(&mut fleet, 0..5);
+        upgraded.run(&fleet, 3);
+        upgraded.waiting.remove(&0);
+        upgraded.run(&fleet, gap_s);
+        upgraded.take(&mut fleet, [5]);
+        assert_eq!(upgraded.run(&fleet, 2), 0, "two thirds never waited at once");
+        upgraded.take(&mut fleet, [6]);
+        assert_eq!(upgraded.run(&fleet, 4), 6);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the new address")] // Known bug: upgraded-node-with-new-address-waits-for-ever
+fn a_node_with_a_new_address_counts_and_is_counted() {
+    let (mut fleet, mut upgraded) = (Fleet::found(9, 6), Upgraded::default());
+    let mut address = fleet.nodes[8].peer.address;
+    address.set_port(address.port() + 100);
+    upgraded.moved.insert(0, address);
+    upgraded.take(&mut fleet, 0..6);
+    assert_eq!(upgraded.run(&fleet, 10), 6, "nobody answers at the new address");
 }

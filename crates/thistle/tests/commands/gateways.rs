@@ -40,7 +40,7 @@ fn launch(gateways: &str) -> (Folder, Vec<Process>) {
 }
 
 /// Has the firewall's `hook` meet wallets' datagrams with this `verdict`.
-fn block_udp(hook: &str, verdict: &str) {
+pub fn block_udp(hook: &str, verdict: &str) {
     shell(&format!(
         "nft 'flush ruleset; add table ip t; add chain ip t c {{ type filter hook {hook} priority 0; }}
         add rule ip t c ip saddr 127.0.0.1 meta l4proto udp {verdict}'"

@@ -15,7 +15,7 @@ use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
 
 const WALLET: &str = "launch/treasury";
 
-fn join_line(node: &str, wallet: &str) -> String {
+pub fn join_line(node: &str, wallet: &str) -> String {
     format!("node join --dir {node} --wallet {wallet} --listen {}", free_address())
 }
 
@@ -23,7 +23,7 @@ fn join(folder: &Folder, node: &str, wallet: &str) -> Value {
     folder.json(&join_line(node, wallet))
 }
 
-fn start_member(folder: &Folder, node: &str) -> Process {
+pub fn start_member(folder: &Folder, node: &str) -> Process {
     let process = start(folder, node);
     folder.wait_until_sealed(node);
     process

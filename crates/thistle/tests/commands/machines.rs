@@ -135,3 +135,64 @@ fn the_seat_of_a_node_that_only_ever_stood_aside_is_idle_once_it_has_died_or_lef
     let heir = NodeDirectory::open(folder.path("heir")).unwrap();
     assert!(heir.handed_over().unwrap().is_some(), "the repeated leave told nobody");
 }
+
+/// Which of the first three nodes stands aside.
+fn await_aside(folder: &Folder) -> usize {
+    let mut aside = None;
+    wait_until("one stands aside", || {
+        aside = (0..3).find(|index| stands_aside(folder, &format!("n{index}")));
+        aside.is_some()
+    });
+    aside.unwrap()
+}
+
+fn stands_aside(folder: &Folder, name: &str) -> bool {
+    control::status(&folder.path(name)).is_ok_and(|it| it.node.phase == Phase::Aside)
+}
+
+#[test]
+#[should_panic(expected = "unstarted")] // Known bug: keep-makes-a-used-seat-unstarted
+fn a_seat_that_is_kept_again_while_its_node_stands_aside_is_idle_once_that_is_lost() {
+    let (folder, wallet) = (Folder::new(), "launch/treasury");
+    let mut nodes = launch(&folder, &[41, 41, 41, 42, 43, 44, 45, 46, 47]);
+    let third = await_aside(&folder);
+    let first = folder.path(format!("n{third}"));
+    let address = NodeDirectory::open(&first).unwrap().peer().address;
+    folder.run(&format!("node keep --dir n{third} --wallet {wallet}"));
+    nodes[third].kill();
+    fs::remove_dir_all(first).unwrap();
+    folder.run(&format!("node join --dir heir --wallet {wallet} --listen {address}"));
+    fs::rename(folder.path("heir"), folder.path("far")).unwrap();
+    let mut heir = start(&folder, "far");
+    wait_until("it has started", || stands_aside(&folder, "far"));
+    folder.run(&format!("node keep --dir far --wallet {wallet}"));
+    heir.kill();
+    fs::remove_dir_all(folder.path("far")).unwrap();
+    assert_eq!(states(&folder, wallet), ["idle"]);
+}
+
+#[test]
+#[should_panic(expected = "a running node's seat")] // Known bug: join-takes-a-running-nodes-seat
+fn through_a_gateway_the_seat_of_a_node_that_stands_aside_is_not_idle() {
+    if !crate::reach::is_in_own_network() {
+        panic!("a running node's seat was called idle in the namespace");
+    }
+    let (folder, wallet) = (Folder::new(), "launch/treasury");
+    let mut nodes = launch(&folder, &[51, 51, 51, 52, 53, 54, 55, 56, 57]);
+    nodes[8].kill();
+    configure(&folder, "n8", "[gateway]\nlisten = \"127.0.13.57:7480\"");
+    nodes[8] = start(&folder, "n8");
+    folder.wait_until_sealed("n8");
+    let third = format!("n{}", await_aside(&folder));
+    let gateway = "--gateway ws://127.0.13.57:7480";
+    folder.run(&format!("network --from n8 {gateway} --out {wallet}/network.toml"));
+    folder.run(&format!("node keep --dir {third} --wallet {wallet}"));
+    fs::rename(folder.path(third), folder.path("far")).unwrap();
+    crate::gateways::block_udp("input", "drop");
+    let mut state = String::new();
+    wait_until("the gateway passes it by", || {
+        state = states(&folder, wallet).remove(0);
+        state != "running" && state != "silent"
+    });
+    assert_eq!(state, "unknown", "a running node's seat");
+}

@@ -44,6 +44,7 @@ mod restored_stores;
 mod reused_volumes;
 mod seats;
 mod served;
+mod services;
 #[cfg(target_os = "linux")]
 mod stalled_payouts;
 #[cfg(target_os = "linux")]
@@ -55,3 +56,4 @@ mod turnover;
 #[cfg(target_os = "linux")]
 mod untold;
 mod upgrade;
+mod vacancies;

@@ -14,26 +14,26 @@ use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
 const WALLET: &str = "launch/treasury";
 
 /// Puts a fresh copy of the program in place, as an upgrade does.
-fn install(folder: &Folder) {
+pub fn install(folder: &Folder) {
     let mut install = Command::new("install");
     install.arg(env!("CARGO_BIN_EXE_thistle")).arg(folder.path("thistle"));
     assert!(install.status().unwrap().success());
 }
 
-fn installed(folder: &Folder, line: &str) -> Command {
+pub fn installed(folder: &Folder, line: &str) -> Command {
     let mut command = Command::new(folder.path("thistle"));
     command.args(line.split(' ')).current_dir(folder.path(""));
     command
 }
 
-fn supervise(folder: &Folder, options: &str) -> Process {
+pub fn supervise(folder: &Folder, options: &str) -> Process {
     install(folder);
     let command = installed(folder, &format!("--supervised nodes run {options}"));
     Process::start(command, folder.path("nodes.log"))
 }
 
 /// Gives its report, and its complaint if it failed.
-fn upgrade(folder: &Folder) -> (Value, Option<String>) {
+pub fn upgrade(folder: &Folder) -> (Value, Option<String>) {
     let output = installed(folder, "nodes upgrade --json").output().unwrap();
     let complaint = (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap());
     (serde_json::from_slice(&output.stdout).unwrap_or_default(), complaint)

@@ -1,0 +1,140 @@
+//! One bad node, disk, log reader or signal leaves a machine's other nodes alone.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use thistle_daemon::control;
+
+use crate::many::{install, installed, supervise, upgrade};
+use crate::operator::{configure, found, http, start, start_all};
+use crate::support::{Folder, free_address, wait_until};
+
+/// Founds 7 nodes, and links the first `count` into the folder `nodes`.
+fn machine(count: usize) -> Folder {
+    let folder = Folder::new();
+    found(&folder, 7);
+    fs::create_dir(folder.path("nodes")).unwrap();
+    (0..count).for_each(|index| link(&folder, &format!("n{index}")));
+    folder
+}
+
+fn link(folder: &Folder, name: &str) {
+    symlink(folder.path(name), folder.path("nodes").join(name)).unwrap();
+}
+
+fn await_answer(folder: &Folder, name: &str) {
+    wait_until("the node answers", || control::status(&folder.path(name)).is_ok());
+}
+
+fn launches(folder: &Folder, name: &str) -> u64 {
+    let run = fs::read(folder.path("nodes/run.json")).unwrap_or_default();
+    let run: Value = serde_json::from_slice(&run).unwrap_or_default();
+    run["nodes"][name]["number"].as_u64().unwrap_or(0)
+}
+
+#[test]
+#[should_panic(expected = "the unit needs every disk")] // Known bug: one-missing-disk-stops-all-nodes
+fn the_unit_of_a_machine_starts_without_a_linked_disk() {
+    let folder = machine(1);
+    let optional = format!(" \"-{}\"", folder.path("n0").canonicalize().unwrap().display());
+    assert!(folder.run("nodes service").contains(&optional), "the unit needs every disk");
+}
+
+#[test]
+#[should_panic(expected = "the link is resolved")] // Known bug: unit-keeps-the-old-program
+fn units_name_a_linked_program_by_its_link() {
+    let folder = machine(1);
+    symlink(env!("CARGO_BIN_EXE_thistle"), folder.path("thistle")).unwrap();
+    for line in ["nodes service", "node service --dir n0"] {
+        let unit = String::from_utf8(installed(&folder, line).output().unwrap().stdout).unwrap();
+        let start = format!("ExecStart={:?} ", folder.path("thistle"));
+        assert!(unit.contains(&start), "the link is resolved: {unit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "SIGHUP ended")] // Known bug: hangup-ends-the-service-for-good
+fn a_hangup_ends_neither_a_node_nor_its_supervisor() {
+    let folder = machine(1);
+    for (line, name) in [("nodes run", "n0"), ("node run --dir n1", "n1")] {
+        let mut process = folder.start(line, "run.log");
+        await_answer(&folder, name);
+        process.signal(Signal::HUP);
+        let answers = control::status(&folder.path(name)).is_ok();
+        process.signal(Signal::TERM);
+        assert!(process.end().success() && answers, "SIGHUP ended `{line}`");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is started again")] // Known bug: stalled-log-stops-restarts
+fn a_supervisor_whose_log_is_not_read_restarts_nodes_and_ends_when_told() {
+    let folder = machine(1);
+    link(&folder, "unmounted");
+    let (_reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let mut command = folder.command("--supervised nodes run");
+    let mut run = command.stdin(Stdio::piped()).stderr(OwnedFd::from(log)).spawn().unwrap();
+    wait_until("it is started again", || launches(&folder, "unmounted") > 1);
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    wait_until("the supervisor ends", || run.try_wait().unwrap().is_some());
+    assert!(run.wait().unwrap().success());
+}
+
+#[test]
+#[should_panic(expected = "each scrape waits")] // Known bug: hung-node-blinds-machine-metrics
+fn scrapes_do_not_each_wait_for_a_node_that_hangs() {
+    const SCRAPES: u32 = 8;
+    let (folder, address) = (machine(2), free_address().to_string());
+    // The supervisor asks whichever process has the directory.
+    let hung = start(&folder, "n1");
+    await_answer(&folder, "n1");
+    let _run = supervise(&folder, &format!("--metrics {address}"));
+    await_answer(&folder, "n0");
+    let shows = |name: &str, up: u8| {
+        let page = http(&address, b"GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n");
+        page.contains(&format!("thistle_up{{node=\"{name}\"}} {up}\n"))
+    };
+    hung.signal(Signal::STOP);
+    let began = Instant::now();
+    assert!((0..SCRAPES).all(|_| shows("n1", 0)));
+    assert!(began.elapsed() < SCRAPES * Duration::from_secs(4), "each scrape waits for it");
+    wait_until("the other shows as up", || shows("n0", 1));
+    hung.signal(Signal::CONT);
+    wait_until("it shows as up again", || shows("n1", 1));
+}
+
+#[test]
+#[should_panic(expected = "has not come back")] // Known bug: dead-disk-blocks-nodes-upgrade
+fn an_upgrade_passes_over_nodes_that_were_failing_before_it() {
+    let folder = machine(2);
+    link(&folder, "unmounted");
+    let mut others = start_all(&folder, 7);
+    others.drain(..2);
+    // This one is of another network, so that no group here lacks it.
+    let (elsewhere, blocker) = (machine(0), TcpListener::bind(free_address()).unwrap());
+    configure(&elsewhere, "n0", &format!("metrics = \"{}\"", blocker.local_addr().unwrap()));
+    symlink(elsewhere.path("n0"), folder.path("nodes/broken")).unwrap();
+    let _run = supervise(&folder, "--log info");
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    wait_until("it keeps failing", || launches(&folder, "broken") > 2);
+    install(&folder);
+    let before = launches(&folder, "broken");
+    wait_until("it has had the new program", || launches(&folder, "broken") > before);
+    for restarted in [json!(["n0", "n1"]), json!([])] {
+        let (report, complaint) = upgrade(&folder);
+        let complaint = complaint.unwrap();
+        assert_eq!(report["restarted"], restarted, "{complaint}");
+        assert_eq!(report["passed_over"], json!(["broken", "unmounted"]), "{complaint}");
+    }
+}

@@ -1,0 +1,9 @@
+# One SIGHUP ended every node of a machine for good
+
+**Found by** an independent tester (a model) of public machines.
+
+**How it showed.** The service died, and by the rules of systemd was not restarted.
+
+**Cause.** The signal was not handled, and systemd counts that death as a clean exit.
+
+**Open.** `a_hangup_ends_neither_a_node_nor_its_supervisor` shows it, and is expected to fail.

@@ -1,0 +1,9 @@
+# A stall hid an idle seat, and the join bought a ticket
+
+**Found by** an independent tester (a model) of groups.
+
+**How it showed.** Three nodes near the seat were paused for under a minute.
+
+**Cause.** `take_any` treated a seat whose state was unknown as taken. Likewise, a start record that did not answer in 3 s counted as "never run".
+
+**Open.** `no_stall_lets_a_join_pass_an_idle_seat_by` shows it, and is expected to fail.

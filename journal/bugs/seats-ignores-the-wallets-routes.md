@@ -1,0 +1,9 @@
+# `node seats` failed on a healthy network
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** The seeds in a resting wallet's file had all retired.
+
+**Cause.** The command loaded no routes, and did not name the file.
+
+**Open.** `seats_are_listed_by_the_wallets_routes_when_its_seeds_have_gone` shows it, and is expected to fail.

@@ -1,0 +1,9 @@
+# The units pinned the file behind a linked program
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** After the link was pointed at a new release, `nodes upgrade` refused.
+
+**Cause.** The path came from `current_exe`, which follows links.
+
+**Open.** `units_name_a_linked_program_by_its_link` shows it, and is expected to fail.
