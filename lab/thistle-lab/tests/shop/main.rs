@@ -3,6 +3,7 @@
 mod api;
 mod browser;
 mod copies;
+mod cursors;
 mod derived_ids;
 mod example;
 mod fates;

@@ -16,6 +16,7 @@ use crate::market::{LIMIT, Market, address, copy_folder};
 struct Post {
     stream: TcpStream,
     id: String,
+    login: Option<String>,
     page: Value,
 }
 
@@ -54,6 +55,7 @@ impl Post {
         Self {
             stream,
             id: headers["webhook-id"].clone(),
+            login: headers.get("authorization").cloned(),
             page: serde_json::from_str(&body).unwrap(),
         }
     }
@@ -215,4 +217,14 @@ fn a_receiver_that_refuses_large_posts_gets_every_event_in_smaller_ones() {
             market.shop.full.get("/v1/status").unwrap()["webhook"]["delivered"] == 6 * round
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "it is still encoded")] // Known bug: webhook-password-not-decoded
+fn the_login_in_a_url_is_percent_decoded() {
+    let (listener, url) = receiver();
+    let market = Market::open(url.map(|it| it.replace("//", "//sh%C3%B6p:p%40ss%2F@")));
+    market.pay("first", &address(&market.shop), 1, "");
+    let login = format!("Basic {}", STANDARD.encode("shöp:p@ss/"));
+    assert_eq!(Post::take(&market, &listener).login, Some(login), "it is still encoded");
 }
