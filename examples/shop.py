@@ -13,6 +13,10 @@ import urllib.request
 from typing import Any
 
 
+class OtherBooksError(Exception):
+    """The cursor is from another copy of the wallet, whose events came in another order."""
+
+
 def call(url: str, body: dict[str, Any] | None = None) -> Any:
     """Repeats a request until it has a definite answer, which is always safe."""
     headers = {"Authorization": f"Bearer {os.environ['THISTLE_TOKEN']}", "Content-Type": "application/json"}
@@ -23,6 +27,8 @@ def call(url: str, body: dict[str, Any] | None = None) -> Any:
                 return json.load(response)
         except OSError as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 500:
+                if error.code == 409 and "/v1/events?" in url:
+                    raise OtherBooksError from error
                 # A proxy's own error has no JSON, and says nothing about the money.
                 is_the_wallets = error.headers.get_content_type() == "application/json"
                 sys.exit(json.load(error)["message"] if is_the_wallets else f"The wallet was not reached: {error}")
@@ -43,7 +49,10 @@ def main(url: str, order: str, units: str, refund_to: str | None = None) -> None
         print(f"Please pay {invoice['uri']}", flush=True)
 
     while invoice["status"] != "paid":
-        page = call(f"{url}/v1/events?after={cursor}&wait=30")
+        try:
+            page = call(f"{url}/v1/events?after={cursor}&wait=30")
+        except OtherBooksError:
+            page = {"events": [], "next": 0}
         cursor = page["next"]
         for event in page["events"]:
             if event.get("invoice") and event["invoice"]["reference"] == order:

@@ -7,6 +7,7 @@ use crate::{Error, Handle, Reply};
 
 /// The text of `thistle wallet history --csv`, in parts. Async code calls [`read`](Self::read), and on
 /// a plain thread it is an iterator that blocks.
+#[derive(Clone)]
 pub struct Export {
     handle: Handle,
     /// It goes to the wallet's thread for each read, and does not come back from one that fails.
@@ -14,21 +15,23 @@ pub struct Export {
     header: &'static str,
     has_ended: bool,
     is_complete: bool,
+    cursor: u64,
 }
 
 impl Handle {
-    /// The payments whose numbers come `after` this one, or else all, and then those that are under way.
+    /// The payments `after` an earlier export's [cursor](Export::cursor) or a number, or else all, and then those
+    /// that are under way. A history that begins with other payments gives [`Error::ForeignCursor`].
     pub fn export(&self, after: Option<u64>) -> Reply<Export> {
         let (handle, patience) = (self.clone(), self.brief_patience());
         let started = self.call(async move |wallet, _| {
             let is_complete = wallet.checked_balance(patience).await.complete;
-            let reader = Reader::new(&wallet, after)?;
+            let reader = Reader::new(&wallet, after).await?.ok_or(Error::ForeignCursor)?;
             wallet.durable().await?;
-            Ok((Some(reader), is_complete))
+            Ok((reader.cursor(), Some(reader), is_complete))
         });
         Reply::new(async move {
-            let (reader, is_complete) = started.await?;
-            Ok(Export { handle, reader, header: CSV_HEADER, has_ended: false, is_complete })
+            let (cursor, reader, is_complete) = started.await?;
+            Ok(Export { handle, reader, header: CSV_HEADER, has_ended: false, is_complete, cursor })
         })
     }
 }
@@ -37,6 +40,20 @@ impl Export {
     /// Whether the network has confirmed that the wallet was up to date. If not, payments may be missing.
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    /// What to pass as `after` for the payments that follow these, at any copy.
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    /// The length of the text that is still to come. Finding it takes as long as reading that.
+    pub async fn bytes_left(&self) -> Result<u64, Error> {
+        let (mut rest, mut bytes) = (self.clone(), 0);
+        while let Some(part) = rest.read().await? {
+            bytes += part.len() as u64;
+        }
+        Ok(bytes)
     }
 
     /// The next whole lines, or `None` at the end. Once a read has failed or was dropped, all later ones fail.

@@ -6,10 +6,12 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::Version;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::try_unfold;
 use serde::Deserialize;
 use thistle_teller::limits::MAX_WAIT_S;
+use thistle_wallet::Place;
 
 use crate::access::{Access, Reader};
 use crate::books::{History, Page};
@@ -36,13 +38,13 @@ pub(crate) async fn list(
     if wait > MAX_WAIT_S {
         return Err(Code::Invalid.because(format!("`wait` is at most {MAX_WAIT_S} seconds")));
     }
-    let last = clerk.cursors.borrow().last_event;
-    if after > last {
-        // Waiting here would silently skip the events up to that cursor.
-        return Err(Code::Conflict.because(format!(
-            "the last event is {last}, so this cursor is from other books. Start again from 0, and skip the ids that you know"
-        )));
+    let place = clerk.read(move |books| books.place(Place::count_in(after))).await?;
+    if !place.is(after) {
+        return Err(Code::Conflict.because(
+            "this cursor is from other books, whose events differ from these. Start again from 0, and skip the ids that you know"
+        ));
     }
+    let after = place.count;
     // Time running out only means an empty page.
     let _ = tokio::time::timeout(Duration::from_secs(wait), clerk.await_event(after)).await;
     Ok(Json(clerk.read(move |books| books.page(after, limit, access.sees_only_income())).await?))
@@ -81,16 +83,23 @@ pub(crate) struct ExportQuery {
 /// A failure on the way breaks the connection, so that no part passes for the whole.
 pub(crate) async fn export(
     _: Reader,
+    version: Version,
     State(shop): State<Shop>,
     query: Result<Query<ExportQuery>, QueryRejection>,
 ) -> Result<Response, Failure> {
     let export = shop.wallet.export(query?.after).await?;
     let headers = [
-        ("content-type", "text/csv; charset=utf-8"),
-        ("thistle-complete", if export.is_complete() { "true" } else { "false" }),
+        ("content-type", "text/csv; charset=utf-8".to_owned()),
+        ("thistle-complete", export.is_complete().to_string()),
+        ("thistle-next", export.cursor().to_string()),
     ];
+    // Without chunks, a broken connection looks like the end.
+    let length = match version {
+        Version::HTTP_10 => Some([("content-length", export.bytes_left().await?.to_string())]),
+        _ => None,
+    };
     let parts = try_unfold(export, async |mut export| {
         export.read().await.map(|part| part.map(|part| (part, export)))
     });
-    Ok((headers, Body::from_stream(parts)).into_response())
+    Ok((headers, length, Body::from_stream(parts)).into_response())
 }

@@ -25,7 +25,7 @@ use tokio::sync::watch;
 
 use self::link::Link;
 use self::portion::Portion;
-use crate::books::{Page, Stored};
+use crate::books::{Books, Page, Stored};
 use crate::clerk::Clerk;
 use crate::failure::Failure;
 use crate::shop::unix_ms;
@@ -40,13 +40,20 @@ const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
 /// An event that has yet to be accepted.
 struct Waiting {
     sequence: u64,
+    cursor: u64,
     id: String,
     json: Box<RawValue>,
 }
 
 impl Waiting {
-    fn of(event: Stored) -> Result<Self, StoreError> {
-        Ok(Self { sequence: event.sequence, id: event.facts()?.id, json: event.into_json()? })
+    fn of(event: Stored, books: &Books) -> Result<Self, StoreError> {
+        let cursor = books.place(event.sequence)?.cursor();
+        Ok(Self {
+            sequence: event.sequence,
+            cursor,
+            id: event.facts()?.id,
+            json: event.into_json()?,
+        })
     }
 }
 
@@ -60,9 +67,10 @@ struct Post {
 impl Post {
     fn of<'a>(events: impl Iterator<Item = &'a Waiting>) -> Self {
         let (mut ids, mut page) = (Vec::new(), Page { events: Vec::new(), next: 0 });
+        let mut sequence = 0;
         for event in events {
             ids.push(&event.id[..]);
-            page.next = event.sequence;
+            (sequence, page.next) = (event.sequence, event.cursor);
             page.events.push(event.json.clone());
         }
         // A receiver may skip an id that it has seen, so one id must never name other events.
@@ -71,7 +79,7 @@ impl Post {
             _ => format!("msg_{}", hex::encode(&Sha256::digest(ids.join(","))[..16])),
         };
         let body = serde_json::to_string(&page).expect("a page has only string keys");
-        Self { events: ids.len(), sequence: page.next, id, body }
+        Self { events: ids.len(), sequence, id, body }
     }
 }
 
@@ -123,7 +131,8 @@ impl Webhook {
                 let after = *accepted.borrow();
                 clerk.await_event(after).await?;
                 let waiting = clerk.read(move |books| {
-                    books.events(after, EVENTS_PER_READ)?.into_iter().map(Waiting::of).collect()
+                    let events = books.events(after, EVENTS_PER_READ)?;
+                    events.into_iter().map(|event| Waiting::of(event, books)).collect()
                 });
                 let mut waiting: VecDeque<_> = waiting.await?;
                 while !waiting.is_empty() {

@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use jiff::Timestamp;
 use serde::Serialize;
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
-use thistle_wallet::{Entry, Kind, OpenOrder, Payee, Recipient, Waiting, Wallet, WalletError};
+use thistle_wallet::{
+    Entry, Kind, OpenOrder, Payee, Place, Recipient, Waiting, Wallet, WalletError,
+};
 
 use crate::inert;
 
@@ -35,6 +37,9 @@ pub struct Row {
     transaction: Option<TxId>,
     /// The id of the payout that this was a row of.
     pub payout: Option<String>,
+    /// What to pass as `after` to go on from here. Only a list that was asked for so has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor: Option<u64>,
     /// It waits for its refusal to be recorded.
     #[serde(skip)]
     pub is_being_refused: bool,
@@ -61,6 +66,7 @@ impl Row {
             key: None,
             transaction: None,
             payout: None,
+            cursor: None,
             is_being_refused: order.waiting == Waiting::Refusal,
         }
     }
@@ -93,9 +99,11 @@ pub fn csv(rows: &[Row]) -> String {
 }
 
 /// Goes through a wallet's payments as they stood when it was made, oldest first.
+#[derive(Clone)]
 pub struct Reader {
-    after: u64,
-    last: u64,
+    place: Place,
+    end: Place,
+    gives_cursors: bool,
     orders: std::vec::IntoIter<OpenOrder>,
     payouts: HashMap<String, String>,
     /// Deriving one takes curve multiplications.
@@ -103,29 +111,40 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Reads the entries `after` a number, or else all of them and then the orders that are under way.
+    /// Reads the entries `after` a cursor or a number, or else all of them and then the orders that are under
+    /// way. `None` if this history does not begin with the entries that `after` stands for.
     /// A running wallet must be [durable](Wallet::durable) before the first read.
-    pub fn new(wallet: &Wallet, after: Option<u64>) -> Result<Reader, WalletError> {
+    pub async fn new(wallet: &Wallet, after: Option<u64>) -> Result<Option<Reader>, WalletError> {
         let mut orders = match after {
             None => [wallet.unnamed_orders()?, wallet.orders()?].concat(),
             Some(_) => Vec::new(),
         };
         orders.retain(|order| !order.is_sent);
-        Ok(Reader {
-            after: after.unwrap_or(0),
-            last: wallet.entries_made(),
+        let (start, last) = (after.unwrap_or(0), wallet.entries_made());
+        let place = wallet.walk_history(Place::default(), Place::count_in(start).min(last)).await?;
+        if !place.is(start) {
+            return Ok(None);
+        }
+        Ok(Some(Reader {
+            place,
+            end: wallet.walk_history(place, last).await?,
+            gives_cursors: after.is_some(),
             orders: orders.into_iter(),
             payouts: wallet.payout_names()?,
             addresses: HashMap::new(),
-        })
+        }))
+    }
+
+    /// The cursor after its last entry.
+    pub fn cursor(&self) -> u64 {
+        self.end.cursor()
     }
 
     /// The next rows, or none at the end.
     pub fn read(&mut self, wallet: &Wallet) -> Result<Vec<Row>, WalletError> {
-        let left = self.last.saturating_sub(self.after).min(ENTRIES_PER_READ as u64);
-        let entries = wallet.history(self.after, left as usize)?.into_iter();
+        let left = self.end.count.saturating_sub(self.place.count).min(ENTRIES_PER_READ as u64);
+        let entries = wallet.history(self.place.count, left as usize)?.into_iter();
         let mut rows = entries.map(|it| self.row(it, wallet)).collect::<Result<Vec<_>, _>>()?;
-        self.after += rows.len() as u64;
         if rows.is_empty()
             && let Some(order) = self.orders.next()
         {
@@ -138,6 +157,7 @@ impl Reader {
     }
 
     fn row(&mut self, entry: Entry, wallet: &Wallet) -> Result<Row, WalletError> {
+        self.place.pass_entry(&entry);
         let (kind, address, id, transaction) = match entry.kind {
             Kind::Received { address_index: index } => {
                 let known = self.addresses.get(&index).copied();
@@ -159,6 +179,7 @@ impl Reader {
             key: Some(entry.key),
             transaction,
             payout: None,
+            cursor: self.gives_cursors.then(|| self.place.cursor()),
             is_being_refused: false,
         })
     }

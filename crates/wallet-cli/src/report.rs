@@ -30,8 +30,8 @@ pub struct HistoryArgs {
     /// Print CSV, with amounts in tokens
     #[arg(long, conflicts_with = "json")]
     csv: bool,
-    /// List only the entries after this number, and no payments that are under way
-    #[arg(long, value_name = "NUMBER")]
+    /// List only the entries after this cursor, such as 0, and no payments that are under way
+    #[arg(long, value_name = "CURSOR")]
     after: Option<u64>,
 }
 
@@ -104,10 +104,9 @@ fn line(row: &Row) -> String {
 
 fn each_page(
     session: &Session,
-    after: Option<u64>,
+    reader: &mut Reader,
     mut visit: impl FnMut(&[Row]) -> io::Result<()>,
 ) -> Result<()> {
-    let mut reader = Reader::new(&session.wallet, after)?;
     while let rows @ [_, ..] = &reader.read(&session.wallet)?[..] {
         visit(rows)?;
     }
@@ -127,10 +126,13 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
             order.id
         );
     }
+    // The session's executor would also start the wallet's work on the network.
+    let reader = futures_executor::block_on(Reader::new(&session.wallet, args.after))?;
+    let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;
     let mut out = BufWriter::new(io::stdout().lock());
     if args.csv {
         write!(out, "{CSV_HEADER}")?;
-        each_page(session, args.after, |rows| write!(out, "{}", csv(rows)))?;
+        each_page(session, &mut reader, |rows| write!(out, "{}", csv(rows)))?;
     } else if format.json {
         let mut separator = "";
         write!(out, "[")?;
@@ -138,11 +140,11 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
             let before = std::mem::replace(&mut separator, ",");
             write!(out, "{before}{}", serde_json::to_string(row)?)
         };
-        each_page(session, args.after, |rows| rows.iter().try_for_each(&mut print))?;
+        each_page(session, &mut reader, |rows| rows.iter().try_for_each(&mut print))?;
         writeln!(out, "]")?;
     } else {
         let mut is_empty = true;
-        each_page(session, args.after, |rows| {
+        each_page(session, &mut reader, |rows| {
             is_empty = false;
             rows.iter().try_for_each(|row| writeln!(out, "{}", line(row)))
         })?;
@@ -150,5 +152,9 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
             writeln!(out, "No payments. `sync` collects any that are waiting.")?;
         }
     }
-    Ok(out.flush()?)
+    out.flush()?;
+    if args.after.is_some() && !format.json {
+        notice!("To go on from here, at any copy, use --after {}.", reader.cursor());
+    }
+    Ok(())
 }

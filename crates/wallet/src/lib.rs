@@ -43,6 +43,7 @@ mod order;
 mod payees;
 mod payment;
 pub mod payout;
+mod place;
 mod plan;
 mod pool;
 mod probe;
@@ -77,6 +78,7 @@ pub use order::{
 };
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use payout::Cancelled;
+pub use place::Place;
 pub use proof::{PaymentProof, ProofError};
 pub use sync::SyncReport;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};

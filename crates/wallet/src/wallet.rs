@@ -228,7 +228,12 @@ impl Wallet {
         })
     }
 
-    fn entries(&self, after: u64, last: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
+    pub(crate) fn entries(
+        &self,
+        after: u64,
+        last: u64,
+        limit: usize,
+    ) -> Result<Vec<Entry>, WalletError> {
         let limit = limit.min(usize::try_from(last.saturating_sub(after)).unwrap_or(usize::MAX));
         let postings = self.read(|books| books.postings(after, limit))?;
         let network = self.0.keys.network;

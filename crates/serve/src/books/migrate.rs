@@ -1,4 +1,4 @@
-//! All that reads the books of releases 0.1.0 to 0.4.0.
+//! All that reads the books of releases 0.1.0 to 0.5.0.
 
 use thistle_money::Amount;
 use thistle_store::{Store, StoreError, StoreExt, Table};
@@ -17,9 +17,19 @@ const RETIRED: [Table; 2] = [Table(7), Table(8)];
 
 /// The format of 0.4.0.
 const THIRD_FORMAT: u8 = 3;
+/// The format of 0.5.0.
+const FOURTH_FORMAT: u8 = 4;
 
 impl Books {
     pub(super) fn upgrade(&mut self, version: u8) -> Result<(), StoreError> {
+        for after in (0..self.cursors.last_event).step_by(MOST_SEARCHED) {
+            for event in self.events(after, MOST_SEARCHED)? {
+                self.digest(&event.facts()?.id);
+            }
+        }
+        if version == FOURTH_FORMAT {
+            return Ok(());
+        }
         if version == 1 {
             self.upgrade_first_format()?;
         }

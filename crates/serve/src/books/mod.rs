@@ -13,7 +13,7 @@ mod tests;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::WalletAddress;
 use thistle_store::{Store, StoreError, StoreExt, Table, decode};
-use thistle_wallet::Bookmark;
+use thistle_wallet::{Bookmark, Place};
 
 pub(crate) use events::{History, Page, Stored};
 
@@ -31,8 +31,10 @@ const TAKINGS: Table = Table(5);
 const LISTED: Table = Table(6);
 /// Reference to the event by which these books completed it before 0.5.0.
 const OLD_COMPLETIONS: Table = Table(9);
+/// Sequence to the digest of the events up to it.
+const DIGESTS: Table = Table(10);
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 /// The most records that one request looks at, so that no search holds up the events.
 const MOST_SEARCHED: usize = 2000;
@@ -51,6 +53,8 @@ pub(crate) struct Books {
     owner: String,
     address_at: Box<dyn Fn(u32) -> WalletAddress + Send>,
     pub cursors: Cursors,
+    /// After the last event.
+    end: Place,
 }
 
 impl Books {
@@ -60,7 +64,8 @@ impl Books {
         address_at: impl Fn(u32) -> WalletAddress + Send + 'static,
     ) -> anyhow::Result<Self> {
         let (owner, address_at) = (address_at(0).to_string(), Box::new(address_at));
-        let mut books = Self { store, owner, address_at, cursors: Cursors::default() };
+        let mut books =
+            Self { store, owner, address_at, cursors: Cursors::default(), end: Place::default() };
         let mut version = 1_u8;
         if let Some(head) = books.store.get(HEAD, b"head")? {
             anyhow::ensure!(
@@ -77,6 +82,7 @@ impl Books {
             books.move_cursors(|_| {});
             books.sync()?;
         }
+        books.end = books.place(books.cursors.last_event)?;
         Ok(books)
     }
 

@@ -391,7 +391,7 @@ fn the_stored_format_is_pinned() {
     let head = stored(HEAD, b"head");
     assert_eq!(
         (head[0], hex::encode(&head[head.len() - 24..])),
-        (4, format!("01{}", "0".repeat(46)))
+        (5, format!("01{}", "0".repeat(46)))
     );
     assert_eq!(
         stored(EVENTS, &1_u64.to_be_bytes()),
@@ -414,5 +414,22 @@ fn no_later_terms_reopen_an_invoice_that_an_event_has_completed() {
             "it was paid"
         );
         assert_eq!(completions(&books).len(), 1);
+    }
+}
+
+#[test]
+fn books_of_the_fourth_format_give_the_cursors_that_new_ones_do() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    sell(&mut books, [0, 1, 2], 0, Past::Open);
+    let (end, page) = (books.end, serde_json::to_value(books.page(0, 2, false).unwrap()).unwrap());
+    (1..=end.count).for_each(|count| books.store.delete(DIGESTS, &count.to_be_bytes()));
+    books.store.save(HEAD, b"head", &(4_u8, &books.owner, books.cursors));
+    books.sync().unwrap();
+    drop(books);
+    for _ in 0..2 {
+        let books = open(&folder, 1).unwrap();
+        assert_eq!(books.end, end);
+        assert_eq!(serde_json::to_value(books.page(0, 2, false).unwrap()).unwrap(), page);
     }
 }

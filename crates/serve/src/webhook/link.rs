@@ -14,6 +14,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use percent_encoding::percent_decode_str;
 use tokio::time::{Instant, timeout_at};
 
 /// The longest that Standard Webhooks recommends.
@@ -62,7 +63,8 @@ impl Link {
     ) -> Result<response::Parts> {
         if let Some((login, _)) = self.url.authority().and_then(|it| it.as_str().rsplit_once('@')) {
             let (user, password) = login.split_once(':').unwrap_or((login, ""));
-            let login = STANDARD.encode(format!("{user}:{password}"));
+            let login =
+                STANDARD.encode(Vec::from_iter(percent_decode_str(&format!("{user}:{password}"))));
             request = request.header(AUTHORIZATION, format!("Basic {login}"));
         }
         let request = request

@@ -5,6 +5,7 @@ mod advice;
 mod audit;
 mod cold;
 #[cfg(target_os = "linux")]
+mod cursors;
 mod disk_faults;
 mod embedded;
 mod failed_writes;

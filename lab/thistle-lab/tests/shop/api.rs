@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use thistle_bench::{Api, Served};
 use thistle_history::FaultKind;
 
+use crate::cursors::counted;
 use crate::market::{FORTUNE, Market, address, assert_fails};
 
 #[test]
@@ -102,9 +103,9 @@ fn an_invoice_is_paid_in_two_parts_and_the_receive_token_sees_nothing_go_out() {
     let refund = json!({ "id": "refund", "to": address(&market.customer), "amount": 400 });
     market.shop.full.post("/v1/payments", &refund).unwrap();
     assert_eq!(market.events(&market.shop.full, 4)[3]["payment_id"], "refund");
-    assert_eq!(till.get("/v1/events").unwrap(), json!({ "events": events, "next": 4 }));
+    assert_eq!(counted(&till.get("/v1/events").unwrap()), json!({ "events": events, "next": 4 }));
     assert_eq!(
-        till.get("/v1/events?after=1&limit=1").unwrap(),
+        counted(&till.get("/v1/events?after=1&limit=1").unwrap()),
         json!({ "events": [events[1]], "next": 2 })
     );
     market.await_balance(&market.shop, 1000);

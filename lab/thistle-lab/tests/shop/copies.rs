@@ -9,6 +9,7 @@ use thistle_bench::{Api, Served};
 use thistle_money::Amount;
 use thistle_wallet::Payment;
 
+use crate::cursors::counted;
 use crate::market::{Market, address, copy_folder};
 
 type Events = BTreeMap<String, Value>;
@@ -61,7 +62,7 @@ fn a_copy_that_nobody_asks_completes_an_invoice_that_follows_its_payment() {
     for copy in [&second, &watcher] {
         // Unlike the status, this does not make the server look.
         market.wait_until("the events are there", || {
-            copy.full.get("/v1/events?after=1&wait=1").unwrap()["next"] == 2
+            counted(&copy.full.get("/v1/events?after=1&wait=1").unwrap())["next"] == 2
         });
         assert_eq!(by_id(&market, &copy.full, 2), events);
     }
@@ -167,7 +168,7 @@ fn every_copy_completes_an_invoice_that_another_has_just_made_and_its_payments_n
     for api in copies {
         // Unlike the status, this does not make the server look.
         market.wait_until("the events are there", || {
-            api.get("/v1/events").unwrap()["next"] == 2 * INVOICES
+            counted(&api.get("/v1/events").unwrap())["next"] == 2 * INVOICES
         });
         let events = by_id(&market, api, 2 * INVOICES);
         assert_eq!(completions(&events) as u64, INVOICES);

@@ -3,12 +3,19 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use serde_json::json;
+use serde_json::{Value, json};
+use thistle_wallet::Place;
 
 use crate::market::{Market, address};
 
+/// The page, with the number of events behind its cursor in the place of that.
+pub fn counted(page: &Value) -> Value {
+    let mut page = page.clone();
+    page["next"] = json!(Place::count_in(page["next"].as_u64().unwrap()));
+    page
+}
+
 #[test]
-#[should_panic(expected = "it takes the cursor")] // Known bug: switch-to-standby-skips-deposit
 fn a_cursor_is_refused_where_other_payments_are_behind_it() {
     let market = Market::open(None);
     for id in ["a", "b"] {
@@ -25,7 +32,6 @@ fn a_cursor_is_refused_where_other_payments_are_behind_it() {
 }
 
 #[test]
-#[should_panic(expected = "a close would end it")] // Known bug: cut-export-passes-as-complete
 fn an_export_to_a_proxy_that_has_no_chunks_states_its_length() {
     let market = Market::open(None);
     market.pay("a", &address(&market.shop), 7, "é");

@@ -11,6 +11,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
 use thistle_bench::Served;
 
+use crate::cursors::counted;
 use crate::market::{LIMIT, Market, address, copy_folder};
 
 struct Post {
@@ -81,7 +82,10 @@ fn a_post_is_signed_and_repeated_until_accepted_even_across_a_restart() {
 
     market.pay("first", &to, 1, "");
     let mut first = Post::take(&market, &listener);
-    assert_eq!(first.page, json!({ "events": market.events(&market.shop.full, 1), "next": 1 }));
+    assert_eq!(
+        counted(&first.page),
+        json!({ "events": market.events(&market.shop.full, 1), "next": 1 })
+    );
     market.pay("second", &to, 2, "");
     first.answer("500 Broken");
     for status in [Some("307 Moved"), None, Some("204 Accepted")] {
@@ -93,7 +97,7 @@ fn a_post_is_signed_and_repeated_until_accepted_even_across_a_restart() {
 
     let unanswered = Post::take(&market, &listener);
     assert_eq!(
-        (&unanswered.page["events"][0]["amount"], &unanswered.page["next"]),
+        (&unanswered.page["events"][0]["amount"], &counted(&unanswered.page)["next"]),
         (&json!(2), &json!(2))
     );
     market.reopen_shop(url, |_| {});
@@ -182,7 +186,7 @@ fn pages_keep_the_order_and_no_id_names_two_of_them() {
     refused.answer("500 Broken");
     let ids = [(0, 2), (2, 4), (4, 5)].map(|(after, next)| {
         let mut post = Post::take(&market, &listener);
-        assert_eq!(post.page, json!({ "events": events[after..next], "next": next }));
+        assert_eq!(counted(&post.page), json!({ "events": events[after..next], "next": next }));
         post.answer("200 OK");
         post.id
     });
@@ -220,7 +224,6 @@ fn a_receiver_that_refuses_large_posts_gets_every_event_in_smaller_ones() {
 }
 
 #[test]
-#[should_panic(expected = "it is still encoded")] // Known bug: webhook-password-not-decoded
 fn the_login_in_a_url_is_percent_decoded() {
     let (listener, url) = receiver();
     let market = Market::open(url.map(|it| it.replace("//", "//sh%C3%B6p:p%40ss%2F@")));
