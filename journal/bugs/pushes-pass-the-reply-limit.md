@@ -10,7 +10,7 @@
 
 **Test.** `pushes_draw_only_their_subnets_share_and_a_watcher_that_misses_one_is_told_to_list` and `zones_draw_only_their_subnets_share_whether_asked_for_or_sent_as_corrections` in `crates/node/tests/node/shares.rs`. For resends, `what_a_peer_draws_by_claiming_loss_is_told_to_the_caller` in `crates/streams` and `what_was_sent_again_is_paid_off_before_more_is_drawn` in `crates/node`.
 
-**Cost.** One address is pushed at most about 4,000 notes a second by one node.
+**Cost.** One address is pushed at most about 4,000 notes a second by one node. The tester's case now draws 5.5 MiB a second on the wire, with headers and the small replies that are never charged.
 
 **Failed attempts.** A test of resends on a whole node stayed under the limit on the old code, and was dropped.
 

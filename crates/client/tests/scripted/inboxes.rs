@@ -6,10 +6,11 @@ use std::time::Duration;
 use thistle_client::{NoteId, Watch};
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::{Address, NOTE_BYTES, Note};
-use thistle_protocol::{Refusal, Reply, Request};
+use thistle_overlay::GroupId;
+use thistle_protocol::{Machine, Message, Peer, Refusal, Reply, Request};
 
 use crate::member::Member;
-use crate::stage::{ROUND_TRIP, Stage, secret, warm};
+use crate::stage::{ROUND_TRIP, Stage, seat, secret, warm};
 
 fn inbox() -> SecretKey {
     secret("inbox", 0)
@@ -235,4 +236,24 @@ fn a_new_watch_asks_five_members_and_the_rest_only_if_any_of_those_is_down() {
         let ((), took) = stage.timed(async move |_| watch.ready().await);
         assert!(took < Duration::from_secs(1), "{down:?}: {took:?}");
     }
+}
+
+#[test]
+fn a_watch_does_not_remember_all_of_a_flood_of_pushes() {
+    let (mut stage, ..) = warm();
+    let mut watch = stage.client().watch(&inbox());
+    stage.pass(5 * ROUND_TRIP);
+    let liar = seat(0).peer();
+    let is_watched = |it: &&Member| !it.watchers.is_empty();
+    let member = stage.members.values().find(is_watched).unwrap();
+    let (liar, id) = (Peer { key: member.secret.public(), ..liar }, member.watchers[0]);
+    let mut push = |numbers: std::ops::Range<u32>| {
+        let body = Reply::Notes(numbers.map(note).collect());
+        stage.host.handle(stage.now, liar, Message::Reply { id, group: GroupId::NONE, body });
+        stage.host.advance(stage.now);
+        unread(&mut watch).len()
+    };
+    assert_eq!([push(0..1), push(0..1)], [1, 0]);
+    (1..2100).for_each(|batch| assert_eq!(push(200 * batch..200 * (batch + 1)), 200));
+    assert_eq!(push(0..1), 1, "every id is kept");
 }
