@@ -14,7 +14,7 @@ use thistle_client::{Ballot, Client, Host, Inbox};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 use thistle_daemon::control;
 use thistle_embed::local::{Directory, Session, seed_words};
-use thistle_embed::{Cursor, Error, Handle, Pay};
+use thistle_embed::{Cursor, Error, Handle, Pay, PaymentUri};
 use thistle_money::{Address, Amount, NetworkId, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
@@ -470,6 +470,42 @@ fn no_option_pays_a_row_again_under_its_id_beside_a_stalled_home() {
     assert_eq!((&report["paid"], &report["already_paid"]), (&1.into(), &1.into()));
     // The first payout was reported, so it is not taken for one that was cut short.
     assert_eq!(folder.json(&payout(&next, &next))["paid"], 1);
+}
+
+#[test]
+#[should_panic(expected = "still under way")] // Known bug: stuck-send-blocks-paying-anew
+fn a_new_id_passes_an_equal_send_that_is_stuck_once_its_user_has_been_warned() {
+    let stall = Stall::new();
+    let (folder, payee) = (&stall.folder, stall.payee());
+    stall.payer(Hidden::Home, |_| ());
+    let alice = stall.look("alice", |wallet| wallet.address());
+    let lands_in_the_cell = |amount: &Amount| {
+        let paid = folder.json(&format!("wallet --dir net/treasury send {alice} {amount}"));
+        stall.hides(&paid["key"].as_str().unwrap().parse().unwrap())
+    };
+    let amount = (1..).map(Amount).find(lands_in_the_cell).unwrap();
+    folder.run("wallet --dir alice sync");
+    let send = |rest| format!("wallet --dir alice send {payee} {amount} {rest}");
+    let request =
+        PaymentUri { address: payee, amount: Some(amount), memo: String::new(), expires: None };
+    let stuck = request.payment_id().unwrap();
+    // Unlike a command, it does not ask after its coin first.
+    let online = Handle::open(folder.path("alice"), "").wait().unwrap();
+    stall.begin_with(|| {
+        drop(online.pay(Pay::new(&stuck, payee, amount)));
+        wait_until("the log has its intent", || {
+            let id = stuck.clone();
+            online.ask(move |wallet| wallet.is_id_taken(&id)).wait().unwrap().unwrap()
+        });
+    });
+    online.close().wait().unwrap();
+
+    folder.refuses(&send("--id second"), "Both are paid if that reopens");
+    folder.run(&send("--id second"));
+    folder.refuses(&send("--id third"), "Both are paid if that reopens");
+    folder.refuses(&send("--memo retyped"), "still under way");
+    folder
+        .refuses(&format!("wallet --dir alice cancel {stuck} --timeout 5"), "no longer be stopped");
 }
 
 #[test]

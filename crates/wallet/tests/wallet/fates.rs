@@ -4,10 +4,12 @@ use std::mem::discriminant;
 
 use thistle_crypto::hash;
 use thistle_protocol::Request;
+use thistle_wallet::payout::{Failure, Leave, Payout};
 use thistle_wallet::{IdPeek, OrderState, SendError};
 
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, is_paid, scene, scene_of};
+use crate::payouts::{heard, rows, run};
 use crate::restoring::watch_only;
 use crate::town::{Holder, named, seeds};
 
@@ -64,4 +66,25 @@ fn a_look_does_not_pass_over_a_cancel_that_a_bid_has_left_open() {
         [&watcher, &second].map(|copy| town.ask(copy, async |it| it.peek_id("rent").await));
     assert_ne!(watched, Ok(IdPeek::Unpaid), "the cancel is passed over");
     assert_eq!(seen, Ok(IdPeek::Closed));
+}
+
+#[test]
+#[should_panic(expected = "they refuse each other")] // Known bug: refused-id-is-refused-again-at-every-other-copy
+fn a_payout_that_had_not_heard_of_a_refusal_does_not_outdate_the_copy_that_had() {
+    let (mut town, [first, second, shop, _]) = scene();
+    let file = rows([(shop.wallet.address(), 10, String::new())]);
+    let booked = file.clone();
+    let batch = town.ask(&first, async move |wallet| {
+        let began = wallet.stops_heard().unwrap();
+        let mut payout = Payout::new(&wallet, &booked, Some("a"), Leave::default(), began).unwrap();
+        payout.book().await.unwrap().ids().next().unwrap().clone()
+    });
+    assert!(!is_paid(&mut town, &first, &batch));
+    let failures = [second, first].map(|copy| {
+        let copy = town.run_again(&copy);
+        let paying =
+            run(copy.wallet.clone(), file.clone(), "a".into(), Leave::default(), heard(&copy));
+        town.world.block_on(copy.id, paying).unwrap().1
+    });
+    assert_eq!(failures, [Some(Failure::Withdrawn), None], "they refuse each other");
 }

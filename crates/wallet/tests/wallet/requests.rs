@@ -1,7 +1,7 @@
 //! A payment request is paid once under its own id, whichever id has paid it before.
 
 use thistle_money::Amount;
-use thistle_wallet::{Payment, PaymentUri};
+use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
 
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
 use crate::town::{Holder, named, recipient};
@@ -71,4 +71,14 @@ fn a_request_with_no_memo_may_have_been_paid_with_any_but_not_as_another_request
         let answer = town.send(&payer, request(&shop, ""));
         assert_eq!(answer.is_ok(), is_other_request, "it was paid again, or not at all");
     }
+}
+
+#[test]
+#[should_panic(expected = "Expired")] // Known bug: request-paid-with-an-id-is-paid-again-without
+fn nobody_is_told_to_ask_for_a_new_request_if_another_id_has_paid_the_expired_one() {
+    let (mut town, [first, second, shop, _]) = scene();
+    town.send(&first, named("bill", &shop, 10)).unwrap();
+    let (bill, late) = (request(&shop, "bill"), Asking { has_expired: true, ..Asking::default() });
+    let answer = town.ask(&second, async |wallet| wallet.send_chosen(bill, late).await);
+    assert_eq!(answer, Err(SendError::RequestPaid));
 }
