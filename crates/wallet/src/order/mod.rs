@@ -176,10 +176,8 @@ impl Wallet {
             }
             let ended = match self.0.orders.find(id) {
                 None if std::mem::take(&mut is_late) => {
-                    match Box::pin(self.is_paid(id.clone())).await? {
-                        true => continue,
-                        false => return Err(SendError::Expired),
-                    }
+                    Box::pin(self.refuse_expired(id, &order)).await?;
+                    continue;
                 }
                 None => break self.place(order, life)?.ask(false, asking),
                 Some(handle) if handle.takes(&order, life) => break handle.ask(true, asking),

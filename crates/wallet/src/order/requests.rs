@@ -9,7 +9,7 @@ use thistle_store::{StoreError, StoreExt, Table};
 use crate::books::{Books, HEAD, IdState};
 use crate::history::{Cause, Posting};
 use crate::payment::{Destination, Line, Order};
-use crate::{Payee, PaymentUri, Recipient, Wallet, WalletError};
+use crate::{Payee, PaymentUri, Recipient, SendError, Wallet, WalletError};
 
 /// The ids of the requests that other ids have paid, as far as the history is [`INDEXED`].
 const PAID_REQUESTS: Table = Table(110);
@@ -88,6 +88,15 @@ impl Books {
 }
 
 impl Wallet {
+    /// Refuses an order whose request has expired, unless its id has paid.
+    pub(super) async fn refuse_expired(&self, id: &str, order: &Order) -> Result<(), SendError> {
+        if self.is_paid(id.to_owned()).await? {
+            return Ok(());
+        }
+        let is_paid = self.is_request_paid(order, || false).await?;
+        Err(if is_paid { SendError::RequestPaid } else { SendError::Expired })
+    }
+
     /// Whether the order is a request's, and another id has paid that. Unless it `is_over`, it waits for any
     /// such payment that is under way.
     pub(super) async fn is_request_paid(

@@ -36,7 +36,7 @@ pub struct Payout<'a> {
     pub(super) file: File<'a>,
     id: Option<&'a str>,
     pub(super) leave: Leave,
-    began: StopsHeard,
+    pub(super) began: StopsHeard,
     /// The batches of any payout that this copy had under way when the run began.
     pub(super) waiting: BTreeSet<String>,
     /// For each id that this run has stopped, the refusal that it follows.

@@ -11,7 +11,7 @@ use super::booking::{Booked, Payout};
 use super::objection::Objection;
 use super::plan::Batch;
 use super::results::{Results, Status};
-use crate::{OrderState, SendError, Waiting, WalletError};
+use crate::{Asking, OrderState, SendError, StopsHeard, Waiting, WalletError};
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
@@ -91,7 +91,7 @@ impl Payout<'_> {
             _ if plan.is_taken_over(&past) => {
                 Some(Failure::TakenOver(Objection::TakenOver(plan.payout.clone())))
             }
-            Some(SendError::Withdrawn) => Some(Failure::Withdrawn),
+            Some(SendError::Withdrawn | SendError::Outdated) => Some(Failure::Withdrawn),
             Some(error) => Some(Failure::Batch(error)),
             None if unknown > 0 && unknown == results.untold => Some(Failure::Untold(unknown)),
             None => Some(Failure::Silence),
@@ -143,10 +143,12 @@ impl Payout<'_> {
         refusal: Option<String>,
     ) -> Result<bool, SendError> {
         let (wallet, id) = (&self.wallet, &batch.booking.id);
+        // A program's run follows only the refusals that it names.
+        let asking = Asking { is_command: self.began > StopsHeard::default(), ..refusal.into() };
         let send = async {
             let mut backoff = wallet.client().backoff();
             loop {
-                match wallet.send_after(batch.payment(), refusal.clone()).await {
+                match wallet.send_as(batch.payment(), &asking).await {
                     // Earlier batches have yet to tell their recipients.
                     Err(SendError::Busy) => backoff.wait().await,
                     answer => return answer.map(|receipt| !receipt.repeated),

@@ -69,7 +69,6 @@ fn a_look_does_not_pass_over_a_cancel_that_a_bid_has_left_open() {
 }
 
 #[test]
-#[should_panic(expected = "they refuse each other")] // Known bug: refused-id-is-refused-again-at-every-other-copy
 fn a_payout_that_had_not_heard_of_a_refusal_does_not_outdate_the_copy_that_had() {
     let (mut town, [first, second, shop, _]) = scene();
     let file = rows([(shop.wallet.address(), 10, String::new())]);

@@ -74,7 +74,6 @@ fn a_request_with_no_memo_may_have_been_paid_with_any_but_not_as_another_request
 }
 
 #[test]
-#[should_panic(expected = "Expired")] // Known bug: request-paid-with-an-id-is-paid-again-without
 fn nobody_is_told_to_ask_for_a_new_request_if_another_id_has_paid_the_expired_one() {
     let (mut town, [first, second, shop, _]) = scene();
     town.send(&first, named("bill", &shop, 10)).unwrap();
