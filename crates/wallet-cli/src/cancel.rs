@@ -6,7 +6,7 @@ use thistle_embed::local::{self, Directory};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::{
     Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, PaymentUri, Recipient, SendError,
-    Wallet, WalletError,
+    Wallet,
 };
 
 use crate::passphrase::ask_passphrase;
@@ -37,7 +37,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let is_id = (1..=MAX_ID_BYTES).contains(&id.len());
     let is_booked = session.wallet.payout_names()?.values().any(|name| name == id);
     ensure!(is_id || is_booked, SendError::Invalid(InvalidPayment::Id));
-    let cancelled = in_time(session, patience, async |wallet| wallet.cancel_by_name(id).await)?;
+    let cancelled = cancel_in_time(session, id, patience)?;
     let batches = match cancelled {
         Cancelled::Paid => {
             bail!("the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`")
@@ -111,14 +111,17 @@ fn waiting_payment_to(session: &Session, text: &str) -> Result<Option<String>> {
     Ok(orders.find(|order| order.recipients.iter().any(pays_it)).map(|order| order.id))
 }
 
-/// Waits for an answer without which it is unknown whether an id pays.
-pub(crate) fn in_time<T>(
-    session: &mut Session,
-    patience: &Patience,
-    question: impl AsyncFnOnce(&Wallet) -> Result<T, WalletError>,
-) -> Result<T> {
+/// Waits for the answer, without which it is unknown whether the id pays.
+fn cancel_in_time(session: &mut Session, id: &str, patience: &Patience) -> Result<Cancelled> {
     let (wallet, client) = (session.wallet.clone(), session.client());
-    let answer = session.block_on(client.timeout(patience.for_payment(), question(&wallet)))?;
+    let answer =
+        session.block_on(client.timeout(patience.for_payment(), wallet.cancel_by_name(id)))?;
+    if answer.is_none()
+        && wallet.is_id_taken(id)?
+        && let OrderState::UnderWay(order) = wallet.order(id)?
+    {
+        bail!("the payment with the id {id:?} can no longer be stopped. It is {}", order.waiting);
+    }
     Ok(answer.context(
         "too few nodes answered in time, so a payment with this id may or may not go through; run \
          the same command again",

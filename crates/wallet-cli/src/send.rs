@@ -5,10 +5,10 @@ use serde_json::json;
 use thistle_embed::Error;
 use thistle_embed::local::{Directory, unix_ms};
 use thistle_money::{Amount, NetworkId};
-use thistle_program::output::{Format, notice};
+use thistle_program::output::{Format, notice, tell_failure};
 use thistle_wallet::{
     Asking, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
-    Recipient, SendError, StopsHeard,
+    Recipient, SendError, StopsHeard, Waiting,
 };
 
 use crate::Session;
@@ -235,9 +235,12 @@ fn find_repeat(
             OrderState::Refused(_) if is_this(untold) => untold.release(session),
             OrderState::Refused(_) => {}
             _ if is_this(untold) && has_memo => return Ok(Some(untold.clone())),
-            _ if asked.may_repeat(untold) => {
-                refuse_twin(session, untold, state, meanwhile, patience)?
-            }
+            _ if asked.may_repeat(untold) => match naming {
+                Naming::Given(id) if *id != untold.id && is_stuck(session, untold, patience)? => {
+                    warn_of_stuck(session, untold, id)?
+                }
+                _ => refuse_twin(session, untold, state, meanwhile, patience)?,
+            },
             _ => {}
         }
     }
@@ -245,6 +248,32 @@ fn find_repeat(
         refuse_old_twins(session, request, naming, meanwhile, patience)?;
     }
     Ok(None)
+}
+
+/// Whether it can be neither finished nor cancelled until a stalled cell reopens.
+fn is_stuck(session: &mut Session, twin: &Untold, patience: &Patience) -> Result<bool> {
+    if !session.wallet.is_id_taken(&twin.id)? || session.wallet.receipt(&twin.id)?.is_some() {
+        return Ok(false);
+    }
+    // The answers bring the list of stalled cells.
+    id_use(session, &twin.id, patience)?;
+    let state = session.wallet.order(&twin.id)?;
+    Ok(matches!(state, OrderState::UnderWay(it) if it.waiting == Waiting::Stalled && !it.is_sent))
+}
+
+/// Fails once for each new `id`. The cell may never reopen, and its payee must not be barred for good.
+fn warn_of_stuck(session: &Session, twin: &Untold, id: &str) -> Result<()> {
+    if twin.successor.as_deref() == Some(id) {
+        return Ok(());
+    }
+    let told = tell_failure(&anyhow!(
+        "an earlier payment of this amount to this address, with the id {:?}, waits for a stalled cell \
+         and cannot be stopped, so this command began no other. Both are paid if that reopens; to \
+         pay all the same, run this again",
+        twin.id
+    ))?;
+    Untold { successor: Some(id.to_owned()), ..twin.clone() }.keep(session)?;
+    Err(told.into())
 }
 
 /// Release 0.3.0 did not record that an amount stood for `all`, so any send that it left untold may be meant.
@@ -315,7 +344,15 @@ fn under_way(twin: &Untold) -> String {
 
 fn untold(request: &PaymentUri, id: String, amount: Amount, is_minted: bool) -> Untold {
     let (address, memo) = (request.address, request.memo.clone());
-    Untold { id, is_minted, address, amount, is_all: request.amount.is_none(), memo }
+    Untold {
+        id,
+        is_minted,
+        address,
+        amount,
+        is_all: request.amount.is_none(),
+        memo,
+        successor: None,
+    }
 }
 
 /// Settles the amount and the id of a payment that repeats no untold one.

@@ -34,6 +34,9 @@ pub(crate) struct Untold {
     /// The user asked for `all`.
     pub is_all: bool,
     pub memo: String,
+    /// The id of an equal send whose user has been told that this one is stuck.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<String>,
 }
 
 impl Untold {
@@ -60,7 +63,8 @@ impl Untold {
             {
                 let (amount, memo) = (*amount, memo.clone());
                 let (id, is_minted, is_all) = (order.id, false, false);
-                let mut untold = Untold { id, is_minted, address, amount, is_all, memo };
+                let mut untold =
+                    Untold { id, is_minted, address, amount, is_all, memo, successor: None };
                 untold.is_minted = untold.is_minted_in_store(session)?;
                 found.push(untold);
             }
@@ -86,7 +90,15 @@ impl Untold {
             for Entry { kind, amount, memo, .. } in entries {
                 if let Kind::Sent { to: Some(address), id, .. } = kind {
                     let id = id.unwrap_or_default();
-                    consider(Untold { id, is_minted: true, address, amount, is_all: false, memo })?;
+                    consider(Untold {
+                        id,
+                        is_minted: true,
+                        address,
+                        amount,
+                        is_all: false,
+                        memo,
+                        successor: None,
+                    })?;
                 }
             }
         }

@@ -473,7 +473,6 @@ fn no_option_pays_a_row_again_under_its_id_beside_a_stalled_home() {
 }
 
 #[test]
-#[should_panic(expected = "still under way")] // Known bug: stuck-send-blocks-paying-anew
 fn a_new_id_passes_an_equal_send_that_is_stuck_once_its_user_has_been_warned() {
     let stall = Stall::new();
     let (folder, payee) = (&stall.folder, stall.payee());
