@@ -15,3 +15,5 @@
 **What remains.** The network records only the amount. Another copy, a rebuilt store, or an id from the API or an earlier release still gives `repeated: true` with the amount that was paid. Guessing from the change or from what is left would refuse true repeats: a wallet whose one coin of 1 went by `all` before it got 99, and one that paid a given 1 with that coin, leave the same records.
 
 That output is true. It says "This id has already paid 1 tokens", never that all was sent, and pays no more. `send_all_at_another_copy_says_what_its_id_has_paid_and_pays_no_more`, in the same file, pins it. The fix also [denied a true repeat](send-all-repeat-denied.md) at first.
+
+Other copies were [put right later](send-all-repeats-a-fixed-amount-at-other-copy.md).

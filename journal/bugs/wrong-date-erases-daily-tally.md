@@ -1,0 +1,15 @@
+# wrong-date-erases-daily-tally
+
+**Found by** an independent tester (a model) of shops.
+
+**How it showed.** One idle start with the date two days ahead gave a token its whole limit anew.
+
+**Cause.** Rows were deleted by the date, as were the charges of lost orders.
+
+**Fix.** The date only hides a row. 24 hours of running time, summed over runs, delete it.
+
+**Test.** The seeded `the_date_of_an_idle_run_changes_no_later_allowance` in `crates/serve/src/allowance/tests.rs`. It was written with the fix, since the tally had no second clock before.
+
+**Cost.** A write a minute while a token has rows, and a sum over them for each request.
+
+**What remains.** A request that is made while the date is over a day ahead is judged by that date. A server cannot tell it from one after a day of rest.
