@@ -257,3 +257,25 @@ fn a_watch_does_not_remember_all_of_a_flood_of_pushes() {
     (1..2100).for_each(|batch| assert_eq!(push(200 * batch..200 * (batch + 1)), 200));
     assert_eq!(push(0..1), 1, "every id is kept");
 }
+
+#[test]
+#[should_panic(expected = "Unavailable")] // Known bug: two-liars-keep-a-sync-from-ending
+fn liars_that_list_a_true_note_again_and_again_and_never_give_it_hold_it_up_only_once() {
+    for copies in [256, 1] {
+        let (mut stage, ..) = warm();
+        stage.members.values_mut().for_each(|member| give(member, 0..150));
+        let page = vec![ids(0..150).pop_last().unwrap(); copies];
+        // Those with the lowest keys are asked first.
+        for (liar, delay_ms) in stage.members.values_mut().zip([0, 7]) {
+            let page = Reply::NoteIds { ids: page.clone(), more: true, notes: Vec::new() };
+            liar.delay = Duration::from_millis(delay_ms);
+            liar.lie(move |request, _| match request {
+                Request::Take { .. } => vec![Reply::Notes(Vec::new())],
+                _ => vec![page.clone()],
+            });
+        }
+        let start = stage.now;
+        assert_eq!(list(&mut stage), ids(0..150));
+        assert!(stage.now - start <= 5 * ROUND_TRIP, "{:?}", stage.now - start);
+    }
+}
