@@ -87,7 +87,8 @@ struct Listing<'a, 'b, S> {
     last: NoteId,
     sink: &'a RefCell<&'b mut S>,
     cursors: BTreeMap<PublicKey, Cursor>,
-    /// Notes that some member has been asked for, and until when the others leave them to it.
+    /// Notes that some member has been asked for, and until when the others leave them to it. They do so
+    /// only once, or liars could pass a note between them for ever.
     claims: BTreeMap<NoteId, Time>,
 }
 
@@ -170,7 +171,10 @@ impl<S: Sink> Listing<'_, '_, S> {
                     }
                 }
                 for id in asked {
-                    self.claims.remove(id);
+                    match self.sink.borrow_mut().wants(*id) {
+                        true => self.claims.insert(*id, Time(0)),
+                        false => self.claims.remove(id),
+                    };
                 }
             }
             (Step::Listing | Step::Taking(_), _) => return self.exchange.reject(&from.key),
@@ -193,7 +197,9 @@ impl<S: Sink> Listing<'_, '_, S> {
             let ids: Vec<NoteId> =
                 cursor.page.extract_if(.., is_free).take(MAX_NOTES_TAKEN).collect();
             let request = if !ids.is_empty() {
-                self.claims.extend(ids.iter().map(|id| (*id, claimed_until)));
+                for id in &ids {
+                    self.claims.entry(*id).or_insert(claimed_until);
+                }
                 cursor.step = Step::Taking(ids.clone());
                 Request::Take { pass: self.pass, ids }
             } else if !cursor.page.is_empty() {

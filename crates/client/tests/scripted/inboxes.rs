@@ -259,7 +259,6 @@ fn a_watch_does_not_remember_all_of_a_flood_of_pushes() {
 }
 
 #[test]
-#[should_panic(expected = "Unavailable")] // Known bug: two-liars-keep-a-sync-from-ending
 fn liars_that_list_a_true_note_again_and_again_and_never_give_it_hold_it_up_only_once() {
     for copies in [256, 1] {
         let (mut stage, ..) = warm();
