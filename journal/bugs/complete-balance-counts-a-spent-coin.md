@@ -10,6 +10,6 @@
 
 **Test.** `no_sync_counts_a_coin_that_other_software_has_spent`, in `crates/wallet/tests/wallet/moments.rs`.
 
-**Cost.** 7 requests for each coin, and a round trip for each 256. A sync with one receipt takes 6 round trips, where it took 5.
+**Cost.** 7 requests for each coin, and a round trip for each 128. A sync with one receipt takes 6 round trips, where it took 5.
 
 **What is left.** `balance` and a served balance still ask after no coin, so they count such a coin until a sync or a payment finds it. A watch-only shop has a coin for each sale, and could not ask after them all within a question's patience. `nor_does_a_look_at_the_balance`, in the same file, is expected to fail.

@@ -285,10 +285,11 @@ fn a_coin_costs_a_complete_balance_nothing_and_an_idle_sync_one_question() {
         town.sync(&shop);
         let (start, _) = (town.world.now(), requests.take());
         town.sync(&shop);
-        // Two inboxes, a reading and two heads for two homes, and the coins in lots.
+        // Two inboxes, a reading and two heads for two homes, and the coins. A client asks 128 at once.
         let held = shop.wallet.coins().unwrap().len() as u32;
         assert_eq!(requests.take(), 7 * (2 + 3 * 2 + held), "with {coins} coins");
-        assert!(town.world.now() - start < ROUND_TRIP * (9 + 2 * held.div_ceil(256)) / 2);
+        let took = town.world.now() - start;
+        assert!(took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2, "{took:?} for {held} coins");
         town.send(&payer, plain(&shop, 1)).unwrap();
         let start = town.world.now();
         assert_eq!(town.sync(&shop).received, 1);
