@@ -267,9 +267,9 @@ fn warn_of_stuck(session: &Session, twin: &Untold, id: &str) -> Result<()> {
         return Ok(());
     }
     let told = tell_failure(&anyhow!(
-        "an earlier payment of this amount to this address, with the id {:?}, waits for a stalled cell \
-         and cannot be stopped, so this command began no other. Both are paid if that reopens; to \
-         pay all the same, run this again",
+        "an earlier payment of this amount to this address, with the id {:?}, is still under way, so \
+         this command began no other. That one waits for a stalled cell, and cannot be stopped. Both \
+         are paid if that reopens; to pay all the same, run this again",
         twin.id
     ))?;
     Untold { successor: Some(id.to_owned()), ..twin.clone() }.keep(session)?;
