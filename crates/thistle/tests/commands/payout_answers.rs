@@ -135,3 +135,14 @@ fn a_refused_request_for_a_fresh_address_uses_none_up() {
     let first = session.wallet.address_at(1).unwrap().unwrap();
     assert_eq!(fresh.trim(), first.to_string(), "it used one up");
 }
+
+#[test]
+#[should_panic(expected = "1 to 128 bytes")] // Known bug: long-payout-id-cannot-be-cancelled-elsewhere
+fn a_long_name_is_cancelled_at_a_copy_that_has_not_read_its_booking() {
+    let scene = Scene::new();
+    let (Scene { folder, bob, .. }, name) = (&scene, "wages".repeat(30));
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    folder.write("pay.csv", &format!("address,amount\n{bob},7"));
+    folder.run(&format!("{PAYOUT} pay.csv --id {name}"));
+    folder.refuses(&format!("wallet --dir office cancel {name}"), "too late");
+}

@@ -29,7 +29,7 @@ struct Treasury {
     settled: HashSet<usize>,
 }
 
-fn with_file<T>(id: &str, sheet: &[Debt], act: impl FnOnce(&File) -> T) -> T {
+fn with_file<T>(id: &str, sheet: &[Debt], act: impl FnOnce(&mut File) -> T) -> T {
     let row = |(line, (_, (person, units, memo))): (u64, &Debt)| Row {
         line,
         address: address(*person),
@@ -39,7 +39,7 @@ fn with_file<T>(id: &str, sheet: &[Debt], act: impl FnOnce(&File) -> T) -> T {
     let rows: Vec<_> = (1..).zip(sheet).map(row).collect();
     let mut file = File::new(&rows, Some(id));
     file.rows_per_batch = 2;
-    act(&file)
+    act(&mut file)
 }
 
 impl Treasury {
@@ -211,4 +211,18 @@ proptest! {
             prop_assert!(sheet.iter().all(|(debt, _)| treasury.settled.contains(debt)));
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "it would pay")] // Known bug: cancelled-payout-pays-expired-request
+fn a_cancelled_payout_pays_no_request_that_has_expired_since() {
+    let (mut treasury, sheet) = (Treasury::default(), [(0, (1, 25, "order 17"))]);
+    treasury.book("2027-03", &sheet, PLAIN).unwrap();
+    let past = &mut treasury.past;
+    past.cancelled.insert(past.bookings[0].payout.clone());
+    let checked = with_file("2027-03", &sheet, |file| {
+        file.expired.insert(1);
+        rules::check(file, &Plan::new(file, past), past, PLAIN)
+    });
+    assert!(matches!(checked, Err(Objection::Expired { .. })), "it would pay");
 }

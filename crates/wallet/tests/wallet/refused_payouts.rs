@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use thistle_crypto::hash;
 use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError};
-use thistle_wallet::{OrderState, WalletError};
+use thistle_wallet::{Cancelled, OrderState, Payment, WalletError};
 
-use crate::payouts::{heard, leave_wages_waiting, open, rows, run, scene};
-use crate::town::seeds;
+use crate::orders::ask_and_give_up;
+use crate::payouts::{cancel, heard, leave_wages_waiting, open, rows, run, scene};
+use crate::town::{named, recipient, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -91,4 +92,40 @@ fn a_run_that_needs_frozen_money_says_so() {
         }
     }
     assert!(told > 0);
+}
+
+#[test]
+#[should_panic(expected = "Insufficient")] // Known bug: funded-payout-is-told-to-add-funds
+fn a_batch_that_is_proposed_needs_no_more_funds() {
+    let (mut town, [copy, _, shop]) = scene(1, 7);
+    let (to, began) = (shop.wallet.address(), heard(&copy));
+    let book = async move |wallet| {
+        let rows = rows([(to, 4000, "wages".to_owned())]);
+        let mut payout =
+            Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began).unwrap();
+        payout.book().await.unwrap().ids().next().cloned()
+    };
+    let id = town.ask(&copy, book);
+    town.world.isolate(copy.id);
+    ask_and_give_up(
+        &mut town,
+        &copy,
+        Payment { id: id.clone(), recipients: vec![recipient(to, 4000, "wages")] },
+    );
+    assert_eq!(copy.wallet.funds().0, 0);
+    assert_eq!(town.ask(&copy, book), id);
+}
+
+#[test]
+#[should_panic(expected = "MayBeOldPayout")] // Known bug: own-payout-like-id-fails-every-cancel
+fn a_new_seed_takes_no_payment_for_a_payout_of_an_earlier_release() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    let (to, id) = (shop.wallet.address(), format!("payout-{:032x}-1", 17));
+    town.send(&first, named(&id, &shop, 1)).unwrap();
+    for copy in [&first, &second] {
+        assert_eq!(cancel(&mut town, copy, "refund-17"), Cancelled::Unpaid { batches: 0 });
+    }
+    let (wallet, rows) = (first.wallet.clone(), rows([(to, 2, String::new())]));
+    let run = run(wallet, rows, "wages".into(), Leave::default(), heard(&first));
+    assert_eq!(town.world.block_on(first.id, run).unwrap().1, None);
 }

@@ -205,3 +205,13 @@ fn a_look_at_a_payouts_status_finishes_no_interrupted_send() {
     town.sync(&copy);
     assert_eq!(takings(town, &bob), ["slip", "wages"]);
 }
+
+#[test]
+#[should_panic(expected = "MayBeOldPayout")] // Known bug: own-payout-like-id-fails-every-cancel
+fn an_old_seed_takes_no_payment_of_today_for_a_payout_of_an_earlier_release() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    alice.page(&mut town, 0, &coins.each_ref().map(|coin| granted(coin, "")), ALL);
+    let copy = town.restore(ALICE);
+    town.send(&copy, crate::town::named(&format!("payout-{:032x}-1", 17), &bob, 1)).unwrap();
+    assert_eq!(cancel(&mut town, &copy, "refund-17"), Cancelled::Unpaid { batches: 0 });
+}
