@@ -38,11 +38,17 @@ pub enum Outcome {
 
 impl Handle {
     /// What has become of the payment with this id. It fails with [`Error::Unavailable`] if only the
-    /// network could say, and does not.
+    /// network could say, and does not. Like its cancel, a cancelled id fails with [`Error::PayoutPaid`] if a
+    /// payout of that name has paid rows.
     pub fn outcome(&self, id: impl Into<String>) -> Reply<Outcome> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
             let outcome = look_up(&wallet, &client, &id, patience).await?;
+            if let (Outcome::Never(_), (paid @ 1.., batches)) =
+                (&outcome, wallet.paid_batches(&id)?)
+            {
+                return Err(Error::PayoutPaid { paid, batches });
+            }
             let Outcome::Paid(receipt) = &outcome else { return Ok(outcome) };
             match client.timeout(patience, wallet.make_final(&id, receipt)).await {
                 Some(Err(burnt @ SendError::Burnt)) => Ok(Outcome::Never(burnt)),

@@ -154,6 +154,7 @@ pub async fn find(wallet: &Handle, id: String) -> Result<Value, Failure> {
             "there is no finished payment with this id, and this server has none under way. \
              Another copy of the wallet may have: cancel the id to be sure",
         ),
+        Err(error @ Error::PayoutPaid { .. }) => failure(error),
         Err(Error::Unavailable) => unknown("the network did not say whether this id has paid"),
         Err(error) => error.into(),
     })

@@ -4,9 +4,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_embed::local::{self, Directory};
 use thistle_program::output::{Format, notice};
+use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
-    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, PaymentUri, Recipient, SendError,
-    Wallet,
+    Cancelled, InvalidPayment, OrderState, Payee, PaymentUri, Recipient, SendError, Wallet,
 };
 
 use crate::passphrase::ask_passphrase;
@@ -27,6 +27,8 @@ pub struct Args {
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let Args { id, payment, patience } = args;
+    // A payout's name may be longer than a payment's id.
+    ensure!((1..=MAX_NAME_BYTES).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
     let secret = directory.unlock(ask_passphrase)?;
     let posted = waiting_cancels::post(&directory, id)?;
     let session = &mut Session(local::Session::open_unlocked(patience.bound(directory), &secret)?);
@@ -34,9 +36,6 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let earlier = Untold::list(session)?;
     let is_ordered =
         !matches!(session.wallet.order(id)?, OrderState::Unknown | OrderState::Refused(_));
-    let is_id = (1..=MAX_ID_BYTES).contains(&id.len());
-    let is_booked = session.wallet.payout_names()?.values().any(|name| name == id);
-    ensure!(is_id || is_booked, SendError::Invalid(InvalidPayment::Id));
     let cancelled = cancel_in_time(session, id, patience)?;
     let batches = match cancelled {
         Cancelled::Paid => {

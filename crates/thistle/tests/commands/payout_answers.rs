@@ -137,7 +137,6 @@ fn a_refused_request_for_a_fresh_address_uses_none_up() {
 }
 
 #[test]
-#[should_panic(expected = "1 to 128 bytes")] // Known bug: long-payout-id-cannot-be-cancelled-elsewhere
 fn a_long_name_is_cancelled_at_a_copy_that_has_not_read_its_booking() {
     let scene = Scene::new();
     let (Scene { folder, bob, .. }, name) = (&scene, "wages".repeat(30));

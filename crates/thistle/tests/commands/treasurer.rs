@@ -3,7 +3,6 @@
 use std::fmt::Write;
 use std::os::unix::fs::PermissionsExt;
 
-use thistle_money::{Amount, WalletAddress};
 use thistle_protocol::Network;
 use thistle_wallet::{Seed, address_of};
 
@@ -190,24 +189,4 @@ fn a_treasurer_sees_the_payout_in_the_history_and_who_has_collected_from_any_cop
         assert_eq!(rows, [["Bob", "collected"], ["Carol", "collected"], ["Dave", "unpaid"]]);
     }
     assert_eq!(folder.synced_balance("dave"), 0);
-}
-
-#[test]
-fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
-    let scene = Scene::new();
-    let Scene { folder, bob, .. } = &scene;
-    let network = Network::from_toml(&folder.read("net/network.toml")).unwrap().id();
-    // All that release 0.2.0 did for a file of one row.
-    let rows = vec![(WalletAddress::parse(bob, network).unwrap(), Amount(TOKEN), "")];
-    let digest = thistle_crypto::hash("thistle/payout", &(Some("march"), rows)).to_string();
-    folder.run(&format!("wallet --dir alice send {bob} 1 --id payout-{}-0", &digest[..32]));
-    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
-    folder.write("pay.csv", &format!("address,amount\n{bob},1"));
-    folder.write("edited.csv", &format!("address,amount\n{bob},2"));
-    folder.refuses("wallet --dir again payout edited.csv --id march", "with another amount");
-    folder.refuses("wallet --dir again payout pay.csv", "made with Thistle 0.2.0");
-    folder.refuses("wallet --dir again payout pay.csv --id marhc", "made with Thistle 0.2.0");
-    assert_eq!(folder.json("wallet --dir again payout pay.csv --id march")["already_paid"], 1);
-    assert_eq!(folder.json("wallet --dir again payout pay.csv --id april")["paid"], 1);
-    assert_eq!(folder.synced_balance("bob"), 2 * TOKEN);
 }

@@ -59,17 +59,6 @@ impl Books {
     }
 
     /// Appends the posting, or replaces the one that is there for its output.
-    /// Goes through the whole history, with only a part of it in memory.
-    pub fn each_posting(&self, mut visit: impl FnMut(u64, Posting)) -> Result<(), StoreError> {
-        const PER_READ: usize = 1024;
-        for after in (0..self.totals.last_sequence).step_by(PER_READ) {
-            self.postings(after, PER_READ)?
-                .into_iter()
-                .for_each(|(sequence, it)| visit(sequence, it));
-        }
-        Ok(())
-    }
-
     pub fn post(&mut self, posting: Posting) -> Result<(), StoreError> {
         let name = posted_key(posting.cause.direction(), &posting.output.key);
         if let Some(sequence) = self.store.load::<u64>(POSTED, &name)? {

@@ -85,7 +85,7 @@ impl Wallet {
         };
         self.write(|books| {
             books.log_intent(&built);
-            built.plan.orders.iter().try_for_each(|order| books.fold_paid_order(order))
+            built.plan.orders.iter().try_for_each(|order| books.fold_logged_order(order))
         })?;
         self.open_transfer(built, if own.is_some() { Author::ThisRun } else { Author::Another })
     }

@@ -19,13 +19,14 @@ impl Wallet {
             return Ok(());
         }
         let mut outputs = vec![Vec::new(); lost.len()];
-        self.read(|books| {
-            books.each_posting(|_, posting| {
+        self.write(|books| {
+            books.visit_postings(books.totals.last_sequence, |_, posting| {
                 if let Cause::Sent { transaction, .. } = posting.cause
                     && let Some(at) = lost.iter().position(|it| *it == transaction)
                 {
                     outputs[at].push(posting.output.key);
                 }
+                Ok(())
             })
         })?;
         for (transaction, keys) in lost.iter().zip(outputs) {

@@ -51,7 +51,7 @@ pub(crate) struct Import {
     /// How many sales the fold has met since the import.
     pub(super) late_sales: u64,
     #[borsh(skip)]
-    pub(super) is_needless: bool,
+    pub is_needless: bool,
 }
 
 /// What keeps payouts from knowing all that earlier releases booked or paid.

@@ -211,7 +211,7 @@ impl<'a> Payout<'a> {
             let past = self.past()?;
             let plan = Plan::new(&self.file, &past);
             let rivals = self.check(&plan, &past)?;
-            let needed = total(plan.unpaid());
+            let needed = wallet.needed_for(&plan);
             if let Some(lack) = wallet.lack_for(&plan, &rivals, needed)? {
                 return Err(refuse(lack));
             }
@@ -219,7 +219,7 @@ impl<'a> Payout<'a> {
             let at_hand = wallet.await_change(needed).await?;
             if needed > at_hand {
                 // Another copy may have paid some of these very rows meanwhile.
-                if total(Plan::new(&self.file, &self.past()?).unpaid()) < needed {
+                if wallet.needed_for(&Plan::new(&self.file, &self.past()?)) < needed {
                     continue;
                 }
                 return Err(refuse(Objection::ChangeIsOut { needed, at_hand }));

@@ -99,6 +99,9 @@ impl Books {
             return Ok(false);
         }
         let payout = self.payout_of(id)?;
+        if payout.is_none() && self.import.is_needless {
+            return Ok(false);
+        }
         let is_meant =
             |it: &Stored| payout.as_ref().is_none_or(|own| own.given() == Some(&it.name));
         Ok(self.unlogged_cancels()?.iter().any(is_meant))

@@ -214,7 +214,6 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "it would pay")] // Known bug: cancelled-payout-pays-expired-request
 fn a_cancelled_payout_pays_no_request_that_has_expired_since() {
     let (mut treasury, sheet) = (Treasury::default(), [(0, (1, 25, "order 17"))]);
     treasury.book("2027-03", &sheet, PLAIN).unwrap();

@@ -5,11 +5,18 @@ use std::collections::BTreeSet;
 use thistle_money::Amount;
 
 use super::objection::Objection;
-use super::plan::Plan;
+use super::plan::{Plan, total};
 use crate::books::Placed;
 use crate::{Wallet, WalletError};
 
 impl Wallet {
+    /// What the plan's unpaid batches need, but for those that are proposed: the funds are without their coins.
+    pub(super) fn needed_for(&self, plan: &Plan) -> Amount {
+        let pool = self.0.pool.borrow();
+        let proposed: Vec<_> = pool.proposals().flat_map(|it| it.built.plan.ids()).collect();
+        total(plan.unpaid().filter(|it| proposed.iter().all(|id| **id != it.booking.id)))
+    }
+
     /// Why it cannot pay what the plan has `needed`, once the `rivals` are closed.
     pub(super) fn lack_for(
         &self,

@@ -11,6 +11,7 @@ use super::register::{IN_THE_LOG, Knowledge};
 use super::rows::{Booking, Mark, Name};
 use crate::books::Books;
 use crate::migrate::OldDoubts;
+use crate::order::Life;
 
 /// All earlier payouts.
 #[derive(Default)]
@@ -27,6 +28,8 @@ pub struct Past {
     pub paid: HashSet<String>,
     /// The ids that a takeover has closed.
     pub closed: HashSet<String>,
+    /// The ids that were refused, and that this copy has not ordered again.
+    pub refused: HashSet<String>,
     /// The ids whose intents can never be saved.
     pub burnt: HashSet<String>,
     /// Paid ids that no run has reported, so that their user may take their rows for unpaid.
@@ -102,6 +105,8 @@ impl Past {
             self.burnt.insert(id.to_owned());
         } else if books.is_taken_over(id)? {
             self.closed.insert(id.to_owned());
+        } else if !books.admits_order(id, books.placed(id)?.map_or(Life::FIRST, |it| it.life))? {
+            self.refused.insert(id.to_owned());
         }
         Ok(())
     }

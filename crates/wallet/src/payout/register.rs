@@ -173,7 +173,26 @@ impl Books {
         self.fold_paid_rows(place, id, lines, is_whole)
     }
 
-    /// Takes in an order of an intent that counts.
+    /// Takes in an order of one of the log's own intents. With no booking its id only looks like a batch's,
+    /// unless a gap hides that. It voids a booking all the same, as in every copy that has folded it before.
+    pub fn fold_logged_order(&mut self, order: &Order) -> Result<(), StoreError> {
+        let Some(id) = order.id.as_ref().filter(|id| Digest::in_id(id).is_some()) else {
+            return Ok(());
+        };
+        if self.may_lack_bookings()? {
+            self.fold_paid_order(order)?;
+        } else if self.payout_of(id)?.is_none() {
+            self.count_change()?;
+        }
+        Ok(())
+    }
+
+    /// Whether an earlier release may have booked ids that the register does not have.
+    pub(super) fn may_lack_bookings(&self) -> Result<bool, StoreError> {
+        self.old_doubts().map(|doubts| doubts.is_unlogged || doubts.unread > 0)
+    }
+
+    /// Takes in an order of an earlier release's intent that counts.
     pub fn fold_paid_order(&mut self, order: &Order) -> Result<(), StoreError> {
         order.id.iter().try_for_each(|id| self.fold_paid_rows(IN_THE_LOG, id, &order.lines, true))
     }
@@ -296,6 +315,9 @@ impl Books {
     /// Also those that were booked after they had paid.
     pub(super) fn unbooked(&self) -> Result<Vec<(String, Unbooked)>, StoreError> {
         let found = self.range::<(Unbooked, bool)>(UNBOOKED, &[], usize::MAX)?.into_iter();
+        // Release 0.5.0 also filed the log's own payments here, and a new seed has no others.
+        let found =
+            found.filter(|(_, (it, _))| !self.import.is_needless || it.date.0 != IN_THE_LOG);
         Ok(found.map(|(id, (unbooked, _))| with_text_key((id, unbooked))).collect())
     }
 

@@ -7,7 +7,8 @@ use super::others::Others;
 use super::past::Past;
 use super::plan::{Batch, File, Plan};
 use super::rows::{Digest, Mark, Name};
-use crate::{Kind, Payee, Wallet, WalletError};
+use crate::history::Cause;
+use crate::{Payee, Wallet, WalletError};
 
 impl Wallet {
     /// The file's requests that a payment outside any payout has paid, or is paying, under any id.
@@ -32,14 +33,15 @@ impl Wallet {
                 }
             }
         }
-        self.read(|books| {
-            books.each_posting(|sequence, posting| {
-                let entry = posting.entry(sequence, self.0.keys.network);
-                if let Kind::Sent { to: Some(to), id, .. } = entry.kind
+        self.write(|books| {
+            books.visit_postings(books.totals.last_sequence, |_, posting| {
+                if let Cause::Sent { to: Some((keys, _)), id, .. } = posting.cause
                     && id.as_deref().and_then(Digest::in_id).is_none()
                 {
-                    sent.extend(asked.get(&Mark::of((to, entry.amount, &entry.memo))));
+                    let to = keys.address(self.0.keys.network);
+                    sent.extend(asked.get(&Mark::of((to, posting.output.amount, &posting.memo))));
                 }
+                Ok(())
             })
         })?;
         Ok(sent)

@@ -34,7 +34,7 @@ pub fn check(
     let others = Others::new(file, plan, past);
     ensure_month_has_not_passed(plan, past, &others)?;
     edits::check(file, plan, past)?;
-    ensure_no_new_row_has_expired(file, plan)?;
+    ensure_no_new_row_has_expired(file, plan, past)?;
     let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
     if !is_begun {
         ensure_no_old_payout_continues(plan, past)?;
@@ -69,9 +69,11 @@ pub fn check(
     }
 }
 
-/// A row that was booked in time stands, as an order does.
-fn ensure_no_new_row_has_expired(file: &File, plan: &Plan) -> Result<(), Objection> {
-    let new = plan.batches.iter().filter(|it| it.place.is_none()).flat_map(Batch::present);
+/// A row that was booked in time stands until it is stopped, as an order does.
+fn ensure_no_new_row_has_expired(file: &File, plan: &Plan, past: &Past) -> Result<(), Objection> {
+    let is_stopped = |id| past.is_cancelled(&plan.payout) || past.refused.contains(id);
+    let new = plan.unpaid().filter(|it| it.place.is_none() || is_stopped(&it.booking.id));
+    let new = new.flat_map(Batch::present);
     let late = new.map(|(_, row)| row.line).filter(|line| file.expired.contains(line));
     Problems::of(late.map(|line| (line, "its request has expired".to_owned())))
         .refuse(|rows| Objection::Expired { rows })

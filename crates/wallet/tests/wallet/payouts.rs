@@ -14,7 +14,7 @@ use thistle_wallet::payout::{
     Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
 };
 use thistle_wallet::{
-    Cancelled, Clock, Config, Kind, OrderState, Payment, SendError, StopsHeard, Wallet, address_of,
+    Cancelled, Clock, Config, Kind, Payment, SendError, StopsHeard, Wallet, address_of,
 };
 use thistle_world::Links;
 
@@ -341,57 +341,6 @@ fn a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid
     let (results, _) = pay(&mut town, &restored, &longer, "run-17").unwrap();
     let statuses: Vec<_> = results.rows.iter().map(|it| it.status).collect();
     assert_eq!(statuses, [Status::AlreadyPaid, Status::Paid]);
-}
-
-/// The batches that release 0.2.0 made of a file that pays the shop one unit in each row.
-fn unbooked_batches(name: &str, rows: usize, shop: &Holder) -> Vec<Payment> {
-    let to = shop.wallet.address();
-    let digest = Digest::of(Some(name), &vec![(to, Amount(1), ""); rows]);
-    let batch = |(number, rows): (usize, &[_])| Payment {
-        id: Some(digest.batch_id(number)),
-        recipients: rows.to_vec(),
-    };
-    vec![recipient(to, 1, ""); rows].chunks(ROWS_PER_BATCH).enumerate().map(batch).collect()
-}
-
-#[test]
-fn a_finished_payout_with_no_booking_is_known_by_its_name_at_every_copy() {
-    let (mut town, [first, second, shop]) = scene(1, 7);
-    for batch in unbooked_batches("march", ROWS_PER_BATCH + 1, &shop) {
-        town.send(&first, batch).unwrap();
-    }
-    for copy in [&first, &second] {
-        assert_eq!(cancel(&mut town, copy, "march"), Cancelled::PayoutPaid { paid: 2, batches: 2 });
-        assert_eq!(cancel(&mut town, copy, "april"), Cancelled::Unpaid { batches: 0 });
-    }
-}
-
-#[test]
-fn a_payout_with_no_booking_that_is_paid_in_part_is_never_said_to_be_unpaid() {
-    let (mut town, [first, second, shop]) = scene(1, 7);
-    town.send(&first, unbooked_batches("march", ROWS_PER_BATCH + 1, &shop).remove(0)).unwrap();
-    for copy in [&first, &second] {
-        assert_eq!(cancel(&mut town, copy, "march"), Cancelled::MayBeOldPayout);
-    }
-    town.world.isolate(second.id);
-    ask_and_give_up(&mut town, &second, named("rent", &shop, 30));
-    let second = kill(&mut town, &second);
-    for _ in 0..2 {
-        assert_eq!(cancel(&mut town, &second, "rent"), Cancelled::MayBeOldPayout);
-        assert_eq!(second.wallet.order("rent"), Ok(OrderState::Refused(SendError::IdClosed)));
-    }
-    assert_shop_has(&mut town, &[&first, &second], &shop, ROWS_PER_BATCH as u64);
-}
-
-#[test]
-fn nor_if_this_copy_has_ordered_a_payment_under_its_name() {
-    let (mut town, [first, second, shop]) = scene(1, 7);
-    town.send(&first, unbooked_batches("march", ROWS_PER_BATCH + 1, &shop).remove(0)).unwrap();
-    town.world.isolate(second.id);
-    ask_and_give_up(&mut town, &second, named("march", &shop, 30));
-    let second = kill(&mut town, &second);
-    let is_denied = matches!(cancel(&mut town, &second, "march"), Cancelled::Unpaid { .. });
-    assert!(!is_denied, "a payout that has paid is called unpaid");
 }
 
 /// What the copies' users were told.

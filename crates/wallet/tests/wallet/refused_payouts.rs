@@ -6,7 +6,6 @@ use thistle_crypto::hash;
 use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError};
 use thistle_wallet::{Cancelled, OrderState, Payment, WalletError};
 
-use crate::orders::ask_and_give_up;
 use crate::payouts::{cancel, heard, leave_wages_waiting, open, rows, run, scene};
 use crate::town::{named, recipient, seeds};
 
@@ -95,7 +94,6 @@ fn a_run_that_needs_frozen_money_says_so() {
 }
 
 #[test]
-#[should_panic(expected = "Insufficient")] // Known bug: funded-payout-is-told-to-add-funds
 fn a_batch_that_is_proposed_needs_no_more_funds() {
     let (mut town, [copy, _, shop]) = scene(1, 7);
     let (to, began) = (shop.wallet.address(), heard(&copy));
@@ -106,18 +104,18 @@ fn a_batch_that_is_proposed_needs_no_more_funds() {
         payout.book().await.unwrap().ids().next().cloned()
     };
     let id = town.ask(&copy, book);
+    let recipients = vec![recipient(to, 4000, "wages")];
+    let _sending = town.start(&copy, Payment { id: id.clone(), recipients });
+    assert!((0..10_000).any(|_| {
+        town.world.run_for(Duration::from_millis(1));
+        copy.wallet.funds().0 == 0
+    }));
     town.world.isolate(copy.id);
-    ask_and_give_up(
-        &mut town,
-        &copy,
-        Payment { id: id.clone(), recipients: vec![recipient(to, 4000, "wages")] },
-    );
-    assert_eq!(copy.wallet.funds().0, 0);
+    assert_eq!(copy.wallet.is_id_taken(id.as_ref().unwrap()), Ok(false));
     assert_eq!(town.ask(&copy, book), id);
 }
 
 #[test]
-#[should_panic(expected = "MayBeOldPayout")] // Known bug: own-payout-like-id-fails-every-cancel
 fn a_new_seed_takes_no_payment_for_a_payout_of_an_earlier_release() {
     let (mut town, [first, second, shop]) = scene(1, 7);
     let (to, id) = (shop.wallet.address(), format!("payout-{:032x}-1", 17));

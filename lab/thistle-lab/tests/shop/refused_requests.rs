@@ -60,7 +60,6 @@ fn only_a_name_that_is_in_use_keeps_its_double_from_being_cancelled() {
 }
 
 #[test]
-#[should_panic(expected = "422")] // Known bug: paid-payout-is-422-after-a-late-cancel
 fn a_look_at_a_paid_payouts_name_answers_as_its_cancel_did() {
     let market = Market::open(None);
     let (to, payer) = (address(&market.shop), &market.customer.full);

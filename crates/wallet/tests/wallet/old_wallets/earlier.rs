@@ -165,15 +165,28 @@ impl Earlier {
         id: &str,
         line: (WalletAddress, u64, &str),
     ) -> Intent {
+        self.intent_of_rows(coins, id, line, 1)
+    }
+
+    /// One order with the line so many times.
+    pub fn intent_of_rows(
+        &self,
+        coins: &[Coin],
+        id: &str,
+        line: (WalletAddress, u64, &str),
+        rows: usize,
+    ) -> Intent {
         let (to, units, memo) = line;
         let (entropy, amount) = (hash("entropy", &(id, coins[0].input)), Amount(units));
         let inputs = Vec::from_iter(coins.iter().map(|coin| coin.input));
-        let change = Amount(inputs.iter().map(|input| input.amount.0).sum::<u64>() - units);
-        let payees = [Payee::Wallet { address: to, amount, memo: memo.into() }, Payee::Own(change)];
+        let change =
+            Amount(inputs.iter().map(|input| input.amount.0).sum::<u64>() - units * rows as u64);
+        let mut payees = vec![Payee::Wallet { address: to, amount, memo: memo.into() }; rows];
+        payees.push(Payee::Own(change));
         let steering = Steering::Bound(Vec::new());
         let payment =
             self.keys.view().pay_steered(self.network, coins, &payees, &entropy, &steering);
-        let lines = vec![(0_u8, to.keys_on(self.network).unwrap(), amount, memo)];
+        let lines = vec![(0_u8, to.keys_on(self.network).unwrap(), amount, memo); rows];
         let (counters, orders) = (steering.to_bytes().unwrap(), vec![(Some(id), &lines)]);
         let plan = bytes(&(entropy, 2_u64, 0_u32, counters, inputs, orders, vec![change]));
         let (digest, coins) = (hash("thistle/order", &lines), coins.to_vec());

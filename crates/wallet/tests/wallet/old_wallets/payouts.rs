@@ -207,11 +207,33 @@ fn a_look_at_a_payouts_status_finishes_no_interrupted_send() {
 }
 
 #[test]
-#[should_panic(expected = "MayBeOldPayout")] // Known bug: own-payout-like-id-fails-every-cancel
 fn an_old_seed_takes_no_payment_of_today_for_a_payout_of_an_earlier_release() {
     let (mut town, alice, coins, bob) = scene(1, 7);
     alice.page(&mut town, 0, &coins.each_ref().map(|coin| granted(coin, "")), ALL);
     let copy = town.restore(ALICE);
     town.send(&copy, crate::town::named(&format!("payout-{:032x}-1", 17), &bob, 1)).unwrap();
     assert_eq!(cancel(&mut town, &copy, "refund-17"), Cancelled::Unpaid { batches: 0 });
+}
+
+#[test]
+fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    let (town, to) = (&mut town, bob.wallet.address());
+    let id = Digest::of(Some("march"), &[(to, Amount(1), "")]).batch_id(0);
+    let batch = alice.intent_with_memo(&coins[..1], &id, (to, 1, ""));
+    alice.pay(town, &batch);
+    alice.post(town, &batch);
+    alice.page(town, 0, &[granted(&coins[0], ""), granted(&coins[1], ""), batch.sent()], ALL);
+    let (copy, file) = (town.restore(ALICE), |units| rows([(to, units, String::new())]));
+    let old = "made with Thistle 0.2.0";
+    for (units, id, cause) in [(2, "march", "with another amount"), (1, "", old), (1, "marhc", old)]
+    {
+        let error = pay(town, &copy, &file(units), id, Leave::default()).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    for (id, status) in [("march", Status::AlreadyPaid), ("april", Status::Paid)] {
+        assert_eq!(pay(town, &copy, &file(1), id, Leave::default()), Ok(vec![status]));
+    }
+    town.sync(&bob);
+    assert_eq!(bob.wallet.balance().spendable, Amount(102));
 }
