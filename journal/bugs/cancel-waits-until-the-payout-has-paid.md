@@ -6,7 +6,7 @@
 
 **Cause.** It queued for the folder's lock, and nothing told the run.
 
-**Fix.** Once it has the passphrase, `cancel` leaves its id in a locked file under `waiting-cancels/`. A `payout`, `send` or `sync` that holds the folder looks there, and begins the cancel itself. The `cancel` then gets the folder, and gives its answer as before.
+**Fix.** Once it has the passphrase, `cancel` leaves its id in a locked file beside the store. A `payout`, `send` or `sync` that holds the folder looks there, and begins the cancel itself. The `cancel` then gets the folder, and gives its answer as before.
 
 **Test.** `a_cancel_stops_the_run_that_holds_its_folder` in `crates/thistle/tests/commands/payout_answers.rs`.
 

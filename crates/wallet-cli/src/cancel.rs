@@ -6,7 +6,8 @@ use thistle_embed::local::{self, Directory};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
-    Cancelled, InvalidPayment, OrderState, Payee, PaymentUri, Recipient, SendError, Wallet,
+    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, PaymentUri, Recipient, SendError,
+    Wallet,
 };
 
 use crate::passphrase::ask_passphrase;
@@ -27,8 +28,10 @@ pub struct Args {
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let Args { id, payment, patience } = args;
-    // A payout's name may be longer than a payment's id.
-    ensure!((1..=MAX_NAME_BYTES).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
+    // A payout's name may be longer than a payment's id, but a pasted request is neither.
+    let is_request = PaymentUri::parse(id, directory.network()?.id()).is_ok();
+    let longest = if is_request { MAX_ID_BYTES } else { MAX_NAME_BYTES };
+    ensure!((1..=longest).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
     let secret = directory.unlock(ask_passphrase)?;
     let posted = waiting_cancels::post(&directory, id)?;
     let session = &mut Session(local::Session::open_unlocked(patience.bound(directory), &secret)?);

@@ -12,21 +12,19 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tempfile::NamedTempFile;
 use thistle_embed::local::Directory;
-use thistle_program::files::{Readers, make_folder};
 use thistle_program::output::notice;
 
 use crate::Session;
 use crate::cancel::warn_of_spared_payouts;
 
-const FOLDER: &str = "waiting-cancels";
+const PREFIX: &str = "waiting-cancel-";
 const LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// Asks whoever holds the folder to cancel `id`, for as long as the result is kept.
 pub(crate) fn post(directory: &Directory, id: &str) -> Result<NamedTempFile> {
-    let folder = directory.path().join(FOLDER);
+    let folder = directory.path();
     let write = || -> Result<_> {
-        make_folder(&folder, Readers::Owner)?;
-        let mut file = NamedTempFile::new_in(&folder)?;
+        let mut file = NamedTempFile::with_prefix_in(PREFIX, folder)?;
         file.as_file().lock()?;
         // No part of a JSON string passes for another id.
         file.write_all(&serde_json::to_vec(id)?)?;
@@ -38,13 +36,12 @@ pub(crate) fn post(directory: &Directory, id: &str) -> Result<NamedTempFile> {
 /// From now on, the session begins each cancel that waits for it.
 pub(crate) fn heed(session: &Session) {
     let (wallet, client) = (session.wallet.clone(), session.client());
-    let folder = session.directory.path().join(FOLDER);
+    let folder = session.directory.path().to_owned();
     drop(session.client().spawn(async move {
         let mut seen = HashSet::new();
         loop {
             let ids = match new_ids(&folder, &mut seen) {
                 Ok(ids) => ids,
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
                 Err(error) => {
                     let folder = folder.display();
                     notice!(
@@ -67,7 +64,11 @@ pub(crate) fn heed(session: &Session) {
 fn new_ids(folder: &Path, seen: &mut HashSet<PathBuf>) -> io::Result<Vec<String>> {
     let mut ids = Vec::new();
     for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
+        let entry = entry?;
+        if !entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
+            continue;
+        }
+        let path = entry.path();
         let file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             file => file?,
