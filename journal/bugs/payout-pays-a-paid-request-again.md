@@ -1,6 +1,6 @@
-# payout-row-pays-a-sent-request
+# payout-pays-a-paid-request-again
 
-One half of `payout-pays-a-paid-request-again`.
+This is about a row after a `send`. A `send` after a row has [another fix](request-paid-with-an-id-is-paid-again-without.md).
 
 **Found by** an independent tester (a model) of payouts.
 
