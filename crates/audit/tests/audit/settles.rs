@@ -87,3 +87,20 @@ fn a_key_with_two_settles_is_named() {
         assert_eq!(script.audit().faults, [fault]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it counts as unspent")] // Known bug: audit-counts-lost-inputs-as-unspent
+fn a_coin_that_was_spent_together_with_a_burnt_one_is_destroyed() {
+    for (saved, burnt) in [(0, 1), (1, 0)] {
+        let mut script = Script::new(2);
+        let (spends, _) = script.sign(&script.coins, 1);
+        script.save(&spends[saved]);
+        let held = Held::Whole(Box::new(spends[burnt].clone()));
+        let unsaved = Record { held, ..crate::script::saved(&spends[burnt]) };
+        script.records.borrow_mut().insert(spends[burnt].address(), unsaved);
+        script.burn(&script.coins[burnt]);
+        let audit = script.audit();
+        assert!(audit.is_sound(), "{audit}");
+        assert_eq!(audit.burnt, Amount(2 * COIN), "it counts as unspent");
+    }
+}
