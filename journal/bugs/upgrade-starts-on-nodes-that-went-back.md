@@ -6,4 +6,8 @@
 
 **Cause.** Answers from different moments were added up.
 
-**Open.** `one_that_has_just_gone_back_does_not_count_with_a_latecomer` shows it, and is expected to fail.
+**Fix.** Once the sum is enough, the vigil calls the roll with a new nonce. Only those who answered both before and after count, so all were there at one moment. A node that goes back after that moment cannot be helped.
+
+**Test.** `one_that_has_just_gone_back_does_not_count_with_a_latecomer`.
+
+**Cost.** One round trip before the start.

@@ -6,4 +6,8 @@
 
 **Cause.** The vigil asked for every answer at the old address.
 
-**Open.** `a_node_with_a_new_address_counts_and_is_counted` shows it, and is expected to fail.
+**Fix.** With each ping it asks where it is seen, and asks for an answer there too. It tells waiting members the same, and pings them where they now are. The messages are those that 0.5.0 has.
+
+**Test.** `a_node_with_a_new_address_counts_and_is_counted`.
+
+**Cost.** A waiting node trades twice as many datagrams.

@@ -110,7 +110,6 @@ fn a_latecomer_starts_on_the_word_of_three_seeds_or_of_three_in_a_group_but_not_
 }
 
 #[test]
-#[should_panic(expected = "two thirds never waited at once")] // Known bug: upgrade-starts-on-nodes-that-went-back
 fn one_that_has_just_gone_back_does_not_count_with_a_latecomer() {
     for gap_s in 0..12 {
         let (mut fleet, mut upgraded) = (Fleet::found(9, 5), Upgraded::default());
@@ -126,7 +125,6 @@ fn one_that_has_just_gone_back_does_not_count_with_a_latecomer() {
 }
 
 #[test]
-#[should_panic(expected = "the new address")] // Known bug: upgraded-node-with-new-address-waits-for-ever
 fn a_node_with_a_new_address_counts_and_is_counted() {
     let (mut fleet, mut upgraded) = (Fleet::found(9, 6), Upgraded::default());
     let mut address = fleet.nodes[8].peer.address;
