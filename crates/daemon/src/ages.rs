@@ -1,14 +1,15 @@
 //! When this node first saw each seat as a member.
 //!
 //! The protocol reads no clock, and a seat's word on its own age would be worth nothing. So an age is
-//! how long this node has known the seat, which is never more than the truth.
+//! how long this node has known the seat, which is never more than the truth. It is counted on a
+//! clock that moves only while the node runs, since the date may be wrong at any start.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use thistle_overlay::{Position, Roster};
 use thistle_program::files::{Readers, replace};
@@ -17,6 +18,8 @@ use crate::DaemonError;
 
 /// It lies outside the store, so that it outlives a wipe.
 const FILE: &str = "seats-seen";
+/// One record, whose time is that of the clock. Without it the clock starts from the date.
+const CLOCK_FILE: &str = "seats-clock";
 /// Over a month of newcomers at full scale. Beyond it, the oldest that the roster lacks are dropped.
 const MOST_SIGHTINGS: usize = 1 << 21;
 const SIGHTING_BYTES: usize = 16;
@@ -26,19 +29,19 @@ const CHECK_SALT: u32 = 0x7365_656e;
 #[derive(Clone, Copy)]
 struct Sighting {
     seat: Position,
-    unix_s: u32,
+    time_s: u32,
 }
 
 impl Sighting {
     fn encode(&self) -> [u8; SIGHTING_BYTES] {
-        let Sighting { seat: Position(seat), unix_s } = *self;
-        let check = seat as u32 ^ (seat >> 32) as u32 ^ unix_s ^ CHECK_SALT;
-        (u128::from(seat) << 64 | u128::from(unix_s) << 32 | u128::from(check)).to_be_bytes()
+        let Sighting { seat: Position(seat), time_s } = *self;
+        let check = seat as u32 ^ (seat >> 32) as u32 ^ time_s ^ CHECK_SALT;
+        (u128::from(seat) << 64 | u128::from(time_s) << 32 | u128::from(check)).to_be_bytes()
     }
 
     fn decode(bytes: &[u8; SIGHTING_BYTES]) -> Option<Sighting> {
         let bits = u128::from_be_bytes(*bytes);
-        let found = Sighting { seat: Position((bits >> 64) as u64), unix_s: (bits >> 32) as u32 };
+        let found = Sighting { seat: Position((bits >> 64) as u64), time_s: (bits >> 32) as u32 };
         (found.encode() == *bytes).then_some(found)
     }
 }
@@ -47,12 +50,29 @@ impl Sighting {
 fn read(path: &Path) -> io::Result<Vec<Sighting>> {
     match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        bytes => Ok(bytes?.as_chunks().0.iter().filter_map(Sighting::decode).collect()),
+        bytes => {
+            // Release 0.5.0 wrote dates, and none can be before the one above it.
+            let in_order = |latest: &mut u32, it: Sighting| {
+                *latest = it.time_s.max(*latest);
+                Some(Sighting { time_s: *latest, ..it })
+            };
+            Ok(bytes?.as_chunks().0.iter().filter_map(Sighting::decode).scan(0, in_order).collect())
+        }
     }
 }
 
-fn now() -> u32 {
-    UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs().try_into().unwrap_or(u32::MAX))
+fn write(path: &Path, all: &[Sighting]) -> io::Result<()> {
+    let bytes = Vec::from_iter(all.iter().flat_map(Sighting::encode));
+    replace(path, &bytes, Readers::Owner).map_err(io::Error::other)
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn read_clock(directory: &Path) -> u32 {
+    let date = || UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs().try_into().unwrap_or(u32::MAX));
+    read(&directory.join(CLOCK_FILE)).unwrap_or_default().first().map_or_else(date, |it| it.time_s)
 }
 
 /// How long one node has known each seat.
@@ -62,11 +82,11 @@ impl SeatAges {
     /// As the node in `directory` has noted them.
     pub fn read(directory: &Path) -> Result<SeatAges, DaemonError> {
         let path = directory.join(FILE);
-        Ok(Self::at(&read(&path).map_err(DaemonError::file(&path))?, now()))
+        Ok(Self::at(&read(&path).map_err(DaemonError::file(&path))?, read_clock(directory)))
     }
 
-    fn at(sightings: &[Sighting], unix_s: u32) -> SeatAges {
-        let age = |it: &Sighting| Duration::from_secs(unix_s.saturating_sub(it.unix_s).into());
+    fn at(sightings: &[Sighting], time_s: u32) -> SeatAges {
+        let age = |it: &Sighting| Duration::from_secs(time_s.saturating_sub(it.time_s).into());
         SeatAges(sightings.iter().rev().map(|it| (it.seat, age(it))).collect())
     }
 
@@ -88,18 +108,33 @@ pub(crate) struct Registrar {
     noted: Vec<Position>,
     roster_version: Option<u64>,
     most: usize,
+    /// A moment, and what the clock read then.
+    start: (Instant, u32),
 }
 
 impl Registrar {
     pub fn new(directory: &Path) -> Self {
         let path = directory.join(FILE);
         // To note a seat twice does no harm.
-        let mut noted = Vec::from_iter(read(&path).unwrap_or_default().iter().map(|it| it.seat));
+        let (mut all, now) = (read(&path).unwrap_or_default(), read_clock(directory));
+        // A date in the future would keep every later seat young.
+        if all.last().is_some_and(|it| it.time_s > now) {
+            all.iter_mut().for_each(|it| it.time_s = it.time_s.min(now));
+            _ = write(&path, &all);
+        }
+        let mut noted = Vec::from_iter(all.iter().map(|it| it.seat));
         noted.sort_unstable();
-        Self { path, noted, roster_version: None, most: MOST_SIGHTINGS }
+        Self {
+            path,
+            noted,
+            roster_version: None,
+            most: MOST_SIGHTINGS,
+            start: (Instant::now(), now),
+        }
     }
 
     pub fn follow(&mut self, roster: &Roster) {
+        let now = self.tick(self.start.0.elapsed());
         if self.roster_version.replace(roster.version()) == Some(roster.version())
             || roster.live().is_empty()
         {
@@ -107,12 +142,21 @@ impl Registrar {
         }
         let former = roster.idle().iter().filter(|seat| seat.stage.has_left());
         let seats = roster.live().iter().chain(former).map(|seat| seat.position);
-        if let Err(error) = self.note(seats.collect(), now()) {
+        if let Err(error) = self.note(seats.collect(), now) {
             tracing::warn!(%error, "the ages of new seats were not saved");
         }
     }
 
-    fn note(&mut self, mut seats: Vec<Position>, unix_s: u32) -> io::Result<()> {
+    /// Gives the clock's time, once this process has run for so long.
+    fn tick(&self, run: Duration) -> u32 {
+        let time_s = self.start.1.saturating_add(run.as_secs().try_into().unwrap_or(u32::MAX));
+        let record = Sighting { seat: Position(0), time_s }.encode();
+        // A write that is lost only makes seats younger.
+        _ = open(&self.path.with_file_name(CLOCK_FILE)).and_then(|it| it.write_all_at(&record, 0));
+        time_s
+    }
+
+    fn note(&mut self, mut seats: Vec<Position>, time_s: u32) -> io::Result<()> {
         // This sort merges the roster's two runs in one pass.
         seats.sort();
         let mut noted = self.noted.iter().peekable();
@@ -120,15 +164,10 @@ impl Registrar {
             while noted.next_if(|it| it < seat).is_some() {}
             noted.peek() != Some(seat)
         });
-        let bytes = Vec::from_iter(new.flat_map(|seat| Sighting { seat: *seat, unix_s }.encode()));
+        let bytes = Vec::from_iter(new.flat_map(|seat| Sighting { seat: *seat, time_s }.encode()));
         if !bytes.is_empty() {
             // It is not synced: a seat that a crash loses is noted again, a little later.
-            let file = File::options()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .mode(0o600)
-                .open(&self.path)?;
+            let file = open(&self.path)?;
             let whole = file.metadata()?.len() as usize / SIGHTING_BYTES;
             file.write_all_at(&bytes, (whole * SIGHTING_BYTES) as u64)?;
             if whole >= self.most {
@@ -144,8 +183,7 @@ impl Registrar {
         let recent = all.iter().rev().take(self.most / 2).map(|it| it.seat);
         let mut kept: HashSet<_> = recent.chain(seats.iter().copied()).collect();
         all.retain(|it| kept.remove(&it.seat));
-        let bytes = Vec::from_iter(all.iter().flat_map(Sighting::encode));
-        replace(&self.path, &bytes, Readers::Owner).map_err(io::Error::other)
+        write(&self.path, &all)
     }
 }
 
@@ -158,8 +196,8 @@ mod tests {
         seats.map(|seat| ages.of(Position(seat)).as_secs())
     }
 
-    fn note(registrar: &mut Registrar, seats: &[u64], unix_s: u32) {
-        registrar.note(seats.iter().copied().map(Position).collect(), unix_s).unwrap();
+    fn note(registrar: &mut Registrar, seats: &[u64], time_s: u32) {
+        registrar.note(seats.iter().copied().map(Position).collect(), time_s).unwrap();
     }
 
     #[test]
@@ -177,13 +215,29 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "older than one seen before")] // Known bug: wrong-date-ages-a-new-seat
     fn a_row_with_too_early_a_date_ages_no_seat() {
         let folder = tempfile::tempdir().unwrap();
         let mut registrar = Registrar::new(folder.path());
         note(&mut registrar, &[1], 900);
         note(&mut registrar, &[1, 2], 5);
         assert_eq!(ages(&registrar, [1, 2]), [100, 100], "it is older than one seen before it");
+    }
+
+    #[test]
+    fn an_age_is_running_time_whatever_the_date_was_at_the_first_start() {
+        for date in [5, u32::MAX - 1000] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut first =
+                Registrar { start: (Instant::now(), date), ..Registrar::new(folder.path()) };
+            note(&mut first, &[1], date);
+            first.tick(Duration::from_secs(30));
+            let mut second = Registrar::new(folder.path());
+            let now = second.tick(Duration::from_secs(5));
+            note(&mut second, &[1, 2], now);
+            second.tick(Duration::from_secs(12));
+            let ages = SeatAges::read(folder.path()).unwrap();
+            assert_eq!([1, 2].map(|seat| ages.of(Position(seat)).as_secs()), [42, 7]);
+        }
     }
 
     #[test]
