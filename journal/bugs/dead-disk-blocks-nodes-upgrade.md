@@ -6,4 +6,8 @@
 
 **Cause.** Every failure was blamed on the new program.
 
-**Open.** `an_upgrade_passes_over_nodes_that_were_failing_before_it` shows it, and is expected to fail.
+**Fix.** A node is passed over if its directory is missing, or if it kept failing on an earlier program, which `run.json` now records. The command names it, and exits with 1 at the end.
+
+**Test.** `an_upgrade_passes_over_nodes_that_were_failing_before_it`.
+
+**Cost.** One more field in `run.json`, which earlier releases ignore.

@@ -6,4 +6,8 @@
 
 **Cause.** The signal was not handled, and systemd counts that death as a clean exit.
 
-**Open.** `a_hangup_ends_neither_a_node_nor_its_supervisor` shows it, and is expected to fail.
+**Fix.** `node run` and `nodes run` go on after SIGHUP. `wallet serve`, for which no unit is printed, is unchanged.
+
+**Test.** `a_hangup_ends_neither_a_node_nor_its_supervisor`.
+
+**Cost.** Closing its terminal no longer ends a node.

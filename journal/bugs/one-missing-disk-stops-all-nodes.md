@@ -6,4 +6,8 @@
 
 **Cause.** The unit named each linked folder as one that must exist.
 
-**Open.** `the_unit_of_a_machine_starts_without_a_linked_disk` shows it, and is expected to fail.
+**Fix.** The unit for many nodes marks them with `-`.
+
+**Test.** `the_unit_of_a_machine_starts_without_a_linked_disk`.
+
+**Cost.** None.

@@ -6,4 +6,8 @@
 
 **Cause.** The path came from `current_exe`, which follows links.
 
-**Open.** `units_name_a_linked_program_by_its_link` shows it, and is expected to fail.
+**Fix.** Both units name the path that the program was called by.
+
+**Test.** `units_name_a_linked_program_by_its_link`.
+
+**Cost.** None.

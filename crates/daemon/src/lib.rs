@@ -35,7 +35,7 @@ pub use error::DaemonError;
 pub use founding::{FOUNDERS_FILE, Founders, Founding};
 pub use keyring::{KeptSeat, Keyring, Lease};
 pub use listener::Listener;
-pub use run::{Exit, Hooks, run, stop_signal};
+pub use run::{Exit, Hooks, outlive_hangups, run, stop_signal};
 pub use status::{OtherVersion, Status, Traffic};
 pub use thistle_gateway::{Settings as GatewaySettings, Status as GatewayStatus};
 pub use thistle_store::origin::Origin;

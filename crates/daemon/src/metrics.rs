@@ -66,19 +66,19 @@ pub(crate) fn of_node(address: SocketAddr, reporter: Reporter) -> Result<Listene
 /// Serves what `page` gives, until the listener is dropped.
 pub fn listen(
     address: SocketAddr,
-    page: impl Fn() -> Option<String> + Send + 'static,
+    mut page: impl FnMut() -> Option<String> + Send + 'static,
 ) -> Result<Listener, DaemonError> {
     let start = || {
         let listener = TcpListener::bind(address)?;
         let bound = listener.local_addr()?;
         tracing::info!(address = %bound, "serving metrics");
         let knock = move || TcpStream::connect_timeout(&bound, PATIENCE).is_ok();
-        Listener::start("metrics", move || answer(&listener.accept()?.0, &page), knock)
+        Listener::start("metrics", move || answer(&listener.accept()?.0, &mut page), knock)
     };
     start().map_err(|cause| DaemonError::Metrics { address, cause })
 }
 
-fn answer(mut socket: &TcpStream, page: impl Fn() -> Option<String>) -> io::Result<()> {
+fn answer(mut socket: &TcpStream, page: impl FnOnce() -> Option<String>) -> io::Result<()> {
     socket.set_read_timeout(Some(PATIENCE))?;
     socket.set_write_timeout(Some(PATIENCE))?;
     let asks_for_metrics = read_request(socket, |bytes| {

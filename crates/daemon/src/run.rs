@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use thistle_crypto::{Hash, hash};
 use thistle_node::{Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
@@ -86,6 +86,11 @@ fn machine_secret() -> Option<Hash> {
 /// A flag that SIGINT and SIGTERM set, in place of ending the process.
 pub fn stop_signal() -> Result<Arc<AtomicBool>, DaemonError> {
     flag_for(&[SIGINT, SIGTERM])
+}
+
+/// Has the process go on after SIGHUP. A service manager would take that death for a clean exit.
+pub fn outlive_hangups() -> Result<(), DaemonError> {
+    flag_for(&[SIGHUP]).map(drop)
 }
 
 fn flag_for(signals: &[i32]) -> Result<Arc<AtomicBool>, DaemonError> {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use thistle_daemon::{DaemonError, NodeDirectory};
 use thistle_program::output::Format;
 use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
 #[derive(clap::Args)]
@@ -16,10 +17,9 @@ pub struct Logs {
 }
 
 impl Logs {
-    pub fn start(&self, format: Format) {
+    pub fn start(&self, format: Format, to: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
         // A log on a full disk must not take the node down with it.
-        let logs =
-            tracing_subscriber::fmt().log_internal_errors(false).with_writer(std::io::stderr);
+        let logs = tracing_subscriber::fmt().log_internal_errors(false).with_writer(to);
         let logs = logs.with_max_level(self.log).with_target(false);
         // QUIC would log whatever strangers send it.
         let own = filter_fn(|event| !event.target().starts_with("quinn_proto"));
@@ -32,7 +32,8 @@ impl Logs {
 }
 
 pub fn run(directory: &Path, logs: &Logs, format: Format) -> Result<()> {
-    logs.start(format);
+    logs.start(format, std::io::stderr);
+    thistle_daemon::outlive_hangups()?;
     match NodeDirectory::open(directory) {
         // Not a failure, or a service manager would keep starting it.
         Err(retired @ DaemonError::Retired(_)) => {

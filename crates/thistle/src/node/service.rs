@@ -1,6 +1,8 @@
 //! `thistle node service` and `thistle nodes service`: a systemd unit.
 
 use std::collections::BTreeSet;
+use std::env;
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -24,7 +26,7 @@ pub struct Args {
 
 pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     NodeDirectory::open(directory)?;
-    let (program, directory) = (std::env::current_exe()?, directory.canonicalize()?);
+    let (program, directory) = (own_path()?, directory.canonicalize()?);
     let unit =
         unit(&program, &directory, &linked_folders(&directory)?, &args.user, ["node run", ""])?;
     format.print(&json!({"unit": unit}), &unit)
@@ -37,11 +39,14 @@ pub fn for_many(
     metrics: Option<SocketAddr>,
     format: Format,
 ) -> Result<()> {
-    let (program, folder) = (std::env::current_exe()?, folder.canonicalize()?);
+    let (program, folder) = (own_path()?, folder.canonicalize()?);
     let mut linked = linked_folders(&folder)?;
     for node in nodes {
         linked.extend(linked_folders(node)?);
     }
+    // Without this sign, one disk that is missing would keep the whole service from starting.
+    let optional = |path: PathBuf| OsString::from_iter(["-".as_ref(), path.as_os_str()]).into();
+    let linked = linked.into_iter().map(optional).collect();
     let command = metrics.map_or("nodes run".into(), |at| format!("nodes run --metrics {at}"));
     ensure!(!command.contains('%'), "systemd would misread an address with a scope");
     // By default a service ends when any of its processes runs out of memory, and has few threads.
@@ -49,6 +54,16 @@ pub fn for_many(
     let user = folder.metadata()?.uid().to_string();
     let unit = unit(&program, &folder, &linked, &user, [&command, settings])?;
     format.print(&json!({"unit": unit}), &unit)
+}
+
+/// This program by the path that it was called by, since an upgrade may point a link elsewhere.
+pub fn own_path() -> Result<PathBuf> {
+    let (real, called) = (env::current_exe()?, env::args_os().next().unwrap_or_default());
+    let folders = env::var_os("PATH").unwrap_or_default();
+    let guesses = env::split_paths(&folders).map(|folder| folder.join(&called));
+    let mut guesses = [PathBuf::from(&called)].into_iter().chain(guesses);
+    let path = guesses.find(|guess| guess.canonicalize().is_ok_and(|end| end == real));
+    Ok(std::path::absolute(path.unwrap_or(real))?)
 }
 
 /// Where the node writes through links. Replacing a file takes its folder.

@@ -41,7 +41,6 @@ fn launches(folder: &Folder, name: &str) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the unit needs every disk")] // Known bug: one-missing-disk-stops-all-nodes
 fn the_unit_of_a_machine_starts_without_a_linked_disk() {
     let folder = machine(1);
     let optional = format!(" \"-{}\"", folder.path("n0").canonicalize().unwrap().display());
@@ -49,7 +48,6 @@ fn the_unit_of_a_machine_starts_without_a_linked_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the link is resolved")] // Known bug: unit-keeps-the-old-program
 fn units_name_a_linked_program_by_its_link() {
     let folder = machine(1);
     symlink(env!("CARGO_BIN_EXE_thistle"), folder.path("thistle")).unwrap();
@@ -61,7 +59,6 @@ fn units_name_a_linked_program_by_its_link() {
 }
 
 #[test]
-#[should_panic(expected = "SIGHUP ended")] // Known bug: hangup-ends-the-service-for-good
 fn a_hangup_ends_neither_a_node_nor_its_supervisor() {
     let folder = machine(1);
     for (line, name) in [("nodes run", "n0"), ("node run --dir n1", "n1")] {
@@ -75,7 +72,6 @@ fn a_hangup_ends_neither_a_node_nor_its_supervisor() {
 }
 
 #[test]
-#[should_panic(expected = "it is started again")] // Known bug: stalled-log-stops-restarts
 fn a_supervisor_whose_log_is_not_read_restarts_nodes_and_ends_when_told() {
     let folder = machine(1);
     link(&folder, "unmounted");
@@ -92,7 +88,6 @@ fn a_supervisor_whose_log_is_not_read_restarts_nodes_and_ends_when_told() {
 }
 
 #[test]
-#[should_panic(expected = "each scrape waits")] // Known bug: hung-node-blinds-machine-metrics
 fn scrapes_do_not_each_wait_for_a_node_that_hangs() {
     const SCRAPES: u32 = 8;
     let (folder, address) = (machine(2), free_address().to_string());
@@ -115,7 +110,6 @@ fn scrapes_do_not_each_wait_for_a_node_that_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "has not come back")] // Known bug: dead-disk-blocks-nodes-upgrade
 fn an_upgrade_passes_over_nodes_that_were_failing_before_it() {
     let folder = machine(2);
     link(&folder, "unmounted");

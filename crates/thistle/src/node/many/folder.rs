@@ -15,7 +15,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use thistle_daemon::{NodeDirectory, Origin};
+use thistle_daemon::{DaemonError, NodeDirectory, Origin};
 use thistle_program::files::{Readers, replace};
 
 /// Each is a process with a port, and takes `run` a thread and two open files.
@@ -43,6 +43,9 @@ pub struct Launch {
     pub program: Option<Build>,
     /// Why it has ended, if it failed.
     pub failure: Option<String>,
+    /// It kept failing on an earlier program, and has not worked since.
+    #[serde(default)]
+    pub was_failing: bool,
 }
 
 /// Tells a program's file from the one that replaces it, even within one release.
@@ -153,5 +156,14 @@ impl Folder {
 
     pub fn write_run(&self, run: &Run) -> Result<()> {
         Ok(replace(&self.0.join(RUN_FILE), &serde_json::to_vec(run)?, Readers::Anyone)?)
+    }
+}
+
+/// A node with any other trouble is started, and says itself what is wrong.
+pub fn should_run(node: &Path) -> bool {
+    match NodeDirectory::open(node) {
+        Ok(node) => node.has_seat().unwrap_or(true),
+        Err(DaemonError::Retired(_) | DaemonError::Left(_)) => false,
+        Err(_) => !NodeDirectory::is_only_prepared(node),
     }
 }

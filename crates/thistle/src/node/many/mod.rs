@@ -4,6 +4,8 @@ mod add;
 mod depart;
 mod folder;
 mod list;
+mod log;
+mod scraper;
 mod supervisor;
 mod upgrade;
 

@@ -1,23 +1,25 @@
 //! `thistle nodes run`: a process for each node, so that each fails and is upgraded by itself.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{env, fs};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
-use thistle_daemon::{DaemonError, NodeDirectory, control, metrics};
+use thistle_daemon::metrics;
 use thistle_program::open_files;
-use thistle_program::output::{Format, notice};
+use thistle_program::output::Format;
 
-use super::folder::{Build, Folder, Launch, MOST_NODES, Run};
+use super::folder::{Build, Folder, Launch, MOST_NODES, Run, should_run};
+use super::log::Log;
+use super::scraper::Scraper;
 use crate::node::serve;
+use crate::node::service::own_path;
 
 const POLL: Duration = Duration::from_millis(250);
 /// How often the folder is searched for new nodes.
@@ -53,14 +55,14 @@ struct Process {
 }
 
 impl Process {
-    fn start(mut command: Command, name: &str) -> Result<Self> {
+    fn start(mut command: Command, name: &str, to: Log) -> Result<Self> {
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = command.spawn().context("cannot start the program")?;
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         let name = name.to_owned();
         let pass_on = move |kept: String, line: Vec<u8>| {
             let line = String::from_utf8_lossy(&line).into_owned();
-            notice!("{}", labelled(&name, &line));
+            to.push(labelled(&name, &line));
             let goes_on = kept.starts_with("error: ") && kept.len() < MOST_ERROR_BYTES;
             if goes_on { format!("{kept}\n{line}") } else { line }
         };
@@ -91,13 +93,17 @@ struct Slot {
     launch: Launch,
     /// When it last failed, and the wait after that.
     pause: Option<(Instant, Duration)>,
+    /// How often in a row it has failed.
+    failures: u32,
 }
 
 impl Slot {
-    fn start(&mut self, command: Command, name: &str) {
+    fn start(&mut self, command: Command, name: &str, log: Log) {
         let program = Build::of(command.get_program().as_ref()).ok();
-        self.launch = Launch { number: self.launch.number + 1, program, failure: None };
-        match Process::start(command, name) {
+        let last = &self.launch;
+        let was_failing = self.failures > 1 && (last.was_failing || last.program != program);
+        self.launch = Launch { number: last.number + 1, program, failure: None, was_failing };
+        match Process::start(command, name, log) {
             Ok(process) => self.process = Some(process),
             Err(error) => self.fail(name, format!("{error:#}")),
         }
@@ -106,6 +112,7 @@ impl Slot {
     fn fail(&mut self, name: &str, cause: String) {
         let pause = self.pause.map_or(FIRST_PAUSE, |(_, last)| LONGEST_PAUSE.min(last * 2));
         tracing::error!(node = name, cause, "a node failed, and is started again in {pause:?}");
+        self.failures = self.failures.saturating_add(1);
         (self.pause, self.launch.failure) = (Some((Instant::now(), pause)), Some(cause));
     }
 
@@ -117,6 +124,9 @@ impl Slot {
         let Ok(Some(end)) = process.child.try_wait() else { return };
         let Some(Process { log, since, stopping_since, .. }) = self.process.take() else { return };
         self.pause.take_if(|_| since.elapsed() > LONGEST_PAUSE);
+        if since.elapsed() > LONGEST_PAUSE || end.success() {
+            (self.failures, self.launch.was_failing) = (0, false);
+        }
         let last_line = log.join().unwrap_or_default();
         if !end.success() && stopping_since.is_none() {
             let said = last_line.strip_prefix("error: ").map(str::to_owned);
@@ -131,10 +141,14 @@ impl Slot {
 
 pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let _lock = folder.lock("run")?;
-    args.logs.start(format);
-    open_files::raise_limit(4 * u64::from(MOST_NODES))?;
-    let (stop, program, scraped) = (thistle_daemon::stop_signal()?, own_path()?, folder.clone());
-    let serve = |address| metrics::listen(address, move || scrape(&scraped));
+    let log = Log::start()?;
+    let writer = log.clone();
+    args.logs.start(format, move || writer.clone());
+    thistle_daemon::outlive_hangups()?;
+    open_files::raise_limit(5 * u64::from(MOST_NODES))?;
+    let (stop, program) = (thistle_daemon::stop_signal()?, own_path()?);
+    let mut scraper = Scraper::new(folder.clone());
+    let serve = |address| metrics::listen(address, move || scraper.page());
     let _metrics = args.metrics.metrics.map(serve).transpose()?;
     let command = |name: &str| {
         let mut command = Command::new(&program);
@@ -150,6 +164,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
             slots.retain(|_, slot| slot.process.as_mut().map(Process::stop).is_some());
             if slots.is_empty() {
                 _ = folder.write_run(&Run { program, ..Run::default() });
+                log.finish();
                 return Ok(());
             }
         } else {
@@ -164,7 +179,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 slots.retain(|name, slot| !slot.is_due() || !copies.contains_key(name));
             }
             for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
-                slot.start(command(name), name);
+                slot.start(command(name), name, log.clone());
             }
             if let Ok(name) = fs::read_to_string(folder.restart_file())
                 && fs::remove_file(folder.restart_file()).is_ok()
@@ -182,30 +197,4 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         }
         thread::sleep(POLL);
     }
-}
-
-/// A node with any other trouble is started, and says itself what is wrong.
-fn should_run(node: &Path) -> bool {
-    match NodeDirectory::open(node) {
-        Ok(node) => node.has_seat().unwrap_or(true),
-        Err(DaemonError::Retired(_) | DaemonError::Left(_)) => false,
-        Err(_) => !NodeDirectory::is_only_prepared(node),
-    }
-}
-
-/// This program by the path that it was called by, since an upgrade may point a link elsewhere.
-fn own_path() -> Result<PathBuf> {
-    let (real, called) = (env::current_exe()?, env::args_os().next().unwrap_or_default());
-    let folders = env::var_os("PATH").unwrap_or_default();
-    let guesses = env::split_paths(&folders).map(|folder| folder.join(&called));
-    let mut guesses = [PathBuf::from(&called)].into_iter().chain(guesses);
-    let path = guesses.find(|guess| guess.canonicalize().is_ok_and(|end| end == real));
-    Ok(std::path::absolute(path.unwrap_or(real))?)
-}
-
-fn scrape(folder: &Folder) -> Option<String> {
-    let mut names = folder.names().ok()?;
-    names.retain(|name| should_run(&folder.node(name)));
-    let answers = folder.ask(&names, |node| control::metrics(node).ok());
-    Some(metrics::render_many(names.into_iter().zip(answers)))
 }

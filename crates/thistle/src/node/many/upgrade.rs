@@ -3,14 +3,14 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use thistle_daemon::{NodeDirectory, control};
 use thistle_node::{CellState, Phase, Status};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{Format, notice};
 
-use super::folder::{Build, Folder};
+use super::folder::{Build, Folder, Launch};
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -19,8 +19,8 @@ const POLL: Duration = Duration::from_millis(100);
 Example:
   sudo install thistle /usr/local/bin/ && thistle nodes upgrade
 
-It passes over a node whose group has no member to spare, and then exits with 1. If it is interrupted,
-run it again.")]
+It passes over a node whose group has no member to spare, or that was failing already, and then exits
+with 1. If it is interrupted, run it again.")]
 pub struct Args {
     /// Also restart the nodes that run this program already, as after a change of their settings
     #[arg(long)]
@@ -43,47 +43,93 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         "the nodes are started with {}; install this program there, and run that one",
         run.program.display()
     );
-    let (mut restarted, mut passed) = (Vec::new(), Vec::new());
+    let (mut restarted, mut needed, mut broken) = (Vec::new(), Vec::new(), Vec::new());
     // Those that have this program must first show that it works, or each repeat would cost another node.
     let mut nodes = Vec::from_iter(&run.nodes);
     nodes.sort_by_key(|(_, launch)| (launch.failure.is_none(), launch.program != Some(build)));
-    let patience = Duration::from_secs(args.timeout.into());
     for (name, _) in nodes {
         let Some(launch) = folder.read_run()?.nodes.remove(name) else { continue };
-        let (done, path) = (restarted.len(), folder.node(name));
-        let failure =
-            || format!("node {name} has not come back, so none but {done} before it was restarted");
-        if launch.program == Some(build) && launch.failure.is_none() {
-            let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
-            await_start(folder, name, None, patience, is_well).with_context(failure)?;
-            if !args.all {
-                continue;
+        match restart(folder, name, &launch, build, args) {
+            Ok(Outcome::Current) => {}
+            Ok(Outcome::Restarted) => restarted.push(name),
+            Ok(Outcome::Needed) => needed.push(name.as_str()),
+            Err(error) if was_broken(folder, name, &launch, build)? => {
+                notice!(
+                    "node {name} is passed over, since this program is not its trouble: {error:#}"
+                );
+                broken.push(name.as_str());
+            }
+            Err(error) => {
+                let done = restarted.len();
+                return Err(error.context(format!(
+                    "node {name} has not come back, so none but {done} before it was restarted"
+                )));
             }
         }
-        if is_needed(&path) {
-            passed.push(name.as_str());
-            continue;
-        }
-        notice!("restarting node {name}");
-        let was_at_rest = control::status(&path).is_ok_and(|it| it.node.is_at_rest());
-        replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
-        await_start(folder, name, Some(launch.number), patience, |it| {
-            it.is_at_rest() || !was_at_rest
-        })
-        .with_context(failure)?;
-        restarted.push(name);
     }
+    broken.sort_unstable();
+    let passed = [&needed[..], &broken].concat();
     format.print(
         &json!({"restarted": restarted, "passed_over": passed}),
         format_args!("Restarted {} of {} nodes.", restarted.len(), run.nodes.len()),
     )?;
     ensure!(
-        passed.is_empty(),
+        needed.is_empty(),
         "these were passed over, since each has a cell that would stall without it: {}. Run this \
          again once their neighbours are back or evicted",
-        passed.join(", ")
+        needed.join(", ")
+    );
+    ensure!(
+        broken.is_empty(),
+        "these were passed over, as said above, and get this program once they are mended: {}",
+        broken.join(", ")
     );
     Ok(())
+}
+
+enum Outcome {
+    /// It works on this program already.
+    Current,
+    Restarted,
+    /// Its group cannot spare it.
+    Needed,
+}
+
+fn restart(
+    folder: &Folder,
+    name: &str,
+    launch: &Launch,
+    build: Build,
+    args: &Args,
+) -> Result<Outcome> {
+    let (path, patience) = (folder.node(name), Duration::from_secs(args.timeout.into()));
+    ensure!(!is_missing(&path), "{} leads to no node; mount its disk", path.display());
+    if launch.program == Some(build) && launch.failure.is_none() {
+        let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
+        await_start(folder, name, None, patience, is_well)?;
+        if !args.all {
+            return Ok(Outcome::Current);
+        }
+    }
+    if is_needed(&path) {
+        return Ok(Outcome::Needed);
+    }
+    notice!("restarting node {name}");
+    let was_at_rest = control::status(&path).is_ok_and(|it| it.node.is_at_rest());
+    replace(&folder.restart_file(), name.as_bytes(), Readers::Anyone)?;
+    await_start(folder, name, Some(launch.number), patience, |it| it.is_at_rest() || !was_at_rest)?;
+    Ok(Outcome::Restarted)
+}
+
+fn is_missing(node: &Path) -> bool {
+    !NodeDirectory::is_at(node).unwrap_or(false)
+}
+
+/// Whether the node has lost its disk, or failed on an earlier program too.
+fn was_broken(folder: &Folder, name: &str, before: &Launch, build: Build) -> Result<bool> {
+    Ok(is_missing(&folder.node(name))
+        || before.failure.is_some() && before.program != Some(build)
+        || folder.read_run()?.nodes.get(name).is_some_and(|launch| launch.was_failing))
 }
 
 /// Whether the node has a working cell whose group has no other member to spare.
