@@ -6,4 +6,8 @@
 
 **Cause.** `take_any` treated a seat whose state was unknown as taken. Likewise, a start record that did not answer in 3 s counted as "never run".
 
-**Open.** `no_stall_lets_a_join_pass_an_idle_seat_by` shows it, and is expected to fail.
+**Fix.** A hidden seat is watched for 90 s. The join then stops with nothing paid, and names `--new-seat`. The start record is awaited, or else is in a listed stall.
+
+**Test.** `no_stall_lets_a_join_pass_an_idle_seat_by`.
+
+**Cost.** While a seat of the keyring needs a stalled cell, a purchase needs `--new-seat`.

@@ -6,4 +6,8 @@
 
 **Cause.** `keep` begins a new tenancy, and a start is recorded for one tenancy, only when the node starts.
 
-**Open.** `a_seat_that_is_kept_again_while_its_node_stands_aside_is_idle_once_that_is_lost` shows it, and is expected to fail.
+**Fix.** `keep` records the start for the new tenancy if the node runs, or if its last tenancy had one. If that write fails, it says so.
+
+**Test.** `a_seat_that_is_kept_again_while_its_node_stands_aside_is_idle_once_that_is_lost`.
+
+**Cost.** Up to one read and one write of a slot, for a node that is no member.

@@ -6,4 +6,8 @@
 
 **Cause.** A seat's node was looked for only at its recorded path.
 
-**Open.** `a_renamed_folder_of_stopped_nodes_keeps_their_seats` shows it, and is expected to fail.
+**Fix.** `add` leaves out every seat whose key a node of its folder holds. It does not record the new paths: that is still `keep`'s job.
+
+**Test.** `a_renamed_folder_of_stopped_nodes_keeps_their_seats`.
+
+**Cost.** None. Those seats are no longer looked up.

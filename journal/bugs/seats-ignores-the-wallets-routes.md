@@ -6,4 +6,8 @@
 
 **Cause.** The command loaded no routes, and did not name the file.
 
-**Open.** `seats_are_listed_by_the_wallets_routes_when_its_seeds_have_gone` shows it, and is expected to fail.
+**Fix.** It loads the folder's routes. When no seed answers, it names the file, as `keep`, `leave` and `retire` now do.
+
+**Test.** `seats_are_listed_by_the_wallets_routes_when_its_seeds_have_gone`.
+
+**Cost.** One file is read.

@@ -6,4 +6,8 @@
 
 **Cause.** Such a join makes no store.
 
-**Open.** `a_node_on_a_reused_seat_can_be_moved_before_its_first_start` shows it, and is expected to fail.
+**Fix.** Both pass for a kept node that has no store and has never started. One that has run is still refused.
+
+**Test.** `a_node_on_a_reused_seat_can_be_moved_before_its_first_start`.
+
+**Cost.** None.

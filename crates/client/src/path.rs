@@ -67,6 +67,11 @@ impl Client {
         self.links().room_bytes = bytes;
     }
 
+    /// Whether requests go through a gateway, which forwards only to members.
+    pub fn is_relayed(&self) -> bool {
+        self.links().room_bytes.is_some()
+    }
+
     /// Like [`Self::timeout`], but `limit` starts anew for as long as a slow link is carrying this host's work,
     /// up to ten minutes.
     pub async fn timeout_when_still<T>(

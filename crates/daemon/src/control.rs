@@ -23,7 +23,7 @@ use crate::status::Reporter;
 use crate::{DaemonError, Status};
 
 /// The socket's folder keeps other users out from the moment the socket exists.
-const FOLDER: &str = "control";
+pub(crate) const FOLDER: &str = "control";
 const SOCKET: &str = "socket";
 /// More than a ping is given, and less than [`PATIENCE`].
 const LONGEST_PROBE: Duration = Duration::from_secs(3);

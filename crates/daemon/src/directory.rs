@@ -13,7 +13,7 @@
 //! | `keyring.toml` | the keyring that has the seat |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
-//! | `seats-seen` | when it first saw each seat |
+//! | `seats-seen`, `seats-clock` | when it first saw each seat, and the running time by which it counts |
 //! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
 //! | `left` | the same, once it has handed over and left its seat to the keyring |
 //! | `handed-over` | the stage at which this node, or one before it on its seat, finished leaving |
@@ -374,11 +374,26 @@ impl NodeDirectory {
         self.write_network(network)
     }
 
+    /// Destroys the node's key, which must have no seat and no money, and gives it that of `seat`.
+    pub fn replace_key(&mut self, seat: &KeptSeat) -> Result<(), DaemonError> {
+        let key = KeyFile::new(&seat.seed);
+        files::write_toml(&self.path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
+        self.secret = key.secret();
+        Ok(())
+    }
+
     /// Takes a seat from a keyring.
     pub fn inherit(&self, network: &Network, seat: &KeptSeat) -> Result<(), DaemonError> {
         match &seat.admission {
             Some(admission) => self.admit(network, admission),
-            None => self.renew_seeds(network),
+            None => {
+                // With no admission, the record of an earlier key's join would look unfinished.
+                let ticket = self.ticket_path();
+                if files::exists(&ticket)? {
+                    fs::remove_dir_all(&ticket).map_err(DaemonError::file(&ticket))?;
+                }
+                self.renew_seeds(network)
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use thistle_store::origin::{self, Origin};
 use thistle_store::{DiskStore, StoreError};
 
-use crate::{DaemonError, NodeDirectory, files};
+use crate::{DaemonError, Lease, NodeDirectory, control, files, upkeep};
 
 const MOVES_FILE: &str = "moves";
 
@@ -64,6 +64,14 @@ impl NodeDirectory {
     /// The store must be open.
     pub(crate) fn mark_store(&self) -> Result<(), DaemonError> {
         Ok(origin::mark(&self.store_path(), self.moves()?).map_err(StoreError::from)?)
+    }
+
+    /// Whether the node has its seat from a keyring and has yet to start, which makes its store.
+    pub fn awaits_first_store(&self) -> Result<bool, DaemonError> {
+        Ok(!DiskStore::exists(&self.store_path())?
+            && !files::exists(&self.path().join(control::FOLDER))?
+            && !files::exists(&self.path().join(upkeep::CONTACTS_FILE))?
+            && Lease::read(self.path())?.is_some())
     }
 
     fn lock_store(&self) -> Result<DiskStore, DaemonError> {

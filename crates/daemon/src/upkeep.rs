@@ -15,7 +15,7 @@ use crate::files::{self, Version};
 const INTERVAL: Duration = Duration::from_secs(2);
 
 /// It lies outside the store, so that a wiped node finds its way back when every seed is gone.
-const CONTACTS_FILE: &str = "contacts.toml";
+pub const CONTACTS_FILE: &str = "contacts.toml";
 
 #[derive(Default, Serialize, Deserialize)]
 struct Contacts {

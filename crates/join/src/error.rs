@@ -30,6 +30,12 @@ pub enum JoinError {
          a key that avoids the cell, and pays for a ticket of its own"
     )]
     Stalled,
+    /// A seat of the keyring may be idle, and the network does not show whether it is.
+    #[error(
+        "nothing was paid, since a seat of the keyring may be idle, as said above. Run this again \
+         once `thistle node seats` can tell, or add --new-seat to buy a ticket anyway"
+    )]
+    SeatUnknown,
     /// The node key is a founder's.
     #[error(
         "this node key has a seat already, so nothing was paid. Put the network's file in the \

@@ -21,6 +21,7 @@ mod waiving;
 
 pub use error::JoinError;
 pub use journey::{Step, join, join_unmarked, redeem};
+pub use paying::is_unpaid;
 pub use stalls::avoids_stalls;
-pub use starts::note_start;
+pub use starts::{first_address, note_start};
 pub use tenancy::{Home, Tenant, register, release, renounce};

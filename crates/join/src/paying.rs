@@ -12,7 +12,8 @@ use thistle_money::{Address, OneTimeKey};
 use thistle_protocol::{Reply, Request};
 use thistle_wallet::{IdUse, Payee, Payment, Recipient, SendError, Wallet};
 
-use crate::{JoinError, error::unless_final, progress::Funds};
+use crate::stalls::{avoids_stalls, while_clear};
+use crate::{JoinError, error::unless_final, orders::Orders, progress::Funds};
 
 /// How long a cancel's verdict is awaited. It may need the very cell that has stalled.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
@@ -51,6 +52,30 @@ pub(crate) async fn pay(
             Err(error.into())
         }
         result => Ok(result?),
+    }
+}
+
+/// Whether the node key `secret` is known to have no seat, and no wallet that has paid for one or may
+/// yet. Only a wallet that release 0.1.0 paid with knows of that payment.
+pub async fn is_unpaid(
+    client: &Client,
+    wallet: &Wallet,
+    secret: &SecretKey,
+) -> Result<bool, JoinError> {
+    let work = async {
+        if has_payer(client, wallet, secret).await? || has_seat(client, secret.public()).await? {
+            return Ok(false);
+        }
+        let (mut orders, mut backoff) = (Orders::new(client, secret), client.backoff());
+        while !orders.catch_up().await? {
+            backoff.wait().await;
+        }
+        Ok(orders.latest().is_none())
+    };
+    match while_clear(client, || avoids_stalls(client, wallet, secret), work).await {
+        // The same stall keeps the join from paying.
+        Err(JoinError::Stalled) => Ok(false),
+        result => result,
     }
 }
 

@@ -7,8 +7,9 @@ use std::net::SocketAddr;
 
 use thistle_client::{Client, Peeked};
 use thistle_crypto::SecretKey;
+use thistle_money::Address;
 
-use crate::{JoinError, error::unless_final};
+use crate::{JoinError, error::unless_final, stalls::while_clear};
 
 fn owner(client: &Client, secret: &SecretKey) -> SecretKey {
     SecretKey::from_seed(&secret.derive("thistle/seat-start", &client.network().id()).0)
@@ -29,12 +30,23 @@ pub async fn note_start(
     Ok(())
 }
 
-/// Where the node with the tenancy `number` first ran, if the network shows that.
-pub(crate) async fn read(client: &Client, secret: &SecretKey, number: u32) -> Option<SocketAddr> {
-    match client.peek(owner(client, secret).public()).await {
-        Ok(Peeked::Value { generation, value, .. }) if generation == number => {
-            borsh::from_slice(&value).ok()
+/// Where the node with the tenancy `number` first ran, if it has said so.
+pub async fn first_address(
+    client: &Client,
+    secret: &SecretKey,
+    number: u32,
+) -> Result<Option<SocketAddr>, JoinError> {
+    let (owner, mut backoff) = (owner(client, secret).public(), client.backoff());
+    let work = async {
+        loop {
+            match unless_final(client.peek(owner).await)? {
+                None => backoff.wait().await,
+                Some(Peeked::Value { generation, value, .. }) if generation == number => {
+                    return Ok(borsh::from_slice(&value).ok());
+                }
+                Some(_) => return Ok(None),
+            }
         }
-        _ => None,
-    }
+    };
+    while_clear(client, || !client.stalls().contains(&Address::of(&owner)), work).await
 }

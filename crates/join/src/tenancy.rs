@@ -162,8 +162,17 @@ pub async fn release(
     handed_over: Option<Stage>,
 ) -> Result<(), JoinError> {
     let vacant = Tenancy::Vacant { handed_over };
-    let work = write(client, secret, number.saturating_add(1), &vacant);
-    while_clear(client, || is_clear(client, secret), work).await.map(drop)
+    let work = async {
+        if !write(client, secret, number.saturating_add(1), &vacant).await? {
+            // A node that has left never took the order to retire.
+            let Register { tenancy, next } = read(client, secret).await?;
+            if matches!(tenancy, Some(Tenancy::Retiring)) && next == number.saturating_add(2) {
+                write(client, secret, next, &vacant).await?;
+            }
+        }
+        Ok(())
+    };
+    while_clear(client, || is_clear(client, secret), work).await
 }
 
 /// Keeps every join from the seat. The node with the tenancy `number` may be told to retire only after this.

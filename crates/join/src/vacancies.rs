@@ -21,7 +21,7 @@ use crate::{Home, JoinError, starts};
 
 /// How long a seat's node gets to answer, and its group to agree before it is asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// How long a silent member is watched. Its neighbours' grace period and turn are over by then.
+/// How long a seat in doubt is watched. A silent member's grace period and its neighbours' turn are over by then.
 const EVICTION: Duration = Duration::from_secs(90);
 /// Seats that are looked at side by side.
 const WINDOW: usize = 256;
@@ -53,8 +53,10 @@ pub enum State {
     Retiring,
     /// It gave the seat up for good.
     Retired,
-    /// A stalled cell holds its position or its tenancy, and so hides the answer.
+    /// A stalled cell holds its position, its tenancy or its start, and so hides the answer.
     Stalled,
+    /// It is no member, and may run at this address, to which no gateway forwards.
+    Unreachable(SocketAddr),
 }
 
 /// A seat at one moment.
@@ -106,9 +108,15 @@ impl Owned<'_> {
         matches!(tenancy, Some(Tenancy::Taken { home, .. }) if home == *new)
     }
 
-    async fn answers(&self, client: &Client, address: SocketAddr) -> bool {
-        let node = Peer { key: self.secret.public(), address };
-        client.with_patience(PATIENCE).call(node, Request::Payout).await.is_ok()
+    /// What a call to `address` says of a node that is no member.
+    async fn call(&self, client: &Client, address: SocketAddr) -> State {
+        let (node, was_relayed) =
+            (Peer { key: self.secret.public(), address }, client.is_relayed());
+        match client.with_patience(PATIENCE).call(node, Request::Payout).await {
+            Ok(_) => State::Running(address),
+            Err(_) if was_relayed || client.is_relayed() => State::Unreachable(address),
+            Err(_) => State::Idle,
+        }
     }
 
     fn is_clear(&self, client: &Client) -> bool {
@@ -134,9 +142,11 @@ impl Owned<'_> {
         }
         // No other node can be at an address that the new one has.
         let is_other = |address| new.is_none_or(|new| new.address != address);
+        let mut state = State::Idle;
         if let Some((seat, _)) = fact.filter(|(it, _)| is_other(it.address)) {
-            if self.answers(client, seat.address).await {
-                return seen(State::Running(seat.address), stage);
+            state = self.call(client, seat.address).await;
+            if matches!(state, State::Running(_)) {
+                return seen(state, stage);
             } else if stage.is_live() {
                 return seen(State::Silent(seat.address), stage);
             }
@@ -145,17 +155,17 @@ impl Owned<'_> {
             Some(Tenancy::Taken { home, after, .. })
                 if stage.left() <= after && new != Some(&home) =>
             {
-                let start = starts::read(client, &self.secret, next - 1);
-                match client.timeout(PATIENCE, start).await.flatten() {
+                match starts::first_address(client, &self.secret, next - 1).await? {
                     None => seen(State::Unstarted(home), stage),
-                    Some(at) if is_other(at) && self.answers(client, at).await => {
-                        seen(State::Running(at), stage)
-                    }
-                    Some(_) => seen(State::Idle, stage),
+                    Some(at) if is_other(at) => seen(self.call(client, at).await, stage),
+                    Some(_) => seen(state, stage),
                 }
             }
             Some(Tenancy::Retiring) => seen(State::Retiring, stage),
-            _ => seen(State::Idle, stage),
+            Some(Tenancy::Vacant { .. }) => seen(State::Idle, stage),
+            // An earlier run of this join has found it idle.
+            Some(Tenancy::Taken { home, .. }) if new == Some(&home) => seen(State::Idle, stage),
+            _ => seen(state, stage),
         }
     }
 }
@@ -181,6 +191,7 @@ async fn seat_at(client: &Client, position: Position) -> Result<Option<(Seat, bo
 /// Gives an idle seat among `seats` to the node at `home`, and returns its index.
 ///
 /// A member that has just died is not yet idle, so it waits for the eviction before it gives up.
+/// It waits as long for a seat whose state is hidden, and then fails.
 /// Any other seat may fall idle meanwhile, so each round looks at all of them.
 /// `report` hears each change in the state of a seat that is passed over.
 pub async fn take_any(
@@ -196,7 +207,7 @@ pub async fn take_any(
     let look = async |index: usize| (index, seats[index].look(client, Some(home)).await);
     let (mut reported, mut backoff) = (vec![State::Idle; seats.len()], client.backoff());
     loop {
-        let mut may_change = false;
+        let (mut may_change, mut is_hidden) = (false, false);
         for wanted in [true, false] {
             let indices = given.iter().filter(|it| it.1 == wanted).map(|it| it.0);
             let mut looks = stream::iter(indices).map(&look).buffer_unordered(WINDOW);
@@ -209,6 +220,7 @@ pub async fn take_any(
                     State::Idle => may_change = true,
                     state => {
                         may_change |= matches!(state, State::Silent(_)) && client.now() < end;
+                        is_hidden |= matches!(state, State::Stalled | State::Unreachable(_));
                         if std::mem::replace(&mut reported[index], state.clone()) != *state {
                             report(index, state);
                         }
@@ -216,8 +228,10 @@ pub async fn take_any(
                 }
             }
         }
-        if !may_change {
+        if !may_change && !is_hidden {
             return Ok(None);
+        } else if !may_change && client.now() >= end {
+            return Err(JoinError::SeatUnknown);
         }
         backoff.wait().await;
     }

@@ -236,7 +236,6 @@ fn a_join_that_waits_for_one_seat_takes_another_that_falls_idle_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "a ticket would be bought")] // Known bug: join-buys-a-ticket-beside-an-idle-seat
 fn no_stall_lets_a_join_pass_an_idle_seat_by() {
     let mut refusals = 0;
     for (seed, reopens) in (0..12).zip([true, false].into_iter().cycle()) {

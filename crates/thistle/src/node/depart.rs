@@ -73,10 +73,12 @@ pub fn retire_seat(directory: &Path, confirm: impl FnOnce() -> Result<()>) -> Re
         Err(DaemonError::Retired(_)) => {}
         node => {
             let node = node?;
-            let status = control::status(node.path())?;
-            check(&node, &status, &RETIRE)?;
+            check(&node, &control::status(node.path())?, &RETIRE)?;
             confirm()?;
-            if !RETIRE.phases.contains(&status.node.phase) {
+            // A renouncement stays, so the node must first be able to tell whether it may go.
+            let has_started = |phase| phase != Phase::Starting;
+            let phase = watch(&node, &RETIRE, control::status, has_started)?;
+            if phase.is_some_and(|phase| !RETIRE.phases.contains(&phase)) {
                 renounce(&node)?;
             }
             follow(&node, &RETIRE)?;
@@ -104,7 +106,7 @@ fn renounce(node: &NodeDirectory) -> Result<()> {
         result => result.map(|()| true),
     };
     ensure!(
-        online(&node.network()?, record).context("the node was not told to retire")?,
+        online(node.path(), record).context("the node was not told to retire")?,
         "the node was not told to retire, since a stalled cell holds the record of its seat. Run \
          this again once that reopens, or end the node with `thistle node leave`"
     );
@@ -144,7 +146,7 @@ pub fn leave_seat(directory: &Path, args: &LeaveArgs) -> Result<Lease> {
         Some(number) => thistle_join::release(&client, node.secret(), number, handed_over).await,
         None => Ok(()),
     };
-    if let Err(error) = online(&node.network()?, release) {
+    if let Err(error) = online(node.path(), release) {
         notice!("the network was not told that the seat is free ({error:#}). Run this again");
     }
     if let Some(doubt) = doubt {
@@ -241,13 +243,27 @@ pub fn hold(status: &thistle_node::Status) -> Option<String> {
 
 /// Starts the departure, and reports on it until the node has ended.
 fn follow(node: &NodeDirectory, way: &Way) -> Result<()> {
-    let (mut answer, mut shown) = ((way.ask)(node.path()), String::new());
+    // Repeating the order is harmless, and reaches a node that was still starting.
+    watch(node, way, way.ask, |_| false).map(drop)
+}
+
+/// Reports on the node's answers to `ask`, until it has gone or its phase `is_awaited`.
+fn watch(
+    node: &NodeDirectory,
+    way: &Way,
+    ask: fn(&Path) -> Result<Status, DaemonError>,
+    is_awaited: fn(Phase) -> bool,
+) -> Result<Option<Phase>> {
+    let (mut answer, mut shown) = (ask(node.path()), String::new());
     let mut has_advised = false;
     while !node.has_gone()? {
         let status = answer.with_context(|| {
             format!("the node has not {}; run this again once it answers", way.done)
         })?;
         check(node, &status, way)?;
+        if is_awaited(status.node.phase) {
+            return Ok(Some(status.node.phase));
+        }
         let line = progress(&status, way);
         if line != shown {
             notice!("{line}");
@@ -258,10 +274,9 @@ fn follow(node: &NodeDirectory, way: &Way) -> Result<()> {
             notice!("{HELD_BY_A_STALL}");
         }
         std::thread::sleep(POLL);
-        // Repeating it is harmless, and reaches a node that was still starting.
-        answer = (way.ask)(node.path());
+        answer = ask(node.path());
     }
-    Ok(())
+    Ok(None)
 }
 
 fn progress(status: &Status, Way { phases, doing, .. }: &Way) -> String {

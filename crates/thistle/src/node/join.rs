@@ -1,5 +1,6 @@
 //! `thistle node join`: from nothing to a seat. Each step can be interrupted and run again.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use thistle_crypto::{PublicKey, SecretKey};
 use thistle_daemon::{
     Config, DaemonError, Hooks, KeptSeat, Keyring, Lease, NodeDirectory, control,
 };
-use thistle_join::{JoinError, join, join_unmarked};
+use thistle_join::{JoinError, is_unpaid, join, join_unmarked};
 use thistle_money::OneTimeKey;
 use thistle_node::{Node, Status};
 use thistle_overlay::{Peer, Position};
@@ -67,6 +68,15 @@ pub struct Purchase {
     same_wallet: bool,
 }
 
+/// Which seat of the keyring a join may take.
+#[derive(Clone, Copy)]
+pub enum Choice<'a> {
+    /// This one, on the operator's word.
+    Named(PublicKey),
+    /// An idle one, but none of these, whose nodes are at hand.
+    AnyBut(&'a BTreeSet<PublicKey>),
+}
+
 impl Purchase {
     pub fn open_wallet(&self) -> Result<Session> {
         let session = Session::open(&self.wallet)?;
@@ -97,7 +107,9 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         }
         node => {
             let session = &mut args.purchase.open_wallet()?;
-            get_seat(session, directory, node, &config, &args.purchase, args.seat)?
+            let held = BTreeSet::new();
+            let choice = args.seat.map_or(Choice::AnyBut(&held), Choice::Named);
+            get_seat(session, directory, node, &config, &args.purchase, choice)?
         }
     };
     let position = inherited.map_or_else(|| seated_position(&node), Ok)?;
@@ -133,7 +145,7 @@ pub fn get_seat(
     node: Option<NodeDirectory>,
     config: &Config,
     args: &Purchase,
-    seat: Option<PublicKey>,
+    choice: Choice,
 ) -> Result<(NodeDirectory, Option<Position>)> {
     let (wallet, client) = (session.wallet.clone(), session.client());
     let given = node.as_ref().filter(|node| node.has_seat().is_ok_and(|it| it));
@@ -154,17 +166,33 @@ pub fn get_seat(
     let group = session.block_on(working_group(&client))??;
     thistle_daemon::test_address(config, &network, &group)?;
     let (keyring, home) = (Keyring::beside(&args.wallet)?, home_of(directory, config.address())?);
+    let find_idle = |session: &mut Session| match choice {
+        Choice::Named(key) => {
+            session.block_on(take_named(&client, &keyring, &home, &key))?.map(Some)
+        }
+        Choice::AnyBut(_) if args.new_seat => Ok(None),
+        Choice::AnyBut(held) => session.block_on(take_idle(&client, &keyring, &home, held))?,
+    };
     let mut inherited = None;
     let node = match node {
-        Some(node) => node,
+        Some(mut node) => {
+            node.bind(&network)?;
+            let has_choice = !args.new_seat
+                && keyring.get(&node.peer().key)?.is_none()
+                && keyring.path().try_exists()?;
+            if has_choice
+                && let Some(_lock) = lock_if_unpaid(session, &node, args)?
+                && let Some(seat) = find_idle(session)?
+            {
+                node.replace_key(&seat)?;
+                inherited = Some(seat.position);
+            }
+            node
+        }
         None => {
             // Before a seat is taken, which would then wait for a node that cannot be made.
             NodeDirectory::prepare(directory, config)?;
-            let idle = match &seat {
-                Some(key) => Some(session.block_on(take_named(&client, &keyring, &home, key))??),
-                None if args.new_seat => None,
-                None => session.block_on(take_idle(&client, &keyring, &home))??,
-            };
+            let idle = find_idle(session)?;
             inherited = idle.as_ref().map(|seat| seat.position);
             let seed = idle.map_or_else(|| clear_seed(&client, &wallet), |seat| Ok(seat.seed))?;
             NodeDirectory::create_with_seed(directory, config, &seed)?
@@ -191,10 +219,33 @@ pub fn get_seat(
     Ok((node, inherited))
 }
 
+/// If the node's key is worth nothing, gives what keeps other joins from paying for it.
+fn lock_if_unpaid(
+    session: &mut Session,
+    node: &NodeDirectory,
+    args: &Purchase,
+) -> Result<Option<DiskStore>> {
+    if !(node.mark_join()? || args.same_wallet) || DiskStore::exists(&node.store_path())? {
+        return Ok(None);
+    }
+    let (wallet, client, lock) = (session.wallet.clone(), session.client(), lock_join(node)?);
+    Ok(session.block_on(is_unpaid(&client, &wallet, node.secret()))??.then_some(lock))
+}
+
+/// Gives the record of the join, which one process has at a time.
+fn lock_join(node: &NodeDirectory) -> Result<DiskStore> {
+    let progress = open_progress(&node.ticket_path())?;
+    ensure!(
+        NodeDirectory::key_at(node.path()) == Some(node.peer().key),
+        "another join has just given this node a seat, so nothing was paid; run this again"
+    );
+    Ok(progress)
+}
+
 fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Purchase) -> Result<KeptSeat> {
     let (wallet, client) = (session.wallet.clone(), session.client());
     let is_marked = node.mark_join()? || args.same_wallet;
-    let mut progress = open_progress(&node.ticket_path())?;
+    let mut progress = lock_join(node)?;
     session.sync(None)?;
 
     notice!("a ticket costs {} tokens", client.network().rules().ticket_price);

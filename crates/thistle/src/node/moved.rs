@@ -21,7 +21,7 @@ pub fn prepare(directory: &Path, format: Format) -> Result<()> {
     let directory = NodeDirectory::open(directory)?;
     directory.network()?;
     ensure!(
-        directory.release_store()?,
+        directory.awaits_first_store()? || directory.release_store()?,
         "this store is a copy; run this on the one that the node last ran on"
     );
     format.print(
@@ -38,6 +38,12 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         "a backup that passes for the newest store can undo payments; if the node was stopped \
          before this store was copied, and has run on no other since, run it again with --yes"
     );
+    if directory.awaits_first_store()? {
+        return format.print(
+            &json!({"moved": true}),
+            "The node has no store yet. Delete any other copy of it, and start the node.",
+        );
+    }
     ensure!(
         directory.void_original()? || args.original_is_gone,
         "the store that this one was copied from is out of reach or has changed, and could still \

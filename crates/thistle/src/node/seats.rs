@@ -1,5 +1,6 @@
 //! The keyring: `thistle node keep`, `thistle node seats`, and a join's search for an idle seat.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,12 +10,13 @@ use serde_json::json;
 use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_daemon::{KeptSeat, Keyring, Lease, NodeDirectory, control};
+use thistle_embed::local::Directory;
 use thistle_join::vacancies::{self, Owned, State};
 use thistle_join::{Home, JoinError};
 use thistle_node::Phase;
+use thistle_program::files::{NETWORK_FILE, nobody_answers};
 use thistle_program::home;
 use thistle_program::output::{Format, notice};
-use thistle_protocol::Network;
 use thistle_runtime::Driver;
 
 /// How long a command other than `join` waits for the network.
@@ -29,21 +31,24 @@ pub struct Args {
     wallet: PathBuf,
 }
 
-/// Runs `work` with a client that needs no wallet.
+/// Runs `work` with a client that has the seeds and routes of `folder`, which is a node's or a wallet's.
 pub fn online<T>(
-    network: &Network,
+    folder: &Path,
     work: impl AsyncFnOnce(Client) -> Result<T, JoinError>,
 ) -> Result<T> {
-    let (mut driver, mut host) = Driver::host(network)?;
+    let (mut driver, mut host) = Driver::host(&home::network(folder)?)?;
     let client = host.client();
+    Directory::new(folder.to_owned()).load_routes(&client);
     let result = driver.block_on(&mut host, client.timeout(PATIENCE, work(client.clone())))?;
-    Ok(result.context("the network does not answer")??)
+    Ok(result.with_context(|| match client.lost_since() {
+        Some(_) => nobody_answers(&folder.join(NETWORK_FILE)) + &client.gateway_failures(),
+        None => "the network does not answer".into(),
+    })??)
 }
 
 /// Waits for `node` to start, and sees to it that the network knows that it has.
 pub fn report_start(node: &NodeDirectory) -> Result<()> {
-    let lease = Lease::read(node.path())?.filter(|lease| lease.key == node.peer().key);
-    let Some(number) = lease.and_then(|lease| lease.tenancy) else { return Ok(()) };
+    let Some(number) = tenancy_of(node)? else { return Ok(()) };
     loop {
         std::thread::sleep(START_POLL);
         let address = match control::status(node.path()).map(|status| status.node) {
@@ -53,11 +58,36 @@ pub fn report_start(node: &NodeDirectory) -> Result<()> {
         };
         let note =
             async |client| thistle_join::note_start(&client, node.secret(), number, address).await;
-        if online(&node.network()?, note).is_ok() {
+        if online(node.path(), note).is_ok() {
             return Ok(());
         }
         std::thread::sleep(PATIENCE);
     }
+}
+
+fn tenancy_of(node: &NodeDirectory) -> Result<Option<u32>> {
+    let lease = Lease::read(node.path())?.filter(|lease| lease.key == node.peer().key);
+    Ok(lease.and_then(|lease| lease.tenancy))
+}
+
+/// A start is recorded for one tenancy, and a node that has run is no newer for getting the `next`.
+fn renew_start(node: &NodeDirectory, last: Option<u32>, next: u32) -> Result<()> {
+    let running = match control::status(node.path()).map(|status| status.node) {
+        Ok(status) if status.phase == Phase::Member => return Ok(()),
+        Ok(status) if status.phase != Phase::Starting => Some(status.whereabouts.address),
+        _ => None,
+    };
+    online(node.path(), async |client| {
+        let address = match (running, last) {
+            (None, Some(last)) => {
+                let start = thistle_join::first_address(&client, node.secret(), last).await?;
+                start.map(|_| node.peer().address)
+            }
+            _ => running,
+        };
+        let Some(address) = address else { return Ok(()) };
+        thistle_join::note_start(&client, node.secret(), next, address).await
+    })
 }
 
 pub fn home_of(directory: &Path, address: SocketAddr) -> Result<Home> {
@@ -89,6 +119,13 @@ fn describe(state: &State) -> (&'static str, String) {
         State::Retiring => ("retiring", "belongs to a node that was told to retire".into()),
         State::Retired => ("retired", "was retired, so its key is deleted".into()),
         State::Stalled => ("stalled", "needs a cell that is stalled".into()),
+        State::Unreachable(address) => (
+            "unknown",
+            format!(
+                "may belong to a node at {address}, which only UDP can ask. If that node is gone, \
+                 `thistle node join --seat` takes the seat"
+            ),
+        ),
     }
 }
 
@@ -113,11 +150,18 @@ pub fn keep(directory: &Path, args: &Args, format: Format) -> Result<()> {
     // The network hears first, or a join could take the seat of a node that is only stopped.
     let home = home_of(directory, node.peer().address)?;
     let register = async |client| thistle_join::register(&client, node.secret(), &home).await;
-    let tenancy = online(&network, register)?.number;
+    let tenancy = online(directory, register)?.number;
     if kept.is_none() {
         keyring.add(&KeptSeat::of(&node, network.id(), position, admission)?)?;
     }
+    // A damaged lease is replaced.
+    let last = tenancy_of(&node).ok().flatten();
     Lease::write(&node, &keyring, tenancy)?;
+    if tenancy.is_some_and(|next| renew_start(&node, last, next).is_err()) {
+        notice!(
+            "the network was not told whether this node has run. It is at the node's next start"
+        );
+    }
     format.print(
         &json!({"key": key, "position": position, "keyring": keyring.path()}),
         format_args!(
@@ -130,7 +174,7 @@ pub fn keep(directory: &Path, args: &Args, format: Format) -> Result<()> {
 pub fn list(args: &Args, format: Format) -> Result<()> {
     let (keyring, network) = (Keyring::beside(&args.wallet)?, home::network(&args.wallet)?);
     let seats = Vec::from_iter(keyring.seats(network.id())?.iter().map(owned));
-    let states = online(&network, async |client| vacancies::survey(&client, &seats).await)?;
+    let states = online(&args.wallet, async |client| vacancies::survey(&client, &seats).await)?;
     let (mut rows, mut lines) = (Vec::new(), Vec::new());
     for (seat, state) in seats.iter().zip(&states) {
         let (key, (name, sentence)) = (seat.secret.public(), describe(state));
@@ -145,20 +189,23 @@ pub fn list(args: &Args, format: Format) -> Result<()> {
     format.print(&json!({"seats": rows}), lines.join("\n"))
 }
 
-/// Takes an idle seat of `keyring` for the node at `home`, if there is one.
+/// Takes an idle seat of `keyring` for the node at `home`, if there is one. Those in `held` have nodes.
 pub async fn take_idle(
     client: &Client,
     keyring: &Keyring,
     home: &Home,
+    held: &BTreeSet<PublicKey>,
 ) -> Result<Option<KeptSeat>> {
     let mut kept = keyring.seats(client.network().id())?;
+    kept.retain(|seat| !held.contains(&seat.secret().public()));
     let seats = Vec::from_iter(kept.iter().map(owned));
     let report = |index: usize, state: &State| {
         let (key, (_, sentence)) = (seats[index].secret.public(), describe(state));
         match state {
             State::Idle | State::Here(_) | State::Running(_) => {}
             State::Silent(_) => notice!("seat {key} {sentence}; waiting to see if it is evicted"),
-            State::Unstarted(_) | State::Retiring | State::Stalled => {
+            State::Stalled => notice!("seat {key} {sentence}; waiting to see if it reopens"),
+            State::Unstarted(_) | State::Retiring | State::Unreachable(_) => {
                 notice!("seat {key} {sentence}")
             }
             State::Retired => match keyring.remove(&key) {
@@ -187,7 +234,11 @@ pub async fn take_named(
     }
     if !matches!(
         sighting.state,
-        State::Idle | State::Silent(_) | State::Unstarted(_) | State::Retiring
+        State::Idle
+            | State::Silent(_)
+            | State::Unstarted(_)
+            | State::Retiring
+            | State::Unreachable(_)
     ) {
         bail!("no node was made: seat {key} {}", describe(&sighting.state).1);
     }

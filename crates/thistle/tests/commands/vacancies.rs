@@ -12,7 +12,6 @@ use crate::support::{Folder, free_address, wait_until};
 const WALLET: &str = "launch/treasury";
 
 #[test]
-#[should_panic(expected = "was not paid")] // Known bug: repeated-join-ignores-an-idle-seat
 fn a_join_that_paid_nothing_takes_a_seat_that_has_fallen_idle_since() {
     let folder = Folder::new();
     found(&folder, 8);
@@ -29,7 +28,6 @@ fn a_join_that_paid_nothing_takes_a_seat_that_has_fallen_idle_since() {
 }
 
 #[test]
-#[should_panic(expected = "two nodes have one seat")] // Known bug: nodes-add-gives-one-seat-to-two-nodes
 fn a_renamed_folder_of_stopped_nodes_keeps_their_seats() {
     let folder = Folder::new();
     found(&folder, 8);
@@ -45,7 +43,6 @@ fn a_renamed_folder_of_stopped_nodes_keeps_their_seats() {
 }
 
 #[test]
-#[should_panic(expected = "is being retired")] // Known bug: refused-retire-spoils-the-seat
 fn a_retire_that_is_refused_once_the_node_has_started_leaves_its_seat_alone() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -63,7 +60,6 @@ fn a_retire_that_is_refused_once_the_node_has_started_leaves_its_seat_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the network does not answer")] // Known bug: seats-ignores-the-wallets-routes
 fn seats_are_listed_by_the_wallets_routes_when_its_seeds_have_gone() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -77,7 +73,6 @@ fn seats_are_listed_by_the_wallets_routes_when_its_seeds_have_gone() {
 }
 
 #[test]
-#[should_panic(expected = "it holds no store")] // Known bug: service-steps-fail-for-a-reused-seat
 fn a_node_on_a_reused_seat_can_be_moved_before_its_first_start() {
     let folder = Folder::new();
     found(&folder, 8);

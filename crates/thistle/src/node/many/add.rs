@@ -11,7 +11,7 @@ use thistle_program::files::{Readers, make_folder};
 use thistle_program::output::{Format, notice};
 
 use super::folder::{Folder, MOST_NODES};
-use crate::node::join::{self, Purchase};
+use crate::node::join::{self, Choice, Purchase};
 use crate::node::setup::Place;
 
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     make_folder(&folder.0, Readers::Anyone)?;
     let _lock = folder.lock("add")?;
     let (mut count, mut work) = (0, Vec::new());
-    let (mut ports, mut taken) = (BTreeSet::new(), BTreeSet::new());
+    let (mut ports, mut taken, mut held) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for name in folder.names()? {
         match NodeDirectory::open(folder.node(&name)) {
             // The seat that an interrupted run took for it waits for this very directory.
@@ -46,6 +46,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
             node => {
                 let node = node.with_context(|| format!("mend or delete node {name} first"))?;
                 count += 1;
+                held.insert(node.peer().key);
                 ports.insert(node.config().listen.port());
                 if !node.has_seat()? || node.is_joining()? {
                     work.push((name.clone(), node.config().clone(), Some(node)));
@@ -77,7 +78,14 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
             None => session.insert(args.purchase.open_wallet()?),
         };
         notice!("node {name}:");
-        let got = join::get_seat(session, &folder.node(&name), node, &config, &args.purchase, None);
+        let got = join::get_seat(
+            session,
+            &folder.node(&name),
+            node,
+            &config,
+            &args.purchase,
+            Choice::AnyBut(&held),
+        );
         let (node, inherited) = got.with_context(|| {
             format!(
                 "{} nodes were added, but not node {name}. Run this again to go on",
