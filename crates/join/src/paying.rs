@@ -73,7 +73,7 @@ pub async fn is_unpaid(
         Ok(orders.latest().is_none())
     };
     match while_clear(client, || avoids_stalls(client, wallet, secret), work).await {
-        // The same stall keeps the join from paying.
+        // The same stall keeps a join that follows at once from paying.
         Err(JoinError::Stalled) => Ok(false),
         result => result,
     }

@@ -232,6 +232,10 @@ pub async fn take_any(
             return Ok(None);
         } else if !may_change && client.now() >= end {
             return Err(JoinError::SeatUnknown);
+        } else if is_hidden {
+            // Only an answer, from any group, brings word that a stall has ended.
+            let key = SecretKey::from_seed(&client.random_bytes()).public();
+            client.timeout(PATIENCE, client.peek(key)).await;
         }
         backoff.wait().await;
     }

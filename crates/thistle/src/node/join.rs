@@ -177,9 +177,12 @@ pub fn get_seat(
     let node = match node {
         Some(mut node) => {
             node.bind(&network)?;
-            let has_choice = !args.new_seat
-                && keyring.get(&node.peer().key)?.is_none()
-                && keyring.path().try_exists()?;
+            let may_buy = keyring.get(&node.peer().key)?.is_none();
+            // First, so that the choice and the purchase go by one list of stalls.
+            if may_buy {
+                session.sync(None)?;
+            }
+            let has_choice = may_buy && !args.new_seat && keyring.path().try_exists()?;
             if has_choice
                 && let Some(_lock) = lock_if_unpaid(session, &node, args)?
                 && let Some(seat) = find_idle(session)?
@@ -195,7 +198,11 @@ pub fn get_seat(
             let idle = find_idle(session)?;
             inherited = idle.as_ref().map(|seat| seat.position);
             let seed = idle.map_or_else(|| clear_seed(&client, &wallet), |seat| Ok(seat.seed))?;
-            NodeDirectory::create_with_seed(directory, config, &seed)?
+            let node = NodeDirectory::create_with_seed(directory, config, &seed)?;
+            if inherited.is_none() {
+                session.sync(None)?;
+            }
+            node
         }
     };
     node.bind(&network)?;
@@ -246,7 +253,6 @@ fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Purchase) -> R
     let (wallet, client) = (session.wallet.clone(), session.client());
     let is_marked = node.mark_join()? || args.same_wallet;
     let mut progress = lock_join(node)?;
-    session.sync(None)?;
 
     notice!("a ticket costs {} tokens", client.network().rules().ticket_price);
     let mut shown = None;
