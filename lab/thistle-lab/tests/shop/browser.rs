@@ -98,7 +98,7 @@ impl Browser {
     }
 
     /// Brings an element to the middle of the screen, and gives its centre.
-    fn find_place(&self, selector: &str) -> Value {
+    pub fn find_place(&self, selector: &str) -> Value {
         let script = "const it = document.querySelector(arguments[0]); it.scrollIntoView({ block: 'center' });
             const { x, y, width, height } = it.getBoundingClientRect(); return [x + width / 2, y + height / 2]";
         self.order("/execute/sync", &json!({ "script": script, "args": [selector] }))
@@ -107,9 +107,13 @@ impl Browser {
     /// Two clicks at one place, whatever is there by the second.
     pub fn double_click(&self, selector: &str) {
         let place = self.find_place(selector);
-        for (count, kind) in
-            [1, 2].into_iter().flat_map(|it| [(it, "mousePressed"), (it, "mouseReleased")])
-        {
+        self.click_at(&place, 1);
+        self.click_at(&place, 2);
+    }
+
+    /// A click at a point of the screen. `count` is its number in a quick series.
+    pub fn click_at(&self, place: &Value, count: u8) {
+        for kind in ["mousePressed", "mouseReleased"] {
             let event = json!({ "type": kind, "x": place[0], "y": place[1], "button": "left", "clickCount": count });
             self.devtools("Input.dispatchMouseEvent", &event);
         }

@@ -18,6 +18,7 @@ mod page_cancels;
 mod page_forms;
 mod page_orders;
 mod page_outcomes;
+mod page_repeats;
 mod payees;
 mod phone;
 mod phone_wallet;

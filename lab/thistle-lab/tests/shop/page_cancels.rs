@@ -93,3 +93,37 @@ fn a_payment_is_not_called_sent_until_its_recipient_is_told() {
     browser.await_text("#send-result", "Sent 3 tokens");
     assert_eq!(browser.text("#untold"), "");
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "the restart has paid")] // Known bug: restart-beats-a-kept-cancel
+fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
+    let mut market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    market.strike_three(FaultKind::Pause);
+    send(&browser, &market.customer, "3");
+    browser.await_text("#send-result", "The wallet has this payment");
+    // The timers of a tab that is out of sight fire once a second.
+    browser.evaluate(
+        "void (window.setTimeout = ((real) => (work, ms) => real(work, Math.max(ms, 1000)))(setTimeout.bind(window)))",
+    );
+    proxy.lead_to(None);
+    market.reopen_shop(None, |market| {
+        browser.await_text("#connection", "cannot be reached");
+        browser.click("#orders button");
+        browser.await_text("#order-result", "has not reached the wallet");
+        market.strike_three(FaultKind::Resume);
+    });
+    // A shop's program is quicker to call than the page.
+    let payment = json!({ "id": "other", "to": address(&market.customer), "amount": 1_000_000 });
+    let full = &market.shop.full;
+    std::thread::scope(|scope| {
+        scope.spawn(|| full.post("/v1/payments", &payment).unwrap());
+        proxy.lead_to(Some(full));
+    });
+    market.wait_until("the order ends", || full.get("/v1/payments").unwrap()["count"] == 0);
+    let refused = full.get("/v1/payments").unwrap()["refused"].take();
+    assert_eq!(refused[0]["amount"], 3_000_000, "the restart has paid it");
+    browser.await_text("#refused", "Not sent 3");
+    market.await_balance(&market.shop, 49_000_000);
+}

@@ -110,3 +110,53 @@ fn a_limited_token_pays_up_to_its_limit_and_a_reading_one_only_looks() {
     browser.await_text("#orders", "Waiting −1");
     assert_eq!((browser.text("#send"), browser.text("#orders button")), Default::default());
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "typed is gone")] // Known bug: page-small-faults
+fn a_request_leaves_what_was_typed_in_the_fields_that_it_lacks() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    let paste = |query: &str| {
+        let request = market.customer.full.get(&format!("/v1/address?{query}")).unwrap();
+        browser.paste("#to", request["uri"].as_str().unwrap());
+    };
+    browser.fill("#amount", "7");
+    for memo in ["rent", "tea"] {
+        paste(&format!("memo={memo}"));
+        browser.await_value("memo", memo);
+        assert_eq!(browser.value("amount"), "7", "what was typed is gone");
+    }
+    paste("amount=2000000");
+    browser.await_value("amount", "2");
+    assert_eq!(browser.value("memo"), "");
+    browser.fill("#memo", "mine");
+    paste("amount=3000000");
+    browser.await_value("amount", "3");
+    assert_eq!(browser.value("memo"), "mine");
+}
+
+#[test]
+#[should_panic(expected = "1,500 finds")] // Known bug: page-small-faults
+fn a_search_finds_each_amount_that_its_digits_can_mean() {
+    let market = Market::open(None);
+    let (small, large, odd) = (1_500_000, 1_500_000_000, 1_500_250_000);
+    for amount in [15_000_000, odd, large, small] {
+        market.pay(&format!("n{amount}"), &address(&market.shop), amount, "");
+    }
+    market.events(&market.customer.full, 5);
+    for (text, amounts) in [
+        ("1,500", vec![small, large]),
+        ("1.500", vec![small, large]),
+        ("1%20500", vec![large]),
+        ("1,5", vec![small]),
+        ("-1,500.25", vec![odd]),
+        ("1.500,25", vec![odd]),
+        ("0,015", vec![]),
+    ] {
+        let page = market.customer.full.get(&format!("/v1/history?search={text}")).unwrap();
+        let events = page["events"].as_array().unwrap().iter();
+        let found = Vec::from_iter(events.map(|it| it["amount"].as_u64().unwrap()));
+        assert_eq!(found, amounts, "{text} finds others");
+    }
+}

@@ -21,12 +21,12 @@ pub fn till(market: &Market) -> (Browser, Proxy) {
 }
 
 /// The customer's request for 2 tokens, which has no memo.
-fn request(market: &Market) -> String {
+pub fn request(market: &Market) -> String {
     let made = market.customer.full.get("/v1/address?amount=2000000").unwrap();
     made["uri"].as_str().unwrap().to_owned()
 }
 
-fn paste(browser: &Browser, request: &str, memo: &str) {
+pub fn paste(browser: &Browser, request: &str, memo: &str) {
     browser.fill("#to", request);
     browser.await_value("amount", "2");
     browser.fill("#memo", memo);

@@ -259,3 +259,39 @@ fn a_wallet_locks_when_it_is_left_and_says_when_no_gateway_answers() {
     phone.await_text("#connection", "no gateway to the network answers");
     phone.await_text("#balance", "Unknown The last count was 50 tokens");
 }
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+#[should_panic(expected = "the old version")] // Known bug: browser-reload-does-not-update
+fn one_reload_brings_a_new_version() {
+    let mut phone = Phone::with_money();
+    phone.evaluate("navigator.serviceWorker.ready.then(() => null)");
+    phone.reopen();
+    phone.publish("second");
+    phone.order("/refresh", &json!({}));
+    phone.enter(PASSPHRASE);
+    phone.await_balance("50");
+    let network = phone.evaluate("fetch('network.toml').then((it) => it.text())");
+    assert!(network.as_str().unwrap().contains("# second"), "it runs the old version");
+
+    phone.site = None;
+    phone.order("/refresh", &json!({}));
+    phone.enter(PASSPHRASE);
+    phone.await_balance("50");
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+#[should_panic(expected = "never made")] // Known bug: page-small-faults
+fn a_restore_with_no_gateway_gives_no_count() {
+    let phone = Phone::new();
+    let words = phone.write_words();
+    phone.strike_gateways(FaultKind::Kill);
+    phone.visit();
+    phone.await_text("#welcome", "Restore");
+    phone.click("#restore");
+    phone.fill("#typed-words", &words);
+    phone.protect();
+    phone.await_text("#spendable", "Unknown");
+    assert_eq!(phone.text("#balance-note"), "", "it gives a count that it never made");
+}
