@@ -37,6 +37,10 @@ const OWNER_ONLY: u32 = 0o700;
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long the last run's orders wait for cancels that found no server. The page repeats those, and
+/// from a tab that is out of sight only once a second.
+const CANCEL_GRACE: Duration = Duration::from_secs(3);
+
 /// A listening server. Requests that need the wallet wait until it is [run](Self::run).
 pub struct Server {
     address: SocketAddr,
@@ -164,6 +168,7 @@ impl Server {
             self;
         let allowances = self.allowances;
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
+        wallet.hold_orders(CANCEL_GRACE);
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),

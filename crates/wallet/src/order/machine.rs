@@ -63,6 +63,8 @@ pub(super) struct Handle {
     /// The id's new life, once a cancel at this copy has ended the order.
     pub cancelled: Cell<Option<Life>>,
     pub waiting: Rc<Cell<Waiting>>,
+    /// It has yet to begin, and [waits](Wallet::hold_orders) in case a cancel comes.
+    pub is_held: Cell<bool>,
     doomed: Notify,
     pub ended: Notify,
 }
@@ -127,6 +129,7 @@ impl Machine {
             refusal: RefCell::default(),
             cancelled: Cell::new(None),
             waiting: Rc::new(Cell::new(Waiting::Network)),
+            is_held: Cell::new(false),
             doomed: Notify::new(),
             ended: Notify::new(),
         });
@@ -155,8 +158,9 @@ impl Machine {
     }
 
     async fn run(&mut self) -> Answer {
+        let is_due = || self.wallet.is_awake() && !self.handle.is_held.get();
         // An order that is cancelled can only end, so it need not wait for the others.
-        self.wallet.until(|| Ok(self.wallet.is_awake() || self.handle.is_doomed())).await?;
+        self.wallet.until(|| Ok(is_due() || self.handle.is_doomed())).await?;
         self.wallet.look_up_inboxes(&self.placed.order);
         // The rare stages are boxed, or each of thousands of orders would carry room for them.
         let mut stage = Stage::Opening;

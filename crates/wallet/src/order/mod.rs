@@ -26,6 +26,7 @@ mod used;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use thistle_crypto::{Hash, hash};
 use thistle_money::{OneTimeKey, TxId};
@@ -180,7 +181,10 @@ impl Wallet {
                     continue;
                 }
                 None => break self.place(order, life)?.ask(false, asking),
-                Some(handle) if handle.takes(&order, life) => break handle.ask(true, asking),
+                Some(handle) if handle.takes(&order, life) => {
+                    self.release(&handle);
+                    break handle.ask(true, asking);
+                }
                 Some(handle) => handle.ended.notified(),
             };
             ended.await;
@@ -366,6 +370,24 @@ impl Wallet {
             self.write(|books| books.place(&placed))?;
         }
         Ok(Machine::start(self, placed))
+    }
+
+    /// Has the orders that an earlier run left wait for `pause`, so that a cancel can still come first. One
+    /// that is asked for again goes on at once. Call this before the wallet pays, syncs or goes online.
+    pub fn hold_orders(&self, pause: Duration) {
+        let held = Vec::from_iter(self.0.orders.by_id.borrow().values().cloned());
+        held.iter().for_each(|handle| handle.is_held.set(true));
+        self.spawn(async move |wallet| {
+            wallet.client().sleep(pause).await;
+            held.iter().for_each(|handle| wallet.release(handle));
+            Ok(())
+        });
+    }
+
+    fn release(&self, handle: &Handle) {
+        if handle.is_held.take() {
+            self.0.progress.notify_all();
+        }
     }
 
     /// Picks up the orders that an earlier run left under way.

@@ -96,7 +96,6 @@ fn a_payment_is_not_called_sent_until_its_recipient_is_told() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "the restart has paid")] // Known bug: restart-beats-a-kept-cancel
 fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
     let mut market = Market::open(None);
     let (browser, proxy) = till(&market);
