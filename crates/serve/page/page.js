@@ -16,6 +16,8 @@ const NOT_CURRENT = "the network is not answering, or the wallet is still catchi
 
 /** @type {import("./api.js").Balance | null} */
 let balance = null;
+/** Until then, a balance of 0 may only mean that the wallet has yet to look. */
+let hasCounted = false;
 
 /**
  * @param {Wallet} status
@@ -25,8 +27,9 @@ function showBalance({ watch_only }, isCurrent) {
   const { spendable = 0n, pending = 0n, frozen = 0n } = balance ?? {};
   element("spendable").textContent = isCurrent ? toTokens(spendable) : "Unknown";
   element("unit").hidden = !isCurrent;
+  hasCounted ||= isCurrent || spendable > 0n;
   const notes = [
-    balance && !isCurrent && `The last count was ${toTokens(spendable)} tokens, which may be too high or too low.`,
+    hasCounted && !isCurrent && `The last count was ${toTokens(spendable)} tokens, which may be too high or too low.`,
     pending && `${toTokens(pending)} more is ${watch_only ? "on its way in, and not final yet" : "change on its way back, or payments to you that are not final yet"}.`,
     frozen && `${toTokens(frozen)} more is frozen, until the nodes that hold it are back.`,
     balance?.has_stalled_records && "A stalled part of the network may hide payments to you. What was counted can still be sent.",

@@ -3,13 +3,21 @@
 import { lock } from "../api.js";
 import { element, say } from "../elements.js";
 
+/** How long a reload waits for the site to say whether it has a new version, and then for that version. */
+const CHECK_MS = 3000;
+const DOWNLOAD_MS = 30_000;
+
+/** @type {(ms: number) => Promise<undefined>} */
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
 export async function keepStorage() {
   const words = "Your 24 words are the only backup.";
-  say("storage-note", `This browser may clear the wallet when space is short, or after a week without a visit. Adding it to the home screen helps. ${words}`, "hint");
+  const home = "It is safer on the home screen, where an iPhone starts it empty: restore it there from its words.";
+  say("storage-note", `This browser may clear the wallet when space is short, after a week without a visit, or as a private window closes. ${home} ${words}`, "hint");
   if (await navigator.storage.persist?.()) say("storage-note", `This browser keeps the wallet until you clear this site's data. ${words}`, "hint");
 }
 
-/** Has the bundle start without a connection. A new one waits for a click, or for the wallet's last tab to close. */
+/** Has the bundle start without a connection. A new one waits for a click, a reload, or the wallet's last tab to close. */
 export async function keepBundle() {
   const workers = navigator.serviceWorker;
   const registration = await workers.register("offline.js");
@@ -20,6 +28,28 @@ export async function keepBundle() {
   offer();
   element("update").addEventListener("click", () => registration.waiting?.postMessage("take over"));
   workers.addEventListener("controllerchange", () => lock());
+}
+
+/**
+ * After a reload, starts the site's new version if it has one. That ends this page.
+ * @param {Promise<unknown>} kept What `keepBundle` has returned.
+ */
+export async function updateIfReloaded(kept) {
+  const [visit] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  if (visit?.type !== "reload" || !navigator.serviceWorker?.controller) return;
+  const registration = await navigator.serviceWorker.ready;
+  // The site may be down.
+  await Promise.race([kept.then(() => registration.update()).catch(console.warn), sleep(CHECK_MS)]);
+  const next = registration.installing ?? registration.waiting;
+  if (!next) return;
+  say("notice", "Updating…", "hint");
+  const failed = new Promise((resolve) => {
+    const advance = () => (next.state === "redundant" ? resolve(null) : next.state === "installed" && next.postMessage("take over"));
+    next.onstatechange = advance;
+    advance();
+  });
+  await Promise.race([failed, sleep(DOWNLOAD_MS)]);
+  next.onstatechange = null;
 }
 
 addEventListener("beforeinstallprompt", (offer) => {

@@ -4,7 +4,7 @@ import { get, lock, setHost, takeLockReason } from "../api.js";
 import { element, failure, onSubmit, say } from "../elements.js";
 import { showDoor } from "./elements.js";
 import { callEngine, startEngine } from "./engine.js";
-import { keepBundle } from "./install.js";
+import { keepBundle, updateIfReloaded } from "./install.js";
 import { showFirstDoor } from "./keys.js";
 import { memory } from "./memory.js";
 import "./scanner.js";
@@ -52,9 +52,10 @@ async function start() {
   if (!isSecureContext) throw new Error("It needs an https:// address, or localhost.");
   if (!navigator.storage?.getDirectory || !navigator.locks) throw new Error("This browser is too old, or this window is private.");
   // Without a service worker it still runs, while its site can be reached.
-  keepBundle().catch(console.warn);
+  const kept = keepBundle().catch(console.warn);
   await awaitTurn();
   say("notice", "Starting…", "hint");
+  await updateIfReloaded(kept);
   await startEngine();
   await showFirstDoor();
   say("notice", takeLockReason());

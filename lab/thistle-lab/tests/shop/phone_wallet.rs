@@ -4,6 +4,7 @@ use qrcode::{Color, QrCode};
 use serde_json::json;
 use thistle_history::FaultKind;
 
+use crate::browser::Browser;
 use crate::market::address;
 use crate::page::send;
 use crate::phone::{PASSPHRASE, Phone};
@@ -262,7 +263,6 @@ fn a_wallet_locks_when_it_is_left_and_says_when_no_gateway_answers() {
 
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
-#[should_panic(expected = "the old version")] // Known bug: browser-reload-does-not-update
 fn one_reload_brings_a_new_version() {
     let mut phone = Phone::with_money();
     phone.evaluate("navigator.serviceWorker.ready.then(() => null)");
@@ -282,7 +282,6 @@ fn one_reload_brings_a_new_version() {
 
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
-#[should_panic(expected = "never made")] // Known bug: page-small-faults
 fn a_restore_with_no_gateway_gives_no_count() {
     let phone = Phone::new();
     let words = phone.write_words();
@@ -294,4 +293,17 @@ fn a_restore_with_no_gateway_gives_no_count() {
     phone.protect();
     phone.await_text("#spendable", "Unknown");
     assert_eq!(phone.text("#balance-note"), "", "it gives a count that it never made");
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+#[should_panic(expected = "a private window offers")] // Known bug: browser-loses-its-wallet
+fn a_private_window_makes_no_wallet() {
+    let phone = Phone::new();
+    let private = Browser::with_flags(&phone.market, &["--incognito"]);
+    private.order("/url", &json!({ "url": phone.url }));
+    phone.market.wait_until("it refuses", || {
+        assert_eq!(private.text("#welcome"), "", "a private window offers a wallet");
+        private.text("#notice").contains("private")
+    });
 }
