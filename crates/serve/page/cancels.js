@@ -3,10 +3,11 @@
 import { toTokens } from "./amounts.js";
 import { cancelPayment, ends, host } from "./api.js";
 import { failure, say } from "./elements.js";
+import { markLateCancel } from "./history.js";
 
 /** @typedef {import("./api.js").Follower & { units: string }} Cancel */
 
-// A server that starts goes on with its orders at once, so each moment counts.
+// Well within the time for which a server that starts holds its orders back.
 const RETRY_MS = 300;
 
 /** @type {Map<string, Cancel>} */
@@ -14,10 +15,11 @@ const kept = new Map();
 /** @type {((id: string, isPaid: boolean) => void)[]} */
 const listeners = [];
 let storageKey = "";
-/** The order whose cancel is said to have no outcome yet. */
-let unconfirmedId = "";
-/** The order that is said to be cancelled. A request may be paid later under the same id. */
-let cancelledId = "";
+/**
+ * What is said of each cancel that has no outcome yet. The payment's own row tells that, where it cannot pass for another's.
+ * @type {Map<string, string>}
+ */
+const warnings = new Map();
 
 /** @param {string} id */
 export const isCancelling = (id) => kept.has(id);
@@ -36,31 +38,35 @@ function drop(asked) {
 /** @param {Cancel} asked */
 const nameOf = ({ units }) => `the payment of ${toTokens(BigInt(units))} tokens`;
 
+/** @type {(id: string, text: string) => void} */
+function warn(id, text) {
+  if (text) warnings.set(id, text);
+  else warnings.delete(id);
+  say("order-result", [...warnings.values()].join(" "));
+}
+
 /** @param {Cancel} asked */
-const sayUnconfirmed = (asked) => say("order-result", `The cancellation is not confirmed, so ${nameOf(asked)} may still be sent.`);
+const sayUnconfirmed = (asked) => warn(asked.id, `The cancellation is not confirmed, so ${nameOf(asked)} may still be sent.`);
 
 /** @param {Cancel} asked */
 async function deliver(asked) {
   const [{ id }, what] = [asked, nameOf(asked)];
   kept.set(id, asked);
   save();
-  [unconfirmedId, cancelledId] = [id, ""];
-  say("order-result", `Cancelling ${what}…`, "hint");
+  warn(id, `Cancelling ${what}…`);
   while (kept.get(id) === asked) {
     const answer = await cancelPayment(id).catch(failure);
     // A conflict is about a payout of that name. The payment, which is what the page means, is stopped.
     const outcome = answer instanceof Error && answer.code === "conflict" ? { paid: false } : answer;
     if (!(outcome instanceof Error)) {
       drop(asked);
-      if (unconfirmedId === id) unconfirmedId = "";
-      cancelledId = outcome.paid ? "" : id;
-      say("order-result", outcome.paid ? `Too late to cancel ${what}: it was sent.` : `Cancelled ${what}. Nothing was paid.`, "hint");
+      warn(id, "");
+      if (outcome.paid) markLateCancel(id);
       return listeners.forEach((listener) => listener(id, outcome.paid));
     }
     if (kept.get(id) === asked && outcome.code !== "outcome_unknown") {
-      unconfirmedId = id;
-      say("order-result", `The cancellation has not reached the wallet, so ${what} may still be sent. Keep this page open: it goes on trying.`);
-    } else if (unconfirmedId === id) {
+      warn(id, `The cancellation has not reached the wallet, so ${what} may still be sent. Keep this page open: it goes on trying.`);
+    } else if (warnings.has(id)) {
       sayUnconfirmed(asked);
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
@@ -84,16 +90,10 @@ export function followCancels({ orders, count, refused }) {
     const order = orders.find(({ id }) => id === asked.id);
     if (order ? order.waiting !== "refusal" : !refused.some((it) => ends(it, asked))) continue;
     drop(asked);
-    if (unconfirmedId === asked.id) sayUnconfirmed(asked);
+    sayUnconfirmed(asked);
   }
-  if (unconfirmedId && !kept.has(unconfirmedId) && count === orders.length && !orders.some(({ id }) => id === unconfirmedId)) {
-    // Its row, among the refused or in the history, now tells the outcome.
-    unconfirmedId = "";
-    say("order-result", "");
-  }
-  if (cancelledId && !refused.some(({ id }) => id === cancelledId)) {
-    cancelledId = "";
-    say("order-result", "");
+  for (const id of warnings.keys()) {
+    if (!kept.has(id) && count === orders.length && !orders.some((it) => it.id === id)) warn(id, "");
   }
 }
 

@@ -48,5 +48,12 @@ export function onSubmit(id, action) {
   });
 }
 
+/**
+ * By the second click of two, this button may have taken another's place under the pointer.
+ * @param {HTMLElement} button
+ * @param {() => unknown} action
+ */
+export const onFirstClick = (button, action) => button.addEventListener("click", ({ detail }) => detail < 2 && action());
+
 /** @param {unknown} error */
 export const failure = (error) => /** @type {import("./api.js").Failure} */ (error);

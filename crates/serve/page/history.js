@@ -3,6 +3,7 @@
 import { toTokens } from "./amounts.js";
 import { get } from "./api.js";
 import { element, failure, make, onSubmit, say } from "./elements.js";
+import { areTwins } from "./twins.js";
 
 const PAGE_ROWS = 100;
 const NAMES = { received: "Received", matched: "Invoice made", sent: "Sent", named: "Payee learnt", lost: "Lost" };
@@ -25,6 +26,15 @@ let isComplete = false;
  * @type {string[]}
  */
 let openIds = [];
+/**
+ * The ids that had paid before this tab's cancel arrived.
+ * @type {Set<string>}
+ */
+const lateIds = new Set();
+/** @type {WeakMap<Element, import("./api.js").WalletEvent>} */
+const sentEvents = new WeakMap();
+/** @type {() => void} */
+let afterChange = () => {};
 /** Changes of the list run one after another. */
 let changes = Promise.resolve();
 
@@ -55,6 +65,7 @@ function eventRow(event) {
   const facts = { ...(type === "sent" && !to && { To: "Not known to this copy of the wallet" }), Id: payment_id, Key: key };
   const name = type === "matched" && event.completes_invoice ? "Invoice paid" : NAMES[type];
   const details = row(type, name, amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
+  if (type === "sent") sentEvents.set(details, event);
   if (type === "sent" && payment_id) {
     details.dataset.id = payment_id;
     nameSentRow(details);
@@ -64,11 +75,28 @@ function eventRow(event) {
 
 /** @param {Element} details */
 function nameSentRow(details) {
-  const isOpen = openIds.includes(details.getAttribute("data-id") ?? "");
-  if (isOpen === details.classList.contains("waiting")) return;
-  details.classList.toggle("waiting", isOpen);
-  details.querySelector(".type")?.replaceChildren(isOpen ? "Paid, recipient not told yet" : NAMES.sent);
+  const id = details.getAttribute("data-id") ?? "";
+  const isOpen = details.classList.toggle("waiting", openIds.includes(id));
+  const name = `${isOpen ? "Paid, recipient not told yet" : NAMES.sent}${lateIds.has(id) ? ", too late to cancel" : ""}`;
+  const label = details.querySelector(".type");
+  if (label && label.textContent !== name) label.textContent = name;
 }
+
+/** @param {string} id */
+export function markLateCancel(id) {
+  lateIds.add(id);
+  markOpenOrders(openIds);
+}
+
+/**
+ * Whether a listed payment was sent with the order's terms, and no earlier.
+ * @param {import("./api.js").Transfer} order
+ */
+export const isSentAgain = (order) =>
+  [...element("history").children].map((it) => sentEvents.get(it)).some((it) => it && it.unix_ms >= order.unix_ms && areTwins(it, order));
+
+/** @param {() => void} listener */
+export const onHistoryChange = (listener) => void (afterChange = listener);
 
 /** @param {string[]} ids */
 export function markOpenOrders(ids) {
@@ -105,7 +133,7 @@ export function showNote() {
 
 /** @param {(target: View) => Promise<void>} work */
 function change(work) {
-  const done = changes.then(() => work(view)).finally(showNote);
+  const done = changes.then(() => work(view)).then(afterChange).finally(showNote);
   changes = done.catch((error) => say("history-note", failure(error).message));
   return done;
 }

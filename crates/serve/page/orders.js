@@ -3,8 +3,8 @@
 import { toTokens } from "./amounts.js";
 import { ends, findPayment, get, host, sentence } from "./api.js";
 import { cancel, onCancelOutcome } from "./cancels.js";
-import { element, failure, make, say } from "./elements.js";
-import { markOpenOrders, row, showNote } from "./history.js";
+import { element, failure, make, onFirstClick, say } from "./elements.js";
+import { isSentAgain, markOpenOrders, onHistoryChange, row, showNote } from "./history.js";
 
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
 /** @typedef {import("./api.js").Follower} Follower */
@@ -53,8 +53,7 @@ const dismissed = () => JSON.parse(localStorage.dismissed ?? "[]");
  */
 function withButton(details, note, label, action) {
   const [item, footer, button] = [make("div", "order"), make("p", "hint", note), make("button", "quiet", label)];
-  // By the second click of two, another row may have moved under the pointer.
-  button.addEventListener("click", ({ detail }) => detail < 2 && action());
+  onFirstClick(button, action);
   footer.append(button);
   item.append(details, footer);
   return item;
@@ -74,10 +73,16 @@ function waitingRow(order) {
   return withButton(details, note, isProposed ? "Try to cancel" : "Cancel", () => cancelOrder(order));
 }
 
+/**
+ * The note stands just above the history, so it must not seem to deny a payment there.
+ * @type {(order: import("./api.js").Terms, reason: string) => string}
+ */
+const unpaidNote = (order, reason) => (isSentAgain(order) ? `${reason.replace(" Nothing was paid.", "")} The same payment was sent later.` : reason);
+
 /** @param {import("./api.js").RefusedOrder} order */
 function refusedRow(order) {
   const details = row("refused", "Not sent", toTokens(order.amount), order, factsOf(order));
-  return withButton(details, sentence(order.reason), "Dismiss", () => {
+  return withButton(details, unpaidNote(order, sentence(order.reason)), "Dismiss", () => {
     const listed = lists.refused.map(markOf);
     localStorage.dismissed = JSON.stringify([...dismissed().filter((it) => listed.includes(it)), markOf(order)]);
     showOrders(lists);
@@ -95,7 +100,7 @@ function lostRow([order, isClosed]) {
   const details = row("refused", isClosed ? "Not sent" : "Unknown", toTokens(order.amount), order, factsOf(order));
   const unknown = "The wallet no longer has this payment, but another copy of it may pay it. Cancel it before you send it again.";
   if (!isClosed) return withButton(details, unknown, "Cancel", () => cancelOrder(order));
-  return withButton(details, "This payment was cancelled or refused. Nothing was paid.", "Dismiss", () => {
+  return withButton(details, unpaidNote(order, "This payment was cancelled or refused. Nothing was paid."), "Dismiss", () => {
     unfollow(order);
     showOrders(lists);
   });
@@ -157,7 +162,8 @@ export function showOrders(current) {
   // What may still be paid is shown in any search.
   const lostRows = [...lost].filter(([, isClosed]) => !isClosed || !foundIds);
   const listed = [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]));
-  const summary = JSON.stringify([count, listed, lostRows.map(([{ id }, isClosed]) => [id, isClosed])]);
+  const resent = [...refused, ...lost.keys()].map(isSentAgain);
+  const summary = JSON.stringify([count, listed, resent, lostRows.map(([{ id }, isClosed]) => [id, isClosed])]);
   if (summary === shown) return;
   shown = summary;
   element("orders").replaceChildren(...orders.map(waitingRow));
@@ -172,6 +178,7 @@ element("search").addEventListener("input", async () => {
   showOrders(lists);
 });
 
+onHistoryChange(() => showOrders(lists));
 onCancelOutcome((id, isPaid) => {
   const order = followed.get(id);
   if (order && !isPaid && lost.has(order)) lost.set(order, true);

@@ -6,10 +6,14 @@
 import { toTokens, toUnits } from "./amounts.js";
 import { ends, findPayment, get, host, mintId, pay, sentence } from "./api.js";
 import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
-import { element, failure, onSubmit, say } from "./elements.js";
+import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
 import { followOrder, isUntold } from "./orders.js";
+import { areTwins, findTwins, lastSentMs } from "./twins.js";
 
-/** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string }} Attempt */
+/**
+ * @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string } & Past} Attempt
+ * @typedef {{ sinceMs?: number, besideIds?: string[] }} Past What came before it: the payments sent until then, and the twins that waited.
+ */
 
 const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
 /**
@@ -20,7 +24,7 @@ const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_fund
 const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
 const OVER_LIMIT = "That is more than this token may still pay today. Nothing was paid.";
-const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
+const PAID_BEFORE = "This request, or one just like it, was paid before. Nothing more was sent.";
 const PAID_OTHERWISE = "This request was paid before, or an equal payment was made to its address. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can.";
 const UNTOLD = "This payment is paid, but its recipient has not been told yet.";
@@ -33,12 +37,19 @@ let attempt = null;
 /** The wallet lists the attempt as under way, so the form is free for another. */
 let isHandedOver = false;
 let isBusy = false;
-/** Whether the amount and the memo belong to a request in `to`. */
-let isFilledFromRequest = false;
+/**
+ * The fields that belong to a request in `to`.
+ * @type {("amount" | "memo")[]}
+ */
+let filledFields = [];
 /** The last refusal that the wallet has answered. A request keeps its id, so paying it later must name that. */
 let lastRefused = { id: "", refusal: "" };
-/** The order for whose sake the payment in the form was held back. */
-let twinId = "";
+/**
+ * The payments for whose sake the one in the form was held back.
+ * @type {string[]}
+ */
+let twinIds = [];
+let isGivenUpForTwin = false;
 /** The request in the form, if it has been said to be paid already. */
 let paidId = "";
 
@@ -60,14 +71,19 @@ function remember(next) {
 
 function clearForm() {
   element("send").reset();
-  isFilledFromRequest = false;
+  filledFields = [];
+}
+
+function stopAsking() {
+  [twinIds, paidId] = [[], ""];
+  element("twice").hidden = true;
 }
 
 /** @param {Attempt} open */
 function reopen(open) {
   isHandedOver = false;
   for (const field of FIELDS) element(field).value = open[field];
-  isFilledFromRequest = open.to.includes("?");
+  filledFields = open.to.includes("?") ? ["amount", "memo"] : [];
   say("send-result", isCancelling(open.id) ? CANCELLING : UNKNOWN);
 }
 
@@ -78,6 +94,7 @@ function reopen(open) {
 function conclude(text, style) {
   if (style !== "error" && !isHandedOver) clearForm();
   remember(null);
+  stopAsking();
   say("send-result", text, style);
 }
 
@@ -93,18 +110,19 @@ function concludePaid({ isRequest }, units, verb = "Sent") {
   else conclude(`${verb} ${tokens}.`, "done");
 }
 
-/** @param {import("./api.js").Order[]} orders */
-function askAboutTwin(orders) {
-  const isWaiting = orders.some(({ id }) => id === twinId);
-  const ended = "The same payment was waiting, so this one was not sent. The history shows what became of that one.";
+/**
+ * Holds the payment back, unless its twin has ended unpaid.
+ * @param {import("./api.js").Answers["payments"]} lists
+ */
+function askAboutTwin({ orders, refused }) {
+  const isWaiting = orders.some(({ id }) => twinIds.includes(id));
+  if (!isWaiting && twinIds.every((id) => refused.some((it) => it.id === id))) {
+    stopAsking();
+    return say("send-result", "The payment that was waiting was not sent, nor was this one. If you still want it paid, send it now.", "hint");
+  }
+  const ended = `The same payment was ${attempt ? "made meanwhile" : "waiting"}, so this one was not sent. The history shows what became of that one.`;
   say("send-result", isWaiting ? "The same payment is already waiting, so this one was not sent." : ended);
   element("twice").hidden = false;
-}
-
-/** On a phone the result may be just off the screen. Whoever has scrolled elsewhere is left there. */
-function showResultIfNear() {
-  const { top, bottom } = element("pay").getBoundingClientRect();
-  if (bottom > 0 && top < innerHeight) element(element("twice").hidden ? "send-result" : "twice").scrollIntoView({ block: "nearest" });
 }
 
 /** @param {() => Promise<unknown>} work */
@@ -118,32 +136,31 @@ async function whileBusy(work) {
   }
   isBusy = false;
   showControls();
-  showResultIfNear();
 }
 
 /** @param {Event} event */
 async function fillFromRequest(event) {
-  if (isFilledFromRequest) element("amount").value = element("memo").value = "";
-  isFilledFromRequest = false;
+  for (const field of filledFields.splice(0)) element(field).value = "";
   const text = element("to").value;
   const isPasted = event instanceof InputEvent && event.inputType === "insertFromPaste";
   const request = text.includes("?") || isPasted ? await get("request", { text }).catch(failure) : null;
   if (!request || text !== element("to").value || element("payment").disabled) return;
   // What is being typed is not whole yet, so only Send says what is wrong with that.
   if (request instanceof Error) return isPasted && request.code === "invalid" && say("send-result", request.message);
-  if (!text.includes("?")) return;
-  element("amount").value = request.amount ? toTokens(request.amount) : "";
-  element("memo").value = request.memo;
-  isFilledFromRequest = true;
+  const values = { amount: request.amount ? toTokens(request.amount) : "", memo: request.memo };
+  filledFields = /** @type {const} */ (["amount", "memo"]).filter((field) => values[field]);
+  for (const field of filledFields) element(field).value = values[field];
 }
 
 /** What was said of one payment must not stand under the next. The history goes on with it. */
 function forgetLastPayment() {
   if (isHandedOver) remember(null);
-  twinId = paidId = "";
+  stopAsking();
   say("send-result", "");
-  element("twice").hidden = true;
 }
+
+/** @type {(request: import("./api.js").PaymentRequest, amount: bigint, memo: string) => import("./twins.js").Terms} */
+const termsOf = (request, amount, memo) => ({ to: request.address, amount, memo: memo || request.memo });
 
 /**
  * Null if its request is paid, or if the same payment is waiting, since that may be this one, entered again.
@@ -151,8 +168,8 @@ function forgetLastPayment() {
  */
 async function newAttempt(isMeantTwice) {
   const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
-  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId()]);
-  const [request, { orders, refused }, minted] = await asked.catch((error) => {
+  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastSentMs()]);
+  const [request, lists, minted, sinceMs] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   // Not before, since a request that is cut short has filled in no amount.
@@ -160,7 +177,9 @@ async function newAttempt(isMeantTwice) {
   // A field drops line breaks, and the recipient needs a request's memo as it is.
   const memo = shownMemo === request.memo.replace(/[\r\n]/g, "") ? request.memo : shownMemo;
   const id = request.payment_id ?? minted.id;
-  const twin = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
+  const { orders, refused } = lists;
+  const besideIds = orders.filter((it) => areTwins(it, termsOf(request, units, memo))).map((it) => it.id);
+  const fields = { wallet, to, amount, memo, sinceMs, besideIds };
   const earlier = orders.find((it) => it.id === id);
   if (earlier?.waiting === "refusal" || isCancelling(id)) {
     conclude("This request was still being cancelled or refused, so it was not sent again. Send it once that has ended.", "error");
@@ -172,27 +191,45 @@ async function newAttempt(isMeantTwice) {
   }
   const isRequest = Boolean(request.payment_id);
   if (isRequest && (paidId === id || (await findPayment(id).catch(() => null)))) {
-    if (isMeantTwice && paidId === id) return { wallet, id: minted.id, to, amount, memo, isRequest: false };
-    [paidId, twinId] = [id, ""];
-    say("send-result", twin ? `${PAID_BEFORE} Another payment of it is waiting, too.` : PAID_BEFORE, "hint");
+    if (isMeantTwice && paidId === id) return { ...fields, id: minted.id, isRequest: false };
+    [paidId, twinIds] = [id, []];
+    say("send-result", besideIds.length ? `${PAID_BEFORE} Another payment of it is waiting, too.` : PAID_BEFORE, "hint");
     element("twice").hidden = false;
     return null;
   }
-  twinId = isMeantTwice ? "" : (twin?.id ?? twinId);
-  if (twinId) {
-    askAboutTwin(orders);
-    return null;
-  }
+  twinIds = isMeantTwice ? [] : [...new Set([...twinIds, ...besideIds])];
+  if (twinIds.length) askAboutTwin(lists);
+  if (twinIds.length) return null;
   const after_refusal = [...refused, lastRefused].find((it) => it.id === id)?.refusal ?? undefined;
-  return { wallet, id, to, amount, memo, isRequest, after_refusal };
+  return { ...fields, id, isRequest, after_refusal };
+}
+
+/**
+ * Null if the wallet lacks the attempt, and has taken the same payment since, as from another tab.
+ * @param {Attempt} open
+ * @param {boolean} isMeantTwice
+ */
+async function repeatedAttempt(open, isMeantTwice) {
+  if (isMeantTwice) return open;
+  try {
+    const terms = termsOf(await get("request", { text: open.to }), toUnits(open.amount), open.memo);
+    const ids = await findTwins(terms, open.sinceMs ?? 0);
+    twinIds = ids.includes(open.id) ? [] : ids.filter((id) => !open.besideIds?.includes(id));
+    if (!twinIds.length) return open;
+    askAboutTwin(await get("payments", { limit: 1000 }));
+    return null;
+  } catch (error) {
+    throw new Error(`${failure(error).message} ${UNKNOWN}`);
+  }
 }
 
 /** @param {boolean} isMeantTwice */
 async function send(isMeantTwice) {
   if (isHandedOver) remember(null);
   const isFirst = !attempt;
-  const current = attempt ?? (await newAttempt(isMeantTwice));
+  const current = await (attempt ? repeatedAttempt(attempt, isMeantTwice) : newAttempt(isMeantTwice));
   if (!current) return;
+  stopAsking();
   remember(current);
   say("send-result", "Sending…", "hint");
   try {
@@ -217,6 +254,8 @@ async function send(isMeantTwice) {
 
 function giveUp() {
   const open = /** @type {Attempt} */ (attempt);
+  isGivenUpForTwin = twinIds.length > 0;
+  stopAsking();
   cancel(open, toUnits(open.amount));
   say("send-result", CANCELLING);
   showControls();
@@ -226,7 +265,7 @@ function giveUp() {
 function concludeCancel(id, isPaid) {
   if (attempt?.id !== id || isHandedOver || isBusy) return;
   if (isPaid) concludePaid(attempt, toUnits(attempt.amount), "Too late to cancel: sent");
-  else conclude("Cancelled. Nothing was paid.", "hint");
+  else conclude(`Cancelled. ${isGivenUpForTwin ? "The history shows what became of the other payment." : "Nothing was paid."}`, "hint");
   showControls();
 }
 
@@ -234,6 +273,7 @@ function concludeCancel(id, isPaid) {
 function handOver(text) {
   if (!isHandedOver) clearForm();
   isHandedOver = true;
+  stopAsking();
   say("send-result", text, "hint");
 }
 
@@ -241,9 +281,9 @@ function handOver(text) {
  * Finds out what has become of the attempt.
  * @param {import("./api.js").Answers["payments"]} lists
  */
-export async function followAttempt({ orders, count, refused }) {
-  const asked = attempt;
-  if (twinId && !isBusy) askAboutTwin(orders);
+export async function followAttempt(lists) {
+  const [asked, { orders, count, refused }] = [attempt, lists];
+  if (twinIds.length && !isBusy) askAboutTwin(lists);
   if (!asked || isBusy) return;
   const ended = refused.find((order) => ends(order, asked));
   const waiting = orders.find((order) => order.id === asked.id);
@@ -265,7 +305,7 @@ export async function followAttempt({ orders, count, refused }) {
     else if (found.code === "not_found" || (isHandedOver && count === orders.length)) {
       // A wallet loses its orders with its store.
       if (isHandedOver) reopen(asked);
-      if (found.code === "not_found") say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
+      if (found.code === "not_found" && !twinIds.length) say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
     }
   }
   showControls();
@@ -284,8 +324,8 @@ export function startSending(address) {
 
 onSubmit("send", () => null);
 element("send").addEventListener("input", forgetLastPayment);
-element("pay").addEventListener("click", () => element("send").reportValidity() && whileBusy(() => send(false)));
-element("twice").addEventListener("click", () => whileBusy(() => send(true)));
-element("give-up").addEventListener("click", giveUp);
+onFirstClick(element("pay"), () => element("send").reportValidity() && whileBusy(() => send(false)));
+onFirstClick(element("twice"), () => whileBusy(() => send(true)));
+onFirstClick(element("give-up"), giveUp);
 onCancelOutcome(concludeCancel);
 element("to").addEventListener("input", fillFromRequest);

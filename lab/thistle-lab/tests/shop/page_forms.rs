@@ -113,7 +113,6 @@ fn a_limited_token_pays_up_to_its_limit_and_a_reading_one_only_looks() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "typed is gone")] // Known bug: page-small-faults
 fn a_request_leaves_what_was_typed_in_the_fields_that_it_lacks() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
@@ -137,7 +136,6 @@ fn a_request_leaves_what_was_typed_in_the_fields_that_it_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "1,500 finds")] // Known bug: page-small-faults
 fn a_search_finds_each_amount_that_its_digits_can_mean() {
     let market = Market::open(None);
     let (small, large, odd) = (1_500_000, 1_500_000_000, 1_500_250_000);

@@ -18,7 +18,6 @@ fn cancel(browser: &Browser) {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "under the finger")] // Known bug: double-tap-pays-twice
 fn a_tap_on_send_brings_no_second_payment_under_the_finger() {
     let market = Market::open(None);
     let ((browser, proxy), request) = (till(&market), request(&market));
@@ -51,7 +50,6 @@ fn a_tap_on_send_brings_no_second_payment_under_the_finger() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "sent unasked")] // Known bug: try-again-pays-twice
 fn trying_again_asks_if_an_equal_payment_was_made_meanwhile() {
     let market = Market::open(None);
     let (browser, proxy) = till(&market);
@@ -106,7 +104,6 @@ fn trying_again_asks_if_an_equal_payment_was_made_meanwhile() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "is denied")] // Known bug: page-says-nothing-was-paid
 fn a_cancel_is_no_verdict_on_the_equal_payment_that_follows_it() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
@@ -132,7 +129,6 @@ fn a_cancel_is_no_verdict_on_the_equal_payment_that_follows_it() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "still held")] // Known bug: page-small-faults
 fn a_payment_is_not_held_back_for_one_that_was_cancelled() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
