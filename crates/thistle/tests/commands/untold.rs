@@ -357,9 +357,7 @@ fn a_cancel_that_got_no_answer_outlives_a_damaged_store() {
     folder.output("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
     let mut files = fs::read_dir(folder.path("office")).unwrap();
-    assert!(
-        !files.any(|it| it.unwrap().file_name().to_string_lossy().contains("unfinished-cancel"))
-    );
+    assert!(!files.any(|it| it.unwrap().file_name().to_string_lossy().contains("cancel")));
 }
 
 #[test]
