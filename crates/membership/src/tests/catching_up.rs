@@ -93,6 +93,33 @@ fn a_leaver_whose_members_have_all_gone_finds_their_successors_through_the_seeds
     });
 }
 
+/// Of the 7 members that it knows, two have retired and two deny every fact. Two honest words prove nothing.
+#[test]
+#[should_panic(expected = "it stays behind")] // Known bug: member-never-serves-again
+fn a_member_that_missed_two_retirements_catches_up_although_two_liars_keep_it_company() {
+    let (sleeper, liars, leavers) = (9, [7, 8], [5, 6]);
+    let mut fleet = Fleet::found(10, 1);
+    fleet.step_out(0..3);
+    let asleep = fleet.nodes[sleeper].running.take();
+    // Facts that were made at once cannot be adopted on their certificates alone.
+    (0..3).for_each(|seed| fleet.step_in(seed));
+    fleet.run_until(seconds(60), |fleet| (0..3).all(|seed| fleet.all_see(seed, Stage::is_live)));
+    for leaver in leavers {
+        fleet.act(leaver, |node, now| node.retire(now));
+        fleet.run_until(seconds(60), |fleet| fleet.all_see(leaver, |stage| !stage.is_live()));
+        fleet.kill(leaver);
+    }
+    fleet.filter = Some(Box::new(move |from, to, message| {
+        let is_word = matches!(message, Message::Holds { .. } | Message::Members(_));
+        (!(is_word && to == sleeper && liars.contains(&from))).then_some(message)
+    }));
+    fleet.run_for(seconds(10));
+    fleet.nodes[sleeper].running = asleep;
+    fleet.act(sleeper, |_, _| {});
+    fleet.run_for(seconds(120));
+    assert!(fleet.is_settled(), "it stays behind");
+}
+
 #[test]
 fn a_wiped_node_returns_through_its_saved_neighbours_when_the_seeds_are_gone() {
     let mut fleet = Fleet::found(30, 3);

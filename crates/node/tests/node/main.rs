@@ -29,6 +29,7 @@ mod old_disks;
 mod old_doubts;
 mod outages;
 mod overload;
+mod restarts;
 mod resuming;
 mod scans;
 mod settles;
