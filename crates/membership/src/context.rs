@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_overlay::{Peer, Quorum, Seat};
+use thistle_overlay::{Peer, Position, Quorum, Seat};
 use thistle_protocol::{Time, reach};
 
 use crate::adopting::pending::{Entry, Pending};
@@ -32,6 +32,8 @@ pub struct Context {
     pub run: u64,
     /// The fixed seeds, the operator's contacts and the named seeds. Each list is trusted as one group.
     pub contacts: [Vec<Peer>; 3],
+    /// Where a majority of the group was last heard. It may be the only one that can prove anything.
+    pub company: Option<Position>,
     pub book: Book,
     pub pending: Pending,
     pub commons: Commons,

@@ -152,6 +152,7 @@ impl Poll {
             own.filter(|_| is_near || is_repeat || !is_urgent),
             facts.first().filter(|_| goes_further || is_urgent).map(Fact::position),
             stranger.filter(|_| goes_further && !is_urgent).map(|fact| fact.position()),
+            context.company.filter(|_| is_repeat && is_near),
         ];
         let group = |at| book.roster().group(at).members().iter().map(Seat::peer).collect();
         self.groups = positions.into_iter().flatten().map(group).collect();
@@ -244,8 +245,10 @@ impl Polls {
             self.review(context);
         }
         let (mut questions, mut informers) = (BTreeMap::<Peer, Vec<Question>>::new(), Vec::new());
+        let mut tried = Vec::new();
         for poll in self.polls.values_mut() {
             if poll.retry.as_mut().is_none_or(|retry| retry.fires(now)) {
+                tried.push(poll.question.id);
                 let informer = poll.dissenters().choose(&mut context.random);
                 informers.extend(informer.map(|peer| (peer, poll.question.scope)));
                 let is_urgent = gossip.is_urgent(now, poll.question.scope);
@@ -259,6 +262,8 @@ impl Polls {
                 context.send(peer, &Message::AskMembers(chunk.to_vec()));
             }
         }
+        // Those who have agreed are not asked again, and may be enough in a group that is new to this try.
+        tried.into_iter().for_each(|id| self.adopt_if_won(context, id));
         informers
     }
 
@@ -279,6 +284,11 @@ impl Polls {
         let Some(poll) = self.polls.get_mut(&id) else { return };
         let Some((_, answer)) = poll.answers.get_mut(from) else { return };
         *answer = Some(it);
+        self.adopt_if_won(context, id);
+    }
+
+    fn adopt_if_won(&mut self, context: &mut Context, id: u64) {
+        let poll = &self.polls[&id];
         if poll.is_won(context) && poll.question.is_current(context) {
             let facts = context.pending.take(poll.question.scope);
             context.book.adopt_together(&facts);

@@ -182,6 +182,8 @@ impl Inquiries {
         let group =
             |position| book.roster().group(position).members().iter().map(Seat::peer).collect();
         let mut groups: Vec<Vec<Peer>> = positions.into_iter().flatten().map(group).collect();
+        let company = context.company.filter(|_| book.is_near(first.position())).map(group);
+        groups.extend(company.filter(|it| !groups.contains(it)));
         if leeway.with_contacts {
             let lists = context.contacts.iter().filter(|list| !list.is_empty()).cloned();
             groups.splice(1..1, lists);

@@ -14,7 +14,8 @@ const CROWD: usize = 64;
 
 #[derive(Default)]
 pub struct Isolation {
-    /// Ticks since `f+1` members of one group had been heard, at the addresses in the roster.
+    /// Ticks since a majority of one group had been heard, at the addresses in the roster. Fewer may
+    /// not include the `f+1` honest members whose word a fact needs.
     ticks: u32,
     heard: BTreeSet<Position>,
 }
@@ -37,13 +38,14 @@ impl Isolation {
 
     pub fn tick(&mut self, context: &mut Context, watch: &mut Watch) {
         let roster = context.book.roster();
-        let is_witnessed = |position: &Position| {
+        let is_company = |position: &Position| {
             let group = roster.group(*position);
             let heard = group.members().iter().filter(|seat| self.heard.contains(&seat.position));
-            heard.count() >= context.quorum().witnesses()
+            heard.count() >= context.quorum().majority()
         };
-        if self.heard.len() == CROWD || self.heard.iter().any(is_witnessed) {
-            *self = Self::default();
+        let company = self.heard.iter().copied().find(is_company);
+        if self.heard.len() == CROWD || company.is_some() {
+            (*self, context.company) = (Self::default(), company);
         }
         self.ticks = self.ticks.saturating_add(1);
         if let Some(own) = context.seat().filter(|_| self.ticks == PING_AFTER_TICKS) {

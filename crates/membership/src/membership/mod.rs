@@ -165,6 +165,7 @@ impl Membership {
             address: SocketAddr::new(address.ip(), address.port()),
             run: random.random(),
             contacts: [network.seeds.clone(), config.contacts, Vec::new()].map(distinct),
+            company: None,
             book,
             pending: Pending::default(),
             commons: config.commons,

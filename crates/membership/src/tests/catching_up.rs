@@ -95,15 +95,20 @@ fn a_leaver_whose_members_have_all_gone_finds_their_successors_through_the_seeds
 
 /// Of the 7 members that it knows, two have retired and two deny every fact. Two honest words prove nothing.
 #[test]
-#[should_panic(expected = "it stays behind")] // Known bug: member-never-serves-again
 fn a_member_that_missed_two_retirements_catches_up_although_two_liars_keep_it_company() {
+    let behind = Vec::from_iter((0..40).filter(|seed| !catches_up_beside_two_liars(*seed)));
+    assert!(behind.is_empty(), "it stays behind in {behind:?}");
+}
+
+fn catches_up_beside_two_liars(seed: u64) -> bool {
     let (sleeper, liars, leavers) = (9, [7, 8], [5, 6]);
-    let mut fleet = Fleet::found(10, 1);
+    let mut fleet = Fleet::found(10, seed);
     fleet.step_out(0..3);
     let asleep = fleet.nodes[sleeper].running.take();
     // Facts that were made at once cannot be adopted on their certificates alone.
-    (0..3).for_each(|seed| fleet.step_in(seed));
-    fleet.run_until(seconds(60), |fleet| (0..3).all(|seed| fleet.all_see(seed, Stage::is_live)));
+    (0..3).for_each(|number| fleet.step_in(number));
+    fleet
+        .run_until(seconds(60), |fleet| (0..3).all(|number| fleet.all_see(number, Stage::is_live)));
     for leaver in leavers {
         fleet.act(leaver, |node, now| node.retire(now));
         fleet.run_until(seconds(60), |fleet| fleet.all_see(leaver, |stage| !stage.is_live()));
@@ -117,7 +122,7 @@ fn a_member_that_missed_two_retirements_catches_up_although_two_liars_keep_it_co
     fleet.nodes[sleeper].running = asleep;
     fleet.act(sleeper, |_, _| {});
     fleet.run_for(seconds(120));
-    assert!(fleet.is_settled(), "it stays behind");
+    fleet.is_settled()
 }
 
 #[test]

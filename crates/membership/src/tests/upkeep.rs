@@ -185,6 +185,7 @@ fn reach_of_the_tree() {
     let ((network, seats), mut store) = (founding(FULL_SCALE, 2, 4), MemoryStore::new());
     found(&mut store, &network, &secret(0), &seats);
     let mut context = Context {
+        company: None,
         small_fleet: crate::Config::default().small_fleet,
         network: network.id(),
         secret: secret(0),
