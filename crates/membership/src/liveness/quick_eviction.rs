@@ -57,7 +57,7 @@ const SIBLINGS_PINGED: usize = 3;
 struct Probe {
     due: Time,
     pings: u32,
-    /// It began on this node's own evidence, so the jury is yet to be told.
+    /// This node is a lookout, or began on its own evidence, so it tells the jury.
     raises_alarm: bool,
     has_warned: bool,
     /// Of the fleet, and of the ward's machine if that is large.
@@ -189,7 +189,8 @@ impl QuickEviction {
         if let Some(ward) = self.wards.iter_mut().find(|ward| ward.seat.position == position)
             && context.book.is_juror(from, position)
         {
-            ward.suspect(context.now, false);
+            // The others may get an answer just before the loss, and then depend on its lookouts.
+            ward.suspect(context.now, ward.quiet_beats.is_some());
         }
     }
 

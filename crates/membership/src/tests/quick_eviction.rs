@@ -50,6 +50,17 @@ fn an_isolated_loss_is_evicted_quickly_on_links_that_lose_a_tenth() {
 }
 
 #[test]
+fn so_is_one_just_after_an_alarm_that_only_its_lookouts_still_follow() {
+    for seed in 0..8 {
+        let mut fleet = running_fleet(30, seed);
+        let (jury, position) = (fleet.jury(7), fleet.seat(7).position);
+        fleet.kill(7);
+        jury[..3].iter().for_each(|it| fleet.forge(jury[3], *it, &Message::Silent { position }));
+        fleet.run_until(seconds(6), |fleet| fleet.all_see(7, has_left));
+    }
+}
+
+#[test]
 fn restarts_and_pauses_of_two_seconds_evict_nobody() {
     let mut fleet = running_fleet(16, 1);
     for number in (0..16).cycle().take(64) {
