@@ -94,6 +94,21 @@ fn so_does_one_whose_ordinary_messages_get_no_answer() {
     }
 }
 
+/// The real disk has taken its seat back, and a copy at the old address has yet to hear of that.
+#[test]
+fn no_incarnation_goes_to_an_address_that_the_seat_has_just_left() {
+    let mut fleet = Fleet::found(9, 1);
+    let mut fact = fleet.fact(8);
+    fact.seat.stage = fact.seat.stage.next(0).unwrap();
+    relocate(&mut fleet, 8);
+    fleet.nodes[8].relay = Some(fact.seat.address);
+    for juror in fleet.jury(8) {
+        fleet.forge(8, juror, &Message::Petition { fact, admission: None });
+    }
+    fleet.run_for(seconds(5));
+    assert_eq!(fleet.seat(8).stage.incarnations(), 1, "the real disk is voided");
+}
+
 #[test]
 fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
     let mut fleet = Fleet::found(40, 1);

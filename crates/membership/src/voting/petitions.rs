@@ -127,6 +127,10 @@ impl Petitions {
         if fact.move_count() > held.move_count() + 1 || held.is_retired() && !fact.is_retired() {
             return false;
         }
+        // The seat has since moved to another process, whose disk this would void.
+        if fact.move_count() < held.move_count() && fact.seat.address != held.seat.address {
+            return false;
+        }
         if before.is_live() && after == before.left() {
             return votes.can_spare(context, fact.position());
         }
