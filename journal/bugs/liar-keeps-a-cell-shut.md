@@ -6,7 +6,7 @@
 
 **Cause.** One member's word that it could seal was enough to make a reporter bind itself.
 
-**Fix.** It takes `f+1` members of the present group, in the same view. The reporter counts itself.
+**Fix.** It takes `f+1` members of the present group, in the same view. A member may also go by [its own judgement](../binding-late.md).
 
 **Test.** `a_liar_that_asks_for_binding_reports_at_every_change_keeps_no_cell_shut`, in `crates/handover/tests/handover/excuses.rs`.
 

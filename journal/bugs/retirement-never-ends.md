@@ -1,6 +1,6 @@
 # Liars that say they are starting keep a node from retiring (open)
 
-**Found by** the simulator, in 1 of 10,000 fresh seeds at `7279629`: seed 9405386, check `stuck`. Seed 9717602 at `8773fc62`, and the aged seed 9721144 at `bbdd250f`, also end with liars that are starting and one held leaver. It has not been seen on real processes.
+**Found by** the simulator, in 1 of 10,000 fresh seeds at `7279629`: seed 9405386, check `stuck`. Seed 9717602 at `8773fc62`, and the aged seed 9721144 at `bbdd250f`, also end with liars that are starting and one held leaver. So does seed 51632012 on release 0.5.0. It has not been seen on real processes.
 
 **How it shows.** With `f = 1`, 8 members were left, in two groups. Each group had a liar that answered pings and said for ever that it was starting.
 Three members of one group were still `Retiring` after 600 s. They gave notice four times a second, never asked their jury, and served all their cells.
