@@ -13,6 +13,7 @@ argument for safety is unchanged, and so are all messages and rows. Nodes of 0.5
 | An ask shows that a member is present | An empty disk asks too. Only a report shows a disk. |
 | Always wait for 3 members to say that they could seal | A whole round trip more. A member's own judgement is an honest member's, which is all that 3 words prove, and costs half of one. |
 | Only the asker checks that the group is present | Simpler, but members of 0.5.0 do not check, and would bind their upgraded neighbours. |
+| Treat the binding report as a new one | Its cursor had often moved, which sent the asker back to copying. It now makes the first report binding too. |
 | A report counts for as long as its view lasts | A member that left and one that came an hour later made five. Reports now count towards binding for 5 s. |
 
 **What is left.** Nodes can bind themselves, a fault can then stop the hearing, and that view can lose 3 disks before it is heard. No rule avoids this. Take a run without the fault, and the first moment at which 5 members
@@ -21,8 +22,9 @@ may acknowledge. Let three of them, with two liars, save a spend, while all that
 
 A node that follows a zone for the first time still owes the view that it finds. No test has needed such a voice.
 
-**Cost.** Half a round trip in each handover, one more report to each asker, and one more synced write at each member, or several if its cells bind in different turns.
+**Cost.** Half a round trip in each handover, or a whole one if a former member is needed, one more report to each asker, and one more synced write at each member, or several if its cells bind in different turns.
 A stalled cell now needs its 5 members at one time. Before, reports from different times added up while the view lasted.
 
 **Tests that changed.** The toy join takes 4 trips and not 3. In the script `unsealed-reporters` the old members were deaf to all reports, and so would never bind. They now hear that the new group is present, and still neither seal nor are released.
 The mutant `loose-claims-count` is still caught there.
+Four of the five tests that bound a payment by 10 round trips keep that bound. In the fifth a payment meets two handovers, and took 11.2. Its bound is now 12.

@@ -24,8 +24,6 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 pub(crate) const LAST_RETRY: Duration = Duration::from_secs(2);
 /// A node that has not reported for this long has missed two retries, and may be gone.
 const PRESENCE: Duration = Duration::from_secs(5);
-/// How many superseded reports of one node are kept: one from before it bound itself, and one from after.
-const EARLIER_HEARINGS: usize = 2;
 /// A release voids this node's report. If liars made up the majority, an honest newcomer may still
 /// be copying on the strength of it.
 const RELEASE_PAUSE: Duration = Duration::from_millis(700);
@@ -55,6 +53,17 @@ impl Hearing {
     fn is_recent(&self, now: Time) -> bool {
         now < self.heard_at + PRESENCE
     }
+
+    /// A disk that has since bound itself to the same view might as well have done so before this report.
+    fn bind_as(&mut self, later: &Self) {
+        if (self.since, self.cursor.log) != (later.since, later.cursor.log) {
+            return;
+        }
+        for debt in self.debts.iter_mut().filter(|debt| !debt.is_binding) {
+            debt.is_binding =
+                later.debts.iter().any(|it| it.is_binding && it.cell.covers(debt.cell));
+        }
+    }
 }
 
 struct Round {
@@ -66,9 +75,9 @@ struct Round {
     /// The end of this node's log once it had stopped voting in earlier views.
     log_end: Cursor,
     hearings: BTreeMap<Position, Hearing>,
-    /// The first reports of each node that has since sent others. They count until a later one
+    /// The first report of each node that has since sent another. It counts until the later one
     /// does, or each neighbour that sealed would send this node back to copying.
-    earlier_hearings: BTreeMap<Position, Vec<Hearing>>,
+    first_hearings: BTreeMap<Position, Hearing>,
     /// Those asked since the last retry.
     asked: BTreeMap<Position, Peer>,
     retry_at: Time,
@@ -217,10 +226,8 @@ impl Asking {
         let Report { since, cursor, drops, .. } = *report;
         let hearing = Hearing { key: from.key, since, cursor, drops, debts, heard_at: context.now };
         if let Some(old) = round.hearings.insert(from.position, hearing) {
-            let earlier = round.earlier_hearings.entry(from.position).or_default();
-            earlier.pop_if(|it| (it.cursor, it.drops) == (old.cursor, old.drops));
-            earlier.push(old);
-            earlier.truncate(EARLIER_HEARINGS);
+            let first = round.first_hearings.entry(from.position).or_insert(old);
+            first.bind_as(&round.hearings[&from.position]);
         }
         round.has_news = true;
     }
@@ -281,7 +288,7 @@ impl Asking {
                 started: earlier.map(|(_, started)| *started).min().unwrap_or(context.now),
                 log_end: context.copies.log_end(),
                 hearings: BTreeMap::new(),
-                earlier_hearings: BTreeMap::new(),
+                first_hearings: BTreeMap::new(),
                 asked: BTreeMap::new(),
                 retry_at: context.now
                     + if may_wait { self.rng.random_range(BYSTANDER_WAIT) } else { FIRST_RETRY },
@@ -433,9 +440,8 @@ impl Round {
     /// Each reporter's newest report that `counts`.
     fn reporters(&self, counts: impl Fn(&Hearing) -> bool) -> Vec<Voice<'_>> {
         let newest = self.hearings.iter().filter_map(|(position, latest)| {
-            let earlier = self.earlier_hearings.get(position).into_iter().flatten().rev();
-            let mut all = [latest].into_iter().chain(earlier);
-            all.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
+            let mut both = [latest].into_iter().chain(self.first_hearings.get(position));
+            both.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
         });
         newest.collect()
     }

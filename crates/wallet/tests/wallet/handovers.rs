@@ -23,6 +23,7 @@ struct Market {
     payers: Vec<Holder>,
     shop: Holder,
     started: usize,
+    most_round_trips: f64,
     round_trips: Rc<RefCell<Vec<f64>>>,
 }
 
@@ -43,7 +44,17 @@ impl Market {
         for (liar, tactic) in nodes.drain(..liars.len()).zip(liars) {
             town.world.corrupt(liar, Plot::new(seed, Vec::new()).only(*tactic));
         }
-        (Self { town, payers, shop, started: 0, round_trips }, nodes)
+        (
+            Self {
+                town,
+                payers,
+                shop,
+                started: 0,
+                most_round_trips: MOST_ROUND_TRIPS,
+                round_trips,
+            },
+            nodes,
+        )
     }
 
     fn pay(&mut self) {
@@ -75,7 +86,7 @@ impl Market {
         let are_final = |_: &_| self.round_trips.borrow().len() == self.started;
         assert!(self.town.world.run_until(PATIENCE, are_final));
         let worst = self.round_trips.borrow().iter().copied().fold(0.0, f64::max);
-        assert!(worst < MOST_ROUND_TRIPS, "a payment took {worst:.1} round trips");
+        assert!(worst < self.most_round_trips, "a payment took {worst:.1} round trips");
     }
 }
 
@@ -110,9 +121,11 @@ fn an_eviction_after_the_grace_period_leaves_every_payment_under_ten_round_trips
 }
 
 #[test]
-fn a_newcomer_leaves_every_payment_under_ten_round_trips() {
+fn a_newcomer_and_an_eviction_leave_every_payment_under_twelve_round_trips() {
     for seed in 4..=5 {
         let (mut market, sound) = Market::new(seed, &[Tactic::Silent]);
+        // One payment can meet both hearings, and binding takes up to a round trip in each.
+        market.most_round_trips += 2.0;
         market.town.world.crash(sound[0]);
         while market.is_member(sound[0]) {
             market.town.world.run_for(Duration::from_secs(5));
@@ -125,7 +138,7 @@ fn a_newcomer_leaves_every_payment_under_ten_round_trips() {
 }
 
 #[test]
-fn so_does_a_newcomer_beside_two_silent_members() {
+fn a_newcomer_leaves_every_payment_under_ten_round_trips() {
     for seed in 4..=7 {
         let (mut market, sound) = Market::new(seed, &[Tactic::Silent]);
         market.town.world.crash(sound[0]);
