@@ -98,6 +98,24 @@ fn the_rest_follow_two_that_have_switched_alone_although_one_is_dead_and_all_are
 }
 
 #[test]
+#[should_panic(expected = "the switch stays half made")] // Known bug: straggler-keeps-a-split-switch-stalled
+fn so_they_do_although_a_straggler_is_a_member() {
+    let mut fleet = Fleet::found(8, 13);
+    for number in 0..7 {
+        fleet.kill(number);
+        if number < 2 {
+            let disk = &mut fleet.nodes[number].disk;
+            disk.save(tables::LEVEL, &[], &NEXT);
+            disk.sync().unwrap();
+        }
+        fleet.install(BOTH, [number]);
+        fleet.act(number, |node, _| node.set_sealed(false));
+    }
+    fleet.run_for(seconds(300));
+    assert_eq!(fleet.switched(), 7, "the switch stays half made");
+}
+
+#[test]
 fn at_four_fifths_nothing_changes_and_a_node_can_go_back() {
     let mut fleet = Fleet::found(40, 3);
     fleet.install(BOTH, 0..32);
