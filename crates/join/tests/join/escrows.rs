@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use thistle_client::Reading;
 use thistle_money::Spend;
-use thistle_protocol::{Held, Message, Record, Request, replication};
+use thistle_protocol::{Held, Message, Record, Reply, Request, replication};
 use thistle_ticket::DrawRequest;
 use thistle_ticket::escrow::{Escrow, STEP, Shares};
 use thistle_world::{Filter, Id, Verdict};
@@ -193,6 +193,16 @@ fn hold_back_a_draw(operator: &mut Operator) -> (Spend, Filter) {
     (sent.take().unwrap(), filter)
 }
 
+/// Has `liar` offer `draw` to the other members, as a record to copy.
+fn offer(operator: &mut Operator, liar: Id, draw: &Spend, rival: Option<&Spend>) {
+    let (tx, rival) = (draw.signed().unwrap().tx, rival.map(|it| it.signed().unwrap()));
+    let record = Record { tx, held: Held::Bare(draw.compact()), rival };
+    let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
+    for member in operator.group().into_iter().filter(|it| *it != liar) {
+        operator.world.send(liar, member, Message::Replication(offer.clone()));
+    }
+}
+
 /// `gone` holders retire while the joiner is away, and one more while a liar sits on its next escrow.
 fn retire_a_holder_as_the_draw_is_sent(gone: usize) {
     let mut operator = operator(4);
@@ -209,21 +219,16 @@ fn retire_a_holder_as_the_draw_is_sent(gone: usize) {
         if let Message::Request { body: Request::Write { spend, .. }, .. } = &envelope.message
             && envelope.to == liar
         {
-            seen.replace(spend.signed().ok());
+            seen.replace(Some((**spend).clone()));
         }
         Verdict::Pass
     });
     liars.show(&mut operator, holders[2], 1);
     operator.world.run_for(Duration::from_secs(60));
-    let rival = Some(leaked.take().expect("the trustees write the draw"));
+    let rival = leaked.take().expect("the trustees write the draw");
     if !is_saved(&mut operator) {
         let (next, delay) = hold_back_a_draw(&mut operator);
-        let tx = next.signed().unwrap().tx;
-        let record = Record { tx, held: Held::Bare(next.compact()), rival };
-        let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
-        for member in operator.group().into_iter().filter(|it| *it != liar) {
-            operator.world.send(liar, member, Message::Replication(offer.clone()));
-        }
+        offer(&mut operator, liar, &next, Some(&rival));
         operator.world.run_for(Duration::from_millis(100));
         operator.world.lift(delay);
     }
@@ -258,4 +263,66 @@ fn a_resumed_draw_is_replaced_if_any_holder_has_gone_and_only_then() {
 #[test]
 fn nor_does_one_that_is_the_third_to_go_since_it_was_dealt() {
     retire_a_holder_as_the_draw_is_sent(2);
+}
+
+/// The joiner dies as it writes its draw, which only the liars get. Then so many trustees restart.
+fn leak_a_draw(restarts: usize) -> (Operator, Spend, Id) {
+    let mut operator = operator(4);
+    let (draw, delay) = hold_back_a_draw(&mut operator);
+    let holders = operator.group();
+    let (liars, machine) = ([holders[0], holders[1]], operator.machine);
+    operator.world.filter(move |envelope| {
+        let is_lost = match &envelope.message {
+            relay if entrusted(relay).is_some() && liars.contains(&envelope.to) => {
+                envelope.from != machine
+            }
+            Message::Request { body: Request::Draw(request), .. }
+                if matches!(**request, DrawRequest::Reveal(_)) =>
+            {
+                liars.contains(&envelope.to)
+            }
+            Message::Request { body: Request::Draw(_) | Request::Write { .. }, .. }
+            | Message::Reply { body: Reply::Record(_), .. }
+            | Message::Replication(replication::Message::Answer {
+                body: replication::Answer::Recalled { .. },
+                ..
+            }) => liars.contains(&envelope.from),
+            _ => false,
+        };
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    });
+    holders[7 - restarts..].iter().for_each(|id| operator.world.restart(*id));
+    operator.world.run_for(Duration::from_millis(5));
+    operator.world.lift(delay);
+    operator.world.run_for(Duration::from_secs(90));
+    (operator, draw, liars[0])
+}
+
+#[test]
+fn three_honest_trustees_finish_a_draw_beside_two_liars_and_two_restarts() {
+    let (mut operator, draw, _) = leak_a_draw(2);
+    operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
+    assert_eq!(operator.assert_keeps_ticket().tx, draw.signed().unwrap().tx);
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: restarts-lose-a-ticket
+fn a_draw_that_restarted_trustees_forgot_costs_no_ticket_when_liars_offer_it_stale() {
+    let (mut operator, stale, liar) = leak_a_draw(3);
+    assert!(!is_saved(&mut operator));
+    operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
+    offer(&mut operator, liar, &stale, None);
+    operator.world.run_for(Duration::from_secs(20));
+    operator.assert_keeps_ticket();
+}
+
+#[test]
+fn nor_when_they_burn_its_replacement_with_it() {
+    let (mut operator, stale, liar) = leak_a_draw(3);
+    operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
+    let (next, delay) = hold_back_a_draw(&mut operator);
+    offer(&mut operator, liar, &next, Some(&stale));
+    operator.world.run_for(Duration::from_millis(100));
+    operator.world.lift(delay);
+    operator.assert_keeps_ticket();
 }

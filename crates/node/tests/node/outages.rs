@@ -216,3 +216,28 @@ fn a_member_is_heard_in_a_handover_after_a_copy_of_it_has_dropped_more_cells() {
     assert!(world.run_until(30 * SOON, |world| world.roster().live().len() == 7));
     assert!(world.run_until(3 * SOON, World::is_settled));
 }
+
+#[test]
+#[should_panic(expected = "the burn is late")] // Known bug: slow-burn-in-an-aged-network
+fn evicted_members_that_a_stall_awaits_find_neighbours_that_have_all_moved() {
+    let mut scene = Scene::new(10);
+    let spends = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let (address, world) = (spends[0].address(), &mut scene.world);
+    let away = world.group(address)[..3].to_vec();
+    away.iter().for_each(|id| world.crash(*id));
+    world.run_for(Duration::from_secs(90));
+    assert_eq!(world.roster().live().len(), 7);
+    let stayers = world.group(address);
+    for id in &stayers {
+        world.move_address(*id);
+        world.run_for(Duration::from_secs(20));
+    }
+    spends.iter().for_each(|spend| scene.send_write(stayers[0], spend));
+    away.iter().for_each(|id| scene.world.restart(*id));
+    scene.world.run_for(Duration::from_secs(60));
+    for id in scene.world.group(address) {
+        let record = record(&scene.world, id, address);
+        assert!(record.is_some_and(|it| is_burnt(&it)), "the burn is late at {id:?}");
+    }
+    assert!(scene.world.is_settled());
+}

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Request, position_of};
-use thistle_world::{Plan, Purse, Verdict};
+use thistle_world::{Links, Plan, Purse, Verdict};
 
-use crate::Scene;
+use crate::{Scene, is_burnt, record};
 
 const MESSAGE_TIMES_US: [u64; 7] = [25, 30, 35, 40, 50, 55, 60];
 /// A spend is 19 messages at each member, and the fifth fastest sets the pace.
@@ -90,4 +90,42 @@ fn a_flood_of_junk_spends_is_rationed_and_delays_an_honest_write_only_by_turns()
     }
     // Each would have made seven members ask a whole group.
     assert!(checks.get() < 500 * 7 * 6, "{}", checks.get());
+}
+
+/// Some members of a key's group run only for moments, each between pauses of its own.
+#[test]
+fn uneven_pauses_under_two_seconds_evict_nobody_and_delay_no_burn() {
+    for seed in 0..14 {
+        let delay = Duration::from_millis(40);
+        let links = Links { delay, ..Default::default() };
+        let outputs = Purse::outputs(1);
+        let mut scene = Scene::of(Plan { seed, nodes: 16, links, outputs, ..Default::default() });
+        let spends = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+        let (address, seats) = (spends[0].address(), scene.world.roster().live().to_vec());
+        let group = scene.world.group(address);
+        let mut changes = vec![0; 1 + seed as usize % 7];
+        let longest_run = if seed < 7 { 1 } else { 15 };
+        // In hundredths of a second.
+        for now in 0..7000_u32 {
+            for (index, change) in changes.iter_mut().enumerate().filter(|(_, at)| **at == now) {
+                let chance = u32::from(thistle_crypto::hash("pause", &(seed, now)).0[index]);
+                if scene.world.is_paused(group[index]) {
+                    scene.world.resume(group[index]);
+                    *change += 1 + chance % longest_run;
+                } else {
+                    scene.world.pause(group[index]);
+                    *change += 197 - chance % 50;
+                }
+            }
+            if now == 1000 {
+                group.iter().zip(&spends).for_each(|(id, spend)| scene.send_write(*id, spend));
+            }
+            scene.world.run_for(Duration::from_millis(10));
+        }
+        assert_eq!(scene.world.roster().live(), seats, "a running node was evicted: seed {seed}");
+        for id in group {
+            let record = record(&scene.world, id, address);
+            assert!(record.is_some_and(|it| is_burnt(&it)), "a late burn: seed {seed}");
+        }
+    }
 }

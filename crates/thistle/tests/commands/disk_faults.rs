@@ -134,9 +134,9 @@ impl Trial {
         assert!(!keys.contains(last.0.0.as_slice()), "the last wave came after the failure");
     }
 
-    /// Changes the first file of the victim's store that holds the signature of `spend`.
-    fn damage(&self, spend: &Spend, change: impl Fn(&mut Vec<u8>, usize)) {
-        let store = self.victim.store_path();
+    /// Changes the first file of a node's store that holds the signature of `spend`.
+    fn damage(&self, node: usize, spend: &Spend, change: impl Fn(&mut Vec<u8>, usize)) {
+        let store = self.folder.path(format!("n{node}/store"));
         let tables =
             fs::read_dir(store.join("tree/tables")).unwrap().map(|entry| entry.unwrap().path());
         let files: Vec<PathBuf> =
@@ -146,7 +146,7 @@ impl Trial {
             let offset = bytes.windows(64).position(|window| window == spend.signature.0)?;
             Some((path, bytes, offset))
         });
-        let (path, mut bytes, offset) = found.expect("the victim stored the spend");
+        let (path, mut bytes, offset) = found.expect("the node stored the spend");
         change(&mut bytes, offset);
         fs::write(path, bytes).unwrap();
     }
@@ -238,7 +238,7 @@ fn a_tail_torn_off_after_it_was_signed_for_is_noticed_and_repaired() {
     let mut trial = Trial::start();
     trial.load_until(|trial| trial.acknowledged.len() >= WAVE);
     trial.nodes[VICTIM].kill();
-    trial.damage(trial.signed_spend(trial.acknowledged.len() - 1), Vec::truncate);
+    trial.damage(VICTIM, trial.signed_spend(trial.acknowledged.len() - 1), Vec::truncate);
     trial.assert_it_recovers(1);
 }
 
@@ -247,7 +247,7 @@ fn a_flipped_bit_in_the_journal_is_noticed_at_start_and_repaired() {
     let mut trial = Trial::start();
     trial.load_until(|trial| trial.acknowledged.len() >= WAVE);
     trial.nodes[VICTIM].kill();
-    trial.damage(trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
+    trial.damage(VICTIM, trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
     trial.assert_it_recovers(1);
 }
 
@@ -258,8 +258,24 @@ fn a_flipped_bit_in_an_old_record_is_noticed_when_read_and_repaired() {
     let tables = trial.victim.store_path().join("tree/tables");
     trial.load_until(|_| fs::read_dir(&tables).unwrap().count() >= 2);
     trial.nodes[VICTIM].kill();
-    trial.damage(trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
+    trial.damage(VICTIM, trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
     trial.assert_it_recovers(1);
+}
+
+#[test]
+#[should_panic(expected = "until the flip is found")] // Known bug: unseen-bit-flips-freeze-a-cell
+fn a_flipped_bit_that_nobody_reads_is_noticed_and_repaired() {
+    let mut trial = Trial::start();
+    trial.wave(|| ());
+    trial.nodes[VICTIM].kill();
+    // A restart can read any recent spend, so a table that nodes do not use stands for old ones.
+    let cold = trial.spend(COINS - 1);
+    let rows = [(vec![0], cold.signature.0.to_vec())].into_iter();
+    DiskStore::open(trial.victim.store_path()).unwrap().import(Table(200), rows).unwrap();
+    trial.damage(VICTIM, &cold, |bytes, offset| bytes[offset] ^= 1);
+    trial.nodes[VICTIM] = launch(&trial.folder, VICTIM);
+    wait_until("the flip is found", || trial.nodes[VICTIM].log().contains("the store is damaged"));
+    wait_until("the victim has every record", || trial.victim_has_everything());
 }
 
 #[test]

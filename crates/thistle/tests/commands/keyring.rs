@@ -261,3 +261,22 @@ fn a_keyring_that_root_makes_belongs_to_the_wallets_user() {
         assert_eq!(fs::metadata(folder.path(WALLET).join(name)).unwrap().uid(), user);
     }
 }
+
+#[test]
+#[should_panic(expected = "it may have paid twice")] // Known bug: old-join-pays-twice-from-another-wallet
+fn a_join_of_the_first_release_that_has_lost_its_progress_pays_only_when_told() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    let address = free_address();
+    folder.run(&format!("node init --dir new --listen {address}"));
+    // All that release 0.1.0 leaves beside `ticket/`, whether or not it has paid.
+    fs::create_dir(folder.path("old")).unwrap();
+    for file in ["node.key", "node.toml"] {
+        fs::rename(folder.path("new").join(file), folder.path("old").join(file)).unwrap();
+    }
+    let line = format!("node join --dir old --wallet {WALLET} --listen {address}");
+    folder.output(&line);
+    assert_eq!(folder.synced_balance(WALLET), 5000 * TOKEN, "it may have paid twice");
+    folder.refuses(&line, "--same-wallet");
+}

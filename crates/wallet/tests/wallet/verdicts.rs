@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use thistle_crypto::hash;
 use thistle_liar::{Plot, Tactic};
+use thistle_money::Lock;
 use thistle_world::Id;
 
 use crate::completeness::{look, stall_a_final_payment};
-use crate::hostile::{burn_under_a_settle, hush, post, verify};
+use crate::hostile::{burn_under_a_settle, hush, loosen, post, verify, write};
 use crate::junk::{parked, rubbish, visit};
 use crate::restoring::inbox;
 use crate::town::{Town, plain, seeds, settled};
@@ -48,6 +49,31 @@ fn three_denials_are_no_answer() {
     town.world.lift(hush);
     town.world.heal();
     town.drain(&shop, 5);
+}
+
+#[test]
+#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
+fn nor_are_they_once_the_payer_has_burnt_its_key() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop, nodes) = (town.create(1), town.create(2), town.world.nodes());
+    let loose = loosen(&mut town, &payer, 100);
+    let (spend, note, proof) = loose.promise_with_proof(&town, &shop, 0);
+    let (conflict, _) = loose.promise(&town, &shop, 1);
+    post(&mut town, &shop, vec![note]);
+    assert!(write(&mut town, spend.clone()));
+    hush(&mut town, 5);
+    let client = town.world.client(payer.id);
+    town.world.block_on(payer.id, async move {
+        let vouches = client.write_with(&spend, Vec::new(), true).await.unwrap().short;
+        let lock = Lock { key: spend.key, tx: spend.signed().unwrap().tx };
+        client.settle(lock, Some(vouches), Duration::from_secs(10)).await.unwrap().saved().unwrap();
+    });
+    assert!(!write(&mut town, conflict));
+    assert_eq!(verify(&mut town, &proof), Ok(true));
+    behave(&mut town, nodes[0], Tactic::Deny);
+    town.world.partition(&[shop.id], &nodes[3..5]);
+    town.try_sync(&shop).unwrap();
+    assert_ne!(look(&mut town, &shop), settled(0), "it lacks a final payment");
 }
 
 #[test]
