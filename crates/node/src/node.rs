@@ -349,8 +349,13 @@ impl Node {
                 ..
             }) => self.strays.hear(shared, from.key, id, &kept)?,
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
-            Message::Handover(_) if shared.membership.is_overdue(&from.key) => {}
-            Message::Handover(message) => duties.hear_handover(shared, from, message),
+            Message::Handover(message) => {
+                // An evicted node gets no message of membership, so only this shows it who has moved.
+                shared.membership.seek_if_moved(shared.now, from);
+                if !shared.membership.is_overdue(&from.key) {
+                    duties.hear_handover(shared, from, message);
+                }
+            }
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),
             Message::Reach(message) => {
                 shared.membership.handle_aside(

@@ -6,7 +6,7 @@ use thistle_protocol::reach::{Message, Reason};
 use thistle_store::{Store, StoreError};
 
 use super::Membership;
-use crate::addresses::knocks;
+use crate::addresses::{knocks, sightings};
 use crate::{Whereabouts, message};
 
 impl Membership {
@@ -20,6 +20,14 @@ impl Membership {
     pub fn probe_address(&mut self, now: Time) {
         self.wake(now);
         self.locator.probe(&mut self.context);
+    }
+
+    /// Asks a seat where it is, if it has spoken from another address than the roster's.
+    pub fn seek_if_moved(&mut self, now: Time, from: Peer) {
+        if self.roster().get_resident(&from.key).is_some_and(|seat| seat.address != from.address) {
+            self.wake(now);
+            sightings::locate(&mut self.context, from);
+        }
     }
 
     /// Takes a message from another's [`crate::Action::SendAside`].

@@ -218,7 +218,6 @@ fn a_member_is_heard_in_a_handover_after_a_copy_of_it_has_dropped_more_cells() {
 }
 
 #[test]
-#[should_panic(expected = "the burn is late")] // Known bug: slow-burn-in-an-aged-network
 fn evicted_members_that_a_stall_awaits_find_neighbours_that_have_all_moved() {
     let mut scene = Scene::new(10);
     let spends = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
