@@ -9,7 +9,7 @@
 //! | `network-id` | the only network that it will ever take a file of |
 //! | `admission` | the proof of a ticket and its draw; founders have none |
 //! | `ticket/` | how far a join has come |
-//! | `marked` | that no join of release 0.1.0, which named no payer, came before those in `ticket/` |
+//! | `marked` | that no join of release 0.1.0, which named no payer, has paid for the key |
 //! | `keyring.toml` | the keyring that has the seat |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
@@ -115,6 +115,7 @@ impl NodeDirectory {
     ) -> Result<Self, DaemonError> {
         let path = path.as_ref();
         Self::prepare(path, config)?;
+        replace(&path.join(MARK_FILE), &[], Readers::Anyone)?;
         let key = KeyFile::new(seed);
         files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
         Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
@@ -255,14 +256,9 @@ impl NodeDirectory {
         self.path.join(TICKET_FOLDER)
     }
 
-    /// Marks the directory before a join first uses it, and returns whether it has that mark. Every
-    /// release has made [`Self::ticket_path`] before it paid, so one without that has had no payer.
-    pub fn mark_join(&self) -> Result<bool, DaemonError> {
-        let mark = self.path.join(MARK_FILE);
-        if !files::exists(&self.ticket_path())? {
-            replace(&mark, &[], Readers::Anyone)?;
-        }
-        files::exists(&mark)
+    /// Whether release 0.1.0, which named no payer, is known not to have paid for this key.
+    pub fn is_marked(&self) -> Result<bool, DaemonError> {
+        files::exists(&self.path.join(MARK_FILE))
     }
 
     /// Whether a join has begun here and has left no sound admission, whatever else has been put here.

@@ -232,7 +232,7 @@ fn lock_if_unpaid(
     node: &NodeDirectory,
     args: &Purchase,
 ) -> Result<Option<DiskStore>> {
-    if !(node.mark_join()? || args.same_wallet) || DiskStore::exists(&node.store_path())? {
+    if !(node.is_marked()? || args.same_wallet) || DiskStore::exists(&node.store_path())? {
         return Ok(None);
     }
     let (wallet, client, lock) = (session.wallet.clone(), session.client(), lock_join(node)?);
@@ -251,7 +251,7 @@ fn lock_join(node: &NodeDirectory) -> Result<DiskStore> {
 
 fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Purchase) -> Result<KeptSeat> {
     let (wallet, client) = (session.wallet.clone(), session.client());
-    let is_marked = node.mark_join()? || args.same_wallet;
+    let is_marked = node.is_marked()? || args.same_wallet;
     let mut progress = lock_join(node)?;
 
     notice!("a ticket costs {} tokens", client.network().rules().ticket_price);

@@ -189,6 +189,7 @@ fn a_join_of_an_earlier_release_pays_only_when_told_and_its_seat_can_be_kept() {
     // What release 0.1.0 leaves when it is killed while it pays.
     let address = free_address();
     folder.run(&format!("node init --dir old --listen {address}"));
+    fs::remove_file(folder.path("old/marked")).unwrap();
     drop(thistle_store::DiskStore::open(folder.path("old/ticket")).unwrap());
     let line = format!("node join --dir old --wallet {WALLET} --listen {address}");
     for _ in 0..2 {
@@ -263,7 +264,6 @@ fn a_keyring_that_root_makes_belongs_to_the_wallets_user() {
 }
 
 #[test]
-#[should_panic(expected = "it may have paid twice")] // Known bug: old-join-pays-twice-from-another-wallet
 fn a_join_of_the_first_release_that_has_lost_its_progress_pays_only_when_told() {
     let folder = Folder::new();
     found(&folder, 7);
