@@ -138,6 +138,7 @@ fn serve<H: Hooks>(
     let started = Instant::now();
     directory.bind(network)?;
     let store = directory.open_store()?.heeding_turnover();
+    let scrub = store.scrub()?;
     let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
@@ -212,6 +213,7 @@ fn serve<H: Hooks>(
         }
         if driver.now() >= chores_due || seeds.is_resolving() {
             chores_due = driver.now() + MOST_WAIT;
+            scrub.check()?;
             upkeep.advance(node);
             seeds.advance(node);
         }

@@ -17,7 +17,7 @@ use std::task::{Poll, Waker};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[cfg(unix)]
-pub use disk::{DiskStore, damaged, journal::syncs, origin};
+pub use disk::{DiskStore, Scrub, damaged, journal::syncs, origin};
 pub use error::{Result, StoreError};
 pub use memory::MemoryStore;
 pub use replayed::{PlainFile, ReplayedStore};

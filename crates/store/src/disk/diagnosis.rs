@@ -59,7 +59,7 @@ pub fn open<T>(tables: &Path, open: impl Fn() -> lsm_tree::Result<T>) -> Result<
     open().map_err(at_face_value)
 }
 
-fn checksum(path: &Path) -> io::Result<u128> {
+pub fn checksum(path: &Path) -> io::Result<u128> {
     let (file, mut buffer, mut hasher) = (File::open(path)?, vec![0; READ_BYTES], Xxh3::new());
     let length = file.metadata()?.len();
     for start in (0..length).step_by(READ_BYTES) {

@@ -49,9 +49,13 @@ impl Listing {
 }
 
 impl Files {
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.runs.iter().flatten()
+    }
+
     /// What `error` means, which may have come of reading any of them.
     pub fn diagnose(&self, error: lsm_tree::Error) -> StoreError {
-        diagnosis::of(error, self.runs.iter().flatten())
+        diagnosis::of(error, self.tables())
     }
 
     /// Of each run, the files that end at `key` or above.

@@ -26,6 +26,7 @@ mod private;
 mod progress;
 mod recent;
 mod scan;
+mod scrub;
 mod strays;
 mod tree;
 mod trickle;
@@ -43,6 +44,7 @@ use journal::Journal;
 use key::Key;
 use progress::Progress;
 use recent::Recent;
+pub use scrub::Scrub;
 use tree::{Checkpoint, Tree};
 use writer::Writer;
 
@@ -114,6 +116,11 @@ impl DiskStore {
     pub fn heeding_turnover(mut self) -> Self {
         self.heeds_turnover = true;
         self
+    }
+
+    /// Starts looking for damage in the records that nobody reads.
+    pub fn scrub(&self) -> Result<Scrub, StoreError> {
+        Ok(self.tree.scrub()?)
     }
 
     /// Whether the folder `path` holds a store, or what is left of one. An empty mount point does not.

@@ -22,6 +22,7 @@ use super::diagnosis::{self, at_face_value};
 use super::files::{Files, Listing};
 use super::key::{self, Key};
 use super::recent::Recent;
+use super::scrub::Scrub;
 use super::trickle::Folder;
 use super::{private, strays};
 use crate::{StoreError, Table, decode};
@@ -105,6 +106,10 @@ impl Tree {
 
     pub fn files(&self) -> Arc<Files> {
         self.listing.files()
+    }
+
+    pub fn scrub(&self) -> io::Result<Scrub> {
+        Scrub::start(Arc::downgrade(&self.listing))
     }
 
     pub fn import(

@@ -263,7 +263,6 @@ fn a_flipped_bit_in_an_old_record_is_noticed_when_read_and_repaired() {
 }
 
 #[test]
-#[should_panic(expected = "until the flip is found")] // Known bug: unseen-bit-flips-freeze-a-cell
 fn a_flipped_bit_that_nobody_reads_is_noticed_and_repaired() {
     let mut trial = Trial::start();
     trial.wave(|| ());
@@ -276,6 +275,31 @@ fn a_flipped_bit_that_nobody_reads_is_noticed_and_repaired() {
     trial.nodes[VICTIM] = launch(&trial.folder, VICTIM);
     wait_until("the flip is found", || trial.nodes[VICTIM].log().contains("the store is damaged"));
     wait_until("the victim has every record", || trial.victim_has_everything());
+}
+
+#[test]
+#[should_panic(expected = "the cell is frozen")] // Known bug: unseen-bit-flips-freeze-a-cell
+fn bits_that_flip_at_once_in_different_records_of_three_stores_freeze_nothing() {
+    let mut trial = Trial::start();
+    for index in 0..3 {
+        let tables = trial.folder.path(format!("n{index}/store/tree/tables"));
+        trial.load_until(|_| fs::read_dir(&tables).unwrap().count() >= 2);
+    }
+    trial.nodes.iter_mut().for_each(Process::kill);
+    for index in 0..3 {
+        trial.damage(index, &trial.saved[index], |bytes, offset| bytes[offset] ^= 1);
+        trial.nodes[index] = launch(&trial.folder, index);
+        wait_until("the flip is found", || trial.nodes[index].log().contains("is damaged"));
+    }
+    (3..NODES).for_each(|index| trial.nodes[index] = launch(&trial.folder, index));
+    wait_until("a damaged node serves", || {
+        let status = trial.folder.output("node status --json --dir n0").stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
+        let is_stalled = status["cells"][0]["state"] == "stalled";
+        assert!(!(is_stalled && status["awaits_old_disk"] == true), "the cell is frozen");
+        trial.folder.is_sealed("n0")
+    });
+    trial.wave(|| ());
 }
 
 #[test]
