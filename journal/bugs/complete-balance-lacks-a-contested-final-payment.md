@@ -12,4 +12,4 @@
 
 **Cost.** Such a note stays in its inbox, and each sync waits 30 s for it.
 
-**What is left.** Under a burn, any five answers still count. Otherwise one lone mark beside two silent members would keep a wallet incomplete for good. So with these three faults, and a payer who burns its key after paying, the note is kept but the balance is complete without it.
+**What is left.** Under a burn, any five answers still count. Otherwise one lone mark beside two silent members would keep a wallet incomplete for good. So with these three faults, and a payer who burns its key after paying, the note is kept but the balance is complete without it. `nor_are_they_once_the_payer_has_burnt_its_key`, in the same file, shows that and is expected to fail.
