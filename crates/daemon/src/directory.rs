@@ -115,7 +115,7 @@ impl NodeDirectory {
     ) -> Result<Self, DaemonError> {
         let path = path.as_ref();
         Self::prepare(path, config)?;
-        replace(&path.join(MARK_FILE), &[], Readers::Anyone)?;
+        replace(&path.join(MARK_FILE), &[], Readers::Owner)?;
         let key = KeyFile::new(seed);
         files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
         Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
