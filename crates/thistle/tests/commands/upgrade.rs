@@ -42,6 +42,9 @@ fn resume_with(release: &str, later: Option<&str>) -> (Vec<Process>, Folder, Fil
     for files in [release].into_iter().chain(later) {
         copy(&Path::new(RELEASED).join(files), &folder.path(""));
     }
+    for n in (1..=7).filter(|_| release >= "0.5.0") {
+        folder.run(&format!("node moved --yes --original-is-gone --dir n{n}"));
+    }
     let start = |n| folder.start(&format!("node run --dir n{n}"), &format!("n{n}.log"));
     let nodes = (1..=7).map(start).collect();
     (1..=7).for_each(|n| folder.wait_until_sealed(&format!("n{n}")));
@@ -66,13 +69,19 @@ fn goes_on(release: &str) {
         "wallet check-proof {} --network launch/network.toml",
         folder.read("proof.txt").trim()
     );
-    folder.refuses(&unaddressed, if release < "0.4.0" { "with --to" } else { "not final" });
+    let is_settled = release >= "0.5.0";
+    if !is_settled {
+        folder.refuses(&unaddressed, if release < "0.4.0" { "with --to" } else { "not final" });
+    }
     let check_proof = format!("{unaddressed} --to {bob}");
     let rent = format!("send {bob} 30 --memo March --id rent");
 
     // The words alone lead to the archive, the id, the fresh address and its uncollected note.
     restore(folder, "alice", "again");
-    folder.refuses(&check_proof, "not final");
+    match is_settled {
+        true => assert_eq!(folder.json(&check_proof)["final"], true),
+        false => _ = folder.refuses(&check_proof, "not final"),
+    }
     for wallet in ["again", "alice"] {
         assert_eq!(folder.run(&format!("wallet --dir {wallet} address")).trim(), alice);
         assert_eq!(folder.json(&format!("wallet --dir {wallet} {rent}"))["repeated"], true);
@@ -110,6 +119,11 @@ fn a_network_of_0_3_0_goes_on() {
 #[test]
 fn a_network_of_0_4_0_goes_on() {
     goes_on("0.4.0");
+}
+
+#[test]
+fn a_network_of_0_5_0_goes_on() {
+    goes_on("0.5.0");
 }
 
 /// `released/record-unfinished` says what each wallet was doing. All pay one payee, each another power of 2.
@@ -171,7 +185,7 @@ fn every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse(
     };
     let folder = Folder::new();
     copy(&Path::new(RELEASED).join("0.3.0"), &folder.path("old"));
-    copy(&Path::new(RELEASED).join("0.4.0/alice"), &folder.path("last"));
+    copy(&Path::new(RELEASED).join("0.5.0/alice"), &folder.path("last"));
     copy(&Path::new(RELEASED).join("0.4.0/n1"), &folder.path("last-node"));
     let [node, wallet] = ["last-node", "old/alice"].map(|owner| format(&folder, owner));
 
@@ -180,7 +194,7 @@ fn every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse(
     let wallet = format(&folder, "last");
     folder.run("wallet --dir last history");
     for opened in ["old/alice", "last"] {
-        assert!(format(&folder, opened) > wallet, "0.4.0 would take {opened}");
+        assert!(format(&folder, opened) > wallet, "0.5.0 would take {opened}");
     }
     found(&folder, 7);
     assert!(format(&folder, "n0") > node, "0.4.0 would take a founder that never ran");

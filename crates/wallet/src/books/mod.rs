@@ -30,7 +30,9 @@ use crate::history::Posting;
 use crate::keyring::Keyring;
 use crate::migrate::Import;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+/// That of 0.5.0. Later ones only add tables and kinds of rows.
+const FIRST_WITH_LOG: u32 = 3;
 
 /// The format, the [`Totals`], and other single values.
 pub(crate) const HEAD: Table = Table(0);
@@ -135,8 +137,10 @@ impl Books {
                 store.sync()?;
                 totals
             }
-            Some(FORMAT) => store.load(HEAD, b"totals")?.ok_or_else(|| missing("totals"))?,
-            Some(1..FORMAT) => Totals::of_old_store(&*store)?,
+            Some(FIRST_WITH_LOG..=FORMAT) => {
+                store.load(HEAD, b"totals")?.ok_or_else(|| missing("totals"))?
+            }
+            Some(1..FIRST_WITH_LOG) => Totals::of_old_store(&*store)?,
             Some(_) => return Err(WalletError::NewerFormat),
         };
         if totals.owner != owner {
@@ -162,7 +166,9 @@ impl Books {
         books.load_frost()?;
         books.drop_credited_from_pending()?;
         if let Some(format @ 1..FORMAT) = format {
-            books.upgrade(format, keys)?;
+            if format < FIRST_WITH_LOG {
+                books.upgrade(format, keys)?;
+            }
             books.store.save(HEAD, b"format", &FORMAT);
             books.store.save(HEAD, b"totals", &books.totals);
             books.sync()?;
