@@ -155,7 +155,7 @@ fn a_row_that_was_shown_as_paid_cannot_be_corrected_in_the_place_of_an_unpaid_on
     let sheet = [(0, (1, 5, "Ann")), (1, (2, 6, "Bob"))];
     treasury.finish("2027-03", &sheet[..1], PLAIN).unwrap();
     treasury.book("2027-03", &sheet, PLAIN).unwrap();
-    treasury.finish("2027-03-fix", &[(0, (2, 5, "Ann"))], IGNORE).unwrap_err();
+    treasury.finish("2027-03-fix", &[(0, (2, 7, "Ann"))], IGNORE).unwrap_err();
 }
 
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.

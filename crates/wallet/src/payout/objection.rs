@@ -185,6 +185,8 @@ pub enum Doubt {
          so put back those that were dropped, and pay new ones from a file of their own"
     )]
     Miscounted { rows: usize, closed: usize },
+    #[error("The same row with another address was paid. Leave out the rows that are paid")]
+    Moved,
     #[error(
         "--ignore-unfinished would not end {0}, which is unfinished: no row shares an address, an \
          amount or a memo with its unpaid ones. If these rows replace it, first `cancel` its --id. Then \

@@ -49,13 +49,27 @@ impl<'a> Takeover<'a> {
 
     pub fn check(&self, followed: &HashSet<&Name>) -> Result<(), Objection> {
         let mut rows: Vec<_> = self.new.rows().collect();
-        let Some(doubt) = self.doubt(rows.len(), followed) else { return Ok(()) };
+        let (doubt, is_moved) = (self.doubt(rows.len(), followed), self.moved_rows(followed));
         rows.sort_by_key(|(_, row)| row.line);
         let mut closed = Tally::of(self.replaced.iter().copied());
         let changed = rows.into_iter().filter(|(mark, _)| !closed.take(mark));
+        let changed = changed.filter(|(mark, _)| doubt.is_some() || is_moved(*mark));
         let problem = "it is no copy of an unpaid row that would be closed";
         Problems::of(changed.map(|(_, row)| (row.line, problem.to_owned())))
-            .refuse(|rows| Objection::MayCorrect { rows, doubt })
+            .refuse(|rows| Objection::MayCorrect { rows, doubt: doubt.unwrap_or(Doubt::Moved) })
+    }
+
+    /// Says whether a row differs from a paid one only in its address, and is less like every closed one.
+    /// The counts miss that if its user has also dropped a row.
+    fn moved_rows(&self, followed: &HashSet<&Name>) -> impl Fn(Mark) -> bool + use<> {
+        let (past, terms) = (self.past, |it: &Mark| (it.units, it.memo));
+        let present = self.others.all.iter().filter(|it| !followed.contains(it.name));
+        let ended = present.filter(|it| it.has(|id| past.is_ended(id, self.rivals)));
+        let paid = ended.flat_map(|it| it.rows(|id| past.paid.contains(id)));
+        let mut paid: HashSet<_> = paid.map(|it| terms(&it)).collect();
+        self.replaced.iter().for_each(|it| _ = paid.remove(&terms(it)));
+        let debts: HashSet<_> = self.replaced.iter().map(|it| (it.payee, it.memo)).collect();
+        move |it| paid.contains(&terms(&it)) && !debts.contains(&(it.payee, it.memo))
     }
 
     /// Why a changed row, in a file of so many, may stand for one that is not closed.

@@ -487,8 +487,7 @@ fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addres
         let added = plan.entry(&treasury.past, &Default::default(), (0, 0)).unwrap().bookings;
         treasury.past.paid.extend(added.iter().take(batches).map(|it| it.id.clone()));
         treasury.past.bookings.extend(added);
-        // The manual has the file keep a row that is unpaid.
-        let error = treasury.try_refusal("fix", &[(2, 5), (2, 6)][..2 - batches.min(1)], IGNORE);
+        let error = treasury.try_refusal("fix", &[(2, 5)], IGNORE);
         assert!(error.contains("row 2: it is no copy of an unpaid row"), "{error}");
     }
 }
