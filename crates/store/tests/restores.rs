@@ -124,6 +124,16 @@ fn a_release_that_follows_nothing_can_run_before_and_in_between() {
 }
 
 #[test]
+#[should_panic(expected = "a false alarm")] // Known bug: move-under-the-last-release-makes-a-false-copy
+fn and_it_can_move_the_store_meanwhile() {
+    let site = Site::new();
+    sync(&mut site.start(), 2);
+    site.shell("mv store old; cp -a old store");
+    origin::mark(&site.store(), 0).unwrap();
+    assert_eq!(site.origin(), Origin::Original, "a false alarm");
+}
+
+#[test]
 fn a_copy_does_not_supersede_an_original_that_synced_and_crashed_since() {
     let site = Site::new();
     let mut open = site.start();
@@ -137,4 +147,35 @@ fn a_copy_does_not_supersede_an_original_that_synced_and_crashed_since() {
         let _open = follow(&copy);
         assert_eq!(origin::supersede(&copy).unwrap(), takes_over);
     }
+}
+
+#[test]
+#[should_panic(expected = "it takes over")] // Known bug: started-backup-catches-up-and-is-moved
+fn nor_does_one_that_has_synced_as_often_by_itself() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 1);
+    site.shell("cp -a store stale");
+    sync(&mut open, 1);
+    drop(open);
+    sync(&mut follow(&site.0.path().join("stale")), 3);
+    site.shell("cp -a stale second");
+    for copy in ["stale", "second"].map(|name| site.0.path().join(name)) {
+        let _open = follow(&copy);
+        assert!(!origin::supersede(&copy).unwrap(), "it takes over");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it passes")] // Known bug: backup-after-upgrade-pays-twice
+fn a_store_that_is_followed_for_the_first_time_asks_for_a_sync() {
+    let site = Site::new();
+    sync(&mut DiskStore::open(site.store()).unwrap(), 1);
+    let mut open = site.start();
+    open.is_dirty().then(|| open.sync()).transpose().unwrap();
+    site.shell("cp -a store backup");
+    sync(&mut open, 1);
+    drop(open);
+    site.shell("rm store/synced.*; cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
 }

@@ -49,3 +49,25 @@ fn so_is_a_backup_of_the_records_alone() {
     }
     assert_starts_on_copy(&folder, &mut node, true);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "a power cut undoes it")] // Known bug: power-cut-hides-a-restored-backup
+fn no_payment_is_acknowledged_before_the_stores_name_for_it_is_durable() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut watched = folder.command("--supervised node run --dir n0");
+    watched.env("LD_PRELOAD", folder.shim(include_str!("folder_syncs.c")));
+    watched.env("SYNCED_FOLDERS", folder.path("synced"));
+    let _watched = Process::start(watched, folder.path("n0.log"));
+    let _others = [1, 2, 3, 4].map(|index| start(&folder, &format!("n{index}")));
+    (0..5).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    let alice = folder.create_wallet("alice", NETWORK);
+    folder.write("synced", "");
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 1"));
+    let store = std::os::unix::fs::MetadataExt::ino(&folder.path("n0/store").metadata().unwrap());
+    assert!(
+        folder.read("synced").lines().any(|it| it == store.to_string()),
+        "a power cut undoes it"
+    );
+}
