@@ -45,6 +45,6 @@ The mark ignored the store's progress, so [a backup of a run that crashed](bugs/
 | A flag in `head` for "has had the file" | A new format, so no node could go back to 0.5.0. A row does as well. |
 | **Rename one file after each sync** | Chosen. |
 
-The verdict is kept in the mark, which is emptied at once. Otherwise the copy's own syncs would catch up with the name. The file is first made with the first sync, so a store that waits for a flag day stays as it was.
+The verdict is kept in the mark, which is emptied at once. Otherwise the copy's own syncs would catch up with the name. The file is made in the node's first turn, so a store that waits for a flag day stays as it was.
 
-The rename is not synced. After a power cut the name can be some seconds behind, and a backup of exactly that sync, written in place, passes. Stamps cover that, as they do a snapshot. Power cuts were not tried.
+The rename is not synced. After a power cut the name can be some seconds behind, and a backup of exactly that sync, written in place, [passes](bugs/power-cut-hides-a-restored-backup.md). We had guessed that stamps cover that, but they go back with the stores that hold them.

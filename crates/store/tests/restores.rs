@@ -124,7 +124,6 @@ fn a_release_that_follows_nothing_can_run_before_and_in_between() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")] // Known bug: move-under-the-last-release-makes-a-false-copy
 fn and_it_can_move_the_store_meanwhile() {
     let site = Site::new();
     sync(&mut site.start(), 2);
@@ -150,7 +149,6 @@ fn a_copy_does_not_supersede_an_original_that_synced_and_crashed_since() {
 }
 
 #[test]
-#[should_panic(expected = "it takes over")] // Known bug: started-backup-catches-up-and-is-moved
 fn nor_does_one_that_has_synced_as_often_by_itself() {
     let site = Site::new();
     let mut open = site.start();
@@ -167,7 +165,6 @@ fn nor_does_one_that_has_synced_as_often_by_itself() {
 }
 
 #[test]
-#[should_panic(expected = "it passes")] // Known bug: backup-after-upgrade-pays-twice
 fn a_store_that_is_followed_for_the_first_time_asks_for_a_sync() {
     let site = Site::new();
     sync(&mut DiskStore::open(site.store()).unwrap(), 1);

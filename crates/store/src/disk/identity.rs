@@ -40,9 +40,13 @@ impl FullIdentity {
         Ok(Self { identity: Identity::of(file)?, handle: handle(file) })
     }
 
+    pub fn has_birth(&self) -> bool {
+        self.identity.born_ns.is_some()
+    }
+
     /// Whether no later file can have it.
     pub fn is_unique(&self) -> bool {
-        self.identity.born_ns.is_some() || self.handle.is_some()
+        self.has_birth() || self.handle.is_some()
     }
 
     pub fn is_same_file(&self, other: &Self) -> bool {

@@ -7,6 +7,7 @@
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
+//! | `copied-at` | in a copy, how many syncs it had when it was made |
 //! | `strays/` | what other programs left in `tree/`, and tables that cannot be opened |
 //!
 //! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
@@ -311,7 +312,7 @@ impl Store for DiskStore {
     }
 
     fn is_dirty(&self) -> bool {
-        self.recent.is_dirty()
+        self.recent.is_dirty() || self.progress.is_some() && !self.has_kept_progress
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {

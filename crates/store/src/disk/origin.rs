@@ -90,8 +90,9 @@ pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
     open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
     open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
     if open.progress.is_none() {
-        // Any other copy needs its mark, to take over in a move.
-        if of(store, 0)? != Origin::Copy {
+        // Any other copy needs its mark, to take over in a move. A mark that knows a later head than the
+        // progress does was made after the copy, by a release that follows nothing.
+        if of(store, 0)? != Origin::Copy && !is_marked_since(store)? {
             let file = private::open_file(&store.join(NAME))?;
             file.set_len(0)?;
             file.sync_all()?;
@@ -100,6 +101,10 @@ pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
         open.progress = Some(Progress::start_anew(store, open.synced)?);
     }
     Ok(())
+}
+
+fn is_marked_since(store: &Path) -> io::Result<bool> {
+    Ok(of(store, 0)? == Origin::Original && progress::has_another_head(store)?)
 }
 
 /// What the mark says of the store in the folder `store`, whose owner has counted `moves`. Only
@@ -133,8 +138,7 @@ pub fn supersede(store: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     let found = Mark::read(&theirs)?;
-    let synced = |folder| progress::numbers(folder).map(|all| all.into_iter().max());
-    let is_unchanged = found.as_ref() == Some(&mark) && synced(source)? <= synced(store)?;
+    let is_unchanged = found.as_ref() == Some(&mark) && !progress::has_gone_on(source, store)?;
     mark.standing = Standing::SupersededBy(identities(store, &own)?);
     if !is_unchanged || source == store.canonicalize()? {
         return Ok(found == Some(mark));
@@ -164,5 +168,6 @@ fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
     file.write_all(&borsh::to_vec(&mark)?)?;
     file.sync_all()?;
     fs::rename(draft, store.join(NAME))?;
+    progress::forget_copying(store)?;
     File::open(store)?.sync_all()
 }

@@ -8,11 +8,13 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use super::identity::FullIdentity;
-use super::private;
+use super::{head, private};
 
 const PREFIX: &str = "synced.";
 const DRAFT: &str = "synced.new";
-const MOST_BYTES: u64 = 256;
+const MOST_BYTES: u64 = 512;
+/// In a copy that has not been marked: how many syncs it had when it was made.
+const COPIED_AT: &str = "copied-at";
 
 pub struct Progress {
     store: PathBuf,
@@ -25,7 +27,7 @@ fn path(store: &Path, synced: u64) -> PathBuf {
 }
 
 /// The numbers of all such files in `store`.
-pub fn numbers(store: &Path) -> io::Result<Vec<u64>> {
+fn numbers(store: &Path) -> io::Result<Vec<u64>> {
     let number = |file: PathBuf| {
         let number = file.file_name()?.to_str()?.strip_prefix(PREFIX)?.parse().ok()?;
         (path(store, number) == file).then_some(number)
@@ -33,11 +35,39 @@ pub fn numbers(store: &Path) -> io::Result<Vec<u64>> {
     fs::read_dir(store)?.filter_map(|entry| entry.map(|it| number(it.path())).transpose()).collect()
 }
 
-fn names_itself(path: &Path) -> io::Result<bool> {
-    let (file, mut bytes) = (File::open(path)?, Vec::new());
+fn identities(store: &Path, file: &File) -> io::Result<[FullIdentity; 2]> {
+    Ok([FullIdentity::of(file)?, FullIdentity::of(&File::open(store.join(head::NAME))?)?])
+}
+
+/// Gives `judge` the identities of that file and the head: as it names them, and as they are.
+fn compare(
+    store: &Path,
+    number: u64,
+    judge: impl Fn([FullIdentity; 2], [FullIdentity; 2]) -> bool,
+) -> io::Result<bool> {
+    let (file, mut bytes) = (File::open(path(store, number))?, Vec::new());
     (&file).take(MOST_BYTES).read_to_end(&mut bytes)?;
-    let present = FullIdentity::of(&file)?;
-    Ok(borsh::from_slice(&bytes).is_ok_and(|named: FullIdentity| named.is_same_file(&present)))
+    let present = identities(store, &file)?;
+    Ok(borsh::from_slice(&bytes).is_ok_and(|named| judge(named, present)))
+}
+
+/// Whether birth times show that the head is another file than when the store was last followed.
+pub fn has_another_head(store: &Path) -> io::Result<bool> {
+    let [number] = numbers(store)?[..] else { return Ok(false) };
+    compare(store, number, |[_, was], [_, is]| is.has_birth() && !was.is_same_file(&is))
+}
+
+/// Whether `source` has completed a sync since `copy` was made of it.
+pub fn has_gone_on(source: &Path, copy: &Path) -> io::Result<bool> {
+    let Some(synced) = numbers(source)?.into_iter().max() else { return Ok(false) };
+    let copied_at = fs::read_to_string(copy.join(COPIED_AT)).ok().and_then(|it| it.parse().ok());
+    Ok(Some(synced) > copied_at)
+}
+
+/// The store is no longer a copy.
+pub fn forget_copying(store: &Path) -> io::Result<()> {
+    let path = store.join(COPIED_AT);
+    if path.try_exists()? { fs::remove_file(path) } else { Ok(()) }
 }
 
 impl Progress {
@@ -47,14 +77,23 @@ impl Progress {
         let numbers = numbers(store)?;
         let is_sound = match numbers[..] {
             [] => !has_had_file,
-            [number] => number <= synced && names_itself(&path(store, number))?,
+            [number] => {
+                number <= synced
+                    && compare(store, number, |[was, _], [is, _]| was.is_same_file(&is))?
+            }
             _ => false,
         };
         Ok(is_sound.then(|| Self { store: store.into(), synced: numbers.first().copied() }))
     }
 
-    /// Deletes all signs that the files were restored.
+    /// That of a copy, from now on.
     pub fn start_anew(store: &Path, synced: u64) -> io::Result<Self> {
+        // A copy of a copy shares no more with the original than that did.
+        if !store.join(COPIED_AT).try_exists()? {
+            let mut file = private::open_file(&store.join(COPIED_AT))?;
+            write!(file, "{synced}")?;
+            file.sync_all()?;
+        }
         numbers(store)?.into_iter().try_for_each(|number| fs::remove_file(path(store, number)))?;
         let mut progress = Self { store: store.into(), synced: None };
         progress.record(synced).map(|()| progress)
@@ -69,7 +108,7 @@ impl Progress {
             let draft = self.store.join(DRAFT);
             let mut file = private::open_file(&draft)?;
             file.set_len(0)?;
-            file.write_all(&borsh::to_vec(&FullIdentity::of(&file)?)?)?;
+            file.write_all(&borsh::to_vec(&identities(&self.store, &file)?)?)?;
             file.sync_all()?;
             fs::rename(draft, name)?;
             File::open(&self.store)?.sync_all()?;
