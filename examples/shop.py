@@ -39,7 +39,7 @@ def call(url: str, body: dict[str, Any] | None = None) -> Any:
 def main(url: str, order: str, units: str, refund_to: str | None = None) -> None:
     """Runs one order from its invoice to its refund."""
     # The cursor is taken first, so that no payment can fall between the invoice and the events.
-    cursor = call(f"{url}/v1/status")["last_event"]
+    cursor = call(f"{url}/v1/status")["next"]
     terms = {"reference": order, "amount": int(units)}
     invoice = call(f"{url}/v1/invoices", terms)
     while invoice["status"] == "unknown" and not invoice["uri"]:

@@ -34,7 +34,7 @@ func must[T any](value T, _ *http.Response, err error) T {
 func main() {
 	ctx := context.Background()
 	shop, payer := connect(os.Args[1], os.Args[2]), connect(os.Args[3], os.Args[4])
-	cursor := must(shop.GetStatus(ctx).Execute()).LastEvent
+	cursor := must(shop.GetStatus(ctx).Execute()).Next
 
 	terms := thistle.NewInvoiceTerms("order 17")
 	terms.SetAmount(price)

@@ -25,6 +25,7 @@ fn a_cursor_is_refused_where_other_payments_are_behind_it() {
     market.events(shop, 2);
     market.events(other, 2);
     let next = shop.get("/v1/events?limit=1").unwrap()["next"].take();
+    assert_eq!(shop.get("/v1/status").unwrap()["next"], shop.get("/v1/events").unwrap()["next"]);
     let path = format!("/v1/events?after={next}");
     assert_eq!(shop.get(&path).unwrap()["events"][0]["sequence"], json!(2));
     assert_eq!(other.call_raw(&path, None).unwrap().0, 409, "it takes the cursor");
