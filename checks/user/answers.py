@@ -171,7 +171,7 @@ def invoices(books: Books) -> Violations:
         least = sum(part.amount for part in own if part.final_s < entry["start_s"])
         most = sum(part.amount for part in own if books.may_be_paid(part, entry["end_s"]))
         # Earlier releases do not say.
-        is_complete = answer.get("complete", answer["status"] not in ("unknown", "paid"))
+        is_complete = answer.get("complete") or answer["status"] not in ("unknown", "paid")
         is_short = answer["received"] < least and is_complete
         is_paid = answer["received"] >= answer["amount"]
         if is_short or answer["received"] > most or is_paid != (answer["status"] == "paid"):

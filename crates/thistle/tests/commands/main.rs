@@ -4,8 +4,8 @@
 mod advice;
 mod audit;
 mod cold;
-#[cfg(target_os = "linux")]
 mod cursors;
+#[cfg(target_os = "linux")]
 mod disk_faults;
 mod embedded;
 mod failed_writes;

@@ -496,13 +496,12 @@ fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addres
 fn a_takeover_corrects_only_as_many_addresses_as_were_unpaid() {
     let mut treasury = Treasury::default();
     treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
-    for fix in [[(2, 10), (3, 10)], [(1, 10), (3, 10)], [(1, 11), (3, 10)]] {
+    for fix in [[(2, 10), (3, 10)], [(1, 10), (3, 10)]] {
         let error = treasury.try_refusal("fix", &fix, IGNORE);
-        assert!(
-            error.contains("and has 2") || error.contains("row 2: its address was paid"),
-            "{error}"
-        );
+        assert!(error.contains("and has 2") && error.contains("row 3:"), "{error}");
     }
+    let error = treasury.try_refusal("fix", &[(1, 11), (3, 10)], IGNORE);
+    assert!(error.contains("row 2: its address was paid"), "{error}");
 }
 
 #[test]

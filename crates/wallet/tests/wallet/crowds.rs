@@ -33,7 +33,7 @@ pub fn serve_and_look(town: &mut Town, shop: &Holder) {
 }
 
 #[test]
-fn thousands_of_waiting_notes_leave_a_served_balance_complete() {
+fn thousands_of_junk_notes_leave_a_served_balance_complete() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);

@@ -103,6 +103,8 @@ fn a_settle_that_is_saved_after_it_was_denied_under_a_burn_is_credited() {
         town.world.run_for(Duration::from_secs(30));
         assert_eq!(verify(&mut town, &proof), Ok(true));
         assert_eq!(town.restore(2).wallet.balance(), settled(100), "it was cleared");
+        town.world.heal();
+        town.drain(&shop, 100);
     }
 }
 
@@ -117,4 +119,5 @@ fn a_lone_mark_under_a_burn_keeps_a_bounded_number_of_notes() {
     town.sync(&shop);
     assert!([parked(&shop), parked(&town.restore(2))].iter().all(|it| (1..=256).contains(it)));
     assert_eq!((look(&mut town, &shop), inbox(&mut town, &shop)), (settled(0), vec![]));
+    crate::crowds::serve_and_look(&mut town, &shop);
 }
