@@ -80,7 +80,7 @@ fn goes_on(release: &str) {
     restore(folder, "alice", "again");
     match is_settled {
         true => assert_eq!(folder.json(&check_proof)["final"], true),
-        false => _ = folder.refuses(&check_proof, "not final"),
+        false => folder.refuses(&check_proof, "not final"),
     }
     for wallet in ["again", "alice"] {
         assert_eq!(folder.run(&format!("wallet --dir {wallet} address")).trim(), alice);
