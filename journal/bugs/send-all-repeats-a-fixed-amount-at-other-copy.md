@@ -15,3 +15,5 @@
 **What remains.** The repeat of an `all` of 0.5.0 that left frozen coins behind is refused, with the amount that its id has paid.
 
 **Considered.** A mark in the intent would stop copies of 0.5.0. A lack of change proves nothing, since an amount may take one coin whole.
+
+The guess from the history was wrong both ways, and was [deleted later](upgrade-denies-an-old-send-all.md).

@@ -65,6 +65,15 @@ impl Wallet {
     /// # Panics
     /// If the two exceed [`MAX_ATTACHMENT_BYTES`].
     pub fn attach(&self, name: String, value: Vec<u8>) -> Result<bool, WalletError> {
+        let is_offered = self.attach_later(name, value)?;
+        if is_offered {
+            self.hurry_archive();
+        }
+        Ok(is_offered)
+    }
+
+    /// The same, but the value waits for this copy's next record, and goes ahead of that.
+    pub(crate) fn attach_later(&self, name: String, value: Vec<u8>) -> Result<bool, WalletError> {
         assert!(name.len() + value.len() <= MAX_ATTACHMENT_BYTES, "an attachment is small");
         if self.read(|books| books.attachment(&name))?.is_some() {
             return Ok(false);
@@ -78,7 +87,6 @@ impl Wallet {
             books.log_later(Record::Attached { name: Text(offer.name), value: List(offer.value) });
         })?;
         self.0.progress.notify_all();
-        self.hurry_archive();
         Ok(true)
     }
 

@@ -118,6 +118,44 @@ fn all_repeats_at_any_copy_only_what_was_the_whole_balance() {
 }
 
 #[test]
+fn all_repeats_a_sweep_of_0_5_0_that_a_deposit_overtook() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let alice = folder.run("wallet --dir alice address");
+    folder.run(&format!("wallet --dir net/treasury send {} 7", alice.trim()));
+    folder.run("wallet --dir alice sync");
+    // That release ordered the balance that it had seen, and noted nothing.
+    cut_short(&scene, "alice", |session| {
+        let wallet = session.wallet.clone();
+        session.block_on(wallet.send(payment(&scene, "old", 100))).unwrap().unwrap()
+    });
+    let repeat = folder.json(&format!("wallet --dir alice send {bob} all --id old"));
+    assert_eq!((&repeat["repeated"], folder.synced_balance("alice")), (&true.into(), 7 * TOKEN));
+}
+
+#[test]
+fn all_is_no_repeat_of_a_given_amount_that_was_all_that_had_been_collected() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.copy("alice", "copy");
+    let alice = folder.run("wallet --dir alice address");
+    folder.run(&format!("wallet --dir net/treasury send {} 7", alice.trim()));
+    folder.run(&format!("wallet --dir alice send {bob} 100 --id part"));
+    folder.refuses(&format!("wallet --dir copy send {bob} all --id part"), "and not `all`");
+}
+
+#[test]
+#[should_panic(expected = "it passes for a repeat")] // Known bug: send-all-repeats-a-payment-of-the-library
+fn all_is_no_repeat_of_an_amount_that_the_library_was_given() {
+    let scene = Scene::new();
+    scene.copy("alice", "copy");
+    let alice = Handle::open(scene.folder.path("alice"), "").wait().unwrap();
+    alice.pay(Pay::new("part", &scene.bob, Amount(5))).wait().unwrap();
+    let send = format!("wallet --dir copy send {} all --id part", scene.bob);
+    assert!(!scene.folder.output(&send).status.success(), "it passes for a repeat");
+}
+
+#[test]
 fn all_gets_the_receipt_of_another_copy_that_had_more_to_send() {
     let folder = crate::support::Folder::new();
     let devnet = folder.devnet("net");

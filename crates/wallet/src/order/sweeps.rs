@@ -5,19 +5,16 @@
 use thistle_money::Amount;
 
 use crate::books::IdState;
-use crate::history::{Cause, Posting};
-use crate::{OrderState, Wallet, WalletError};
+use crate::{Wallet, WalletError};
 
-fn name_of_sweep(id: &str, amount: Amount) -> String {
-    format!("all:{}:{id}", amount.0)
+fn name_of_note(id: &str, amount: Amount, is_all: bool) -> String {
+    format!("{}:{}:{id}", if is_all { "all" } else { "given" }, amount.0)
 }
 
 impl Wallet {
     /// Notes, before an id is ordered, whether its amount was given or `is_all` that the wallet has.
     pub fn note_amount(&self, id: &str, amount: Amount, is_all: bool) -> Result<(), WalletError> {
-        if is_all {
-            self.attach(name_of_sweep(id, amount), Vec::new())?;
-        }
+        self.attach_later(name_of_note(id, amount, is_all), Vec::new())?;
         self.change(|books| books.set_given_amount(id, (!is_all).then_some(amount.0)))
     }
 
@@ -34,38 +31,10 @@ impl Wallet {
         })
     }
 
-    /// Whether some copy has noted that this amount of the id was all. Releases up to 0.5.0 logged no such
-    /// thing, so it also counts if the history shows no more money at the time.
+    /// Whether this amount of the id counts as all. It does unless copies have noted only that it was given:
+    /// releases up to 0.5.0 noted nothing, and the history cannot tell what a sweep saw.
     pub fn was_whole_balance(&self, id: &str, amount: Amount) -> Result<bool, WalletError> {
-        if self.read(|books| books.attachment(&name_of_sweep(id, amount)))?.is_some() {
-            return Ok(true);
-        }
-        let mut date = match self.order(id)? {
-            OrderState::UnderWay(order) => order.unix_ms,
-            _ => u64::MAX,
-        };
-        self.write(|books| {
-            let (state, last) = (books.id_state(id)?, books.totals.last_sequence);
-            let is_own = |it: &Posting| match (&it.cause, state) {
-                (Cause::Sent { id: Some(paid), .. }, _) => paid == id,
-                (Cause::Sent { transaction: paid, .. }, IdState::Taken { transaction, .. }) => {
-                    *paid == transaction
-                }
-                _ => false,
-            };
-            books.visit_postings(last, |_, it| {
-                date = if is_own(&it) { it.unix_ms } else { date };
-                Ok(())
-            })?;
-            let mut held = 0_i128;
-            books.visit_postings(last, |_, it| {
-                if it.unix_ms <= date && !is_own(&it) {
-                    let units = i128::from(it.output.amount.0);
-                    held += if let Cause::Received { .. } = it.cause { units } else { -units };
-                }
-                Ok(())
-            })?;
-            Ok(held <= amount.0.into())
-        })
+        let note = |is_all| self.read(|books| books.attachment(&name_of_note(id, amount, is_all)));
+        Ok(note(true)?.is_some() || note(false)?.is_none())
     }
 }
