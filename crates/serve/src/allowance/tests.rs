@@ -128,6 +128,15 @@ fn a_payment_under_a_future_date_counts_for_a_day_from_when_that_is_corrected() 
 }
 
 #[test]
+#[should_panic(expected = "it passed its limit")] // Known bug: request-under-a-future-date-passes-the-limit
+fn a_request_under_a_future_date_counts_what_was_paid_a_minute_ago() {
+    let mut disk = Disk::default();
+    assert_eq!(disk.run(TODAY, 0, 60), 40);
+    disk.run(TODAY + 2 * DAY, 1, 60);
+    assert_eq!(disk.run(TODAY + 1, 1, 0), 40, "it passed its limit");
+}
+
+#[test]
 fn the_records_of_release_0_5_0_count_until_a_day_of_running_time_has_deleted_them() {
     let mut disk = Disk::default();
     let paid = borsh::to_vec(&(0_u8, TODAY, 10_u64));

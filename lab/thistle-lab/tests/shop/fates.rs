@@ -6,7 +6,7 @@ use serde_json::json;
 use thistle_bench::Served;
 use thistle_history::FaultKind;
 use thistle_money::Amount;
-use thistle_wallet::{Payment, Receipt};
+use thistle_wallet::{Payment, PaymentUri, Receipt};
 
 use crate::limits::{left, pay, restart};
 use crate::market::{FORTUNE, Market, address, copy_folder};
@@ -99,4 +99,32 @@ fn a_repeat_of_a_refused_request_is_told_the_reason() {
     assert_eq!([code(), code(), code()], ["insufficient_funds"; 3], "nobody cancelled");
     market.shop.full.post("/v1/payments/a/cancel", &json!({})).unwrap();
     assert_eq!(code(), "cancelled");
+}
+
+#[test]
+#[should_panic(expected = "nobody cancelled")] // Known bug: other-copy-calls-a-refusal-cancelled
+fn a_copy_that_did_not_give_a_refusal_does_not_call_it_a_cancel() {
+    let market = Market::open(None);
+    let terms = json!({ "id": "a", "to": address(&market.customer), "amount": 1 });
+    let code = |at: &Served| at.full.call("/v1/payments", Some(&terms)).unwrap().1["code"].take();
+    assert_eq!(code(&market.shop), "insufficient_funds");
+    assert_ne!(code(&market.restore_shop("standby")), "cancelled", "nobody cancelled");
+}
+
+#[test]
+#[should_panic(expected = "the rest is called paid")] // Known bug: rest-of-an-invoice-is-called-paid
+fn the_rest_of_an_invoice_is_paid_after_an_equal_first_part() {
+    let market = Market::open(None);
+    market.shop.full.post("/v1/invoices", &json!({ "reference": "a", "amount": 10 })).unwrap();
+    market.pay("half", &address(&market.shop), 5, "invoice:a");
+    let mut invoice = json!({});
+    market.wait_until("the half has come", || {
+        invoice = market.shop.full.get("/v1/invoices/a").unwrap();
+        invoice["status"] == "underpaid"
+    });
+    let id = invoice["uri"].as_str().unwrap().parse::<PaymentUri>().unwrap().payment_id();
+    let rest = json!({ "id": id, "to": address(&market.shop), "amount": 5, "memo": "invoice:a" });
+    let (status, _) = market.customer.full.call("/v1/payments", Some(&rest)).unwrap();
+    assert_ne!(status, 409, "the rest is called paid");
+    market.await_balance(&market.shop, 10);
 }

@@ -1,0 +1,13 @@
+# rest-of-an-invoice-is-called-paid
+
+**Open.** Release 0.5.0 pays here.
+
+**Found by** an independent tester (a model) of the fixes to wallets.
+
+**How it shows.** A customer pays exactly half of an invoice by hand, with its memo. The invoice's `uri` for the rest is then refused as paid. With an id of the customer's own, it pays.
+
+**Cause.** Since [an earlier fix](request-paid-with-an-id-is-paid-again-without.md), any payment with the address, amount and memo of a request has paid it. The request for the rest has those of the first half.
+
+**Test.** `the_rest_of_an_invoice_is_paid_after_an_equal_first_part` in `lab/thistle-lab/tests/shop/fates.rs`, expected to fail.
+
+**Considered.** Undoing that fix, even for invoices alone, pays requests twice, which is worse than a refusal. An `x-` field could say how much the shop has had. It must not change the request's id, or a copy of 0.5.0 would pay again, so the stored order and the API would have to carry it. That was not tried.
