@@ -56,3 +56,15 @@ fn two_nodes_that_each_know_only_the_others_last_run_talk_without_a_resend() {
     settle(&mut first, &mut second);
     assert_eq!([first.take(), second.take()], [[b"old", b"new"]; 2]);
 }
+
+#[test]
+#[should_panic(expected = "is not heard")] // Known bug: restarted-jurors-cannot-evict
+fn a_restarted_peers_aside_is_heard_from_a_port_that_returns_no_challenge() {
+    let mut receiver = Host::node(2);
+    for run in 0..3 {
+        let mut sender = life(1, run);
+        let aside = sender.endpoint.aside(receiver.endpoint.key(), receiver.address, &[run]);
+        _ = receiver.receive(address(77), aside.unwrap().bytes);
+        assert_eq!(receiver.take(), [[run]], "a knock is not heard");
+    }
+}
