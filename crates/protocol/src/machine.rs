@@ -40,6 +40,11 @@ pub trait Machine {
     /// Takes one message from an authenticated sender.
     fn handle(&mut self, now: Time, from: Peer, message: Message);
 
+    /// Takes an aside that may be a recording. It is to be answered, but is no sign that its sender lives.
+    fn handle_doubted(&mut self, now: Time, from: Peer, aside: crate::reach::Message) {
+        self.handle(now, from, Message::Reach(aside));
+    }
+
     /// Takes word that a long message to or from `peer` is getting on, and so is slow and not lost.
     fn note_transfer(&mut self, _now: Time, _peer: &Peer) {}
 
@@ -76,6 +81,10 @@ pub trait Machine {
 impl<M: Machine + ?Sized> Machine for Box<M> {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
         (**self).handle(now, from, message);
+    }
+
+    fn handle_doubted(&mut self, now: Time, from: Peer, aside: crate::reach::Message) {
+        (**self).handle_doubted(now, from, aside);
     }
 
     fn note_transfer(&mut self, now: Time, peer: &Peer) {

@@ -271,6 +271,8 @@ impl Driver {
 
     fn open<M: Machine + ?Sized>(&mut self, machine: &mut M, now: Time, mut arrival: Arrival) {
         let Arrival { from, is_trusted, asked, ref mut bytes, .. } = arrival;
+        let origin = Origin { address: from.address, trusted: is_trusted, asked };
+        let is_doubted = self.endpoint.doubts(origin, bytes);
         let received = self.statistics.messages_received;
         let (statistics, tap) = (&mut self.statistics, &mut self.tap);
         let mut hand_over = |machine: &mut M, message: Message| {
@@ -280,7 +282,10 @@ impl Driver {
                 statistics.messages_received += 1;
                 tap.iter_mut().for_each(|tap| tap(&message, Some(&from)));
             }
-            machine.handle(now, from, message);
+            match message {
+                Message::Reach(aside) if is_doubted => machine.handle_doubted(now, from, aside),
+                message => machine.handle(now, from, message),
+            }
         };
         let mut misplaced = 0;
         let handle = |delivery: Delivery| {
@@ -300,7 +305,6 @@ impl Driver {
                 message => hand_over(machine, message),
             }
         };
-        let origin = Origin { address: from.address, trusted: is_trusted, asked };
         let outcome = self.endpoint.receive(now.0, origin, bytes, handle);
         self.statistics.messages_malformed += misplaced;
         self.statistics.datagrams_rejected += u64::from(outcome.is_err());

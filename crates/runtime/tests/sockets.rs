@@ -11,7 +11,7 @@ use std::{
 use thistle_crypto::{Hash, SecretKey};
 use thistle_money::{Address, Amount, Genesis, NetworkId};
 use thistle_overlay::Quorum;
-use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Rules, Time};
+use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Rules, Time, reach};
 use thistle_runtime::{Driver, RuntimeError, now, random_seed};
 
 use crate::foreigner::Foreigner;
@@ -30,6 +30,7 @@ struct Echo {
     quiet: VecDeque<(Peer, Message)>,
     deadline: Option<Time>,
     received: Vec<(Time, Message)>,
+    doubted: usize,
     uncommitted: Vec<(Peer, Message)>,
     outbox: VecDeque<(Peer, Message)>,
 }
@@ -40,6 +41,10 @@ impl Machine for Echo {
             self.uncommitted.push((from, message.clone()));
         }
         self.received.push((now, message));
+    }
+
+    fn handle_doubted(&mut self, _: Time, _: Peer, _: reach::Message) {
+        self.doubted += 1;
     }
 
     fn advance(&mut self, now: Time) {
@@ -123,6 +128,29 @@ fn a_stranger_gets_messages_of_all_sizes_echoed() {
             !client.machine.received.is_empty()
         });
         assert!(client.machine.received[0].1 == sent, "{bytes} bytes");
+    }
+}
+
+#[test]
+fn a_restarted_members_knocks_arrive_at_once_and_are_doubted_until_it_returns_a_challenge() {
+    let mut server = Side::new(false);
+    for run in 0..3 {
+        let secret = SecretKey::from_seed(&[1; 32]);
+        let driver = Driver::bind(([127, 0, 0, 1], 0).into(), secret, NETWORK).unwrap();
+        let (address, reply_to) = (server.driver.local_address(), driver.local_address());
+        let mut member = Side { driver, machine: Echo { is_client: true, ..Echo::default() } };
+        let reason = reach::Reason::Check { nonce: run, reply_to };
+        let knock = Message::Reach(reach::Message::Knock { address, reason });
+        let doubts = [&knock, &knock, &message(1), &knock].map(|sent| {
+            server.machine = Echo { member: Some(reply_to), ..Echo::default() };
+            member.send(&server, sent);
+            server.turn_until(|server| {
+                member.turn(Duration::ZERO);
+                server.machine.doubted + server.machine.received.len() > 0
+            });
+            server.machine.doubted > 0
+        });
+        assert_eq!(doubts, [run > 0, run > 0, false, false]);
     }
 }
 

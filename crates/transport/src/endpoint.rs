@@ -217,12 +217,20 @@ impl Endpoint {
             Err(ReceiveError::Unasked)
         } else if header.version != VERSION {
             self.meet_version(now_micros, &header, origin, datagram)
-        } else if self.role == Role::Node
-            && let Some(slot) = slot
-            && let Some(last) = self.links[slot].window.stream
-            && last != header.nonce.stream
+        } else if let Some(slot) = slot
+            && let Some(last) = self.other_stream(slot, header.nonce)
         {
-            self.meet_stream(now_micros, (slot, last), &header, origin, datagram)?;
+            let (link, mut copy) = (&mut self.links[slot], datagram.to_vec());
+            let frames = link.keys.open(header.nonce, &mut copy)?;
+            // An aside may come from a socket that nobody reads, where a challenge would be lost.
+            if !origin.trusted
+                && let Some(Frame::Aside(message)) = Frame::read(&mut { frames })?
+            {
+                link.asked = origin.asked;
+                deliver(Delivery::Aside(message));
+                return Ok(());
+            }
+            self.meet_stream(now_micros, (slot, last), &header, origin, datagram, frames)?;
             let run = (header.sender, header.nonce.stream, origin.address);
             for mut earlier in self.restarts.take(&run) {
                 _ = self.take(
@@ -239,6 +247,18 @@ impl Endpoint {
         }
     }
 
+    /// Whether `datagram`, if it is delivered as an aside, may be a recording of an earlier run of its sender.
+    pub fn doubts(&self, origin: Origin, datagram: &[u8]) -> bool {
+        let last = |it: Header| self.other_stream(self.links.find(&it.sender)?, it.nonce);
+        !origin.trusted && Header::read(datagram).ok().and_then(last).is_some()
+    }
+
+    /// The stream in which a node last heard the peer in `slot`, unless `nonce` is of it.
+    fn other_stream(&self, slot: usize, nonce: Nonce) -> Option<Stream> {
+        let last = self.links[slot].window.stream;
+        last.filter(|last| self.role == Role::Node && *last != nonce.stream)
+    }
+
     /// Lets the datagram's stream follow the `last` if it returns the challenge. Otherwise holds it, and sends that.
     fn meet_stream(
         &mut self,
@@ -247,10 +267,11 @@ impl Endpoint {
         &Header { sender, nonce, .. }: &Header,
         origin: Origin,
         datagram: &[u8],
+        frames: &[u8],
     ) -> Result<(), ReceiveError> {
-        let (link, mut copy) = (&mut self.links[slot], datagram.to_vec());
+        let link = &mut self.links[slot];
         // An aside has no frames of control.
-        let control = Control::read(link.keys.open(nonce, &mut copy)?).unwrap_or_default();
+        let control = Control::read(frames).unwrap_or_default();
         let token = self.identity.succession_token(&sender, last);
         if control.proof == Some(token) {
             link.window.follow(nonce.stream);

@@ -58,7 +58,6 @@ fn two_nodes_that_each_know_only_the_others_last_run_talk_without_a_resend() {
 }
 
 #[test]
-#[should_panic(expected = "is not heard")] // Known bug: restarted-jurors-cannot-evict
 fn a_restarted_peers_aside_is_heard_from_a_port_that_returns_no_challenge() {
     let mut receiver = Host::node(2);
     for run in 0..3 {
