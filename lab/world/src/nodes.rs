@@ -7,7 +7,7 @@ use thistle_liar::{Liar, Plot};
 use thistle_money::Address;
 use thistle_node::{Node, Setup};
 use thistle_overlay::{MachineShare, Prefix, Roster, Seat};
-use thistle_protocol::{Peer, position_of};
+use thistle_protocol::{Machine, Peer, position_of, reach};
 use thistle_store::{MemoryStore, Store};
 use thistle_ticket::Admission;
 
@@ -322,6 +322,14 @@ impl World {
     /// Tells a running node that the disk before its present one is lost for good.
     pub fn give_up_old_disk(&mut self, id: Id) {
         self.processes[id.0].node_mut().expect("the node runs").node_mut().give_up_old_disk();
+    }
+
+    /// Hands a running node an aside that its transport takes for a possible recording.
+    pub fn replay_aside(&mut self, from: Id, to: Id, aside: reach::Message) {
+        let (from, now) = (self.peer(from), self.processes[to.0].clock.read(self.now));
+        let node = self.processes[to.0].node_mut().expect("the node runs");
+        node.node_mut().handle_doubted(now, from, aside);
+        self.wake_soon(to);
     }
 
     /// Whether the node has exited, after [`World::retire`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thistle_crypto::Hash;
 use thistle_node::{Config, Phase, Providers, Status};
 use thistle_overlay::{Position, Prefix, Seat};
-use thistle_protocol::{Message, Notice};
+use thistle_protocol::{Message, Notice, reach};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -214,6 +214,26 @@ fn evictions(world: &mut World, nodes: &[Id]) -> Vec<u64> {
     }
     assert!(left.is_empty());
     times
+}
+
+#[test]
+#[should_panic(expected = "still a member")] // Known bug: replay-delays-a-dead-nodes-eviction
+fn recorded_knocks_do_not_delay_a_dead_nodes_eviction() {
+    let mut world = Scene::new(9).world;
+    world.run_for(SOON);
+    let mut others = world.nodes();
+    let dead = others.pop().unwrap();
+    let peer = world.peer(dead);
+    world.crash(dead);
+    for _ in 0..60 {
+        for &node in &others {
+            let reason = reach::Reason::Check { nonce: 0, reply_to: peer.address };
+            let knock = reach::Message::Knock { address: world.peer(node).address, reason };
+            world.replay_aside(dead, node, knock);
+        }
+        world.run_for(Duration::from_millis(250));
+    }
+    assert!(!world.roster().get(&peer.key).unwrap().stage.is_live(), "it is still a member");
 }
 
 #[test]
