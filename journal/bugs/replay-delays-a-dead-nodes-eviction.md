@@ -6,7 +6,7 @@
 
 **Cause.** A datagram of another stream started the replay window afresh. So two streams in turn passed any number of times, and each was a sign of life.
 
-**Fix.** A node follows a known key into another stream only once that stream has returned a challenge, whose token depends on the stream before. Its datagrams wait meanwhile. Nodes of 0.5.0 return any urgent challenge, so no level is needed. The challenge also answers the peer's own, or two nodes could wait for each other.
+**Fix.** A node follows a known key into another stream only once that stream has returned a challenge, whose token depends on the stream before. Its datagrams wait meanwhile, except for [knocks](restarted-jurors-cannot-evict.md). Nodes of 0.5.0 return any urgent challenge, so no level is needed. The challenge also answers the peer's own, or two nodes could wait for each other.
 
 **Test.** `recordings_of_any_number_of_a_peers_runs_deliver_nothing_in_any_order_from_anywhere` in `crates/transport/tests/strangers/mod.rs`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An aside of another stream is delivered at once, unless it comes from the sender's address in the roster, where a challenge is read. It does not move the replay window. The driver hands it to `Machine::handle_doubted`, and a node answers it without taking it for a sign of life. Nothing changes on the wire.
 
-**Test.** `a_restarted_peers_aside_is_heard_from_a_port_that_returns_no_challenge` in `crates/transport/tests/strangers/mod.rs`, and on real sockets `a_restarted_members_knocks_arrive_at_once_and_are_doubted_until_it_returns_a_challenge` in `crates/runtime/tests/sockets.rs`.
+**Test.** `a_restarted_peers_aside_is_heard_from_a_port_that_returns_no_challenge` in `crates/transport/tests/strangers/mod.rs`, and on real sockets `a_restarted_members_knocks_arrive_at_once_and_are_doubted_until_it_returns_a_challenge` in `crates/runtime/tests/sockets.rs`. `recorded_knocks_do_not_delay_a_dead_nodes_eviction` in `crates/node/tests/node/machines.rs` keeps the older bug fixed.
 
 **Cost.** One more lookup in a hash table for each datagram of a stranger. A recorded aside of an earlier run is answered each time that it is sent, as it could be in 0.5.0.
 

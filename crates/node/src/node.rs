@@ -516,6 +516,10 @@ impl Machine for Node {
         self.guarded(now, |node| node.route(from, message));
     }
 
+    fn handle_doubted(&mut self, now: Time, from: Peer, aside: thistle_protocol::reach::Message) {
+        self.guarded(now, |node| node.route(from, Message::Reach(aside)));
+    }
+
     fn note_transfer(&mut self, now: Time, peer: &Peer) {
         self.shared.pipelines.note_transfer(now, &peer.key);
     }

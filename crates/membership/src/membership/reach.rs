@@ -30,7 +30,8 @@ impl Membership {
         }
     }
 
-    /// Takes a message from another's [`crate::Action::SendAside`].
+    /// Takes a message from another's [`crate::Action::SendAside`]. It is a sign of life only
+    /// through [`Self::heard_from`].
     pub fn handle_aside(
         &mut self,
         now: Time,
@@ -44,7 +45,6 @@ impl Membership {
         if !self.budget.admits_aside(now, from.key, is_live, &message) {
             return Ok(());
         }
-        self.heard_from(now, &from);
         let is_absent = self.is_absent();
         let claimed =
             Vec::from_iter(self.petitions.addresses_of(from.key).filter(|_| seat.is_none()));

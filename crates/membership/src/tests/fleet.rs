@@ -387,7 +387,10 @@ impl Fleet {
         self.delivered_bytes += borsh::object_length(&message).unwrap();
         self.delivered_messages += 1;
         let mut disk = self.nodes[number].disk.clone();
-        self.act(number, |node, now| node.handle_aside(now, from, message, &mut disk).unwrap());
+        self.act(number, |node, now| {
+            node.heard_from(now, &from);
+            node.handle_aside(now, from, message, &mut disk).unwrap()
+        });
     }
 
     fn deliver(&mut self, mut from: Peer, to: Peer, mut bytes: Vec<u8>) {

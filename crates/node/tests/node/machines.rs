@@ -217,7 +217,6 @@ fn evictions(world: &mut World, nodes: &[Id]) -> Vec<u64> {
 }
 
 #[test]
-#[should_panic(expected = "still a member")] // Known bug: replay-delays-a-dead-nodes-eviction
 fn recorded_knocks_do_not_delay_a_dead_nodes_eviction() {
     let mut world = Scene::new(9).world;
     world.run_for(SOON);
