@@ -7,6 +7,7 @@ pub mod history;
 mod numbers;
 mod results;
 mod sheet;
+mod widths;
 
 pub use cells::inert;
 pub use numbers::DecimalMark;

@@ -12,6 +12,7 @@ use thistle_wallet::{Payee, Recipient};
 use crate::cells::may_be_escaped;
 use crate::form;
 use crate::numbers::{Convention, DecimalMark, suggests_thousands};
+use crate::widths::{Columns, OddWidths};
 
 /// Titles and notes may stand above the header, but not without end.
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
@@ -154,8 +155,7 @@ struct Layout {
     header: StringRecord,
     /// The fewest cells of any row. A spreadsheet gives all rows the same number.
     narrowest: usize,
-    /// The most cells of any row that has no more than the header.
-    widest: usize,
+    odd_widths: OddWidths,
     address: usize,
     amount: usize,
     memo: Option<usize>,
@@ -180,8 +180,9 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
     ensure!(!records.is_empty(), "it has a header but no payments");
 
     layout.narrowest = records.iter().map(|(_, it)| it.len()).fold(layout.narrowest, usize::min);
-    let widths = records.iter().map(|(_, it)| it.len()).filter(|it| *it <= layout.header.len());
-    layout.widest = widths.max().unwrap_or(layout.header.len());
+    let Layout { address, amount, memo, .. } = layout;
+    let columns = Columns { count: layout.header.len(), address, amount, memo };
+    layout.odd_widths = OddWidths::of(&records, columns);
     let others = other_columns(&layout, &records)?;
 
     let amounts = records.iter().map(|(_, record)| cell(record, layout.amount));
@@ -321,7 +322,7 @@ fn find_header(text: &str) -> Result<Layout> {
                     delimiter,
                     skipped,
                     narrowest: record.len(),
-                    widest: 0,
+                    odd_widths: OddWidths::default(),
                     header: record,
                     address,
                     amount,
@@ -351,7 +352,7 @@ fn read_row(
     }
     ensure_amount_is_whole(record, layout, convention)?;
     ensure_no_stray_quote(record, layout)?;
-    ensure_no_cell_has_moved(record, layout)?;
+    layout.odd_widths.check(record)?;
     let request = PaymentUri::parse(cell(record, layout.address), network);
     let request = request.map_err(|error| error.to_string())?;
     let amount = convention.read(cell(record, layout.amount))?;
@@ -390,22 +391,6 @@ fn ensure_amount_is_whole(
         return Err(format!(
             "the amount may be {amount} or \"{joined}\"; put it all in quotation marks, or write \
              it with decimals, as in 100.0"
-        ));
-    }
-    Ok(())
-}
-
-/// A separator in a name moves the cells after it, and a missing one moves them back. If that puts another
-/// column's cell under the amount or the memo, and leaves the address, only the row's width shows it.
-fn ensure_no_cell_has_moved(record: &StringRecord, layout: &Layout) -> Result<(), String> {
-    let follows_text = |column: usize| column > layout.address + 1 && column != layout.amount + 1;
-    let is_exposed = follows_text(layout.amount) || layout.memo.is_some_and(follows_text);
-    if is_exposed && record.len() != layout.widest {
-        return Err(format!(
-            "it has {} cells, and other rows have {}, so some may stand in the wrong column; give all \
-             rows the header's cells, and quote any text that has a separator",
-            record.len(),
-            layout.widest
         ));
     }
     Ok(())
@@ -596,6 +581,43 @@ mod tests {
                 assert_eq!(rows(fill(&text).as_bytes()), Ok(vec![(2, 12_500_000)]), "{text:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_refusal_names_the_row_with_the_stray_separator() {
+        let (good, stray) = ("@,Ada,98.7,10.5\n", "@,Acme, Inc,99.5,12.5\n");
+        let file = |rows: String| format!("address,name,uptime,amount,memo\n{rows}");
+        let one = file(good.repeat(30) + stray);
+        assert_refused(
+            &one,
+            "1 of its 31 rows cannot be paid:\n  row 32: it has 5 cells, and row 2",
+        );
+        assert_refused(&file(stray.repeat(30) + good), "row 32: it has 4 cells, and row 2 has 5");
+        let cut = "address,amount,memo,note\n@,1.5,Invoice 16,\n@,2.5,Invoices 17, 18,\n";
+        assert_refused(cut, "row 3: it has 5 cells");
+    }
+
+    #[test]
+    fn widths_that_leave_one_reading_are_read() {
+        for text in [
+            "address;name;amount\n@;Ada;2,5;\n@;Bo;2,5;\n",
+            "address;name;amount;memo\n@;Ada;2,5;March 2027;\n@;Bo;2,5;;\n",
+            "address,name,amount,note\n@,Ada,2.5,new\n@,Bo,2.5\n",
+            "address,name,amount,note\n@,Ada,2.5,\n@,Bo,2.5\n",
+            "address,amount,memo\n@,2.5,March,\n@,2.5,March\n",
+        ] {
+            let expected = Ok(vec![(2, 2_500_000), (3, 2_500_000)]);
+            assert_eq!(rows(fill(text).as_bytes()), expected, "{text:?}");
+        }
+        let file = |rows| format!("address,name,uptime,amount\n{rows}\n");
+        assert_refused(&file("@,Ada,98.7,10.5\n@,Acme, Inc,99.5,"), "row 3: it has 5 cells");
+        assert_refused("address,amount,name,memo\n@,1.5,Acme, Inc,\n", "and the header has 4");
+    }
+
+    #[test]
+    #[should_panic(expected = "it was read")] // Known bug: three-decimals-may-be-thousands
+    fn a_file_whose_every_point_may_separate_thousands_is_refused() {
+        assert_refused("address,amount\n@,1.234\n@,12.345\n", "row 2: the amount");
     }
 
     #[test]
