@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.test_user import Story
-from user.payouts import FORGOTTEN, TAKEN_OVER, UNCOUNTED, VEILED, corrected
+from user.payouts import FORGOTTEN, OF_PAID_ROWS, TAKEN_OVER, UNCOUNTED, VEILED, corrected
 from user.program import KILLED, Entry
 
 CORRECTS = (
@@ -116,3 +116,20 @@ def test_rows_are_counted_only_against_a_payout_that_is_not_done() -> None:
     assert "takeover" not in rivals.rules()
     rivals.killed.update({"code": 0, "answer": {}})
     assert "takeover" in rivals.rules()
+
+
+@pytest.mark.parametrize("name", ["a", "b", "z"])
+def test_rows_are_counted_only_against_the_payout_that_is_named(name: str) -> None:
+    rivals = Rivals()
+    rivals.payout("c", 1, f'{UNCOUNTED}: Some rows of the payout with --id "{name}" are paid')
+    assert ("takeover" not in rivals.rules()) == (name == "a")
+
+
+@pytest.mark.parametrize("doubt", [*OF_PAID_ROWS, "It would close 2 unpaid rows"])
+def test_an_equal_amount_excuses_only_a_refusal_for_a_paid_row(doubt: str) -> None:
+    rivals = Rivals()
+    rivals.killed.update({"code": 0, "answer": {}})
+    refused = rivals.payout("c", 1, f"{UNCOUNTED}: {doubt}")
+    assert "takeover" in rivals.rules()
+    refused["about"]["pays"][0].update(amount=ord("a"))
+    assert ("takeover" not in rivals.rules()) == (doubt in OF_PAID_ROWS)

@@ -15,6 +15,9 @@ CORRECTION = re.compile(
     f'its address was paid by (?:the payout with --id "(.*)"|({FORGOTTEN})|a payout without --id)'
 )
 UNCOUNTED = "of its rows may correct rows that would not be closed"
+NAMED = re.compile(r'the payout with --id "(.*?)"')
+OF_PAID_ROWS = ("nothing to take over", "The same row with another address was paid")
+"""The refusals that a finished payout can cause."""
 VEILED = "whose end a stalled cell hides"
 LISTED_S = 60
 """How long after a fault a cell may still be listed as stalled."""
@@ -62,14 +65,15 @@ def corrections(books: Books) -> Violations:
 
 
 def counts(books: Books) -> Violations:
-    """A takeover's new rows are refused only beside a payout that is not done, or has such an amount."""
+    """The payout that a takeover blames is not done, or is blamed for a paid row and has such an amount."""
     for entry in (entry for entry in _runs(books) if UNCOUNTED in entry["error"]):
         runs = [run for run in _runs(books, entry) if run["start_s"] < entry["end_s"]]
+        if named := NAMED.search(entry["error"]):
+            runs = [run for run in runs if _may_be_called(run, named[1])]
         sheets = {_rows(run) for run in runs} - {_rows(entry), frozenset()}
         payouts = [[run for run in runs if _rows(run) == sheet] for sheet in sheets]
-        has_cause = any(
-            _done_s(own) > entry["start_s"] or _amounts(own[0]) & _amounts(entry) for own in payouts
-        )
+        amounts = _amounts(entry) if any(words in entry["error"] for words in OF_PAID_ROWS) else set()
+        has_cause = any(_done_s(own) > entry["start_s"] or _amounts(own[0]) & amounts for own in payouts)
         if not (_is_takeover(entry) and has_cause):
             yield Violation("takeover", f"{name_of(entry)} has no payout whose rows it may correct")
 

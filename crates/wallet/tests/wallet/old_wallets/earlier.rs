@@ -206,9 +206,12 @@ impl Earlier {
     }
 
     pub fn post(&self, town: &mut Town, intent: &Intent) {
-        let (client, inbox, note) =
-            (town.world.client(self.id), Inbox::of(&intent.to), intent.note());
-        town.world.block_on(self.id, async move { client.post(inbox, &note).await }).unwrap();
+        for paid in &intent.payment.paid {
+            let Paid::Wallet { note, .. } = paid else { continue };
+            let (client, inbox, note) =
+                (town.world.client(self.id), Inbox::of(&intent.to), Note::clone(note));
+            town.world.block_on(self.id, async move { client.post(inbox, &note).await }).unwrap();
+        }
     }
 
     pub fn sign(&self, town: &mut Town, intent: &Intent, input: usize) {
