@@ -34,8 +34,17 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     ensure!((1..=longest).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
     let secret = directory.unlock(ask_passphrase)?;
     let posted = waiting_cancels::post(&directory, id)?;
-    let session = &mut Session(local::Session::open_unlocked(patience.bound(directory), &secret)?);
+    let opened = local::Session::open_unlocked(patience.bound(directory), &secret);
     drop(posted);
+    if let Err(error) = &opened
+        && let Some(thistle_embed::Error::HeldByCommand) = error.downcast_ref()
+    {
+        bail!(
+            "another command is still using this wallet, and may or may not have carried out this \
+             cancel; run the same command again to finish it"
+        );
+    }
+    let session = &mut Session(opened?);
     let earlier = Untold::list(session)?;
     let is_ordered =
         !matches!(session.wallet.order(id)?, OrderState::Unknown | OrderState::Refused(_));

@@ -22,7 +22,7 @@ pub fn build_shim(folder: &Folder) {
     assert!(compiler.current_dir(folder.path("")).status().unwrap().success());
 }
 
-fn scene() -> Scene {
+pub fn scene() -> Scene {
     let scene = Scene::new();
     build_shim(&scene.folder);
     scene

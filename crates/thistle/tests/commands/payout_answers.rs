@@ -3,9 +3,10 @@
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use thistle_embed::local::{Directory, Session};
+use thistle_embed::{Handle, PaymentUri, Payout, Sheet};
 
 use crate::holder::Scene;
-use crate::interrupted_payouts::{build_shim, interrupt, waiting_payout};
+use crate::interrupted_payouts::{build_shim, interrupt, leave_waiting, scene, waiting_payout};
 use crate::support::{Folder, TOKEN};
 
 const PAYOUT: &str = "wallet --dir alice payout";
@@ -144,4 +145,93 @@ fn a_long_name_is_cancelled_at_a_copy_that_has_not_read_its_booking() {
     folder.write("pay.csv", &format!("address,amount\n{bob},7"));
     folder.run(&format!("{PAYOUT} pay.csv --id {name}"));
     folder.refuses(&format!("wallet --dir office cancel {name}"), "too late");
+}
+
+#[test]
+fn a_cancel_that_has_waited_in_vain_does_not_say_that_nothing_was_done() {
+    let Scene { folder, .. } = &Scene::new();
+    let directory = Directory::new(folder.path("alice"));
+    let _holder = Session::open(directory, || Ok(String::new().into())).unwrap();
+    folder.refuses("wallet --dir alice cancel rent --timeout 1", "may or may not have carried out");
+}
+
+/// Pays "march", and adds a row whose request has expired.
+fn add_an_expired_request(Scene { folder, bob, .. }: &Scene) -> Sheet {
+    let mut text = format!("address,amount\n{bob},7\n");
+    folder.write("pay.csv", &text);
+    folder.run(&format!("{PAYOUT} pay.csv --id march"));
+    let network = thistle_program::home::network(&folder.path("alice")).unwrap().id();
+    let fresh = folder.run("wallet --dir bob address --fresh");
+    let request =
+        PaymentUri { expires: Some(1), ..PaymentUri::parse(fresh.trim(), network).unwrap() };
+    text += &format!("{request},5\n");
+    folder.write("pay.csv", &text);
+    Sheet::read(text.as_bytes(), network, None).unwrap()
+}
+
+#[test]
+fn a_dry_run_lists_the_paid_rows_beside_an_expired_request() {
+    let scene = Scene::new();
+    add_an_expired_request(&scene);
+    let dry_run = format!("{PAYOUT} pay.csv --id march --dry-run");
+    scene.folder.refuses(&dry_run, "row 3: its request has expired");
+    let listed = String::from_utf8(scene.folder.output(&dry_run).stdout).unwrap();
+    assert!(listed.contains("already_paid"), "it lists no rows: {listed}");
+}
+
+#[test]
+#[should_panic(expected = "it lists no rows")] // Known bug: expired-request-blocks-the-takeover
+fn a_programs_dry_run_lists_the_paid_rows_beside_an_expired_request() {
+    let scene = Scene::new();
+    let payout = Payout::new("march", add_an_expired_request(&scene));
+    let wallet = Handle::open(scene.folder.path("alice"), "").wait().unwrap();
+    let answer = format!("{:?}", wallet.rehearse_payout(payout).wait());
+    assert!(answer.contains("AlreadyPaid"), "it lists no rows: {answer}");
+}
+
+/// Saves Bob's request for 5 tokens on so many rows, and returns it.
+fn save_rent(folder: &Folder, rows: usize) -> String {
+    let request = folder.run("wallet --dir bob address --amount 5 --memo rent").trim().to_owned();
+    folder.write("pay.csv", &format!("address,amount\n{}", format!("{request},5\n").repeat(rows)));
+    request
+}
+
+#[test]
+fn a_monthly_request_is_on_no_more_rows_than_before() {
+    let Scene { folder, .. } = &Scene::new();
+    let month = |number: u8, rows| {
+        save_rent(folder, rows);
+        format!("{PAYOUT} pay.csv --id 2027-0{number}")
+    };
+    folder.run(&month(3, 1));
+    folder.refuses(&month(4, 2), "row 3: its request is on row 2 too");
+    folder.run(&format!("{} --again", month(4, 2)));
+    folder.refuses(&month(5, 3), "1 of its rows would pay a request a second time");
+    folder.run(&month(5, 2));
+    assert_eq!(folder.synced_balance("bob"), 25 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "it paid again")] // Known bug: request-on-two-rows-passes-next-month
+fn a_monthly_request_that_was_sent_early_is_not_paid_by_its_row() {
+    let Scene { folder, .. } = &Scene::new();
+    let request = save_rent(folder, 1);
+    folder.run(&format!("{PAYOUT} pay.csv --id 2027-03"));
+    folder.run(&format!("wallet --dir alice send {request} --id rent-april"));
+    folder.output(&format!("{PAYOUT} pay.csv --id 2027-04"));
+    assert_eq!(folder.synced_balance("bob"), 10 * TOKEN, "it paid again");
+}
+
+#[test]
+#[should_panic(expected = "it paid again")] // Known bug: sync-pays-a-row-whose-request-was-sent
+fn a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent() {
+    let scene = scene();
+    let folder = &scene.folder;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    let request = save_rent(folder, 1);
+    leave_waiting(folder, "pay.csv --id march");
+    folder.output(&format!("wallet --dir office send {request}"));
+    assert!(folder.synced_balance("bob") <= 5 * TOKEN, "the row did not wait");
+    folder.output("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 5 * TOKEN, "it paid again");
 }

@@ -48,7 +48,7 @@ impl Wallet {
     }
 }
 
-/// A request that a `followed` payout has had too is one for every month.
+/// A request that a `followed` payout has had too is one for every month, on as many rows as it had there.
 pub fn check(
     file: &File,
     plan: &Plan,
@@ -56,20 +56,28 @@ pub fn check(
     others: &Others,
     followed: &HashSet<&Name>,
 ) -> Result<(), Objection> {
-    let mut first_lines = HashMap::new();
+    let mut lines = HashMap::<_, Vec<_>>::new();
     for (mark, row) in file.rows.iter().filter(|(_, row)| file.requests.contains_key(&row.line)) {
-        first_lines.entry(*mark).or_insert(row.line);
+        lines.entry(*mark).or_default().push(row.line);
     }
+    lines.values_mut().for_each(|it| it.sort_unstable());
+    let mut monthly = HashMap::<_, usize>::new();
     for other in others.all.iter().filter(|it| followed.contains(it.name)) {
-        other.rows(|id| past.paid.contains(id)).for_each(|mark| _ = first_lines.remove(&mark));
+        let mut counts = HashMap::<_, usize>::new();
+        for mark in other.rows(|id| past.paid.contains(id)).filter(|it| lines.contains_key(it)) {
+            let (count, most) = (counts.entry(mark).or_default(), monthly.entry(mark).or_default());
+            *count += 1;
+            *most = (*most).max(*count);
+        }
     }
     let problem = |batch: &Batch, mark, line| {
-        let first = *first_lines.get(&mark).filter(|_| file.requests.contains_key(&line))?;
-        if past.sent.contains(&mark) {
+        let lines = lines.get(&mark).filter(|_| file.requests.contains_key(&line))?;
+        if past.sent.contains(&mark) && !monthly.contains_key(&mark) {
             return Some((line, "its request has a payment of its own, as `history` shows".into()));
         }
-        let is_repeat = first != line && batch.place.is_none();
-        is_repeat.then(|| (line, format!("its request is on row {first} too")))
+        let first_repeat = *lines.get(monthly.get(&mark).copied().unwrap_or(1))?;
+        let is_repeat = line >= first_repeat && batch.place.is_none();
+        is_repeat.then(|| (line, format!("its request is on row {} too", lines[0])))
     };
     let rows = plan.unpaid().flat_map(|batch| batch.present().map(move |row| (batch, row)));
     Problems::of(rows.filter_map(|(batch, (mark, row))| problem(batch, mark, row.line)))

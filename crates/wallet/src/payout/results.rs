@@ -104,8 +104,15 @@ impl<'a> Payout<'a> {
         past.lost_plans = 0;
         let is_unlogged = self.wallet.read(|books| books.old_doubts())?.is_unlogged;
         let plan = Plan::new(&self.file, &past);
+        let is_begun = plan.batches.iter().any(|it| it.place.is_some());
         let (rivals, obstacle) = match rules::check(&self.file, &plan, &past, self.leave) {
             Err(taken_over @ Objection::TakenOver(_)) => (BTreeSet::new(), Some(taken_over)),
+            // Only a takeover replaces a booked request, and that is made from this list.
+            Err(stale @ (Objection::Expired { .. } | Objection::PaidRequests { .. }))
+                if is_begun =>
+            {
+                (BTreeSet::new(), Some(stale))
+            }
             checked => (checked?, None),
         };
         let is_in_doubt = |it: &Batch| match it.place {
