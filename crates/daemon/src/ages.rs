@@ -241,6 +241,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they are erased")] // Known bug: wrong-date-at-upgrade-erases-seat-ages
+    fn dated_rows_keep_their_ages_if_the_clock_starts_from_too_early_a_date() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut dated, true_date) = (Registrar::new(folder.path()), u32::MAX - 1000);
+        note(&mut dated, &[1], true_date);
+        note(&mut dated, &[1, 2], true_date + 100);
+        Registrar::new(folder.path()).tick(Duration::ZERO);
+        let age = SeatAges::read(folder.path()).unwrap().of(Position(1));
+        assert!(age.as_secs() >= 100, "they are erased");
+    }
+
+    #[test]
     fn a_full_file_forgets_only_seats_that_have_long_gone() {
         let folder = tempfile::tempdir().unwrap();
         let mut registrar = Registrar { most: 8, ..Registrar::new(folder.path()) };

@@ -132,3 +132,32 @@ fn an_upgrade_passes_over_nodes_that_were_failing_before_it() {
         assert_eq!(report["passed_over"], json!(["broken", "unmounted"]), "{complaint}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it costs another node")] // Known bug: repeated-upgrade-stops-every-node
+fn but_no_repeat_passes_over_one_that_an_upgrade_has_stopped() {
+    let folder = machine(2);
+    let mut others = start_all(&folder, 7);
+    others.drain(..2);
+    let _run = supervise(&folder, "--log info");
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    let blocker = TcpListener::bind(free_address()).unwrap();
+    configure(&folder, "n0", &format!("metrics = \"{}\"", blocker.local_addr().unwrap()));
+    for _ in 0..2 {
+        install(&folder);
+        let complaint = upgrade(&folder).1.unwrap();
+        assert_eq!(launches(&folder, "n1"), 1, "it costs another node: {complaint}");
+        wait_until("it keeps failing", || launches(&folder, "n0") > 3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the backup runs")] // Known bug: backup-starts-once-its-node-has-left
+fn the_backup_of_a_node_that_has_left_is_not_started() {
+    let folder = machine(2);
+    crate::stores::copy(&folder, "n0", "nodes/n0.bak");
+    folder.write("n0/left", "");
+    let _run = supervise(&folder, "--log info");
+    wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
+    assert_eq!(launches(&folder, "n0.bak"), 0, "the backup runs");
+}

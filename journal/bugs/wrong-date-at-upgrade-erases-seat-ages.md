@@ -1,0 +1,11 @@
+# Too early a date at the upgrade erases the ages of seats (open)
+
+**Found by** an independent tester (a model) of the fixes to stalls and services.
+
+**How it shows.** A node's first start after 0.5.0 has the date a year behind. From then on `members --min-age` knows only the time since, and says so.
+
+**Cause.** [The clock of running time](wrong-date-ages-a-new-seat.md) starts from the date once, and rows that lie after it are moved back to it.
+
+**Tried on paper.** Starting from the last row instead makes every earlier seat too old if that row was dated ahead, and those would be paid.
+
+**Test.** `dated_rows_keep_their_ages_if_the_clock_starts_from_too_early_a_date` is marked as expected to fail.
