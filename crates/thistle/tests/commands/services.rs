@@ -134,7 +134,6 @@ fn an_upgrade_passes_over_nodes_that_were_failing_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "it costs another node")] // Known bug: repeated-upgrade-stops-every-node
 fn but_no_repeat_passes_over_one_that_an_upgrade_has_stopped() {
     let folder = machine(2);
     let mut others = start_all(&folder, 7);

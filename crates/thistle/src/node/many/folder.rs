@@ -43,7 +43,7 @@ pub struct Launch {
     pub program: Option<Build>,
     /// Why it has ended, if it failed.
     pub failure: Option<String>,
-    /// It kept failing on an earlier program, and has not worked since.
+    /// It keeps failing, and no upgrade's restart began that.
     #[serde(default)]
     pub was_failing: bool,
 }

@@ -95,13 +95,15 @@ struct Slot {
     pause: Option<(Instant, Duration)>,
     /// How often in a row it has failed.
     failures: u32,
+    /// It was restarted on request while it worked, and has not run for long since.
+    is_on_trial: bool,
 }
 
 impl Slot {
     fn start(&mut self, command: Command, name: &str, log: Log) {
         let program = Build::of(command.get_program().as_ref()).ok();
         let last = &self.launch;
-        let was_failing = self.failures > 1 && (last.was_failing || last.program != program);
+        let was_failing = self.failures > 1 && !self.is_on_trial;
         self.launch = Launch { number: last.number + 1, program, failure: None, was_failing };
         match Process::start(command, name, log) {
             Ok(process) => self.process = Some(process),
@@ -126,6 +128,7 @@ impl Slot {
         self.pause.take_if(|_| since.elapsed() > LONGEST_PAUSE);
         if since.elapsed() > LONGEST_PAUSE || end.success() {
             (self.failures, self.launch.was_failing) = (0, false);
+            self.is_on_trial = stopping_since.is_some();
         }
         let last_line = log.join().unwrap_or_default();
         if !end.success() && stopping_since.is_none() {

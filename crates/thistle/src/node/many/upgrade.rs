@@ -53,7 +53,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
             Ok(Outcome::Current) => {}
             Ok(Outcome::Restarted) => restarted.push(name),
             Ok(Outcome::Needed) => needed.push(name.as_str()),
-            Err(error) if was_broken(folder, name, &launch, build)? => {
+            Err(error) if was_broken(folder, name)? => {
                 notice!(
                     "node {name} is passed over, since this program is not its trouble: {error:#}"
                 );
@@ -125,10 +125,9 @@ fn is_missing(node: &Path) -> bool {
     !NodeDirectory::is_at(node).unwrap_or(false)
 }
 
-/// Whether the node has lost its disk, or failed on an earlier program too.
-fn was_broken(folder: &Folder, name: &str, before: &Launch, build: Build) -> Result<bool> {
+/// Whether the node has lost its disk, or began to fail by itself.
+fn was_broken(folder: &Folder, name: &str) -> Result<bool> {
     Ok(is_missing(&folder.node(name))
-        || before.failure.is_some() && before.program != Some(build)
         || folder.read_run()?.nodes.get(name).is_some_and(|launch| launch.was_failing))
 }
 
