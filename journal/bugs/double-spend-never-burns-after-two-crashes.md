@@ -1,4 +1,4 @@
-# Two crashes within 3 s lost half of a double spend
+# Two crashes within 3 s lose half of a double spend (open)
 
 **Found by** an independent tester (a model) of spends.
 
@@ -6,11 +6,11 @@
 
 **Cause.** A write that waited for its parents, a seal or its group was in memory only, for 3 s.
 
-**Fix.** Any write that its first turn does not finish goes to disk in that turn, if the fixed room allows. Its row is deleted when it ends. It still has to wait 3 s, or meet a restart, before it outlasts a refusal.
+**An attempt, not in the product.** It is in `experiments/unproven/attempt.patch`, with that for [a liar's words](one-liars-words-stop-the-network.md). Together they failed two tests of tickets, for reasons not traced. Any write that its first turn does not finish goes to disk in that turn, if the fixed room allows. Its row is deleted when it ends. It still has to wait 3 s, or meet a restart, before it outlasts a refusal.
 A crash before that one sync loses the write, as if its datagram had been lost.
 
-**Test.** `a_half_outlives_crashes_that_follow_the_turn_which_took_it`, in `crates/node/tests/node/kept.rs`. The test that a payment and refused junk never reach the disk asserted the cause. It now asserts that they are gone half a second after their answers.
+**Test.** `a_half_outlives_crashes_that_follow_the_turn_which_took_it`, in `crates/node/tests/node/kept.rs`, is expected to fail. The test that a payment and refused junk never reach the disk asserts the cause. With the attempt it asserts that they are gone half a second after their answers.
 
-**Cost.** A write without certificates costs each member one more row, its deletion and perhaps one sync. Junk holds a place in the room while it is checked. A write whose certificates fit costs nothing more.
+**The attempt's cost.** A write without certificates costs each member one more row, its deletion and perhaps one sync. Junk holds a place in the room while it is checked. A write whose certificates fit costs nothing more.
 
 **Rejected.** Setting `KEEP_AFTER` to zero would check all refused junk again for a minute. Storing at the first resend leaves a window of up to 1.2 s.

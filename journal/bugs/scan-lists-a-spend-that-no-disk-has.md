@@ -6,8 +6,8 @@
 
 **Cause.** `serve_unsealed` waited for the sync only if the request's address had changed. These requests have no address. Its other replies rest on more than one address too: the roster, an accusation, an escrow.
 
-**Fix.** Every reply of `serve_unsealed` waits for the turn's sync.
+**Fix.** Those two replies wait for the turn's sync. The others are as they were, and have yet to be tried.
 
 **Test.** `a_spend_is_neither_listed_nor_handed_out_before_it_is_on_disk`, in `crates/node/tests/node/scans.rs`.
 
-**Cost.** In a turn that writes, these replies, `Locate` among them, leave one sync later.
+**Cost.** In a turn that writes, these replies leave one sync later.

@@ -232,7 +232,11 @@ impl Requests {
             _ => return Ok(Some(arrival)),
         };
         let reply = shared.within_share(asker, reply);
-        shared.answer(asker, address, GroupId::NONE, reply);
+        match request {
+            // These rest on records at any address.
+            Request::Scan { .. } | Request::Spends(_) => shared.reply(asker, GroupId::NONE, reply),
+            _ => shared.answer(asker, address, GroupId::NONE, reply),
+        }
         Ok(None)
     }
 

@@ -171,12 +171,12 @@ fn a_member_cannot_plant_any_number_of_spends_of_coins_that_never_were() {
 }
 
 #[test]
-#[should_panic(expected = "every note")] // Known bug: one-liar-fills-an-inbox-with-no-toll
+#[should_panic(expected = "unpaid notes")] // Known bug: one-liar-fills-an-inbox-with-no-toll
 fn a_member_cannot_plant_any_number_of_unpaid_notes() {
     let (mut scene, address) = (Scene::new(7), Address::of(&Purse::secret(900).public()));
     let file =
         |note| (Key { address, kind: Kind::Note(NoteId::of(&note)) }, Item::Note(Box::new(note)));
-    let notes = Items::from_iter((0..5000).map(note).map(file));
+    let notes = Items::from_iter((0..8000).map(note).map(file));
     list(&mut scene, &notes, &Items::new());
-    assert!(most_held(&scene, &notes) < notes.len(), "every note is kept");
+    assert!(most_held(&scene, &notes) <= 4096, "unpaid notes pass the cheap size");
 }
