@@ -244,6 +244,9 @@ fn the_store_keeps_its_layout() {
     books.log_later(Record::Dropped(TWEAK));
     books.add_chore(&Chore::Clear { address_number: 6, note: thistle_client::NoteId::of(&note()) });
     books.save_cursor(&Default::default());
+    // But for the number, these rows are those of format 3.
+    assert_eq!(books.store.get(Table(0), b"format"), Ok(Some(bytes(&4_u32))));
+    books.store.put(Table(0), b"format", bytes(&3_u32));
     books.sync().unwrap();
     let mut rows = Vec::new();
     for table in 0..=u8::MAX {
@@ -267,8 +270,9 @@ fn refusals_keep_their_encodings() {
         Refusal::Frozen { needed, available, frozen },
         Refusal::Stalled,
         Refusal::Closed,
+        Refusal::RequestPaid,
     ];
-    assert_eq!(refusals.map(|it| bytes(&it)[0]), [0, 1, 2, 3, 4, 5, 6]);
+    assert_eq!(refusals.map(|it| bytes(&it)[0]), [0, 1, 2, 3, 4, 5, 6, 7]);
 }
 
 #[test]
