@@ -183,3 +183,22 @@ fn a_half_is_kept_although_another_client_has_filled_the_room() {
     };
     assert!(scene.world.run_until(6 * SOON, is_burnt_everywhere));
 }
+
+#[test]
+#[should_panic(expected = "run_until")] // Known bug: double-spend-never-burns-after-two-crashes
+fn a_half_outlives_crashes_that_follow_the_turn_which_took_it() {
+    for wait_ms in [0, 300, 2000] {
+        let mut scene = Scene::new(7);
+        let ([first, second], group) = conflict(&mut scene);
+        let (two, five) = group.split_at(2);
+        scene.world.partition(two, five);
+        scene.world.cut(&[scene.client], two);
+        scene.write(&first).unwrap();
+        let half = Message::request(1, GroupId::NONE, Request::write(Box::new(second)));
+        two.iter().for_each(|node| scene.world.deliver(scene.client, *node, half.clone()));
+        scene.world.run_for(Duration::from_millis(20 + wait_ms));
+        two.iter().for_each(|node| scene.world.restart(*node));
+        scene.world.heal();
+        scene.await_records(&group, first.address(), is_burnt);
+    }
+}

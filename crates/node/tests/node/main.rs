@@ -15,6 +15,7 @@ mod held_leavers;
 mod inboxes;
 mod inherited_marks;
 mod joiners;
+mod junk;
 mod kept;
 mod lasting_stalls;
 mod late_children;

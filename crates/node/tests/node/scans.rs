@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use thistle_overlay::Prefix;
-use thistle_protocol::{Reply, Request, position_of};
+use thistle_overlay::{GroupId, Prefix};
+use thistle_protocol::{Message, Reply, Request, position_of};
 use thistle_store::MemoryStore;
+use thistle_world::Verdict;
 
 use crate::Scene;
 
@@ -28,4 +29,40 @@ fn a_member_on_an_empty_store_vouches_for_no_page() {
             );
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "no disk has")] // Known bug: scan-lists-a-spend-that-no-disk-has
+fn a_spend_is_neither_listed_nor_handed_out_before_it_is_on_disk() {
+    let mut scene = Scene::new(7);
+    let (node, client) = (scene.world.nodes()[0], scene.client);
+    let (parent, coin) = scene.world.purse(0).pay(100);
+    let spend = coin.pay(101).0;
+    scene.write(&parent).unwrap();
+    // The parents' answers, which mark the spend, come in one turn with the auditor's requests.
+    let late = scene.world.filter(move |envelope| match envelope.message {
+        Message::Reply { .. } if envelope.to == node => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    scene.send_write(node, &spend);
+    scene.world.run_for(Duration::from_millis(200));
+    scene.world.pause(node);
+    scene.world.lift(late);
+    scene.world.run_for(Duration::from_millis(200));
+    let prefix = Prefix::of(position_of(&spend.address()), 64);
+    let scan = Request::Scan { prefix, after: None, is_brief: true };
+    let fetch = Request::Spends(vec![spend.key]);
+    for (id, request) in [(2, scan), (3, fetch)] {
+        scene.world.deliver(client, node, Message::request(id, GroupId::NONE, request));
+    }
+    scene.world.run_for(Duration::from_millis(1));
+    scene.world.filter(move |envelope| {
+        let is_answer = matches!(envelope.message, Message::Reply { id: 2 | 3, .. });
+        assert!(!(is_answer && envelope.to == client), "no disk has {:?}", envelope.message);
+        Verdict::Pass
+    });
+    scene.world.crash_before_commit(node);
+    scene.world.resume(node);
+    scene.world.run_for(Duration::from_millis(200));
+    assert!(!scene.world.is_running(node));
 }
