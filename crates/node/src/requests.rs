@@ -232,7 +232,7 @@ impl Requests {
             _ => return Ok(Some(arrival)),
         };
         let reply = shared.within_share(asker, reply);
-        shared.answer(asker, address, GroupId::NONE, reply);
+        shared.reply(asker, GroupId::NONE, reply);
         Ok(None)
     }
 

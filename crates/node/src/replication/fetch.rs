@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::Group;
-use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion};
+use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion, Version};
 use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
 
 use super::costs::{ITEM_COST, SMALL_QUERY};
@@ -21,6 +21,14 @@ pub(super) const MAX_ENTRIES: usize = 128;
 /// How long witnesses are waited for once the items are here. A mark that is still short of
 /// words by then becomes a doubt.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(300);
+
+/// What is asked for. A word's entry is all of it, so it lacks only its spend's record.
+fn wanted_key(entry: &Entry) -> Key {
+    match entry.key.kind {
+        Kind::Word(_) => Key { kind: Kind::Spend, ..entry.key },
+        _ => entry.key,
+    }
+}
 
 pub(super) struct Fetch {
     pub id: u64,
@@ -48,23 +56,25 @@ impl Fetch {
         is_urgent: bool,
     ) -> Result<Self> {
         let (mut to_fetch, mut spends, mut keys) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for Entry { key, version } in &entries {
+        for entry @ Entry { key, version } in &entries {
             common.fetching.insert(*key);
             let Some(theirs) = version.spend() else {
-                to_fetch.push(*key);
+                to_fetch.push(wanted_key(entry));
                 continue;
             };
             let (tx, unmarked) =
                 (ShortId::of(theirs.tx), SpendVersion { mark: Mark::None, ..theirs });
             let own = shared.records.version_of(&key.address, tx)?;
             if !own.is_some_and(|own| own.tx == theirs.tx && own.includes(unmarked)) {
-                to_fetch.push(*key);
+                to_fetch.push(wanted_key(entry));
             }
             if own.is_some() {
                 keys.extend(doubts::seconders(&shared.records, (source, key.address, tx))?);
             }
             spends.push((*key, shared.roster().group(position_of(&key.address)), theirs));
         }
+        let mut asked = BTreeSet::new();
+        to_fetch.retain(|key| asked.insert(*key));
         let members = spends.iter().flat_map(|(_, group, _)| group.members());
         keys.extend(members.map(|seat| seat.key));
         keys.retain(|key| ![source, shared.key].contains(key) && !shared.has_exited(key));
@@ -159,7 +169,8 @@ impl Fetch {
         common.has_fetched = true;
     }
 
-    /// Stores what came, and returns the entries whose items have yet to be fetched.
+    /// Stores what came, and returns the entries whose items have yet to be fetched, with the words
+    /// that now have a record. Any other word is made up, and is dropped.
     pub fn finish(mut self, shared: &mut Shared, common: &mut Common) -> Result<Vec<Entry>> {
         self.release(common);
         shared.pacer.charge(shared.now, self.entries.len() + self.to_fetch.len() * ITEM_COST);
@@ -170,7 +181,7 @@ impl Fetch {
         // Another page copy may have brought the same, and then it need not be verified again.
         let mut wanted = BTreeSet::new();
         for entry in self.entries.iter().filter(|entry| is_held(&entry.key.address)) {
-            wanted.extend(shared.records.lacks(entry)?.then_some(entry.key));
+            wanted.extend(shared.records.lacks(entry)?.then(|| wanted_key(entry)));
         }
         let fetched = self.to_fetch.iter().zip(items).filter(|(key, _)| wanted.contains(key));
         let fetched = fetched.filter_map(|(key, item)| match item? {
@@ -213,7 +224,16 @@ impl Fetch {
         for (address, record) in records {
             shared.records.merge_spend(&address, record, None)?;
         }
-        self.entries.retain(|entry| unsent.contains(&entry.key));
-        Ok(self.entries)
+        let mut left = Vec::new();
+        for entry in self.entries {
+            let is_backed_word = match entry.version {
+                Version::Word(word) => shared.records.has_record(&(entry.key.address, word.tx))?,
+                _ => false,
+            };
+            if is_backed_word || unsent.contains(&wanted_key(&entry)) {
+                left.push(entry);
+            }
+        }
+        Ok(left)
     }
 }

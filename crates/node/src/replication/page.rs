@@ -66,7 +66,11 @@ impl Page {
         for entry in std::mem::take(&mut self.entries) {
             if is_in(&common.held, &entry.key) && shared.records.lacks(&entry)? {
                 match entry.version {
-                    Version::Word(word) => shared.add_word(entry.key.address, word)?,
+                    Version::Word(word)
+                        if shared.records.has_record(&(entry.key.address, word.tx))? =>
+                    {
+                        shared.add_word(entry.key.address, word)?
+                    }
                     _ => self.entries.push(entry),
                 }
             }

@@ -7,12 +7,14 @@ use std::time::Duration;
 use thistle_client::Error;
 use thistle_money::{Address, Spend};
 use thistle_protocol::{Message, Refusal, Reply, Request, SpendState};
+use thistle_store::{Store, Table};
 use thistle_ticket::{Draw, DrawReply, DrawRequest, Form, Ticket, payment};
 use thistle_world::{Id, Purse, Verdict};
 
 use crate::answered_halves::{
     KEPT, NODES, burns_within_a_minute, first_reply, let_only_checks_pass, save_without_one,
 };
+use crate::kept::kept;
 use crate::{SOON, Scene, is_burnt, record};
 
 /// Saves a ticket, and returns two sound draws of it, which conflict.
@@ -71,7 +73,15 @@ fn answers_from_before_a_burn_do_not_pass_a_draw_that_is_sent_after_it() {
     });
     let group = scene.world.group(draw.address());
     group.iter().for_each(|node| scene.send_write(*node, &draw));
-    group.iter().for_each(|node| scene.world.restart(*node));
+    // They forget the draw, as they do when their room for waiting spends is full.
+    for node in &group {
+        scene.world.crash(*node);
+        let mut disk = scene.world.disk(*node);
+        disk.delete(Table(8), &0_u64.to_be_bytes());
+        disk.sync().unwrap();
+        assert_eq!(kept(&scene, *node), []);
+        scene.world.restart(*node);
+    }
     scene.world.lift(filter);
     scene.world.settle();
     assert!(answers.borrow().len() >= 5 * group.len());

@@ -109,7 +109,6 @@ fn retire_after(mut scene: Scene, junk: &Items) {
 }
 
 #[test]
-#[should_panic(expected = "words with no record")] // Known bug: one-liars-words-stop-the-network
 fn words_with_no_record_behind_them_are_not_copied() {
     let mut scene = Scene::new(7);
     let words = bare_words(&scene, 1000);
@@ -127,7 +126,6 @@ fn a_word_that_is_listed_ahead_of_its_record_is_copied() {
 }
 
 #[test]
-#[should_panic(expected = "holds up")] // Known bug: one-liars-words-hold-up-every-retirement
 fn words_with_no_record_behind_them_hold_up_no_retirement() {
     let scene = Scene::new(9);
     let words = bare_words(&scene, 30_000);
@@ -171,12 +169,12 @@ fn a_member_cannot_plant_any_number_of_spends_of_coins_that_never_were() {
 }
 
 #[test]
-#[should_panic(expected = "every note")] // Known bug: one-liar-fills-an-inbox-with-no-toll
+#[should_panic(expected = "unpaid notes")] // Known bug: one-liar-fills-an-inbox-with-no-toll
 fn a_member_cannot_plant_any_number_of_unpaid_notes() {
     let (mut scene, address) = (Scene::new(7), Address::of(&Purse::secret(900).public()));
     let file =
         |note| (Key { address, kind: Kind::Note(NoteId::of(&note)) }, Item::Note(Box::new(note)));
-    let notes = Items::from_iter((0..5000).map(note).map(file));
+    let notes = Items::from_iter((0..8000).map(note).map(file));
     list(&mut scene, &notes, &Items::new());
-    assert!(most_held(&scene, &notes) < notes.len(), "every note is kept");
+    assert!(most_held(&scene, &notes) <= 4096, "unpaid notes pass the cheap size");
 }
