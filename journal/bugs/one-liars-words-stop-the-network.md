@@ -6,7 +6,7 @@
 
 **Cause.** Replication stores and relays one neighbour's unproven items without bound. A word was the cheapest: it needed no record and no fetch, and was not paced.
 
-**An attempt, not in the product.** It is in `experiments/unproven/attempt.patch`, and failed `so_is_one_that_liars_keep_in_doubt_beside_a_lost_member`. A listed word is taken only beside its spend's record, or a burn of its key. If that is lacking, it is fetched from the lister, at the pace of any fetch. If the lister has none, the word is dropped.
+**An attempt, not in the product.** It is in `experiments/unproven/attempt.patch`. The tester's scripts pass with it, but the tests of `old_draws.rs` had to plant fewer words, and no tester has tried it. A listed word is taken only beside its spend's record, or a burn of its key. If that is lacking, it is fetched from the lister, at the pace of any fetch. If the lister has none, the word is dropped.
 No needed word is lost: `Doubts::weigh` makes a word only after storing the record, and a record goes only with its cell.
 
 **What it leaves.** A liar can make up the record too. It lists marked settles, and each leaves a word. Beside one unmarked record it can name any number of speakers, and beside a burn any number of transactions, unpaced. Words that are already stored stay, and pass on in chunks.

@@ -1,0 +1,22 @@
+# What the fixes after 0.5.0 cost
+
+`77ded164` and `a01a710d` ran alternately, three times each, on a 32-core AMD EPYC VM that ran nothing else, built without link-time optimisation:
+
+    experiments/the-settle/measure.py target/release real f2 saturate
+
+`a01a710d` also has [an attempt](bugs/double-spend-never-burns-after-two-crashes.md) that was then taken out. No fix was timed alone, and no load with faults was run. No run had a violation.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Until a known shop's event, ms | 250, 252, 251 | 252, 251, 251 |
+| `send` until it exits, ms | 348, 330, 354 | 414, 439, 429 |
+| `sync` with one receipt, ms | 443, 408, 395 | 522, 483, 538 |
+| `f2`, p50, ms | 248, 247, 248 | 248, 249, 249 |
+| `f2`, p99, ms | 313, 312, 314 | 313, 315, 317 |
+| `f2`, messages a payment | 203, 203, 203 | 228, 228, 228 |
+| `f2`, node CPU a payment, ms | 31.0, 29.7, 31.8 | 34.2, 36.5, 36.8 |
+| `f2`, wallet CPU a payment, ms | 7.4, 7.0, 7.7 | 8.0, 8.7, 8.9 |
+| `saturate`, spends a second | 6,364, 6,888, 5,929 | 6,591, 5,950, 5,943 |
+
+The commands each gained the round trip that their accounts predict. 24 of the 25 messages are the watches of spare inboxes.
+The node's CPU is not traced: those watches and the rename after each sync are the guesses. In the last run with the fixes the VM waited 23 s for its host's processors, against at most 4 in the others.
