@@ -6,7 +6,7 @@
 
 **Cause.** A write that waited for its parents, a seal or its group was in memory only, for 3 s.
 
-**An attempt, not in the product.** It is in `experiments/unproven/attempt.patch`, with that for [a liar's words](one-liars-words-stop-the-network.md). The tester's script passes with it. But a fault test in `burnt_tickets.rs` relies on a restart forgetting a draw, and passed only once it was changed. Nobody has checked that. Any write that its first turn does not finish goes to disk in that turn, if the fixed room allows. Its row is deleted when it ends. It still has to wait 3 s, or meet a restart, before it outlasts a refusal.
+**An attempt, not in the product.** It is in `experiments/unproven/attempt.patch`, with that for [a liar's words](one-liars-words-stop-the-network.md). The tester's script passes with it. But a fault test in `burnt_tickets.rs` relies on a restart forgetting a draw, and passed only once it was changed. Nobody has checked that. `a_join_beside_a_listed_cell_gets_its_seat_or_ends_unpaid` fails with it, untraced. Any write that its first turn does not finish goes to disk in that turn, if the fixed room allows. Its row is deleted when it ends. It still has to wait 3 s, or meet a restart, before it outlasts a refusal.
 A crash before that one sync loses the write, as if its datagram had been lost.
 
 **Test.** `a_half_outlives_crashes_that_follow_the_turn_which_took_it`, in `crates/node/tests/node/kept.rs`, is expected to fail. The test that a payment and refused junk never reach the disk asserts the cause. With the attempt it asserts that they are gone half a second after their answers.

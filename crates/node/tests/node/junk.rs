@@ -177,6 +177,9 @@ fn a_member_cannot_plant_any_number_of_unpaid_notes() {
     let file =
         |note| (Key { address, kind: Kind::Note(NoteId::of(&note)) }, Item::Note(Box::new(note)));
     let notes = Items::from_iter((0..8000).map(note).map(file));
-    list(&mut scene, &notes, &Items::new());
+    // One call has time for about half of them.
+    for numbers in [0..4000, 4000..8000] {
+        list(&mut scene, &numbers.map(note).map(file).collect(), &Items::new());
+    }
     assert!(most_held(&scene, &notes) <= 4096, "unpaid notes pass the cheap size");
 }
