@@ -47,4 +47,4 @@ The mark ignored the store's progress, so [a backup of a run that crashed](bugs/
 
 The verdict is kept in the mark, which is emptied at once. Otherwise the copy's own syncs would catch up with the name. The file is made in the node's first turn, so a store that waits for a flag day stays as it was.
 
-The rename is not synced. After a power cut the name can be some seconds behind, and a backup of exactly that sync, written in place, [passes](bugs/power-cut-hides-a-restored-backup.md). We had guessed that stamps cover that, but they go back with the stores that hold them.
+At first the rename was not synced, and after a power cut a backup [passed](bugs/power-cut-hides-a-restored-backup.md). We had guessed that stamps cover that, but they go back with the stores that hold them. It is synced now.

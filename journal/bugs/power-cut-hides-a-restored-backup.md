@@ -1,4 +1,4 @@
-# A power cut can hide a backup that is written back in place (open)
+# A power cut can hide a backup that is written back in place
 
 **Found by** an independent tester (a model) of the fixes to stores.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The [rename after each sync](backup-restored-in-place-pays-twice.md) is not synced. The cut takes the name back to that of the backup, and with all stores restored no stamp is left.
 
-**A fix, not built.** Sync the folder after each rename. That adds a commit of the file system's journal to every turn that writes, which the store's padded journals exist to avoid.
+**Fix.** The thread that writes a frame also renames the file and syncs the folder, so a sync is complete only after that.
 
-**Test.** `no_payment_is_acknowledged_before_the_stores_name_for_it_is_durable` is marked as expected to fail.
+**Test.** `no_payment_is_acknowledged_before_the_stores_name_for_it_is_durable`.
+
+**Cost.** A commit of the file system's journal in every sync of a node. On a quiet virtual disk with ext4, 200 renames with that `fsync` took a median of 0.16 ms, beside 0.11 ms for the `fdatasync`. Wallets pay nothing.
+
+**Rejected.** Syncing only the first rename after 250 ms of quiet is cheaper, but adds a timer and leaves a window.

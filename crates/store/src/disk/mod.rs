@@ -10,8 +10,8 @@
 //! | `copied-at` | in a copy, how many syncs it had when it was made |
 //! | `strays/` | what other programs left in `tree/`, and tables that cannot be opened |
 //!
-//! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
-//! a thread writes the full one's records into the tree.
+//! A sync costs one `fdatasync`, and in a followed store an `fsync` of the folder too. When a journal is full,
+//! the store moves on to the other one while a thread writes the full one's records into the tree.
 
 mod contents;
 pub mod damaged;
@@ -47,7 +47,7 @@ use progress::Progress;
 use recent::Recent;
 pub use scrub::Scrub;
 use tree::{Checkpoint, Tree};
-use writer::Writer;
+use writer::{Commit, Writer};
 
 /// When a journal is full. Twice this bounds both the records held in memory and the replay at
 /// start; a smaller value makes the tree rewrite its records more often.
@@ -233,18 +233,20 @@ impl DiskStore {
             self.flushing = Arc::default();
         }
         if let Some(progress) = self.progress.as_mut().filter(|_| !self.has_kept_progress) {
-            progress.record(self.synced)?;
+            progress.begin(self.synced)?;
             self.recent.write(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1, Some(&[]));
             self.has_kept_progress = true;
         }
         self.synced += 1;
         let frame = self.recent.seal(self.head.salt(), self.synced);
         let place = self.journals[self.active].extend(frame.len());
+        let commit =
+            Commit { place, rename: self.progress.as_mut().map(|it| it.advance(self.synced)) };
         if is_in_background {
-            self.writer.start(place, frame);
+            self.writer.start(commit, frame);
         } else {
-            place.write(frame)?;
-            self.note_completed()?;
+            commit.write(frame)?;
+            self.head.record(self.synced)?;
         }
         let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
         let may_grow = is_in_background || (self.heeds_turnover && self.recent.has_turnover());
@@ -264,12 +266,7 @@ impl DiskStore {
     }
 
     fn finish_commit(&mut self) -> Result<(), StoreError> {
-        self.writer.finish().map_or(Ok(()), |it| it.and_then(|()| self.note_completed()))
-    }
-
-    fn note_completed(&mut self) -> Result<(), StoreError> {
-        self.head.record(self.synced)?;
-        Ok(self.progress.iter_mut().try_for_each(|progress| progress.record(self.synced))?)
+        self.writer.finish().map_or(Ok(()), |it| it.and_then(|()| self.head.record(self.synced)))
     }
 
     fn unless_failed(

@@ -96,24 +96,41 @@ impl Progress {
         }
         numbers(store)?.into_iter().try_for_each(|number| fs::remove_file(path(store, number)))?;
         let mut progress = Self { store: store.into(), synced: None };
-        progress.record(synced).map(|()| progress)
+        progress.begin(synced).map(|()| progress)
     }
 
-    /// Notes that sync number `synced` has completed. Only the making of the file is durable at once.
-    pub fn record(&mut self, synced: u64) -> io::Result<()> {
-        let name = path(&self.store, synced);
-        if let Some(before) = self.synced {
-            fs::rename(path(&self.store, before), name)?;
-        } else {
-            let draft = self.store.join(DRAFT);
-            let mut file = private::open_file(&draft)?;
-            file.set_len(0)?;
-            file.write_all(&borsh::to_vec(&identities(&self.store, &file)?)?)?;
-            file.sync_all()?;
-            fs::rename(draft, name)?;
-            File::open(&self.store)?.sync_all()?;
+    /// Makes the file, durably, unless there is one.
+    pub fn begin(&mut self, synced: u64) -> io::Result<()> {
+        if self.synced.is_some() {
+            return Ok(());
         }
+        let draft = self.store.join(DRAFT);
+        let mut file = private::open_file(&draft)?;
+        file.set_len(0)?;
+        file.write_all(&borsh::to_vec(&identities(&self.store, &file)?)?)?;
+        file.sync_all()?;
         self.synced = Some(synced);
-        Ok(())
+        Rename { store: self.store.clone(), from: draft, synced }.make()
+    }
+
+    /// What is to be done as soon as the frame of sync number `synced` is durable.
+    pub fn advance(&mut self, synced: u64) -> Rename {
+        let before = self.synced.replace(synced).expect("it begins before the first frame");
+        Rename { store: self.store.clone(), from: path(&self.store, before), synced }
+    }
+}
+
+#[must_use]
+pub struct Rename {
+    store: PathBuf,
+    from: PathBuf,
+    synced: u64,
+}
+
+impl Rename {
+    /// Durably, or a power cut could bring back the name that a backup has.
+    pub fn make(self) -> io::Result<()> {
+        fs::rename(self.from, path(&self.store, self.synced))?;
+        File::open(self.store)?.sync_all()
     }
 }

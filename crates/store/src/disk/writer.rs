@@ -6,14 +6,28 @@ use std::thread;
 use std::time::Duration;
 
 use super::journal::Place;
+use super::progress::Rename;
 use crate::StoreError;
 
 /// The thread ends when it has had no frame for this long.
 const IDLE_LIFE: Duration = Duration::from_secs(1);
 
+/// All that one sync waits for.
+pub struct Commit {
+    pub place: Place,
+    pub rename: Option<Rename>,
+}
+
+impl Commit {
+    pub fn write(self, frame: &[u8]) -> Result<(), StoreError> {
+        self.place.write(frame)?;
+        Ok(self.rename.map_or(Ok(()), Rename::make)?)
+    }
+}
+
 #[derive(Default)]
 struct State {
-    frame: Option<(Place, Vec<u8>)>,
+    frame: Option<(Commit, Vec<u8>)>,
     outcome: Option<Result<(), StoreError>>,
     waker: Option<Waker>,
     has_thread: bool,
@@ -37,7 +51,7 @@ impl Shared {
         self.state.lock().expect("no holder panics")
     }
 
-    fn next_frame(&self) -> Option<(Place, Vec<u8>)> {
+    fn next_frame(&self) -> Option<(Commit, Vec<u8>)> {
         let waited =
             self.changed.wait_timeout_while(self.state(), IDLE_LIFE, |it| it.frame.is_none());
         let (mut state, _) = waited.expect("no holder panics");
@@ -46,8 +60,8 @@ impl Shared {
     }
 
     fn work(&self) {
-        while let Some((place, frame)) = self.next_frame() {
-            let outcome = place.write(&frame);
+        while let Some((commit, frame)) = self.next_frame() {
+            let outcome = commit.write(&frame);
             let mut state = self.state();
             state.outcome = Some(outcome);
             let waker = state.waker.take();
@@ -60,14 +74,14 @@ impl Shared {
 
 impl Writer {
     /// The frame before must be [finished](Self::finish).
-    pub fn start(&mut self, place: Place, frame: &[u8]) {
+    pub fn start(&mut self, commit: Commit, frame: &[u8]) {
         assert!(!std::mem::replace(&mut self.is_busy, true), "frames are written in order");
         let (mut state, shared) = (self.shared.state(), Arc::clone(&self.shared));
         let thread = thread::Builder::new().name("journal".into());
         state.has_thread = state.has_thread || thread.spawn(move || shared.work()).is_ok();
         match state.has_thread {
-            true => state.frame = Some((place, frame.to_vec())),
-            false => state.outcome = Some(place.write(frame)),
+            true => state.frame = Some((commit, frame.to_vec())),
+            false => state.outcome = Some(commit.write(frame)),
         }
         drop(state);
         self.shared.changed.notify_all();

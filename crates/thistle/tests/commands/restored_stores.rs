@@ -52,7 +52,6 @@ fn so_is_a_backup_of_the_records_alone() {
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "a power cut undoes it")] // Known bug: power-cut-hides-a-restored-backup
 fn no_payment_is_acknowledged_before_the_stores_name_for_it_is_durable() {
     let folder = Folder::new();
     found(&folder, 7);
