@@ -20,6 +20,8 @@ use crate::DaemonError;
 const FILE: &str = "seats-seen";
 /// One record, whose time is that of the clock. Without it the clock starts from the date.
 const CLOCK_FILE: &str = "seats-clock";
+/// The dated rows, if the clock started from a date before the last of them. Either may have been wrong.
+const DATED_FILE: &str = "seats-dated";
 /// Over a month of newcomers at full scale. Beyond it, the oldest that the roster lacks are dropped.
 const MOST_SIGHTINGS: usize = 1 << 21;
 const SIGHTING_BYTES: usize = 16;
@@ -70,9 +72,12 @@ fn open(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-fn read_clock(directory: &Path) -> u32 {
-    let date = || UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs().try_into().unwrap_or(u32::MAX));
-    read(&directory.join(CLOCK_FILE)).unwrap_or_default().first().map_or_else(date, |it| it.time_s)
+fn date() -> u32 {
+    UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs().try_into().unwrap_or(u32::MAX))
+}
+
+fn read_clock(directory: &Path) -> Option<u32> {
+    read(&directory.join(CLOCK_FILE)).unwrap_or_default().first().map(|it| it.time_s)
 }
 
 /// How long one node has known each seat.
@@ -81,8 +86,19 @@ pub struct SeatAges(HashMap<Position, Duration>);
 impl SeatAges {
     /// As the node in `directory` has noted them.
     pub fn read(directory: &Path) -> Result<SeatAges, DaemonError> {
-        let path = directory.join(FILE);
-        Ok(Self::at(&read(&path).map_err(DaemonError::file(&path))?, read_clock(directory)))
+        Self::read_on(directory, date())
+    }
+
+    fn read_on(directory: &Path, date: u32) -> Result<SeatAges, DaemonError> {
+        let of_file = |name, time_s| {
+            let path = directory.join(name);
+            read(&path).map(|all| Self::at(&all, time_s)).map_err(DaemonError::file(&path))
+        };
+        let mut ages = of_file(FILE, read_clock(directory).unwrap_or(date))?;
+        for (seat, age) in of_file(DATED_FILE, date)?.0 {
+            ages.0.insert(seat, age.max(ages.of(seat)));
+        }
+        Ok(ages)
     }
 
     fn at(sightings: &[Sighting], time_s: u32) -> SeatAges {
@@ -116,11 +132,13 @@ impl Registrar {
     pub fn new(directory: &Path) -> Self {
         let path = directory.join(FILE);
         // To note a seat twice does no harm.
-        let (mut all, now) = (read(&path).unwrap_or_default(), read_clock(directory));
+        let (mut all, clock) = (read(&path).unwrap_or_default(), read_clock(directory));
+        let now = clock.unwrap_or_else(date);
         // A date in the future would keep every later seat young.
         if all.last().is_some_and(|it| it.time_s > now) {
+            let saved = clock.map_or_else(|| write(&directory.join(DATED_FILE), &all), |_| Ok(()));
             all.iter_mut().for_each(|it| it.time_s = it.time_s.min(now));
-            _ = write(&path, &all);
+            _ = saved.and_then(|()| write(&path, &all));
         }
         let mut noted = Vec::from_iter(all.iter().map(|it| it.seat));
         noted.sort_unstable();
@@ -241,15 +259,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "they are erased")] // Known bug: wrong-date-at-upgrade-erases-seat-ages
     fn dated_rows_keep_their_ages_if_the_clock_starts_from_too_early_a_date() {
         let folder = tempfile::tempdir().unwrap();
         let (mut dated, true_date) = (Registrar::new(folder.path()), u32::MAX - 1000);
         note(&mut dated, &[1], true_date);
         note(&mut dated, &[1, 2], true_date + 100);
         Registrar::new(folder.path()).tick(Duration::ZERO);
-        let age = SeatAges::read(folder.path()).unwrap().of(Position(1));
-        assert!(age.as_secs() >= 100, "they are erased");
+        let ages = SeatAges::read_on(folder.path(), true_date + 130).unwrap();
+        assert_eq!(
+            [1, 2].map(|seat| ages.of(Position(seat)).as_secs()),
+            [130, 30],
+            "they are erased"
+        );
     }
 
     #[test]
