@@ -19,8 +19,8 @@ use crate::shared::Shared;
 pub(super) const MAX_WAITERS: usize = 8;
 /// How long a write is pursued after a client last sent it. Its record stays, and can be revived.
 pub(super) const LIFETIME: Duration = Duration::from_secs(30);
-/// A spend that still waits after this long is kept on disk. Every parent check has ended by then,
-/// so neither a payment nor refused junk costs that write.
+/// A spend that still waits after this long is kept, even if it is then refused. Every parent check
+/// has ended by then, so junk whose parents can be reached is not.
 const KEEP_AFTER: Duration = parents::PATIENCE;
 /// How long a spend is kept while its parents are out of reach, or its cell is unsealed.
 const KEPT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -68,8 +68,10 @@ pub(super) struct Attempt {
     pub step: Step,
     pub arrived: Time,
     pub expires: Time,
-    /// Where it is kept on disk, if it is.
+    /// Where it is on disk. Money goes there in the turn of its arrival, if there is room.
     pub row: Option<Row>,
+    /// It is on disk, and has waited so long that it outlasts its client and a refusal.
+    pub is_kept: bool,
 }
 
 impl Attempt {
@@ -84,6 +86,7 @@ impl Attempt {
             arrived: now,
             expires: now + if row.is_some() { KEPT_LIFETIME } else { LIFETIME },
             row,
+            is_kept: row.is_some(),
         }
     }
 
@@ -105,25 +108,34 @@ impl Attempt {
         }
     }
 
-    /// When it goes to disk, unless it is there.
+    /// When it is to be kept, unless it is.
     fn keep_at(&self) -> Option<Time> {
-        self.row.is_none().then(|| self.arrived + KEEP_AFTER)
+        (!self.is_kept).then(|| self.arrived + KEEP_AFTER)
     }
 
     /// Writes it to disk, if there is room. Returns whether it is there once this turn is durable.
-    pub fn keep(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
+    fn store(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
         if self.row.is_none() {
             self.row = kept.add(shared.records.store_mut(), &self.spend, self.sender);
-            if self.row.is_some() {
-                self.expires = shared.now + KEPT_LIFETIME;
-            }
         }
         self.row.is_some()
     }
 
-    /// Keeps a spend that has waited long, and parts with one that has been kept long enough.
-    /// Returns whether the attempt goes on.
+    /// Keeps it, if there is room. Returns whether it is kept.
+    pub fn keep(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
+        if !self.is_kept && self.store(shared, kept) {
+            (self.is_kept, self.expires) = (true, shared.now + KEPT_LIFETIME);
+        }
+        self.is_kept
+    }
+
+    /// Stores a spend that waits, keeps one that has waited long, and parts with one that has been
+    /// kept long enough. Returns whether the attempt goes on.
     pub fn persist(&mut self, shared: &mut Shared, address: &Address, kept: &mut Kept) -> bool {
+        // A draw holds no money, and one that a restart brought back could only burn its replacement.
+        if !draws::is_draw(&self.spend) {
+            self.store(shared, kept);
+        }
         let is_due = self.keep_at().is_some_and(|keep_at| keep_at <= shared.now);
         let waits_for_others =
             matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. } | Step::Showing(_));
@@ -134,14 +146,14 @@ impl Attempt {
         }
         if self.expires <= shared.now && !matches!(self.step, Step::Showing(_)) {
             // A draw holds no money, and its signature could only burn its replacement.
-            if self.row.is_none() || draws::is_draw(&self.spend) {
+            if !self.is_kept || draws::is_draw(&self.spend) {
                 return false;
             }
             self.waiters.clear();
             self.step = Step::Showing(Showing::new(shared));
         }
         let Step::Showing(showing) = &mut self.step else { return true };
-        let pause = if self.row.is_some() { FORWARD_PAUSE } else { POSTPONED_PAUSE };
+        let pause = if self.is_kept { FORWARD_PAUSE } else { POSTPONED_PAUSE };
         let is_done = showing.is_done(shared, self.spend.key, self.checked.signed, pause);
         if is_done {
             let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
@@ -170,13 +182,13 @@ impl Attempt {
 
     /// Whether it is kept, and has had no verdict on its parents since.
     pub fn is_stranded(&self, now: Time) -> bool {
-        self.row.is_some() && self.expires > now + REFUSED_LIFETIME
+        self.is_kept && self.expires > now + REFUSED_LIFETIME
     }
 
     /// Takes a lasting refusal, and returns whether the attempt goes on.
     pub fn refuse(&mut self, now: Time) -> bool {
         self.expires = self.expires.min(now + REFUSED_LIFETIME);
-        self.row.is_some()
+        self.is_kept
     }
 
     /// A node that is no member passes a spend on until `f+1` members have it. Its client may have

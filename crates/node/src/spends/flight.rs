@@ -175,7 +175,7 @@ impl Flight {
     fn hand_to_twin(&mut self, index: usize) -> bool {
         let (tx, row, expires) =
             (self.attempts[index].tx(), self.attempts[index].row, self.attempts[index].expires);
-        let mut kept = self.attempts.iter_mut().filter(|it| it.row.is_some() && it.row != row);
+        let mut kept = self.attempts.iter_mut().filter(|it| it.is_kept && it.row != row);
         let twin = kept.find(|it| it.tx() == tx && !matches!(it.step, Step::Showing(_)));
         twin.map(|twin| twin.expires = twin.expires.max(expires)).is_some()
     }

@@ -1,4 +1,4 @@
-//! Spends that wait long for a record, kept on disk so that a restart does not lose half a conflict.
+//! Spends that wait for a record, kept on disk so that a restart does not lose half a conflict.
 //!
 //! Signatures are free and nothing here has passed its parent check, so the room is small and fixed.
 
