@@ -1,4 +1,4 @@
-# The audit counts a coin as unspent that a burn has stranded (open)
+# The audit counts a coin as unspent that a burn has stranded
 
 **Found by** a reviewer (a model), by reading. A scripted network then showed it.
 
@@ -6,7 +6,12 @@
 
 **Cause.** The tally looks only at a coin's own key and its parents.
 
-**A fix, not built.** Where the first input is saved, the cache has the other inputs. Where that one is burnt, only its burn proof names the transaction, and the cache drops the proof.
-Keeping it is not enough: anybody can sign a stranger's transaction id with a key of their own. The audit must also read the burnt key's unsaved spend, which its group may not hold.
+**Fix.** The tally sums unfinished coins by transaction, and calls them burnt if that has a burnt input with no settle. Where the first input is saved, the cache has the inputs. Otherwise the audit asks the groups of burnt keys for the spends that they hold.
 
-**Test.** `a_coin_that_was_spent_together_with_a_burnt_one_is_destroyed` is marked as expected to fail.
+**What no audit can see.** Only the first input's spend lists the others. If the members that answer hold only its rival, the coin looks like one whose transaction is still under way, and stays `unfinished`.
+
+**Rejected.** Taking the ids in a burn proof: anybody can sign a stranger's transaction id with a key of their own.
+
+**Test.** `a_coin_that_was_spent_together_with_a_burnt_one_is_destroyed`.
+
+**Cost.** One more read of each burnt key, in an audit that met an unfinished transaction.

@@ -44,7 +44,7 @@ pub struct Audit {
     pub destroyed: Amount,
     /// Paid for seats.
     pub tickets: Amount,
-    /// In unspent outputs whose own key is burnt, or whose payer's was before its settle.
+    /// In unspent outputs whose own key is burnt, or whose payer's or a fellow input's was before its settle.
     pub burnt: Amount,
     /// Saved spends, apart from settles.
     pub spends: u64,
@@ -154,7 +154,7 @@ impl Walker {
                     audit.disputed.push(key);
                 }
             }
-            self.tally(&mut audit)?;
+            self.tally(&mut audit).await?;
             Ok(Audit { verdict: audit.judge(), ..audit })
         })
         .await

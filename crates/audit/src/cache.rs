@@ -237,14 +237,24 @@ impl Cache {
         Ok(count)
     }
 
-    /// The burnt keys that are settled, and whose spends are not here.
-    pub fn settled_without_spend(&self) -> Result<Vec<(OneTimeKey, TxId)>, StoreError> {
-        let (mut burnt, mut found) = (Vec::new(), Vec::new());
+    fn burnt(&self) -> Result<Vec<OneTimeKey>, StoreError> {
+        let mut burnt = Vec::new();
         self.scan(BURNT, &[], |key: OneTimeKey, ()| {
             burnt.push(key);
             true
         })?;
-        for key in burnt {
+        Ok(burnt)
+    }
+
+    pub fn burnt_unsettled(&self) -> Result<Vec<OneTimeKey>, StoreError> {
+        let unsettled = |key| self.settled(key).map(|tx| tx.is_none().then_some(key)).transpose();
+        self.burnt()?.into_iter().filter_map(unsettled).collect()
+    }
+
+    /// The burnt keys that are settled, and whose spends are not here.
+    pub fn settled_without_spend(&self) -> Result<Vec<(OneTimeKey, TxId)>, StoreError> {
+        let mut found = Vec::new();
+        for key in self.burnt()? {
             if !self.has_saved(key)? {
                 found.extend(self.settled(key)?.map(|tx| (key, tx)));
             }

@@ -21,6 +21,7 @@ mod picture;
 mod reader;
 mod rest;
 mod settles;
+mod stranded;
 mod sweep;
 mod tally;
 mod verify;

@@ -10,36 +10,53 @@ use thistle_store::StoreError;
 use crate::{
     Audit, Walker,
     cache::{Cursor, Verdict},
+    stranded::Unfinished,
 };
 
 impl Walker {
     /// Fills in the sums and counts of `audit`, from the transactions that have a verdict.
-    pub(crate) fn tally(&self, audit: &mut Audit) -> Result<(), StoreError> {
-        let cache = self.cache();
+    pub(crate) async fn tally(&self, audit: &mut Audit) -> Result<(), StoreError> {
+        let unfinished = self.count_finished(audit)?;
+        self.count_unfinished(unfinished, audit).await?;
+        audit.destroyed = audit.tickets;
+        add(&mut audit.destroyed, audit.burnt);
+        Ok(())
+    }
+
+    fn count_finished(&self, audit: &mut Audit) -> Result<Unfinished, StoreError> {
+        let (cache, mut unfinished) = (self.cache(), Unfinished::default());
         audit.burnt_keys = cache.count_burnt()?;
         audit.settles = cache.count_settled()?;
-        self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, audit)?;
+        self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, &mut unfinished, audit)?;
         let mut cursor = Cursor::START;
         while let Some(page) = cache.next_page(&mut cursor)? {
             audit.spends += page.len() as u64;
-            for entry in page.into_iter().filter(|entry| entry.verdict.is_some()) {
+            for entry in page {
                 let Some(Transaction { inputs, effect }) = entry.saved.transaction else {
                     continue;
                 };
+                if entry.verdict.is_none() {
+                    unfinished.ended.extend(self.has_burnt(&inputs)?.then_some(entry.saved.tx));
+                    continue;
+                }
                 audit.transactions += 1;
                 match effect {
                     _ if entry.verdict == Some(Verdict::Unverified) => {}
                     Effect::Pay(outputs) => {
-                        self.count_outputs(&inputs, &outputs, &entry.spent, audit)?
+                        self.count_outputs(&inputs, &outputs, &entry.spent, &mut unfinished, audit)?
                     }
                     Effect::Ticket(_) => add(&mut audit.tickets, inputs[0].amount),
                     Effect::Draw(..) => {}
                 }
             }
         }
-        audit.destroyed = audit.tickets;
-        add(&mut audit.destroyed, audit.burnt);
-        Ok(())
+        Ok(unfinished)
+    }
+
+    fn has_burnt(&self, inputs: &[Input]) -> Result<bool, StoreError> {
+        inputs
+            .iter()
+            .try_fold(false, |any, input| Ok(any || self.cache().blocks_children(input.key)?))
     }
 
     fn count_outputs(
@@ -47,6 +64,7 @@ impl Walker {
         parents: &[Input],
         outputs: &[Output],
         spent: &[u32],
+        unfinished: &mut Unfinished,
         audit: &mut Audit,
     ) -> Result<(), StoreError> {
         let (cache, is_whole) = (self.cache(), audit.unverified.is_empty());
@@ -63,20 +81,20 @@ impl Walker {
                 continue;
             }
             if is_parent_burnt.is_none() {
-                is_parent_burnt = Some(parents.iter().try_fold(false, |any, parent| {
-                    cache.blocks_children(parent.key).map(|is_burnt| any || is_burnt)
-                })?);
+                is_parent_burnt = Some(self.has_burnt(parents)?);
             }
-            let is_saved = cache.has_saved(output.key)?;
+            let saved = cache.saved(output.key)?;
+            let is_saved = saved.is_some();
             // The rest of a saved spend's transaction may be out of sight.
             if !is_whole && (is_saved || self.is_unverified(position_of(&output.key.address()))) {
                 add(&mut audit.unverified_value, output.amount);
             // A burnt parent cannot undo a spend that was saved before.
             } else if cache.is_burnt(output.key)? || (is_parent_burnt == Some(true) && !is_saved) {
                 add(&mut audit.burnt, output.amount);
+            } else if let Some(saved) = saved {
+                add(unfinished.values.entry(saved.tx).or_default(), output.amount);
             } else {
                 add(&mut audit.unspent, output.amount);
-                add(&mut audit.unfinished, if is_saved { output.amount } else { Amount::ZERO });
             }
         }
         Ok(())
@@ -84,6 +102,6 @@ impl Walker {
 }
 
 /// Only invented money can overflow, and the fault that invented it is reported.
-fn add(total: &mut Amount, amount: Amount) {
+pub(crate) fn add(total: &mut Amount, amount: Amount) {
     total.0 = total.0.saturating_add(amount.0);
 }

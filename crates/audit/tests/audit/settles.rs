@@ -89,7 +89,6 @@ fn a_key_with_two_settles_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as unspent")] // Known bug: audit-counts-lost-inputs-as-unspent
 fn a_coin_that_was_spent_together_with_a_burnt_one_is_destroyed() {
     for (saved, burnt) in [(0, 1), (1, 0)] {
         let mut script = Script::new(2);
