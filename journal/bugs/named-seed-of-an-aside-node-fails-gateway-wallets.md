@@ -1,4 +1,4 @@
-# Through a gateway, a named seed is of no use while its node stands aside (open)
+# Through a gateway, a named seed is of no use while its node stands aside
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A named seed introduces its own node. A gateway forwards only to live members and to the seeds' own ports, and a node that stands aside is neither.
 
-**Test.** `through_a_gateway_a_named_seed_counts_although_its_node_stands_aside`, in `crates/thistle/tests/commands/machines.rs`, is expected to fail.
+**Fix.** The gateway's node asks the named seeds itself, and the gateway forwards to the nodes that they introduce. That trusts a name no further, since its owner could already point it at any public address.
 
-**Fixes to try.** None was built.
+**Test.** `through_a_gateway_a_named_seed_counts_although_its_node_stands_aside`, in `crates/thistle/tests/commands/machines.rs`.
 
-- The seed's own port could answer for its node. That widens no trust, so it is the first choice.
-- The gateway could forward to whatever its names introduce, at the price of asking them itself.
-- The seed must not introduce another member: an honest name could then stand for a liar.
+**Cost.** A gateway whose file has names runs one more thread, which looks each up and asks it every 5 s.
+
+**Rejected.** If the seed's own port answered for its node, a liar that is listed both ways would have two voices. If it introduced another member, an honest name could stand for a liar.

@@ -200,10 +200,9 @@ fn through_a_gateway_the_seat_of_a_node_that_stands_aside_is_not_idle() {
 }
 
 #[test]
-#[should_panic(expected = "no way in")] // Known bug: named-seed-of-an-aside-node-fails-gateway-wallets
 fn through_a_gateway_a_named_seed_counts_although_its_node_stands_aside() {
     if !crate::reach::is_in_own_network() {
-        panic!("a wallet in the namespace had no way in");
+        return;
     }
     let folder = Folder::new();
     let hosts = [1, 1, 1, 12, 13, 14, 15, 16, 17].map(|host| Ipv4Addr::new(127, 0, 0, host));
