@@ -1,4 +1,4 @@
-# `nodes run` starts a backup once its node has left (open)
+# `nodes run` starts a backup once its node has left
 
 **Found by** an independent tester (a model) of the fixes to stalls and services.
 
@@ -6,6 +6,8 @@
 
 **Cause.** [Only directories that open](backup-folder-displaces-its-node.md) hold a key, since a new node may rightly reuse the seat of one that has left.
 
-**A fix, not built.** Let a directory that has gone hold its key against stores that are copies of its own.
+**Fix.** Every directory with a key has a claim to it, whether or not it opens. An original store comes first, then an unmarked one, then a node that has gone, and a copied store last. `nodes add` skips the same copies as `nodes run`.
 
-**Test.** `the_backup_of_a_node_that_has_left_is_not_started` is marked as expected to fail.
+**Tests.** `the_backup_of_a_node_that_has_left_is_not_started`, and `nor_is_that_of_a_node_with_a_mistake_in_its_settings`, which was written with the fix.
+
+**Cost.** A node whose store was copied without `node moved` is not started beside a left directory of its seat. `nodes list` names that.

@@ -13,7 +13,7 @@
 //! | `keyring.toml` | the keyring that has the seat |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
-//! | `seats-seen`, `seats-clock` | when it first saw each seat, and the running time by which it counts |
+//! | `seats-*` | when it first saw each seat, and the running time by which it counts |
 //! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
 //! | `left` | the same, once it has handed over and left its seat to the keyring |
 //! | `handed-over` | the stage at which this node, or one before it on its seat, finished leaving |
@@ -36,7 +36,7 @@ use thistle_ticket::Admission;
 use crate::files::{self, Version};
 use crate::{Config, DaemonError, KeptSeat};
 
-const STORE_FOLDER: &str = "store";
+pub(crate) const STORE_FOLDER: &str = "store";
 const TICKET_FOLDER: &str = "ticket";
 const CONFIG_FILE: &str = "node.toml";
 const RETIRED_FILE: &str = "retired";
@@ -158,7 +158,8 @@ impl NodeDirectory {
     /// The public key of the node in `path`, even if it has gone.
     pub fn key_at(path: &Path) -> Option<PublicKey> {
         let retired = || fs::read_to_string(path.join(RETIRED_FILE)).ok()?.parse().ok();
-        Self::open_left(path).map(|node| node.peer().key).ok().or_else(retired)
+        let file = files::read_secret(&path.join(NODE_KEY_FILE), KeyFile::is_intact);
+        file.map(|file| file.secret().public()).ok().or_else(retired)
     }
 
     /// Reads the key and the settings. The node may be running.

@@ -1,8 +1,11 @@
 //! Which store is a node's own, and how a copy takes its place.
 
+use std::path::Path;
+
 use thistle_store::origin::{self, Origin};
 use thistle_store::{DiskStore, StoreError};
 
+use crate::directory::STORE_FOLDER;
 use crate::{DaemonError, Lease, NodeDirectory, control, files, upkeep};
 
 const MOVES_FILE: &str = "moves";
@@ -10,8 +13,13 @@ const MOVES_FILE: &str = "moves";
 impl NodeDirectory {
     /// What the store's mark says. The node may be running, and only its start notices every restored file.
     pub fn store_origin(&self) -> Result<Origin, DaemonError> {
-        let store = self.store_path();
-        origin::of(&store, self.moves()?).map_err(DaemonError::file(&store))
+        Self::store_origin_at(self.path())
+    }
+
+    /// The same, of a node that may have gone, or whose settings cannot be read.
+    pub fn store_origin_at(path: &Path) -> Result<Origin, DaemonError> {
+        let store = path.join(STORE_FOLDER);
+        origin::of(&store, moves(path)?).map_err(DaemonError::file(&store))
     }
 
     /// Voids the store, so that a copy that is made afterwards can take over. Returns false if it is itself
@@ -21,7 +29,7 @@ impl NodeDirectory {
         if self.is_copy(&open)? {
             return origin::is_released(&store).map_err(DaemonError::file(&store));
         }
-        origin::release(&store, self.moves()?).map_err(DaemonError::file(&store))?;
+        origin::release(&store, moves(self.path())?).map_err(DaemonError::file(&store))?;
         Ok(true)
     }
 
@@ -40,7 +48,7 @@ impl NodeDirectory {
     pub fn note_moved(&self) -> Result<(), DaemonError> {
         let _lock = self.lock_store()?;
         // The mark comes last, so that a crash leaves no two originals.
-        files::write_value(&self.path().join(MOVES_FILE), &self.moves()?.saturating_add(1))?;
+        files::write_value(&self.path().join(MOVES_FILE), &moves(self.path())?.saturating_add(1))?;
         self.mark_store()
     }
 
@@ -63,7 +71,7 @@ impl NodeDirectory {
 
     /// The store must be open.
     pub(crate) fn mark_store(&self) -> Result<(), DaemonError> {
-        Ok(origin::mark(&self.store_path(), self.moves()?).map_err(StoreError::from)?)
+        Ok(origin::mark(&self.store_path(), moves(self.path())?).map_err(StoreError::from)?)
     }
 
     /// Whether the node has its seat from a keyring and has yet to start, which makes its store.
@@ -83,8 +91,8 @@ impl NodeDirectory {
         }
         self.open_store()
     }
+}
 
-    fn moves(&self) -> Result<u64, DaemonError> {
-        Ok(files::read_value(&self.path().join(MOVES_FILE))?.unwrap_or(0))
-    }
+fn moves(directory: &Path) -> Result<u64, DaemonError> {
+    Ok(files::read_value(&directory.join(MOVES_FILE))?.unwrap_or(0))
 }

@@ -151,11 +151,20 @@ fn but_no_repeat_passes_over_one_that_an_upgrade_has_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "the backup runs")] // Known bug: backup-starts-once-its-node-has-left
 fn the_backup_of_a_node_that_has_left_is_not_started() {
     let folder = machine(2);
     crate::stores::copy(&folder, "n0", "nodes/n0.bak");
     folder.write("n0/left", "");
+    let _run = supervise(&folder, "--log info");
+    wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
+    assert_eq!(launches(&folder, "n0.bak"), 0, "the backup runs");
+}
+
+#[test]
+fn nor_is_that_of_a_node_with_a_mistake_in_its_settings() {
+    let folder = machine(2);
+    crate::stores::copy(&folder, "n0", "nodes/n0.bak");
+    folder.write("n0/node.toml", "lisen = 1");
     let _run = supervise(&folder, "--log info");
     wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
     assert_eq!(launches(&folder, "n0.bak"), 0, "the backup runs");

@@ -38,8 +38,11 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let _lock = folder.lock("add")?;
     let (mut count, mut work) = (0, Vec::new());
     let (mut ports, mut taken, mut held) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    for name in folder.names()? {
+    let names = folder.names()?;
+    let copies = folder.copies(&names);
+    for name in names {
         match NodeDirectory::open(folder.node(&name)) {
+            _ if copies.contains_key(&name) => {}
             // The seat that an interrupted run took for it waits for this very directory.
             Err(DaemonError::NoNode(path)) if NodeDirectory::is_only_prepared(&path) => continue,
             Err(DaemonError::Retired(_) | DaemonError::Left(_)) => {}

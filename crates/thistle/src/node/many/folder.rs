@@ -7,7 +7,7 @@
 //! | `run.json` | what `run` has started |
 //! | `restart` | the name of the node that `run` is to restart |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -60,6 +60,26 @@ impl Build {
     }
 }
 
+/// A directory's claim to its key, the best first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Original,
+    Unmarked,
+    Gone,
+    Copy,
+}
+
+impl Claim {
+    fn of(node: &Path) -> Self {
+        match (NodeDirectory::open(node), NodeDirectory::store_origin_at(node)) {
+            (Err(DaemonError::Retired(_) | DaemonError::Left(_)), _) => Self::Gone,
+            (_, Ok(Origin::Original)) => Self::Original,
+            (_, Ok(Origin::Copy)) => Self::Copy,
+            _ => Self::Unmarked,
+        }
+    }
+}
+
 impl Folder {
     pub fn node(&self, name: &str) -> PathBuf {
         self.0.join(name)
@@ -89,15 +109,19 @@ impl Folder {
         Ok(names)
     }
 
-    /// Those of `names` that are copies of another, each with the one that is to run on their key.
+    /// Those of `names` that are copies of another, each with the one that holds their key. A node that has
+    /// gone holds it only against copied stores, since a new node may have its seat.
     pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
-        let open = |name: &String| Some((name.clone(), NodeDirectory::open(self.node(name)).ok()?));
-        let mut nodes = Vec::from_iter(names.iter().filter_map(open));
-        nodes.sort_by_cached_key(|(_, it)| !matches!(it.store_origin(), Ok(Origin::Original)));
+        let rank = |(index, name): (usize, &String)| {
+            let node = self.node(name);
+            Some((Claim::of(&node), index, NodeDirectory::key_at(&node)?))
+        };
+        let nodes = BTreeSet::from_iter(names.iter().enumerate().filter_map(rank));
         let mut holders = BTreeMap::new();
-        let with_holder = |(name, node): (String, NodeDirectory)| {
-            let holder = holders.entry(node.peer().key).or_insert_with(|| name.clone());
-            (*holder != name).then(|| (name, holder.clone()))
+        let with_holder = |(claim, index, key)| {
+            let holder: usize = *holders.entry(key).or_insert(index);
+            let is_copy = holder != index && claim != Claim::Gone;
+            is_copy.then(|| (names[index].clone(), names[holder].clone()))
         };
         nodes.into_iter().filter_map(with_holder).collect()
     }
