@@ -53,4 +53,5 @@ mod troubling_notes;
 mod turns;
 mod undecided;
 mod verdicts;
+mod waiting_notes;
 mod watchers;

@@ -13,7 +13,7 @@ use crate::junk::{parked, rubbish, visit};
 use crate::restoring::inbox;
 use crate::town::{Town, plain, seeds, settled};
 
-fn behave(town: &mut Town, node: Id, tactic: Tactic) {
+pub fn behave(town: &mut Town, node: Id, tactic: Tactic) {
     town.world.corrupt(node, Plot::new(1, Vec::new()).only(tactic));
 }
 
