@@ -6,10 +6,13 @@
 
 **Cause.** Any five answers that decided nothing counted as an answer, although the settle could be saved.
 
-**Fix.** Without a burn, a note is unanswered until 5 members deny its settle.
+**Fix.** A note is unanswered until 5 members deny its settle. The first fix left out payers who burn their key: any five answers still counted then, and once a burn had been seen, so did silence and a stall. That is gone.
+Under a burn, the only other answer is that of all 7 members, with fewer than 3 marks among them.
 
-**Test.** `three_denials_are_no_answer`, in `crates/wallet/tests/wallet/verdicts.rs`.
+**Tests.** `three_denials_are_no_answer` and `nor_are_they_once_the_payer_has_burnt_its_key`, in `crates/wallet/tests/wallet/verdicts.rs`.
 
-**Cost.** Such a note stays in its inbox, and each sync waits 30 s for it.
+**Cost.** Such a note stays in its inbox, and a sync may wait 30 s for it. A cheat's lone mark leaves a wallet incomplete while two members of its group are silent.
 
-**What is left.** Under a burn, any five answers still count. Otherwise one lone mark beside two silent members would keep a wallet incomplete for good. So with these three faults, and a payer who burns its key after paying, the note is kept but the balance is complete without it. `nor_are_they_once_the_payer_has_burnt_its_key`, in the same file, shows that and is expected to fail.
+**What no wallet can tell.** Take two marks under a burn, and a third member that is evicted unheard. The rest then abstain for good. In one world the evicted member had no mark, and the note is junk on a whole network.
+In the other it had one, and two liars spoke for the settle and now deny it. Every reply is the same. We call the balance complete, since otherwise any stranger could block it for good by waiting for a lost node.
+In the second world nobody can spend or prove the payment, and its note is kept, so it counts as soon as anybody can.

@@ -12,4 +12,5 @@
 
 **Cost.** One more round trip for a note whose key is burnt, or half a second beside a silent member.
 
-**What is left.** One burnt key with one mark gives any number of such notes, with no faulty node. So a new one is still cleared while 256 notes wait, and then only `import` credits it. Its payer could as well have posted no note.
+**Beyond 256.** One burnt key with one mark gives any number of such notes, so the first fix still cleared a new one while 256 waited. It now [stays in its inbox](../waiting-notes.md). Only further notes of the same payment are cleared.
+`no_note_under_a_burn_is_dropped_whichever_copies_meet_it`, in `waiting_notes.rs`, shows it.

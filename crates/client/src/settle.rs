@@ -41,6 +41,17 @@ pub enum Settled {
     },
 }
 
+/// What a whole group says of a settle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Roll {
+    /// Every member denies it.
+    Denied,
+    /// Every member has answered, and too few have a mark for it to spread.
+    Stranded,
+    /// Enough have a mark, or some member was silent for [`SHORT_LINGER`] after a majority.
+    Open,
+}
+
 impl Settled {
     /// The certificate, or why a spend that needs it cannot be written.
     pub fn saved(self) -> Result<Written, Error> {
@@ -70,25 +81,30 @@ impl Client {
         Settle::new(self, lock, linger, false).run_and_report(None).await
     }
 
-    /// Whether every member denies the settle, with [`SHORT_LINGER`] for the slowest. A majority's denials leave
-    /// room for a mark, which can still spread. It changes nothing.
-    pub async fn is_denied_by_all(&self, lock: Lock) -> Result<bool, Error> {
+    /// Hears every member on the settle, since a majority's denials leave room for a mark, which can still
+    /// spread. It changes nothing.
+    pub async fn call_roll(&self, lock: Lock) -> Result<Roll, Error> {
         let mut exchange = Exchange::start(self, Request::Settle { lock, vouches: None }).await?;
-        let (mut denials, mut due) = (Tally::new(), None);
+        let (mut stances, mut due, quorum) = (Tally::new(), None, self.quorum());
         loop {
-            if let Some(Answer { from, group, reply }) = exchange.next().await? {
-                if !matches!(reply, Reply::Settle { settle: Stance::Denies, .. }) {
-                    return Ok(false);
+            match exchange.next().await? {
+                Some(Answer { from, group, reply: Reply::Settle { settle, .. } }) => {
+                    stances.insert(from.key, group, settle)
                 }
-                denials.insert(from.key, group, ());
+                Some(Answer { from, .. }) => exchange.reject(&from.key),
+                None => {}
             }
-            let count = denials.count(exchange.group());
-            if count == exchange.group().members().len() {
-                return Ok(true);
-            } else if count >= self.quorum().majority() {
+            let group = exchange.group();
+            let marks = stances.of(group).filter(|it| matches!(it, Stance::Speaks(_))).count();
+            if marks >= quorum.witnesses() {
+                return Ok(Roll::Open);
+            } else if stances.count(group) == group.members().len() {
+                let is_denied = stances.of(group).all(|it| *it == Stance::Denies);
+                return Ok(if is_denied { Roll::Denied } else { Roll::Stranded });
+            } else if stances.count(group) >= quorum.majority() {
                 let due = *due.get_or_insert(self.now() + SHORT_LINGER);
                 if due <= self.now() {
-                    return Ok(false);
+                    return Ok(Roll::Open);
                 }
                 exchange.set_alarm(due);
             }

@@ -15,7 +15,6 @@ use futures_util::future::{join, join_all, join3, try_join_all};
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
-use crate::books::Books;
 use crate::claim::{Claim, Collector, Cue};
 use crate::freshness::Outlook;
 use crate::log::Interest;
@@ -89,10 +88,14 @@ impl<'a> Search<'a> {
             }
             self.check_spending().await?;
             let is_answered = wallet.0.claims.are_all_answered(None);
+            let is_hidden = wallet.0.claims.may_be_final(None);
             wallet.change(|books| {
                 books.totals.restoring &= !is_answered || books.doubted_coins > 0;
                 if is_answered {
                     books.end_first_listing();
+                }
+                if is_answered && !is_hidden {
+                    books.reveal_unparked_claims();
                 }
             })?;
             if !wallet.is_restoring() {
@@ -119,7 +122,7 @@ impl<'a> Search<'a> {
     /// contested when last tried.
     pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize, WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
-        let (open, parked) = (collector.open_claims()?, wallet.read(Books::parked_ids)?);
+        let (open, parked) = (collector.open_claims()?, collector.waiting_claims()?);
         let parked = parked.iter().filter(|id| open.binary_search(id).is_ok()).count();
         let (listed, retried) =
             join(self.find_news(Some(&open), interest), collector.retry(open.clone())).await;
@@ -256,7 +259,7 @@ impl<'a> Search<'a> {
             return read;
         }
         let result = read.and(result);
-        let mut parked: Vec<Hash> = wallet.read(|books| books.parked_ids())?;
+        let mut parked = collector.waiting_claims()?;
         parked.retain(|id| tried.insert(*id));
         collector.retry(parked).await?;
         self.retry_unanswered(tried.len()).await.and(result)

@@ -31,7 +31,7 @@ fn begin<'a>(
     Ok(match keys.view.collection(keys.network, &received.coin, received.version) {
         Ok(collection) => {
             let collection = collection.filter(|_| received.parents.is_some());
-            let is_contested = wallet.read(|books| books.is_contested(claim))?;
+            let is_contested = wallet.read(|books| books.may_be_contested(claim))?;
             let inquiry = Inquiry { wallet, claim, received, collection, may_write, is_contested };
             Begun::Asking(inquiry.into())
         }

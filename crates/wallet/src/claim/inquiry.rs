@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use thistle_client::{Error, Reading, SHORT_LINGER};
+use thistle_client::{Error, Reading, Roll, SHORT_LINGER};
 use thistle_money::{Collection, Lock, NoteVersion, Parents, Received};
 
 use super::state::{Claim, Finding};
@@ -27,6 +27,7 @@ enum Settles {
     Burnt,
     /// The same by a majority's word, but some member may have a mark.
     Marked,
+    /// Every member has answered, and too few have a mark for it to spread.
     ContestedAndBurnt,
     Stalled,
     Unanswered,
@@ -46,6 +47,18 @@ pub(super) struct Inquiry<'a> {
     pub is_contested: bool,
 }
 
+impl Wallet {
+    /// Whether the note may be of a payer who posted ahead of its spends, and so is no junk for being unpaid.
+    pub(super) fn is_inherited(
+        &self,
+        claim: &Claim,
+        received: &Received,
+    ) -> Result<bool, WalletError> {
+        let is_old = !self.0.keys.is_new_seed && received.version != NoteVersion::Three;
+        Ok(is_old && self.read(|books| books.may_be_inherited(claim))?)
+    }
+}
+
 impl Inquiry<'_> {
     pub async fn find(&self) -> Result<Finding, WalletError> {
         let Some(parents) = &self.received.parents else { return Ok(Finding::Credited) };
@@ -62,9 +75,6 @@ impl Inquiry<'_> {
             Settles::Unpaid | Settles::Burnt => Finding::Dead,
             Settles::Marked => Finding::Marked,
             Settles::ContestedAndBurnt => Finding::Contested { is_burnt: true },
-            Settles::Stalled | Settles::Unanswered if self.claim.is_burnt => {
-                Finding::Contested { is_burnt: true }
-            }
             Settles::Stalled => Finding::Stalled { is_paid: false, may_be_final: true },
             Settles::Unanswered => Finding::Unknown,
             Settles::Contested => Finding::Contested { is_burnt: false },
@@ -99,10 +109,7 @@ impl Inquiry<'_> {
     }
 
     async fn settle(&self, lock: Lock, linger: Duration) -> Settles {
-        let mut client = self.wallet.client();
-        if self.claim.is_burnt {
-            client = client.with_patience(BURNT_PATIENCE);
-        }
+        let client = self.wallet.client();
         let ask = async || match self.may_write {
             true => client.settle(lock, None, linger).await,
             false => client.peek_at_settle(lock, linger).await,
@@ -111,11 +118,16 @@ impl Inquiry<'_> {
             Some(Ok(_)) => Settles::Saved,
             Some(Err(Unsettled::Vouched)) => Settles::Vouched,
             Some(Err(Unsettled::Unpaid)) => Settles::Unpaid,
-            Some(Err(Unsettled::Burnt)) => match Box::pin(client.is_denied_by_all(lock)).await {
-                Ok(true) => Settles::Burnt,
+            Some(Err(Unsettled::Burnt)) => match Box::pin(client.call_roll(lock)).await {
+                Ok(Roll::Denied) => Settles::Burnt,
                 _ => Settles::Marked,
             },
-            Some(Err(Unsettled::Contested { is_burnt: true })) => Settles::ContestedAndBurnt,
+            Some(Err(Unsettled::Contested { is_burnt: true })) => {
+                match Box::pin(client.call_roll(lock)).await {
+                    Ok(Roll::Denied | Roll::Stranded) => Settles::ContestedAndBurnt,
+                    _ => Settles::Unanswered,
+                }
+            }
             Some(Err(Unsettled::Contested { is_burnt: false })) => Settles::Contested,
             Some(Err(Unsettled::Unanswered)) if !self.wallet.is_stalled(&lock.address()) => {
                 Settles::Unanswered
@@ -152,8 +164,7 @@ impl Inquiry<'_> {
             }
             found => found != Some(Finality::NotYet),
         };
-        let is_inherited = !wallet.0.keys.is_new_seed
-            && wallet.read(|books| books.may_be_inherited(self.claim))?;
+        let is_inherited = wallet.is_inherited(self.claim, self.received)?;
         Ok(match self.settles(parents).await {
             Settles::Unpaid if is_inherited => Finding::Contested { is_burnt: false },
             Settles::Burnt | Settles::Marked | Settles::ContestedAndBurnt if is_hidden => {

@@ -18,6 +18,11 @@ const HIDDEN_CLAIMS: Table = Table(63);
 const CONTESTED: Table = Table(101);
 // Table 76 may have junk that release 0.5.0 kept.
 
+/// Stands in [`HIDDEN_CLAIMS`] for the claims that are not in the books.
+const UNPARKED: &[u8] = b"unparked";
+/// While so many claims are parked, further notes [stay in their inboxes](super::overflow).
+const MAX_PARKED: u64 = 256;
+
 /// Set from an upgrade until every note in the inboxes has had an answer.
 const FIRST_LISTING: &[u8] = b"first-listing";
 
@@ -39,8 +44,27 @@ impl Books {
             || self.store.get(HEAD, FIRST_LISTING)?.is_some())
     }
 
-    pub(super) fn is_contested(&self, claim: &Claim) -> Result<bool, StoreError> {
-        Ok(claim.answers > 0 && self.store.get(CONTESTED, &claim.id().0)?.is_some())
+    /// Whether an earlier attempt may have found it contested. Full books cannot tell.
+    pub(super) fn may_be_contested(&self, claim: &Claim) -> Result<bool, StoreError> {
+        match claim.answers {
+            0 => self.are_full(),
+            _ => Ok(self.store.get(CONTESTED, &claim.id().0)?.is_some()),
+        }
+    }
+
+    pub(super) fn are_full(&self) -> Result<bool, StoreError> {
+        Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED)
+    }
+
+    pub(super) fn hide_unparked_claims(&mut self) {
+        self.store.save(HIDDEN_CLAIMS, UNPARKED, &());
+    }
+
+    /// Every note has had an answer that no stalled cell hides.
+    pub fn reveal_unparked_claims(&mut self) {
+        if self.store.get(HIDDEN_CLAIMS, UNPARKED) != Ok(None) {
+            self.store.delete(HIDDEN_CLAIMS, UNPARKED);
+        }
     }
 
     /// That of the claim's first answer.
@@ -111,7 +135,7 @@ impl Books {
         let is_in_inbox = is_in_inbox || !claim.archived;
         let may_have_row = claim.answers > 0 || claim.archived;
         let next = claim.advance(finding);
-        if matches!(finding, Finding::Stalled { may_be_final: true, .. }) {
+        if finding.may_be_final() {
             self.store.save(HIDDEN_CLAIMS, &id.0, &());
         } else if may_have_row && finding != Finding::Unknown {
             self.store.delete(HIDDEN_CLAIMS, &id.0);

@@ -9,6 +9,7 @@ mod holdings;
 mod inquiry;
 mod ledger;
 mod memos;
+mod overflow;
 mod repost;
 mod state;
 
@@ -27,11 +28,12 @@ use thistle_protocol::{Recent, Time};
 
 pub use handover::treasury_delivery;
 use memos::Memos;
+use overflow::Overflow;
 use repost::Checks;
 pub(crate) use state::Claim;
 use state::Finding;
 
-use crate::books::PARKED;
+use crate::books::{Books, PARKED};
 use crate::freshness::Outlook;
 use crate::{Wallet, WalletError};
 
@@ -50,9 +52,6 @@ const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
 const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
 /// The longest pause for a claim that got no answer, so that the end of an outage is soon noticed.
 const MAX_UNANSWERED_GAP: Duration = Duration::from_secs(5);
-/// One burnt key can give any number of [marked](Finding::Marked) notes, and each costs every look. So a new one
-/// is junk while this many notes wait. Its payer has cheated, and can still hand it over.
-const MAX_MARKED: u64 = 256;
 /// Notes stay in their inboxes until they are logged. Between this many and twice as many are remembered.
 const RECENT_NOTES: usize = 32_768;
 
@@ -73,6 +72,8 @@ pub(crate) enum Cue {
 pub(crate) struct Claims {
     attempts: Semaphore,
     retries: Semaphore,
+    /// The same for a sync or a look, which should not stand behind an online wallet's own rounds.
+    asked_retries: Semaphore,
     /// Junk has come, and more is expected until then.
     wary_until: Cell<Time>,
     /// Claims that some task is working on, and who waits for each.
@@ -83,6 +84,7 @@ pub(crate) struct Claims {
     answered: RefCell<BTreeMap<Hash, Finding>>,
     /// Of the open claims whose notes this run has opened.
     memos: RefCell<Memos>,
+    overflow: RefCell<Overflow>,
     opened: Notify,
     checks: Checks,
     /// The task that will give a parked claim its next turn.
@@ -100,11 +102,13 @@ impl Claims {
         Self {
             attempts: Semaphore::new(MAX_ATTEMPTS),
             retries: Semaphore::new(MAX_RETRIES),
+            asked_retries: Semaphore::new(MAX_RETRIES),
             wary_until: Cell::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
             answered: RefCell::default(),
             memos: RefCell::default(),
+            overflow: RefCell::default(),
             opened: Notify::new(),
             checks: Checks::default(),
             alarms: RefCell::default(),
@@ -135,8 +139,7 @@ impl Claims {
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
     pub fn may_be_final(&self, memo: Option<&str>) -> bool {
         let is_hidden = |(id, finding): (&Hash, &Finding)| {
-            matches!(finding, Finding::Stalled { may_be_final: true, .. })
-                && self.memos.borrow().may_bear(id, memo)
+            finding.may_be_final() && self.memos.borrow().may_bear(id, memo)
         };
         self.answered.borrow().iter().any(is_hidden)
     }
@@ -202,16 +205,24 @@ impl Collector<'_> {
             let collector = Collector(&wallet);
             // No place is held while another attempt is under way.
             collector.until_idle(&id).await;
-            let queue = if is_urgent { &wallet.0.claims.attempts } else { collector.queue_of(&id) };
+            let Claims { attempts, asked_retries, .. } = &wallet.0.claims;
+            let queue = if is_urgent { attempts } else { collector.queue_of(&id, asked_retries) };
             let _permit = queue.acquire().await;
             collector.step(id, None, Cue::Turn).await
         });
         retry.await
     }
 
-    /// The claims that are parked, or have an attempt under way.
-    pub fn open_claims(self) -> Result<Vec<Hash>, WalletError> {
+    /// The claims that are parked, in the books or for this run alone.
+    pub fn waiting_claims(self) -> Result<Vec<Hash>, WalletError> {
         let mut ids = BTreeSet::from_iter(self.0.read(|books| books.parked_ids())?);
+        ids.extend(self.claims().overflow.borrow().ids());
+        Ok(ids.into_iter().collect())
+    }
+
+    /// Those, and the ones that have an attempt under way.
+    pub fn open_claims(self) -> Result<Vec<Hash>, WalletError> {
+        let mut ids = BTreeSet::from_iter(self.waiting_claims()?);
         ids.extend(self.claims().active.borrow().keys());
         Ok(ids.into_iter().collect())
     }
@@ -263,9 +274,11 @@ impl Collector<'_> {
         if let Some(claim) = self.0.write(|books| books.drop_claim(id))?
             && let Ok(received) = self.opening(&claim, None)()
         {
+            claims.overflow.borrow_mut().follow(*id, &received, Finding::Dead, false);
             let (output, payer) = (received.coin.input.output(), received.parents.map(|it| it.0));
             self.0.write(|books| books.set_unsettled(&output, payer, false))?;
         }
+        claims.overflow.borrow_mut().release(id);
         claims.unanswered.borrow_mut().remove(id);
         claims.answered.borrow_mut().remove(id);
         claims.memos.borrow_mut().forget(id);
@@ -275,7 +288,7 @@ impl Collector<'_> {
 
     /// Sees that every parked claim will have a turn, in a wallet that has just gone online.
     pub fn resume(self) -> Result<(), WalletError> {
-        for id in self.0.read(|books| books.parked_ids())? {
+        for id in self.waiting_claims()? {
             if !self.claims().alarms.borrow().contains_key(&id) {
                 self.set_alarm(id, Duration::ZERO);
             }
@@ -283,9 +296,9 @@ impl Collector<'_> {
         Ok(())
     }
 
-    fn queue_of(&self, id: &Hash) -> &Semaphore {
+    fn queue_of<'q>(&'q self, id: &Hash, retries: &'q Semaphore) -> &'q Semaphore {
         let claims = self.claims();
-        if claims.unanswered.borrow().contains_key(id) { &claims.attempts } else { &claims.retries }
+        if claims.unanswered.borrow().contains_key(id) { &claims.attempts } else { retries }
     }
 
     fn opening(
@@ -332,6 +345,7 @@ impl Collector<'_> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
         let parked = wallet.read(|books| books.parked(&id))?;
+        let parked = parked.or_else(|| claims.overflow.borrow().get(&id));
         let Some(claim) = parked.or(listed) else { return Ok(()) };
         let opened = wallet.client().compute(self.opening(&claim, receiver)).await;
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
@@ -343,15 +357,11 @@ impl Collector<'_> {
         claims.memos.borrow_mut().learn(id, &opened);
         claims.opened.notify_all();
         let mut finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
-        if finding == Finding::Marked
-            && !claim.archived
-            && wallet.read(|books| books.count(PARKED, MAX_MARKED))? >= MAX_MARKED
-        {
+        let received = opened.as_ref().ok();
+        if received.is_some_and(|it| claims.overflow.borrow().is_twin(&claim, it, finding)) {
             finding = Finding::Dead;
         }
-        let now_unix_ms = wallet.unix_ms();
-        let age =
-            wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;
+        let age = self.advance(claim, received, finding, cue)?;
         let silent_since = claims.unanswered.borrow_mut().remove(&id).unwrap_or(wallet.now());
         claims.answered.borrow_mut().remove(&id);
         if age.is_some() && finding != Finding::Unknown {
@@ -374,6 +384,39 @@ impl Collector<'_> {
         Ok(())
     }
 
+    /// Moves the claim on. Returns its age, if it is to be tried again.
+    fn advance(
+        self,
+        claim: Claim,
+        received: Option<&Received>,
+        finding: Finding,
+        cue: Cue,
+    ) -> Result<Option<Duration>, WalletError> {
+        let (wallet, id) = (self.0, claim.id());
+        let mut overflow = self.claims().overflow.borrow_mut();
+        let has_place = match (finding, received) {
+            (Finding::Credited | Finding::Dead, _) | (_, None) => true,
+            // These are no stranger's to multiply: one has brought money, and the other came before an upgrade.
+            _ if finding.is_pending() => true,
+            (_, Some(it)) if finding != Finding::Unknown && wallet.is_inherited(&claim, it)? => {
+                true
+            }
+            _ if wallet.read(|books| books.parked(&id))?.is_some() => true,
+            // The log may be about to fill the books.
+            _ => self.claims().log_readings.get() == 0 && !wallet.read(Books::are_full)?,
+        };
+        received.inspect(|it| overflow.follow(id, it, finding, has_place));
+        if !has_place {
+            if finding.may_be_final() {
+                wallet.change(Books::hide_unparked_claims)?;
+            }
+            return Ok(Some(overflow.hold(claim, wallet.now())));
+        }
+        overflow.release(&id);
+        let now_unix_ms = wallet.unix_ms();
+        wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))
+    }
+
     /// Gives a parked claim its next turn after `gap`, if the wallet is online.
     fn set_alarm(self, id: Hash, gap: Duration) {
         if !self.0.is_online() {
@@ -383,7 +426,7 @@ impl Collector<'_> {
         let alarm = self.0.spawn(async move |wallet| {
             let (collector, client) = (Collector(&wallet), wallet.client());
             client.sleep(gap.clamp(least, MAX_RETRY_GAP)).await;
-            let _permit = collector.queue_of(&id).acquire().await;
+            let _permit = collector.queue_of(&id, &wallet.0.claims.retries).acquire().await;
             collector.claims().alarms.borrow_mut().remove(&id);
             if !wallet.is_online() {
                 return Ok(());

@@ -5,7 +5,7 @@
 //!    │
 //!    ▼            no answer: nothing changes, and the wallet is not up to date
 //! in its inbox ───────────────────────────────────────────────┐ final ───► credited
-//!    │ contested, or in a stalled cell                        ├─ junk ───► gone
+//!    │ contested or stalled, and few others wait              ├─ junk ───► gone
 //!    ▼                                                        │
 //! in the log ─────────────────────────────────────────────────┘
 //! ```
@@ -25,7 +25,7 @@ pub(crate) struct Claim {
     pub answers: u32,
     /// The log has the note, or soon will.
     pub archived: bool,
-    /// Its payer has burnt a key, so it is no honest payment, and nothing waits for its answer.
+    /// Its payer has burnt a key, so it is no honest payment. Only the encoding needs this.
     pub is_burnt: bool,
 }
 
@@ -41,7 +41,7 @@ pub(crate) enum Finding {
     Marked,
     /// Some group did not answer, or too few of it deny the settle.
     Unknown,
-    /// It is not final, but may yet be. Under a burn, fewer than a majority may deny it.
+    /// It is not final, but may yet be. Under a burn, that rests on every member's answer, and not on denials.
     Contested {
         /// A key that pays it has signed twice.
         is_burnt: bool,
@@ -58,6 +58,16 @@ pub(crate) enum Finding {
 }
 
 impl Finding {
+    /// Whether it waits although its payer has burnt a key.
+    pub fn is_burnt(self) -> bool {
+        matches!(self, Self::Marked | Self::Contested { is_burnt: true })
+    }
+
+    /// Whether a stalled cell hides how it has ended.
+    pub fn may_be_final(self) -> bool {
+        matches!(self, Self::Stalled { may_be_final: true, .. })
+    }
+
     /// Whether the payment is shown as pending.
     pub fn is_pending(self) -> bool {
         matches!(self, Self::Paid | Self::Stalled { is_paid: true, .. })
@@ -93,7 +103,7 @@ impl Claim {
             _ => {}
         }
         self.answers = self.answers.saturating_add(1);
-        self.is_burnt |= matches!(finding, Finding::Marked | Finding::Contested { is_burnt: true });
+        self.is_burnt |= finding.is_burnt();
         if self.archived { Next::Wait } else { Next::Archive }
     }
 }

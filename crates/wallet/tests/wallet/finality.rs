@@ -67,8 +67,10 @@ fn three_honest_marks_are_not_final_until_they_have_spread() {
     town.world.cut(&nodes[5..], &town.world.clients());
     let task = check(&mut town, checker, &proof);
     assert_eq!(town.world.finish(task), Err(ProofError::Unavailable));
-    // Its payer has signed twice, so nothing waits for it.
-    assert_eq!((town.sync(&watcher).waiting_notes, watcher.wallet.balance()), (1, settled(0)));
+    // The wallet agrees with the proof.
+    assert_eq!(town.try_sync(&watcher).unwrap().unknown_notes, 1);
+    let unknown = thistle_wallet::Balance { complete: false, ..settled(0) };
+    assert_eq!(watcher.wallet.balance(), unknown);
     town.crash(&shop);
     town.world.heal();
     town.world.lift(hush);

@@ -144,16 +144,6 @@ pub fn decide(town: &mut Town, [hush, silence]: [Filter; 2], spend: Spend) {
     town.world.lift(silence);
 }
 
-/// A shop with a note whose settle has one mark and four denials, for good.
-fn with_a_lone_mark() -> (Town, Holder) {
-    let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (shop, _, hush, _) = burn_under_a_settle(&mut town, 1);
-    town.world.run_for(Duration::from_secs(30));
-    town.world.lift(hush);
-    silence_two_members(&mut town);
-    (town, shop)
-}
-
 #[test]
 fn a_note_without_an_answer_leaves_other_memos_known() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
@@ -166,12 +156,21 @@ fn a_note_without_an_answer_leaves_other_memos_known() {
     assert!(has_receipts_with(&mut town, &shop, "order"), "the invoice is unknown");
 }
 
-/// The replies are the same if the silent members have marked the settle, so the note is kept.
+/// Beside two silent members, the replies are those of a final payment that two liars deny.
 #[test]
-fn a_lone_mark_on_a_settle_leaves_a_wallet_complete() {
-    let (mut town, shop) = with_a_lone_mark();
-    assert_eq!(town.try_sync(&shop).unwrap().waiting_notes, 1);
-    assert_eq!(shop.wallet.balance(), settled(0), "it is never complete");
+fn a_lone_mark_on_a_settle_leaves_a_wallet_complete_whenever_all_members_answer() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (shop, _, hush, _) = burn_under_a_settle(&mut town, 1);
+    town.world.run_for(Duration::from_secs(30));
+    town.world.lift(hush);
+    for _ in 0..2 {
+        let silence = silence_two_members(&mut town);
+        assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
+        assert!(!shop.wallet.balance().complete, "it may be final");
+        town.world.lift(silence);
+        assert_eq!(town.sync(&shop).waiting_notes, 1);
+        assert_eq!(shop.wallet.balance(), settled(0), "it is never complete");
+    }
     let restored = town.restore(2);
     serve_and_look(&mut town, &restored);
 }
@@ -239,18 +238,6 @@ fn an_undecided_parent_alone_leaves_a_wallet_complete() {
     town.go_online(&restored);
     assert_eq!(look(&mut town, &restored), settled(0));
     assert!(has_receipts_with(&mut town, &restored, "cheat"));
-}
-
-#[test]
-#[should_panic(expected = "it stays in the store")] // Known bug: undecided-junk-never-sleeps
-fn a_note_with_an_undecided_parent_leaves_the_store_after_30_days() {
-    let (mut town, mut shop) = with_an_undecided_parent(false);
-    town.try_sync(&shop).unwrap();
-    town.try_sync(&shop).unwrap();
-    for day in [1, 40, 41] {
-        shop = visit(&mut town, &shop, day);
-    }
-    assert_eq!(parked(&shop), 0, "it stays in the store");
 }
 
 /// A payment that was final before the stall, at a copy that was then lost, looks the same.

@@ -52,7 +52,6 @@ fn three_denials_are_no_answer() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
 fn nor_are_they_once_the_payer_has_burnt_its_key() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, nodes) = (town.create(1), town.create(2), town.world.nodes());

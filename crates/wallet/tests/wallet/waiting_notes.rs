@@ -63,7 +63,6 @@ fn reveal(town: &mut Town, hush: Filter) {
 }
 
 #[test]
-#[should_panic(expected = "a final payment is dropped")] // Known bug: note-of-a-final-payment-is-cleared-as-junk
 fn no_note_under_a_burn_is_dropped_whichever_copies_meet_it() {
     for seed in seeds("THISTLE_WAITING_SEEDS", 0..3) {
         let (mut town, mut shop, spend, rival) = with_many_notes(seed);
@@ -90,7 +89,6 @@ fn no_note_under_a_burn_is_dropped_whichever_copies_meet_it() {
 }
 
 #[test]
-#[should_panic(expected = "the wallet grows")] // Known bug: undecided-junk-never-sleeps
 fn few_notes_with_an_undecided_parent_are_kept_and_all_are_credited_in_the_end() {
     let (mut town, shop, spend, _) = with_many_notes(1);
     let filters = contest(&mut town, spend.clone());
@@ -103,7 +101,6 @@ fn few_notes_with_an_undecided_parent_are_kept_and_all_are_credited_in_the_end()
 }
 
 #[test]
-#[should_panic(expected = "the wallet grows")] // Known bug: undecided-junk-never-sleeps
 fn notes_without_an_answer_keep_a_balance_incomplete_whether_they_are_stored_or_not() {
     let (mut town, shop, spend, _) = with_many_notes(1);
     assert!(pay(&mut town, spend));
@@ -117,7 +114,6 @@ fn notes_without_an_answer_keep_a_balance_incomplete_whether_they_are_stored_or_
 }
 
 #[test]
-#[should_panic(expected = "the wallet grows")] // Known bug: junk-in-a-stalled-cell
 fn a_stalled_note_that_is_left_in_its_inbox_counts_until_the_cell_reopens() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
