@@ -6,7 +6,7 @@
 
 **Cause.** The signal was not handled, and systemd counts that death as a clean exit.
 
-**Fix.** `node run` and `nodes run` go on after SIGHUP. `wallet serve`, for which no unit is printed, is unchanged.
+**Fix.** `node run` and `nodes run` go on after SIGHUP. `wallet serve` [followed later](hangup-ends-a-server.md).
 
 **Test.** `a_hangup_ends_neither_a_node_nor_its_supervisor`.
 

@@ -88,6 +88,8 @@ impl Server {
             .worker_threads(HTTP_THREADS)
             .enable_all()
             .build()?;
+        // The handler outlives this. A service manager would take death by SIGHUP for a clean exit.
+        runtime.block_on(async { signal(SignalKind::hangup()).map(drop) })?;
         let socket = runtime.block_on(tokio::net::TcpListener::bind(args.listen));
         let socket = socket.with_context(|| {
             format!("cannot listen on {}; choose another with --listen", args.listen)

@@ -53,3 +53,35 @@ impl Age {
         self.since.date > now.date + DAY_MINUTES
     }
 }
+
+/// Where the dates of one run have put the start of all running time. They differ if the date has jumped.
+#[derive(Clone, Copy)]
+pub struct Origins {
+    earliest: i64,
+    latest: i64,
+}
+
+impl Default for Origins {
+    fn default() -> Self {
+        Self { earliest: i64::MAX, latest: i64::MIN }
+    }
+}
+
+impl Origins {
+    /// Returns by how much the latest has moved.
+    pub fn add(&mut self, now: Moment) -> Minute {
+        let (origin, before) = (now.date as i64 - now.run as i64, self.latest);
+        *self = Self { earliest: self.earliest.min(origin), latest: before.max(origin) };
+        self.latest.abs_diff(before)
+    }
+
+    /// Rows are judged by this, so that no jump hides one.
+    pub fn earliest(self, now: Moment) -> Moment {
+        Moment { date: now.run.saturating_add_signed(self.earliest), ..now }
+    }
+
+    /// And are dated by this.
+    pub fn latest(self, now: Moment) -> Moment {
+        Moment { date: now.run.saturating_add_signed(self.latest), ..now }
+    }
+}

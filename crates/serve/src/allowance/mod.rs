@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::LocalBoxFuture;
@@ -58,9 +58,11 @@ impl Allowances {
         let load = |limit: &DailyLimit| {
             let mut tally = Tally::default();
             found.extract_if(.., |it| it.0 == limit.name).for_each(|(_, it)| tally.load(it));
+            let started = (running_time(), tally.run);
+            tally.note_time(Moment { date: unix_ms() / 60_000, run: tally.run });
             Allowance(Arc::new(Account {
                 limit: limit.clone(),
-                started: (Instant::now(), tally.run),
+                started,
                 tally: tally.into(),
                 scribe: thread.scribe(),
                 has_read_log: false.into(),
@@ -99,6 +101,11 @@ impl Allowances {
     }
 }
 
+/// It goes on while the machine sleeps.
+fn running_time() -> Duration {
+    thistle_runtime::now() - Default::default()
+}
+
 fn advice(folder: &Path) -> String {
     format!(
         "the money is safe, but the count of the daily limits in {} cannot be used. If it is \
@@ -114,7 +121,7 @@ pub(crate) struct Allowance(Arc<Account>);
 struct Account {
     limit: DailyLimit,
     /// When this run began, and the tally's running time then.
-    started: (Instant, Minute),
+    started: (Duration, Minute),
     tally: Mutex<Tally>,
     scribe: Scribe,
     /// Until this run has read the log, its store may be an old one that lacks a booking.
@@ -138,8 +145,8 @@ impl Allowance {
     }
 
     fn now(&self) -> Moment {
-        let (instant, run) = self.0.started;
-        Moment { date: unix_ms() / 60_000, run: run + instant.elapsed().as_secs() / 60 }
+        let (start, run) = self.0.started;
+        Moment { date: unix_ms() / 60_000, run: run + (running_time() - start).as_secs() / 60 }
     }
 
     fn tally(&self) -> MutexGuard<'_, Tally> {

@@ -1,11 +1,11 @@
 //! What one token has paid in the last 24 hours, and what it may yet pay.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_wallet::Fingerprint;
 
-use super::age::{Age, Minute, Moment};
+use super::age::{Age, Minute, Moment, Origins};
 
 /// A charge with more kinds of request stands for any.
 const MAX_REQUESTS: usize = 16;
@@ -117,6 +117,9 @@ impl Charge {
 pub struct Tally {
     /// By date.
     paid: BTreeMap<Minute, Sum>,
+    /// The dates under which this run has paid.
+    own_dates: BTreeSet<Minute>,
+    origins: Origins,
     charges: HashMap<String, Charge>,
     /// The running time that is on disk.
     pub run: Minute,
@@ -142,12 +145,14 @@ impl Tally {
     }
 
     pub fn left_of(&mut self, limit: u64, now: Moment) -> u64 {
-        self.note_run(now);
-        self.paid.retain(|_, sum| {
+        self.note_time(now);
+        let now = self.origins.earliest(now);
+        self.paid.retain(|date, sum| {
             if sum.age.is_over(now) {
                 sum.units = 0;
+                self.own_dates.remove(date);
             }
-            if sum.units == 0 || sum.age.heed(now) {
+            if sum.units == 0 || (!self.own_dates.contains(date) && sum.age.heed(now)) {
                 self.unsaved.push(Record::Paid(*sum));
             }
             sum.units > 0
@@ -156,17 +161,35 @@ impl Tally {
         paid.chain(self.charges.values().map(|it| it.units(now))).fold(limit, u64::saturating_sub)
     }
 
+    /// This run's payments move with a date that jumps ahead, or the next run would find them older.
     /// An empty tally writes nothing.
-    fn note_run(&mut self, now: Moment) {
+    pub fn note_time(&mut self, now: Moment) {
+        if let jump @ 1.. = self.origins.add(now) {
+            for date in std::mem::take(&mut self.own_dates).into_iter().rev() {
+                let sum = self.paid.remove(&date).expect("a row takes its date with it");
+                self.unsaved.push(Record::Paid(Sum { units: 0, ..sum }));
+                self.add_paid(sum.units, Moment { date: date + jump, ..sum.age.since });
+            }
+        }
         if now.run > self.run && !(self.paid.is_empty() && self.charges.is_empty()) {
             self.run = now.run;
             self.unsaved.push(Record::Run(now.run));
         }
     }
 
+    fn add_paid(&mut self, units: u64, since: Moment) {
+        let sum = self.paid.entry(since.date).or_insert(Sum { units: 0, age: Age::new(since) });
+        let age = Age::new(Moment { run: since.run.max(sum.age.since.run), ..since });
+        *sum = Sum { units: sum.units.saturating_add(units), age };
+        self.unsaved.push(Record::Paid(*sum));
+        self.own_dates.insert(since.date);
+    }
+
     /// An id pays once, so it counts with the most that any request has named.
     pub fn cost_of(&self, id: &str, units: u64, now: Moment) -> u64 {
-        units.saturating_sub(self.charges.get(id).map_or(0, |it| it.units(now)))
+        units.saturating_sub(
+            self.charges.get(id).map_or(0, |it| it.units(self.origins.earliest(now))),
+        )
     }
 
     pub fn count_charges(&self) -> usize {
@@ -179,14 +202,17 @@ impl Tally {
 
     /// The caller must [leave](Self::leave) once it can order no more.
     pub fn charge(&mut self, id: &str, units: u64, now: Moment, request: Option<Fingerprint>) {
+        self.note_time(now);
+        let (earliest, now) = (self.origins.earliest(now), self.origins.latest(now));
         let asked = request.map_or(Asked::ByPayouts, |_| Asked::By(Vec::new()));
         let new = Charge::new(Sum { units, age: Age::new(now) }, asked, false);
         let charge = self.charges.entry(id.to_owned()).or_insert(new);
-        charge.sum = Sum { units: charge.units(now).max(units), age: charge.sum.age.renewed(now) };
+        charge.sum =
+            Sum { units: charge.units(earliest).max(units), age: charge.sum.age.renewed(now) };
         charge.asked.add(request);
         (charge.callers, charge.is_lost) = (charge.callers + 1, false);
         self.unsaved.push(charge.record(id));
-        self.note_run(now);
+        self.note_time(now);
     }
 
     pub fn leave(&mut self, id: &str) {
@@ -201,7 +227,8 @@ impl Tally {
         now: Moment,
         fate: impl FnOnce(&Asked) -> Result<Fate, E>,
     ) -> Result<(), E> {
-        self.note_run(now);
+        self.note_time(now);
+        let (now, latest) = (self.origins.earliest(now), self.origins.latest(now));
         let Some(charge) = self.charges.get_mut(id).filter(|it| it.callers == 0) else {
             return Ok(());
         };
@@ -223,15 +250,13 @@ impl Tally {
             }
             Fate::Stopped | Fate::Unheard | Fate::Unbooked => 0,
         };
-        if paid > 0 {
-            let age = charge.sum.age.renewed(now);
-            let sum = self.paid.entry(age.since.date).or_insert(Sum { units: 0, age });
-            *sum = Sum { units: sum.units.saturating_add(paid), age };
-            self.unsaved.push(Record::Paid(*sum));
-        }
+        let since = charge.sum.age.renewed(latest).since;
         charge.sum.units = 0;
         self.unsaved.push(charge.record(id));
         self.charges.remove(id);
+        if paid > 0 {
+            self.add_paid(paid, since);
+        }
         Ok(())
     }
 }

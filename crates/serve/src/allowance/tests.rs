@@ -121,6 +121,39 @@ fn the_date_of_an_idle_run_changes_no_later_allowance() {
 }
 
 #[test]
+fn no_jumps_of_the_date_free_anything_in_their_run_or_after_it() {
+    let dates = [0, TODAY - 2 * DAY, TODAY, TODAY + DAY / 2, TODAY + 2 * DAY, TODAY + 365 * DAY];
+    for seed in 0..200_u32 {
+        let (mut disk, mut tally) = (Disk::default(), Tally::default());
+        disk.run(TODAY, 0, 10);
+        disk.0.values().for_each(|record| tally.load(record.clone()));
+        let mut now = Moment { date: TODAY, run: 0 };
+        for (paid, pick) in (1..9).zip(hash("jumps", &seed).0) {
+            assert_eq!(tally.left_of(100, now), 100 - 10 * paid, "seed {seed}");
+            tally.charge("a", 10, now, request());
+            tally.leave("a");
+            tally.settle("a", now, |_| Ok::<_, ()>(Fate::Paid(10))).unwrap();
+            now = Moment { date: dates[pick as usize % dates.len()] + 150 * paid, run: 150 * paid };
+        }
+        assert_eq!(tally.left_of(100, now), 10, "seed {seed}");
+        tally.unsaved.into_iter().for_each(|record| disk.save(record));
+        let date = TODAY + now.run;
+        assert_eq!([0, DAY].map(|minutes| disk.run(date, minutes, 0)), [10, 100], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_payment_from_before_the_date_was_set_still_counts_after_a_restart() {
+    let (mut disk, mut tally) = (Disk::default(), Tally::default());
+    tally.charge("a", 60, at(0), request());
+    tally.leave("a");
+    settle(&mut tally, "a", 0, Fate::Paid(60));
+    tally.note_time(Moment { date: TODAY, run: 1 });
+    tally.unsaved.into_iter().for_each(|record| disk.save(record));
+    assert_eq!([1, DAY].map(|later| disk.run(TODAY + later, 0, 0)), [40, 100]);
+}
+
+#[test]
 fn a_payment_under_a_future_date_counts_for_a_day_from_when_that_is_corrected() {
     let mut disk = Disk::default();
     assert_eq!(disk.run(TODAY + 365 * DAY, 0, 60), 40);

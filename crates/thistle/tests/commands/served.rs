@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
+use rustix::process::Signal;
 use thistle_store::{DiskStore, Table};
 
 use crate::holder::Scene;
@@ -140,6 +141,20 @@ fn a_server_that_meets_damage_in_its_books_gives_advice_that_works() {
     wait_until("the events are back", || http(&address, request.as_bytes()).contains("received-"));
 }
 
+/// Asks for one token to be paid to Bob.
+fn order_as_clerk(scene: &Scene, at: SocketAddr, id: usize) -> TcpStream {
+    let body = serde_json::json!({ "id": id.to_string(), "to": scene.bob, "amount": TOKEN });
+    let (body, token) = (body.to_string(), scene.folder.read("alice/shop/clerk.token"));
+    let request = format!(
+        "POST /v1/payments HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
+         Content-Type: application/json\r\n\r\n{body}",
+        token.trim(),
+        body.len()
+    );
+    let mut connection = TcpStream::connect(at).unwrap();
+    connection.write_all(request.as_bytes()).map(|()| connection).unwrap()
+}
+
 #[test]
 fn no_kill_lets_a_token_pay_more_than_its_limit_or_costs_it_any() {
     const LIMIT: usize = 40;
@@ -159,18 +174,7 @@ fn no_kill_lets_a_token_pay_more_than_its_limit_or_costs_it_any() {
         server.wait_for_line("Tokens:");
         server
     };
-    let order = |id: usize| {
-        let body = serde_json::json!({ "id": id.to_string(), "to": scene.bob, "amount": TOKEN });
-        let (body, token) = (body.to_string(), folder.read("alice/shop/clerk.token"));
-        let request = format!(
-            "POST /v1/payments HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
-             Content-Type: application/json\r\n\r\n{body}",
-            token.trim(),
-            body.len()
-        );
-        let mut connection = TcpStream::connect(at).unwrap();
-        connection.write_all(request.as_bytes()).map(|()| connection).unwrap()
-    };
+    let order = |id| order_as_clerk(&scene, at, id);
     for round in 0..8 {
         let _killed = start();
         let _waiting = Vec::from_iter((8 * round..8 * round + 8).map(order));
@@ -182,4 +186,38 @@ fn no_kill_lets_a_token_pay_more_than_its_limit_or_costs_it_any() {
     assert!(refused.iter().all(|it| it.contains("over_limit")), "{refused:?}");
     drop(server);
     assert_eq!((paid.len(), folder.synced_balance("bob")), (LIMIT, LIMIT as u64 * TOKEN));
+}
+
+#[test]
+fn no_jump_of_the_date_renews_a_running_servers_limit() {
+    let scene = Scene::new();
+    let (folder, at) = (&scene.folder, free_address());
+    let mut serve =
+        folder.command(&format!("wallet --dir alice serve --listen {at} --daily-limit clerk=1"));
+    serve.env("LD_PRELOAD", folder.shim(include_str!("jumping_clock.c")));
+    let mut server = Process::start(serve, folder.path("serve.log"));
+    server.wait_for_line("Tokens:");
+    let answer = |id| std::io::read_to_string(order_as_clerk(&scene, at, id)).unwrap();
+    assert!(answer(0).contains("200 OK"));
+    folder.write("jump", "");
+    assert!(answer(1).contains("over_limit"), "it passed its limit");
+}
+
+#[test]
+fn a_hangup_does_not_end_a_server() {
+    let scene = Scene::new();
+    let (folder, at) = (&scene.folder, free_address().to_string());
+    let mut server = folder.start(&format!("wallet --dir alice serve --listen {at}"), "serve.log");
+    server.wait_for_line("Tokens:");
+    server.signal(Signal::HUP);
+    wait_until("it answers", || {
+        assert!(!server.has_ended(), "SIGHUP ended it");
+        let answer = TcpStream::connect(&at).and_then(|mut connection| {
+            connection.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
+            std::io::read_to_string(connection)
+        });
+        answer.is_ok_and(|it| it.contains("200 OK"))
+    });
+    server.signal(Signal::TERM);
+    assert!(server.end().success());
 }
