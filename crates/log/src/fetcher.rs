@@ -8,7 +8,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::Client;
 use thistle_crypto::sealed;
 use thistle_protocol::pace::{RoundTrip, back_off};
-use thistle_protocol::{Reply, Request, Time};
+use thistle_protocol::{Recent, Reply, Request, Time};
 
 use crate::Error;
 use crate::format::{MAX_PAGE_BYTES, Name};
@@ -21,15 +21,20 @@ const LEAST_WINDOW_BYTES: usize = 2 * MAX_PAGE_BYTES;
 const FEW_BYTES: usize = 16 * 1024;
 /// On a narrow link, asking more members only delays the one that is answering.
 const LONGEST_WAIT: Duration = Duration::from_secs(6);
+/// About as many pages as two turns of busy copies write.
+const KEPT_PAGES: usize = 32;
 
 pub(crate) struct Fetcher {
     round_trip: RefCell<RoundTrip>,
     window: Window,
+    /// Open entries cannot be folded, so each look at the head needs their pages again.
+    kept: RefCell<Recent<Name, Vec<u8>>>,
 }
 
 impl Fetcher {
     pub fn new() -> Self {
-        Self { round_trip: RefCell::default(), window: Window::new(LEAST_WINDOW_BYTES) }
+        let (window, kept) = (Window::new(LEAST_WINDOW_BYTES), Recent::new(KEPT_PAGES).into());
+        Self { round_trip: RefCell::default(), window, kept }
     }
 
     /// Fetches a value of about so many `bytes`, unless the link has no room for it now.
@@ -42,9 +47,13 @@ impl Fetcher {
     ) -> Option<impl Future<Output = Result<Vec<u8>, Error>>> {
         let (room, is_twice) = (self.window.try_enter(bytes)?, self.window.used() <= FEW_BYTES);
         Some(async move {
+            if let Some(plain) = self.kept.borrow().get(&name) {
+                return Ok(plain.clone());
+            }
             let (plain, asked_at) = self.seek(client, keys, name, is_twice).await?;
             self.round_trip.borrow_mut().record(client.now() - asked_at);
             room.time(asked_at, client.now());
+            self.kept.borrow_mut().insert(name, plain.clone());
             Ok(plain)
         })
     }

@@ -71,8 +71,6 @@ fn rank(waited: u32, timeout: Duration) -> u8 {
 struct Holder {
     bid: Bid,
     stage: Stage,
-    /// When its term was first seen.
-    seen_at: Time,
     is_own: bool,
 }
 
@@ -80,31 +78,43 @@ pub(crate) struct Turns {
     /// The wall clock is read once, so that one that steps or races cannot cut others' turns short.
     started: (Time, u64),
     holder: Option<Holder>,
+    /// The latest term that a bid or a head has shown, and when it first did.
+    shown: Option<(u32, Time)>,
     /// The term in which this copy began to wait, until it has written something or had time to.
     waits_since: Option<u32>,
 }
 
 impl Turns {
     pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
-        let own = |bid| Holder { bid, stage: Stage::Resting, seen_at: now, is_own: true };
-        Self { started: (now, unix_ms), holder: last_bid.map(own), waits_since: None }
+        let own = |bid| Holder { bid, stage: Stage::Resting, is_own: true };
+        let shown = last_bid.map(|bid| (bid.term, now));
+        Self { started: (now, unix_ms), holder: last_bid.map(own), shown, waits_since: None }
     }
 
     pub fn see(&mut self, now: Time, bid: Bid, stage: Option<Stage>) {
         if self.holder.is_none_or(|holder| bid > holder.bid) {
             self.end_wasted_turn(self.term(now).max(bid.term));
-            // A leap is a difference of clocks, and no time that was waited.
-            let leap = bid.term.saturating_sub(self.term(now));
-            if leap > STARTING_TERMS {
-                self.waits_since = self.waits_since.map(|since| since + leap);
-            }
-            let same_term = self.holder.filter(|holder| holder.bid.term == bid.term);
-            let seen_at = same_term.map_or(now, |holder| holder.seen_at);
-            self.holder = Some(Holder { bid, stage: Stage::Starting, seen_at, is_own: false });
+            self.see_term(now, bid.term);
+            self.holder = Some(Holder { bid, stage: Stage::Starting, is_own: false });
         }
         if let Some(holder) = self.holder.as_mut().filter(|holder| holder.bid == bid) {
             holder.stage = stage.unwrap_or(holder.stage);
         }
+        // A bid may be far older than its head. One that counted on from it would look stale to the leader.
+        if let Some(Stage::Working { next_term }) = stage
+            && next_term.saturating_sub(1) > self.term(now)
+        {
+            self.see_term(now, next_term - 1);
+        }
+    }
+
+    fn see_term(&mut self, now: Time, term: u32) {
+        // A leap is a difference of clocks, and no time that was waited.
+        let leap = term.saturating_sub(self.term(now));
+        if leap > STARTING_TERMS {
+            self.waits_since = self.waits_since.map(|since| since + leap);
+        }
+        self.shown = self.shown.filter(|(shown, _)| *shown >= term).or(Some((term, now)));
     }
 
     pub fn is_outbid(&self, bid: Bid) -> bool {
@@ -172,12 +182,11 @@ impl Turns {
         self.started.1.saturating_add((now - self.started.0).as_millis() as u64)
     }
 
-    /// The clock's second, unless counting on from the holder's term gives more.
+    /// The clock's second, unless counting on from the latest term that was shown gives more.
     fn term(&self, now: Time) -> u32 {
-        let count_on =
-            |holder: Holder| u64::from(holder.bid.term) + (now - holder.seen_at).as_secs();
+        let count_on = |(term, seen_at): (u32, Time)| u64::from(term) + (now - seen_at).as_secs();
         let term = (self.unix_ms(now) / 1000).min(LAST_CLOCK_TERM);
-        let term = term.max(self.holder.map_or(0, count_on));
+        let term = term.max(self.shown.map_or(0, count_on));
         u32::try_from(term).unwrap_or(u32::MAX)
     }
 }

@@ -6,7 +6,9 @@ use thistle_client::Task;
 use thistle_crypto::hash;
 use thistle_world::{Plan, Verdict, World};
 
-use crate::stage::{Clock, Copy, EPOCH_MS, entry, longest, millis, set_round_trip, world};
+use crate::stage::{
+    Clock, Copy, EPOCH_MS, count, entry, longest, lose, millis, set_round_trip, world,
+};
 
 const TRUE: Clock = |ms| EPOCH_MS + ms;
 
@@ -186,4 +188,33 @@ fn a_copy_whose_clock_is_behind_does_not_wait_out_a_long_reign() {
     drop(keep_busy(world, holder, 1, millis(60_000)));
     world.run_for(millis(100));
     assert!(late.append(world, entry(0, 8)) < millis(3500), "a copy starved");
+}
+
+#[test]
+fn nor_does_it_make_a_bid_that_the_leader_takes_for_long_over() {
+    let (world, [holder, late]) = &mut copies(20, [TRUE, |ms| ms]);
+    holder.confirm(world).unwrap();
+    world.run_for(millis(30_000));
+    drop(keep_busy(world, holder, 1, millis(60_000)));
+    world.run_for(millis(100));
+    late.read(world).unwrap();
+    let id = holder.id;
+    let counter_bids =
+        count(world, move |sent| sent.from == id && !sent.is_accept() && !sent.is_peek());
+    late.append(world, entry(0, 30_000));
+    assert_eq!(counter_bids.get(), 0, "its turn was cut short");
+}
+
+#[test]
+fn a_copy_that_follows_the_log_fetches_an_open_page_once() {
+    let (world, [writer, follower]) = &mut copies(20, [TRUE; 2]);
+    lose(world, |sent| {
+        sent.is_accept() && sent.home > Some(0) || sent.is_peek() && sent.home == Some(2)
+    });
+    drop(writer.stream(world, 0..1, 10_000, millis(0)));
+    world.run_for(millis(1000));
+    assert_eq!(follower.read(world).unwrap().open.len(), 1);
+    let fetches = count(world, |sent| sent.is_peek() && sent.home.is_none());
+    assert_eq!(follower.read(world).unwrap().open, [entry(0, 10_000)]);
+    assert_eq!(fetches.get(), 0, "it fetched the page again");
 }
