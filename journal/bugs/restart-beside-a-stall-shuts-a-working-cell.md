@@ -1,4 +1,4 @@
-# A node that restarted beside a stall never started (open)
+# A node that restarted beside a stall never started
 
 **Found by** an independent tester (a model) of groups, on real nodes.
 
@@ -6,11 +6,12 @@
 
 **Cause.** Only jurors kept a node's stamps, and a start needed 4 of the 7. But a node also serves in groups that share little with its jury.
 
-**A fix that was built, and is held back** since two tests of the log's turns fail with it, for an untraced reason. All who share a group with the node keep its stamps. It starts on 4 jurors, or on 4 members of one of its groups that each give one of its own stamps back. Two of those are honest, and were stamped as promptly as jurors.
+**Fix.** All who share a group with the node keep its stamps. It starts on 4 jurors, or on 4 members of one of its groups that each give one of its own stamps back. Two of those are honest, and were stamped as promptly as jurors.
 The counter covers the whole disk, so that confirms it for all cells. A member that has not answered is not heard in any handover, as was already so for jurors.
 
-**Tests.** `a_node_that_restarts_with_four_jurors_lost_serves_its_working_cell` is expected to fail. `an_old_disk_serves_nothing_although_its_jury_is_lost`, beside it in `crates/node/tests/node/restarts.rs`, guards the other side.
-The tester's script and its control pass with that fix.
+**Tests.** `a_node_that_restarts_with_four_jurors_lost_serves_its_working_cell` fails without the fix. `an_old_disk_serves_nothing_although_its_jury_is_lost`, beside it in `crates/node/tests/node/restarts.rs`, guards the other side.
+The tester's script and its control pass.
+The fix was once held back, since its new schedule failed two tests of the log. Both were true bugs: [open pages](open-pages-starve-a-copy.md) and [a late clock](late-clock-wins-a-stale-turn.md).
 
 **Cost.** A round of stamps goes to up to 28 nodes and not 7, and each start asks as many.
 

@@ -64,7 +64,7 @@ impl Membership {
             (Message::Recall { run }, _) => {
                 context.send(from, &Message::Recalled { run, stamp: self.keeper.get(&from.key) });
                 // It was probably down when this node asked it the same.
-                self.stamper.ask(context, |key| *key == from.key);
+                self.stamper.ask(context, |seat| seat.key == from.key);
             }
             (Message::Page { id, cutoff, digest, facts }, bootstrap) => {
                 let page = facts.map(|facts| Page { cutoff, facts });

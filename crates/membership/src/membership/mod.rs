@@ -310,7 +310,7 @@ impl Membership {
         self.bootstrap.is_some() || self.context.seat().is_some_and(is_foreign)
     }
 
-    /// Whether `key` is a juror that has not answered since this node started without it. It may be
+    /// Whether `key` keeps its stamps and has not answered since this node started without it. It may be
     /// the only one that can show this disk to be old, so no cell may be sealed with it yet.
     pub fn is_overdue(&self, key: &PublicKey) -> bool {
         self.stamper.is_overdue(key)

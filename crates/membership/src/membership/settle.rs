@@ -80,7 +80,7 @@ impl Membership {
         if self.life.record.id != life {
             self.stamper.forget_opening();
         }
-        self.stamper.follow_jury(context);
+        self.stamper.follow_circle(context);
         self.locator.follow_seat(context, &self.life);
         if self.locator.may_plead() {
             self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());

@@ -1,18 +1,19 @@
-//! Exposes an old disk. A node leaves stamps of its progress with its jury, and asks for them back
-//! when it starts.
+//! Exposes an old disk. A node leaves stamps of its progress with its [`Circle`], and asks for them
+//! back when it starts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_overlay::{Peer, Seat, Stage};
+use thistle_overlay::{Peer, Quorum, Seat, Stage};
 use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 
 use crate::context::Context;
 use crate::message::Message;
+use crate::own_seat::circle::Circle;
 use crate::own_seat::life::Record;
 use crate::own_seat::stamp_schedule::StampSchedule;
 use crate::{Action, tables};
@@ -109,19 +110,21 @@ impl Keeper {
 
 /// This node's own stamps.
 ///
-/// Every juror is asked for its stamp, for as long as it takes, and gets no new one until it has
-/// answered: that would overwrite the evidence.
+/// Each in the circle is asked for its stamp, for as long as it takes, and gets no new one until it
+/// has answered: that would overwrite the evidence.
 pub struct Stamper {
-    jury: Vec<Seat>,
+    circle: Circle,
     /// The newest incarnation that the disk knew of at the start, while that life goes on.
     opened_incarnation: Option<Stage>,
     opened_counter: Option<u64>,
     counter: u64,
-    /// The present jurors that have passed this start.
+    /// Those in the present circle that have passed this start.
     answered: Vec<PublicKey>,
+    /// Those of them that gave back a stamp of this node's.
+    vouchers: Vec<PublicKey>,
     /// Those of them that had no stamp. They get one out of turn.
     unstamped: Vec<PublicKey>,
-    /// The jurors that the node went ahead without, at this start or an earlier one, the oldest
+    /// Those that the node went ahead without, at this start or an earlier one, the oldest
     /// first. Each is listed with how far the disk had come then, since its counter has run on.
     overdue: Vec<(PublicKey, Progress)>,
     is_unsaved: bool,
@@ -136,11 +139,12 @@ impl Stamper {
     pub fn load(context: &Context, record: Record, store: &dyn Store) -> Result<Self, StoreError> {
         let opened_incarnation = record.held.max(record.claim);
         Ok(Self {
-            jury: Vec::new(),
+            circle: Circle::default(),
             opened_incarnation,
             opened_counter: None,
             counter: 0,
             answered: Vec::new(),
+            vouchers: Vec::new(),
             unstamped: Vec::new(),
             overdue: store.load(tables::OVERDUE_JURORS, &[])?.unwrap_or_default(),
             is_unsaved: false,
@@ -159,18 +163,18 @@ impl Stamper {
         }
     }
 
-    /// Whether enough jurors have answered without showing the disk to be old.
+    /// Whether enough have answered without showing the disk to be old.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
     }
 
-    /// Whether `key` is a juror that the node went ahead without, and that has still not answered.
+    /// Whether `key` is one that the node went ahead without, and that has still not answered.
     pub fn is_overdue(&self, key: &PublicKey) -> bool {
-        self.overdue_since(key).is_some() && self.jury.iter().any(|seat| seat.key == *key)
+        self.overdue_since(key).is_some() && self.circle.contains(key)
     }
 
     fn overdue_since(&self, key: &PublicKey) -> Option<Progress> {
-        self.overdue.iter().find(|(juror, _)| juror == key).map(|(_, since)| *since)
+        self.overdue.iter().find(|(keeper, _)| keeper == key).map(|(_, since)| *since)
     }
 
     fn awaits(&self, key: &PublicKey) -> bool {
@@ -178,7 +182,7 @@ impl Stamper {
     }
 
     fn awaits_any(&self) -> bool {
-        self.jury.iter().any(|seat| self.awaits(&seat.key))
+        self.circle.members().iter().any(|seat| self.awaits(&seat.key))
     }
 
     /// Ends the check, because the life that it was about has ended.
@@ -187,18 +191,14 @@ impl Stamper {
         self.is_unsaved |= !std::mem::take(&mut self.overdue).is_empty();
     }
 
-    fn jury(context: &Context) -> Vec<Seat> {
-        context.seat().map(|seat| context.book.neighbours(seat.position)).unwrap_or_default()
+    /// Asks those that have not answered and that `is_chosen` picks.
+    pub fn ask(&self, context: &mut Context, is_chosen: impl Fn(&Seat) -> bool) {
+        let mut asked = self.circle.members().to_vec();
+        asked.retain(|seat| is_chosen(seat) && self.awaits(&seat.key));
+        context.send_seats(&asked, &Message::Recall { run: context.run });
     }
 
-    /// Asks those jurors that have not answered and that `is_chosen` picks.
-    pub fn ask(&self, context: &mut Context, is_chosen: impl Fn(&PublicKey) -> bool) {
-        let mut jury = Self::jury(context);
-        jury.retain(|seat| is_chosen(&seat.key) && self.awaits(&seat.key));
-        context.send_seats(&jury, &Message::Recall { run: context.run });
-    }
-
-    /// Takes a juror's answer, and returns whether it proves that the disk is old.
+    /// Takes an answer, and returns whether it proves that the disk is old.
     pub fn recalled(
         &mut self,
         context: &Context,
@@ -207,38 +207,47 @@ impl Stamper {
         stamp: Option<Stamp>,
     ) -> bool {
         let Some(opened) = self.opened_incarnation.zip(self.opened_counter) else { return false };
-        let exposes = |stamp: Stamp| {
-            stamp.run != context.run
-                && stamp.progress > self.overdue_since(&from.key).unwrap_or(opened)
-                && stamp == Stamp::new(context, stamp.progress, stamp.run)
-        };
-        if stamp.is_some_and(exposes) {
+        let own = stamp.filter(|it| *it == Stamp::new(context, it.progress, it.run));
+        let since = self.overdue_since(&from.key).unwrap_or(opened);
+        if own.is_some_and(|stamp| stamp.run != context.run && stamp.progress > since) {
             return true;
         }
-        let jury = Vec::from_iter(Self::jury(context).iter().map(|seat| seat.key));
-        if run != context.run || !jury.contains(&from.key) || !self.awaits(&from.key) {
+        if run != context.run || !self.circle.contains(&from.key) || !self.awaits(&from.key) {
             return false;
         }
-        self.answered.retain(|key| jury.contains(key));
         self.answered.push(from.key);
-        self.unstamped.retain(|key| self.answered.contains(key) && *key != from.key);
+        self.vouchers.extend(own.map(|_| from.key));
         self.unstamped.extend(stamp.is_none().then_some(from.key));
         self.is_unsaved |= self.overdue.extract_if(.., |(key, _)| *key == from.key).count() > 0;
-        // With this node they make a majority, so a restart gets by with `f` members down.
-        let quorum = context.quorum();
-        let needed = jury.len().saturating_sub(quorum.faults()).min(quorum.majority() - 1);
-        if !self.is_confirmed && self.answered.len() >= needed {
-            self.is_confirmed = true;
-            self.note_overdue(&jury, opened, KEPT_GROUPS * quorum.size());
-        }
-        if self.is_confirmed && self.counter > 0 {
-            self.schedule.owe(context.now, jury.len());
-        }
+        self.review(context);
         false
     }
 
-    fn note_overdue(&mut self, jury: &[PublicKey], opened: Progress, most: usize) {
-        for key in jury {
+    /// Must follow each answer, and each change of the circle.
+    fn review(&mut self, context: &Context) {
+        if let Some(opened) = self.opened_incarnation.zip(self.opened_counter)
+            && !self.is_confirmed
+            && self.has_enough_answers(context.quorum())
+        {
+            self.is_confirmed = true;
+            self.note_overdue(opened, KEPT_GROUPS * context.quorum().size());
+        }
+        if self.is_confirmed && self.counter > 0 {
+            self.schedule.owe(context.now, self.circle.jury().len());
+        }
+    }
+
+    /// With this node they make a majority, so a restart gets by with `f` members down. A group stands in
+    /// for the jury only with members that have been stamped, since the others could expose nothing.
+    fn has_enough_answers(&self, quorum: Quorum) -> bool {
+        let (jury, others) = (self.circle.jury(), quorum.majority() - 1);
+        let jurors = jury.iter().filter(|seat| self.answered.contains(&seat.key)).count();
+        jurors >= jury.len().saturating_sub(quorum.faults()).clamp(1, others)
+            || self.circle.most_in_a_group(&self.vouchers) >= others
+    }
+
+    fn note_overdue(&mut self, opened: Progress, most: usize) {
+        for Seat { key, .. } in self.circle.members() {
             if self.awaits(key) && self.overdue_since(key).is_none() {
                 self.overdue.push((*key, opened));
                 self.is_unsaved = true;
@@ -256,8 +265,8 @@ impl Stamper {
             && !self.unstamped.is_empty()
         {
             let unstamped = std::mem::take(&mut self.unstamped);
-            for juror in self.jury.iter().filter(|seat| unstamped.contains(&seat.key)) {
-                self.stamp(context, juror, held);
+            for keeper in self.circle.members().iter().filter(|it| unstamped.contains(&it.key)) {
+                self.stamp(context, keeper, held);
             }
         }
         if self.schedule.is_near(context.now) {
@@ -265,22 +274,17 @@ impl Stamper {
         }
     }
 
-    /// New jurors need a stamp, and may have one to give back.
-    pub fn follow_jury(&mut self, context: &mut Context) {
-        let jury = Self::jury(context);
-        if jury != self.jury {
-            self.answered.retain(|key| jury.iter().any(|seat| seat.key == *key));
-            self.ask(context, |key| {
-                jury.iter().any(|seat| seat.key == *key && !self.jury.contains(seat))
-            });
-            if !self.awaits_any() {
-                self.retry.restart(context.now);
-            }
-            if self.is_confirmed && self.counter > 0 {
-                self.schedule.owe(context.now, jury.len());
-            }
-            self.jury = jury;
+    /// Newcomers need a stamp, and may have one to give back.
+    pub fn follow_circle(&mut self, context: &mut Context) {
+        let Some(before) = self.circle.follow(context) else { return };
+        for keys in [&mut self.answered, &mut self.vouchers, &mut self.unstamped] {
+            keys.retain(|key| self.circle.contains(key));
         }
+        self.ask(context, |seat| !before.contains(seat));
+        if !before.iter().any(|seat| self.circle.contains(&seat.key) && self.awaits(&seat.key)) {
+            self.retry.restart(context.now);
+        }
+        self.review(context);
     }
 
     pub fn stamp_if_due(&mut self, context: &mut Context, held: Option<Stage>) {
@@ -302,19 +306,22 @@ impl Stamper {
         !self.is_confirmed || self.awaits_any()
     }
 
+    /// The rest of the circle share the jurors' turns, so that all have a write as soon as the jury does.
     fn stamp_next(&mut self, context: &mut Context, held: Option<Stage>) {
         self.schedule.note_stamp(context.now);
-        self.turn = (self.turn + 1) % self.jury.len().max(1);
-        match (held, self.jury.get(self.turn)) {
-            (Some(_), Some(juror)) if self.awaits(&juror.key) => {}
-            (Some(held), Some(juror)) => self.stamp(context, juror, held),
-            _ => self.schedule = StampSchedule::default(),
-        }
+        let turns = self.circle.jury().len();
+        let Some(held) = held.filter(|_| turns > 0) else {
+            self.schedule = StampSchedule::default();
+            return;
+        };
+        self.turn = (self.turn + 1) % turns;
+        let due = self.circle.members().iter().skip(self.turn).step_by(turns);
+        due.filter(|it| !self.awaits(&it.key)).for_each(|it| self.stamp(context, it, held));
     }
 
-    fn stamp(&self, context: &mut Context, juror: &Seat, held: Stage) {
+    fn stamp(&self, context: &mut Context, keeper: &Seat, held: Stage) {
         let stamp = Stamp::new(context, (held, self.counter), context.run);
-        context.actions.push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
+        context.actions.push_back(Action::Stamp(keeper.peer(), Message::Stamp(stamp).encode()));
     }
 
     pub fn next_recall(&self) -> Option<Time> {

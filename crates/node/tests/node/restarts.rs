@@ -40,7 +40,6 @@ fn serves(world: &World, node: Id, spend: &Spend) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it never starts")] // Known bug: restart-beside-a-stall-shuts-a-working-cell
 fn a_node_that_restarts_with_four_jurors_lost_serves_its_working_cell() {
     let Border { mut scene, node, jury, spends } = border();
     scene.write(&spends[0]).unwrap();
