@@ -19,6 +19,7 @@ mod page_forms;
 mod page_orders;
 mod page_outcomes;
 mod page_repeats;
+mod page_retries;
 mod payees;
 mod phone;
 mod phone_wallet;

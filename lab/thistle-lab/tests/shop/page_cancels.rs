@@ -126,3 +126,31 @@ fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
     browser.await_text("#refused", "Not sent 3");
     market.await_balance(&market.shop, 49_000_000);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "they wait for connections")] // Known bug: page
+fn more_cancels_than_a_browser_has_connections_all_arrive_before_any_is_answered() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    market.strike_three(FaultKind::Pause);
+    for amount in 1..=8 {
+        send(&browser, &market.customer, &amount.to_string());
+        browser.await_text("#send-result", "The wallet has this payment");
+    }
+    browser.evaluate(
+        "void (window.fetch = ((real) => (url, options) => real(url, options).then((answer) =>
+            (window.isAnswered ||= url.includes('cancel'), answer)))(window.fetch.bind(window)))",
+    );
+    browser.evaluate("document.querySelectorAll('#orders button').forEach((it) => it.click())");
+    market.wait_until("all cancels arrive", || {
+        let lists = market.shop.full.get("/v1/payments").unwrap();
+        lists["orders"].as_array().unwrap().iter().filter(|it| it["waiting"] == "refusal").count()
+            == 8
+    });
+    assert_ne!(browser.evaluate("window.isAnswered"), true, "they wait for connections");
+    market.strike_three(FaultKind::Resume);
+    market.wait_until("all are refused", || browser.count("#refused > *") == 8);
+    market.wait_until("nothing is in doubt", || !browser.text("main").contains("may still"));
+    market.await_balance(&market.shop, 50_000_000);
+}

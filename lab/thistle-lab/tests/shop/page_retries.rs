@@ -1,0 +1,85 @@
+//! A second try on the page pays nothing twice, and blames no earlier payment.
+
+use serde_json::json;
+
+use crate::browser::Browser;
+use crate::market::{Market, address};
+use crate::page::send;
+use crate::page_outcomes::{paste, request, till};
+use crate::proxy::{Proxy, Sends};
+
+fn pay_elsewhere(market: &Market, id: &str, tokens: u64) {
+    let payment =
+        json!({ "id": id, "to": address(&market.customer), "amount": tokens * 1_000_000 });
+    market.shop.full.post("/v1/payments", &payment).unwrap();
+}
+
+fn lose_three_tokens(market: &Market, browser: &Browser, proxy: &Proxy) {
+    proxy.treat(Sends::Answered502);
+    send(browser, &market.customer, "3");
+    browser.await_text("#send-result", "has not got this payment");
+    proxy.treat(Sends::Passed);
+}
+
+fn asks_at_retry(market: &Market, browser: &Browser) -> bool {
+    browser.click("#pay");
+    let asks = || !browser.text("#twice").is_empty();
+    market.wait_until("it answers", || asks() || browser.text("#send-result").contains("Sent"));
+    asks()
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "paid twice")] // Known bug: page
+fn a_payment_with_a_later_date_hides_no_equal_one() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    // What a copy with a fast clock leaves.
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            if (!url.includes('history?')) return real(url, options);
+            const page = await (await real(url, options)).json();
+            page.events.forEach((it) => it.amount === 1e6 && (it.unix_ms += 6e5));
+            return Response.json(page);
+        })(window.fetch.bind(window)))",
+    );
+    pay_elsewhere(&market, "fast", 1);
+    browser.await_text("#history", "Sent −1");
+    lose_three_tokens(&market, &browser, &proxy);
+    pay_elsewhere(&market, "twin", 3);
+    browser.await_text("#history", "Sent −3");
+    assert!(asks_at_retry(&market, &browser), "it is paid twice");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "taken for a new one")] // Known bug: page
+fn an_equal_payment_before_a_page_of_receipts_is_no_reason_to_ask() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    pay_elsewhere(&market, "last-month", 3);
+    let shop = address(&market.shop);
+    (0..101).for_each(|number| _ = market.pay(&format!("sale-{number}"), &shop, 1, ""));
+    market.pay("last", &shop, 1, "last sale");
+    browser.await_text("#history", "last sale");
+    lose_three_tokens(&market, &browser, &proxy);
+    assert!(!asks_at_retry(&market, &browser), "it is taken for a new one");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "the buttons rise")] // Known bug: page
+fn a_shorter_answer_pulls_no_button_under_the_finger() {
+    let market = Market::open(None);
+    let ((browser, _proxy), request) = (till(&market), request(&market));
+    paste(&browser, &request, "");
+    browser.click("#pay");
+    browser.await_text("#send-result", "Sent 2 tokens");
+    paste(&browser, &request, "");
+    browser.evaluate("document.getElementById('send-result').textContent = 'Refused. '.repeat(60)");
+    let place = || browser.evaluate("pay.offsetTop - send.offsetTop").as_f64().unwrap();
+    let before = place();
+    browser.click("#pay");
+    browser.await_text("#twice", "second time");
+    assert!(place() >= before, "the buttons rise");
+}
