@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -16,7 +17,9 @@ from user.people import Owner
 from user.program import Program, StuckError
 from user.stage import Stage
 from user.wires import Wires
-from verdict import Verdict
+from verdict import Verdict, Violation
+
+MOST_DEVNETS = 20
 
 
 @dataclass(frozen=True)
@@ -35,8 +38,12 @@ LONG = [
 
 def play(story: Story, path: Path, folder: Path, seed: int) -> Verdict:
     """A namespace belongs to a thread, so each story gets a new one."""
-    with ThreadPoolExecutor(1) as thread:
-        return thread.submit(_play, story, path, folder, seed).result()
+    for number in range(MOST_DEVNETS):
+        place = folder / str(number)
+        place.mkdir()
+        with ThreadPoolExecutor(1) as thread, suppress(stalls.NoAimError):
+            return thread.submit(_play, story, path, place, seed).result()
+    return Verdict([Violation("coverage", f"none of {MOST_DEVNETS} devnets had a stall to aim at")], {})
 
 
 def _play(story: Story, path: Path, folder: Path, seed: int) -> Verdict:

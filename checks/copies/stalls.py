@@ -25,6 +25,10 @@ LEAST_SHARE, MOST_SHARE = 0.05, 0.15
 ROWS = 5
 
 
+class NoAimError(Exception):
+    """The devnet's random positions allow no stall of the wanted size."""
+
+
 class Stall:
     """The nodes to kill, and wallets whose places they take along."""
 
@@ -39,12 +43,15 @@ class Stall:
             groups = [sorted(members) for name, members in cells.items() if name[0] == half]
             choices = sorted({it for group in groups for it in itertools.combinations(group, FAULTS + 1)})
             stage.draw("stall").shuffle(choices)
-            self.victims += next(
+            fit = [
                 choice
                 for choice in choices
                 if LEAST_SHARE <= share_of(stalled := stalled_by([*choice])) <= MOST_SHARE
                 if all(name[0] == half for name in stalled)
-            )
+            ]
+            if not fit:
+                raise NoAimError
+            self.victims += fit[0]
         self.cells = stalled_by(self.victims)
         self._network = bytes.fromhex(tomllib.loads((stage.program.folder / NETWORK).read_text())["id"])
 

@@ -3,10 +3,11 @@
 //! A quorum read would pass with two copies missing, and it writes burns back, doing the work that
 //! is being timed. These questions change nothing.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use thistle_client::Client;
+use thistle_crypto::PublicKey;
 use thistle_money::OneTimeKey;
 use thistle_overlay::Roster;
 use thistle_protocol::{Reply, Request, SpendState, position_of};
@@ -53,13 +54,23 @@ impl Fleet {
         keys: Vec<OneTimeKey>,
         wanted: Holding,
     ) -> Vec<OneTimeKey> {
-        let (client, roster) =
-            (&client.with_patience(PATIENCE + self.0.plan.round_trip), &self.roster());
-        let lacking =
-            |key| async move { (!self.is_held(client, roster, key, wanted).await).then_some(key) };
+        let roster = &self.roster();
+        let lacking = |key| async move {
+            (!self.is_held(client, roster, key, wanted, &mut BTreeSet::new()).await).then_some(key)
+        };
         let answers: Vec<_> =
             stream::iter(keys).map(lacking).buffer_unordered(KEYS_IN_FLIGHT).collect().await;
         answers.into_iter().flatten().collect()
+    }
+
+    /// One round for a burn. `holders` are the members whose last answer, in any round, had the proof.
+    pub async fn is_burn_shown(
+        &self,
+        client: &Client,
+        key: OneTimeKey,
+        holders: &mut BTreeSet<PublicKey>,
+    ) -> bool {
+        self.is_held(client, &self.roster(), key, Holding::Burnt, holders).await
     }
 
     async fn is_held(
@@ -68,7 +79,9 @@ impl Fleet {
         roster: &Roster,
         key: OneTimeKey,
         wanted: Holding,
+        holders: &mut BTreeSet<PublicKey>,
     ) -> bool {
+        let client = client.with_patience(PATIENCE + self.0.plan.round_trip);
         let mut peers = Vec::new();
         for seat in roster.group(position_of(&key.address())).members() {
             match self.condition(&seat.key) {
@@ -82,7 +95,7 @@ impl Fleet {
             }
         }
         let ask = |peer| client.call(peer, Request::Check(key.address()));
-        let replies = join_all(peers.into_iter().map(ask)).await;
+        let replies = join_all(peers.iter().copied().map(ask)).await;
         let holds = |reply: &Result<Reply, _>| match reply {
             Ok(Reply::State(SpendState::Marked(_))) => wanted == Holding::Saved,
             Ok(Reply::State(SpendState::Burnt(proof))) => {
@@ -90,6 +103,9 @@ impl Fleet {
             }
             _ => false,
         };
-        !replies.is_empty() && replies.iter().all(holds)
+        for (peer, reply) in peers.iter().zip(replies).filter(|(_, reply)| reply.is_ok()) {
+            _ = if holds(&reply) { holders.insert(peer.key) } else { holders.remove(&peer.key) };
+        }
+        !peers.is_empty() && peers.iter().all(|peer| holders.contains(&peer.key))
     }
 }

@@ -71,13 +71,19 @@ impl<'a> Director<'a> {
         steps.extend(trace.stages.iter().map(|(at, _)| (*at, Step::BeginStage)));
         steps.extend(trace.faults.iter().map(|action| (action.at, Step::Strike(action))));
         steps.sort_by_key(|(at, _)| *at);
+        // A rollback's victim is chosen ahead, so the premise may have no room for it at its time.
+        let mut owed: Vec<&Action> = Vec::new();
         for (at, step) in steps {
             self.wait_until(game.start + at);
             match step {
                 _ if game.is_cut_short() => break,
                 Step::CopyDisks(action) => game.fleet.copy_disks(action.fraction)?,
-                Step::Strike(action) => self.strike(action)?,
+                Step::Strike(action) if action.kind == FaultKind::Rollback => owed.push(action),
+                Step::Strike(action) => _ = self.strike(action)?,
                 Step::BeginStage => self.mark()?,
+            }
+            for action in std::mem::take(&mut owed) {
+                owed.extend((self.strike(action)? == 0).then_some(action));
             }
         }
         let ends = [
@@ -139,15 +145,17 @@ impl<'a> Director<'a> {
         Ok(())
     }
 
-    fn strike(&mut self, &Action { kind, fraction, machines, .. }: &Action) -> Result<()> {
+    /// Returns how many nodes it struck.
+    fn strike(&mut self, &Action { kind, fraction, machines, .. }: &Action) -> Result<usize> {
         let (game, before) = (self.game, (now(), self.game.fleet.roster()));
         let struck = match machines {
             0 => game.fleet.fault(kind, fraction)?,
             count => game.fleet.strike_machines(kind, count)?,
         };
         game.troupe.set_conditions(&game.fleet.conditions());
+        let count = struck.nodes.len();
         self.follow_up(kind, struck, before, machines > 0);
-        Ok(())
+        Ok(count)
     }
 
     fn follow_up(

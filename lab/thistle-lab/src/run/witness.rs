@@ -1,6 +1,7 @@
 //! The clients that are not wallets: cheats, readers, and the probes that time burns and repairs.
 
 use std::{
+    collections::BTreeSet,
     collections::HashSet,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -134,6 +135,7 @@ async fn verify(game: &Game, client: &Client, tx: TxId, lead: Source) {
 async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time) {
     let limit = Duration::from_micros(BURN_LIMIT_US).min(game.patience);
     client.sleep_until(from).await;
+    let (mut holders, mut held_since) = (BTreeSet::new(), from);
     let done = loop {
         let parents = game.saved.parents().get(&key.0).cloned().unwrap_or_default();
         let mut needed = parents.into_iter().map(OneTimeKey).chain([key]);
@@ -146,7 +148,10 @@ async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time
             from = client.now();
         } else if let Some(healed) = game.healed() {
             from = from.max(healed);
-            let done = game.fleet.lacking(client, vec![key], Holding::Burnt).await.is_empty();
+            if std::mem::replace(&mut held_since, from) != from {
+                holders.clear();
+            }
+            let done = game.fleet.is_burn_shown(client, key, &mut holders).await;
             if done || client.now() - from > limit {
                 break done;
             }

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use futures_channel::mpsc::UnboundedReceiver;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thistle_client::{Client, Host, Operation};
+use thistle_client::{Client, Host, Operation, Settled};
 use thistle_fleet::Usage;
 use thistle_money::{Amount, Note, OneTimeKey};
 use thistle_overlay::Peer;
@@ -65,8 +65,9 @@ pub fn play(
         let saved_late = Rc::new(RefCell::new(None::<Vec<_>>));
         let keys = Rc::clone(&saved_late);
         host.observe(move |report| {
-            if let (Operation::Write { result: Ok(_), .. }, Some(keys)) =
-                (&report.operation, &mut *keys.borrow_mut())
+            if let Operation::Write { result: Ok(_), .. }
+            | Operation::Settle { result: Ok(Settled::Saved(_)), .. } = report.operation
+                && let Some(keys) = &mut *keys.borrow_mut()
             {
                 keys.push(report.key);
             }

@@ -55,3 +55,12 @@ fn a_thousand_conflicts_leave_a_bounded_record_and_settled_money_good() {
     }
     rig.finish();
 }
+
+#[test]
+fn the_probe_of_a_burn_forgets_a_members_proof_when_that_member_denies_it() {
+    let mut rig = Rig::start(7, 0);
+    let (fleet, client, (spend, _)) = (rig.fleet.clone(), rig.client(), rig.paid_coin());
+    let mut holders = rig.members(&spend).iter().map(|member| member.key).collect();
+    assert!(!rig.run(fleet.is_burn_shown(&client, spend.key(), &mut holders)));
+    rig.finish();
+}
