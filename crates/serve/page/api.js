@@ -90,11 +90,13 @@ export function takeLockReason() {
 /**
  * @param {string} path
  * @param {string} [body] Makes it a POST.
+ * @param {AbortController} request Ends the wait for an answer.
  */
-export async function call(path, body) {
+export async function call(path, body, request = new AbortController()) {
+  setTimeout(() => request.abort(), body ? ORDER_MS : QUESTION_MS);
   let answer, result;
   try {
-    answer = await host.call(path, body, AbortSignal.timeout(body ? ORDER_MS : QUESTION_MS));
+    answer = await host.call(path, body, request.signal);
     result = JSON.parse(answer.json, exact);
   } catch {
     // A proxy's own error page ends up here too.
@@ -126,8 +128,8 @@ export const pay = ({ id, to, memo, after_refusal }, units) =>
 /** @type {(id: string) => Promise<Receipt>} */
 export const findPayment = (id) => call(`payment?${new URLSearchParams({ id })}`);
 
-/** @type {(id: string) => Promise<{ paid: boolean }>} */
-export const cancelPayment = (id) => call(`payment/cancel?${new URLSearchParams({ id })}`, "{}");
+/** @type {(id: string, request: AbortController) => Promise<{ paid: boolean }>} */
+export const cancelPayment = (id, request) => call(`payment/cancel?${new URLSearchParams({ id })}`, "{}", request);
 
 /** @type {() => Promise<{ id: string }>} */
 export const mintId = () => call("payment-ids", "{}");

@@ -9,9 +9,13 @@ import { markLateCancel } from "./history.js";
 
 // Well within the time for which a server that starts holds its orders back.
 const RETRY_MS = 300;
+// In an outage each request stays open. A browser has 6 connections to a server, and the lists and Send need theirs.
+const MOST_OPEN = 4;
 
 /** @type {Map<string, Cancel>} */
 const kept = new Map();
+/** @type {Map<Cancel, AbortController>} */
+const open = new Map();
 /** @type {((id: string, isPaid: boolean) => void)[]} */
 const listeners = [];
 let storageKey = "";
@@ -48,6 +52,22 @@ function warn(id, text) {
 /** @param {Cancel} asked */
 const sayUnconfirmed = (asked) => warn(asked.id, `The cancellation is not confirmed, so ${nameOf(asked)} may still be sent.`);
 
+const pause = () => new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+
+/** Ends the requests of the cancels that the wallet is known to have. */
+function makeRoom() {
+  for (const [asked, request] of open) if (kept.get(asked.id) !== asked) request.abort();
+}
+
+/** @param {Cancel} asked */
+async function ask(asked) {
+  const request = new AbortController();
+  open.set(asked, request);
+  const answer = await cancelPayment(asked.id, request).catch(failure);
+  open.delete(asked);
+  return answer;
+}
+
 /** @param {Cancel} asked */
 async function deliver(asked) {
   const [{ id }, what] = [asked, nameOf(asked)];
@@ -55,7 +75,12 @@ async function deliver(asked) {
   save();
   warn(id, `Cancelling ${what}…`);
   while (kept.get(id) === asked) {
-    const answer = await cancelPayment(id).catch(failure);
+    if (open.size >= MOST_OPEN) {
+      makeRoom();
+      await pause();
+      continue;
+    }
+    const answer = await ask(asked);
     // A conflict is about a payout of that name. The payment, which is what the page means, is stopped.
     const outcome = answer instanceof Error && answer.code === "conflict" ? { paid: false } : answer;
     if (!(outcome instanceof Error)) {
@@ -69,7 +94,7 @@ async function deliver(asked) {
     } else if (warnings.has(id)) {
       sayUnconfirmed(asked);
     }
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    await pause();
   }
 }
 

@@ -8,14 +8,15 @@ import { ends, findPayment, get, host, mintId, pay, sentence } from "./api.js";
 import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
 import { followOrder, isUntold } from "./orders.js";
-import { areTwins, findTwins, lastSentMs } from "./twins.js";
+import { areTwins, findTwins, lastEvent } from "./twins.js";
 
 /**
  * @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string } & Past} Attempt
- * @typedef {{ sinceMs?: number, besideIds?: string[] }} Past What came before it: the payments sent until then, and the twins that waited.
+ * @typedef {{ since?: string, besideIds?: string[] }} Past What came before it: the events until then, and the twins that waited.
  */
 
 const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
+const ANSWERS = [element("waiting"), element("send-result")];
 /**
  * After any other failure a payment may yet go through, so it may only be repeated as it was.
  * @type {Set<string | undefined>}
@@ -128,6 +129,8 @@ function askAboutTwin({ orders, refused }) {
 /** @param {() => Promise<unknown>} work */
 async function whileBusy(work) {
   isBusy = element("twice").hidden = true;
+  // A shorter answer would pull the next button under the finger.
+  for (const answer of ANSWERS) answer.style.minHeight = `${answer.offsetHeight}px`;
   showControls();
   try {
     await work();
@@ -157,6 +160,7 @@ function forgetLastPayment() {
   if (isHandedOver) remember(null);
   stopAsking();
   say("send-result", "");
+  for (const answer of ANSWERS) answer.style.minHeight = "";
 }
 
 /** @type {(request: import("./api.js").PaymentRequest, amount: bigint, memo: string) => import("./twins.js").Terms} */
@@ -168,8 +172,8 @@ const termsOf = (request, amount, memo) => ({ to: request.address, amount, memo:
  */
 async function newAttempt(isMeantTwice) {
   const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
-  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastSentMs()]);
-  const [request, lists, minted, sinceMs] = await asked.catch((error) => {
+  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastEvent()]);
+  const [request, lists, minted, since] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   // Not before, since a request that is cut short has filled in no amount.
@@ -179,7 +183,7 @@ async function newAttempt(isMeantTwice) {
   const id = request.payment_id ?? minted.id;
   const { orders, refused } = lists;
   const besideIds = orders.filter((it) => areTwins(it, termsOf(request, units, memo))).map((it) => it.id);
-  const fields = { wallet, to, amount, memo, sinceMs, besideIds };
+  const fields = { wallet, to, amount, memo, since, besideIds };
   const earlier = orders.find((it) => it.id === id);
   if (earlier?.waiting === "refusal" || isCancelling(id)) {
     conclude("This request was still being cancelled or refused, so it was not sent again. Send it once that has ended.", "error");
@@ -213,7 +217,7 @@ async function repeatedAttempt(open, isMeantTwice) {
   if (isMeantTwice) return open;
   try {
     const terms = termsOf(await get("request", { text: open.to }), toUnits(open.amount), open.memo);
-    const ids = await findTwins(terms, open.sinceMs ?? 0);
+    const ids = await findTwins(terms, open.since);
     twinIds = ids.includes(open.id) ? [] : ids.filter((id) => !open.besideIds?.includes(id));
     if (!twinIds.length) return open;
     askAboutTwin(await get("payments", { limit: 1000 }));

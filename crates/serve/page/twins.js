@@ -10,27 +10,30 @@ import { get } from "./api.js";
  */
 export const areTwins = (one, other) => (one.to ?? other.to) === other.to && one.amount === other.amount && one.memo === other.memo;
 
-/** The time of the latest payment that was sent, or an earlier one. The browser's clock need not agree with the wallet's. */
-export async function lastSentMs() {
-  const { events } = await get("history");
-  return Math.max(0, ...events.filter(({ type }) => type === "sent").map(({ unix_ms }) => unix_ms));
+/** @param {import("./api.js").WalletEvent} event */
+const nameOf = ({ type, key }) => `${type}/${key}`;
+
+/** Names the newest event. Dates would not do, since each copy of the wallet has its own clock. */
+export async function lastEvent() {
+  const { events } = await get("history", { limit: 1 });
+  return events.map(nameOf).at(0);
 }
 
 /**
- * The ids of the payments with these terms that are under way, or were sent after `sinceMs`.
+ * The ids of the payments with these terms that are under way, or were sent after the event `since`.
  * @param {Terms} terms
- * @param {number} sinceMs
+ * @param {string} [since]
  */
-export async function findTwins(terms, sinceMs) {
+export async function findTwins(terms, since) {
   // The orders come first, so that one which ends meanwhile is in the history.
   const { orders } = await get("payments", { limit: 1000 });
   const ids = orders.filter((it) => areTwins(it, terms)).map(({ id }) => id);
   for (let query = {}; ; ) {
     const { events, next } = await get("history", { ...query, limit: 1000 });
-    const sent = events.filter(({ type }) => type === "sent");
-    const newer = sent.filter(({ unix_ms }) => unix_ms > sinceMs);
-    ids.push(...newer.filter((it) => areTwins(it, terms)).map((it) => it.payment_id ?? it.key));
-    if (next === null || (sent.length && !newer.length)) return ids;
+    const end = events.map(nameOf).indexOf(since ?? "");
+    const newer = end < 0 ? events : events.slice(0, end);
+    ids.push(...newer.filter((it) => it.type === "sent" && areTwins(it, terms)).map((it) => it.payment_id ?? it.key));
+    if (next === null || end >= 0) return ids;
     query = { before: next };
   }
 }

@@ -33,6 +33,7 @@ pub struct ReplayedStore<File> {
     /// The frame of the next sync.
     unsynced: Vec<u8>,
     failure: Option<StoreError>,
+    is_persevering: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,7 +76,14 @@ impl<File: PlainFile> ReplayedStore<File> {
             contents.reverse();
         }
         let (records, journal) = (MemoryStore::new(), Journal { salt, ..Journal::default() });
-        let mut store = Self { records, files, journal, unsynced: new_frame(), failure: None };
+        let mut store = Self {
+            records,
+            files,
+            journal,
+            unsynced: new_frame(),
+            failure: None,
+            is_persevering: false,
+        };
         if let Some((journal, first)) = Journal::start_of(&contents[0]) {
             store.journal = journal;
             store.replay(first, &contents[0])?;
@@ -85,6 +93,12 @@ impl<File: PlainFile> ReplayedStore<File> {
             return Err(StoreError::Damaged("its journal has no start".into()));
         }
         Ok(store)
+    }
+
+    /// Goes on after a sync that fails, and stores its writes with the next. Until then reads show them.
+    #[must_use]
+    pub fn persevering(self) -> Self {
+        Self { is_persevering: true, ..self }
     }
 
     fn replay(&mut self, first: Sealed, file: &[u8]) -> Result<(), StoreError> {
@@ -131,14 +145,14 @@ impl<File: PlainFile> ReplayedStore<File> {
             })?;
         }
         frame::seal(&mut file[SALT_BYTES..], salt, last_frame);
+        self.files[1].replace_from(0, &file)?;
         self.files.reverse();
-        self.files[0].replace_from(0, &file)?;
         self.journal = Journal { salt, last_frame, first_bytes: file.len(), bytes: file.len() };
         Ok(self.files[1].replace_from(0, &[])?)
     }
 
     fn check(&self) -> Result<(), StoreError> {
-        self.failure.clone().map_or(Ok(()), Err)
+        self.failure.clone().filter(|_| !self.is_persevering).map_or(Ok(()), Err)
     }
 }
 
@@ -176,7 +190,10 @@ impl<File: PlainFile> Store for ReplayedStore<File> {
     fn sync(&mut self) -> Result<(), StoreError> {
         if self.failure.is_none() && self.is_dirty() {
             self.failure = self.append().err();
+        } else if self.failure.is_some() && self.is_persevering {
+            self.unsynced = new_frame();
+            self.failure = self.records.sync().and_then(|()| self.compact()).err();
         }
-        self.check()
+        self.failure.clone().map_or(Ok(()), Err)
     }
 }

@@ -104,3 +104,18 @@ fn a_wrong_bit_before_the_last_sync_is_reported_and_the_files_are_left() {
         assert_eq!(rotten.bytes(), disk.bytes());
     }
 }
+
+#[test]
+fn a_persevering_store_makes_up_for_a_failed_sync_with_the_next() {
+    for (writes, halves) in (0..24).flat_map(|it| [None, Some(1), Some(2)].map(|part| (it, part))) {
+        let disk = Disk::default();
+        let mut store = disk.open().unwrap().persevering();
+        disk.crash.set(Some((writes, halves)));
+        let failed =
+            (1..u8::MAX).find(|round| write_round(&mut store, *round, 60_000).is_err()).unwrap();
+        store.sync().unwrap();
+        assert_eq!(last_round(&disk.clone().open().unwrap()), failed);
+        write_round(&mut store, failed + 1, 10).unwrap();
+        assert_eq!(last_round(&disk.open().unwrap()), failed + 1);
+    }
+}

@@ -8,11 +8,11 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use thistle_embed::local::{Desk, Secret};
 use thistle_protocol::Network;
-use thistle_store::{Store, StoreError, StoreExt, Table};
+use thistle_store::{ReplayedStore, Store, StoreError, StoreExt, Table};
 use thistle_teller::failure::Failure;
 use thistle_wallet::{Wallet, WalletError};
 
-use crate::bindings::Owner;
+use crate::bindings::{File, Owner};
 use crate::link::Link;
 use crate::routes::Routes;
 use crate::storage::{Pair, Storage};
@@ -26,7 +26,7 @@ const CANCEL_NONCES: Table = Table(3);
 /// A tab closes without warning, so routes are saved as they change, but no more often than this.
 const ROUTES_GAP: Duration = Duration::from_secs(5);
 
-type Side = Rc<RefCell<Box<dyn Store>>>;
+type Side = Rc<RefCell<ReplayedStore<File>>>;
 
 pub struct Running {
     pub link: Link,
@@ -47,13 +47,13 @@ impl Running {
     ) -> Result<Self> {
         let (link, mut was_damaged) = (Link::new(network, owner)?, false);
         let client = link.client();
-        let side = open(&storage.side, &mut was_damaged, Ok)?;
+        let side = open(&storage.side, &mut was_damaged, |store| Ok(store.persevering()))?;
         if let Some(routes) = side.get(ROUTES, &[])? {
             // Without them the first requests only take longer.
             let _ = client.load_routes(&routes);
         }
         let wallet = open(&storage.records, &mut was_damaged, |store| {
-            secret.open(client.clone(), store, restoring)
+            secret.open(client.clone(), Box::new(store), restoring)
         })?;
         let side = Rc::new(RefCell::new(side));
         keep_cancels(&wallet, side.clone())?;
@@ -89,6 +89,13 @@ impl Running {
         if target == "memory" {
             return reply(self.remember(&body));
         }
+        // Otherwise the next tab would tell of the attempt before this one.
+        if target == "payments"
+            && !body.is_empty()
+            && let Err(error) = self.side.borrow_mut().sync()
+        {
+            return reply(Err(WalletError::from(error).into()));
+        }
         let (routes, trouble) = (self.routes.clone(), self.link.trouble.clone());
         let answer = async move { reply(routes.answer(&target, &body, &trouble).await) };
         drop(self.link.client().spawn(answer));
@@ -104,9 +111,9 @@ impl Running {
 fn open<T>(
     files: &Pair,
     was_damaged: &mut bool,
-    take: impl Fn(Box<dyn Store>) -> Result<T>,
+    take: impl Fn(ReplayedStore<File>) -> Result<T>,
 ) -> Result<T> {
-    let open = || take(Box::new(files.open().map_err(WalletError::from)?));
+    let open = || take(files.open().map_err(WalletError::from)?);
     open().or_else(|error| match error.downcast_ref() {
         Some(WalletError::Store(StoreError::Damaged(_))) => {
             *was_damaged = true;

@@ -18,7 +18,7 @@ export function recall(saved) {
 function change(key, value) {
   if (items[key] === value) return;
   items[key] = value;
-  // A disk that fails also stops the wallet, which says so.
+  // If the disk fails, the wallet takes no payment until it has stored this.
   call("memory", JSON.stringify(items)).catch(console.warn);
 }
 

@@ -129,15 +129,17 @@ fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "they wait for connections")] // Known bug: page
 fn more_cancels_than_a_browser_has_connections_all_arrive_before_any_is_answered() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
     market.strike_three(FaultKind::Pause);
     for amount in 1..=8 {
-        send(&browser, &market.customer, &amount.to_string());
-        browser.await_text("#send-result", "The wallet has this payment");
+        let (api, to) = (market.shop.full.clone(), address(&market.customer));
+        let order =
+            json!({ "id": amount.to_string(), "to": to, "amount": amount, "check_first": true });
+        std::thread::spawn(move || api.post("/v1/payments", &order).is_ok());
     }
+    market.wait_until("all wait", || browser.count("#orders button") == 8);
     browser.evaluate(
         "void (window.fetch = ((real) => (url, options) => real(url, options).then((answer) =>
             (window.isAnswered ||= url.includes('cancel'), answer)))(window.fetch.bind(window)))",

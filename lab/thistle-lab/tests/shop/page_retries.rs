@@ -30,7 +30,6 @@ fn asks_at_retry(market: &Market, browser: &Browser) -> bool {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "paid twice")] // Known bug: page
 fn a_payment_with_a_later_date_hides_no_equal_one() {
     let market = Market::open(None);
     let (browser, proxy) = till(&market);
@@ -53,7 +52,6 @@ fn a_payment_with_a_later_date_hides_no_equal_one() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "taken for a new one")] // Known bug: page
 fn an_equal_payment_before_a_page_of_receipts_is_no_reason_to_ask() {
     let market = Market::open(None);
     let (browser, proxy) = till(&market);
@@ -68,7 +66,6 @@ fn an_equal_payment_before_a_page_of_receipts_is_no_reason_to_ask() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "the buttons rise")] // Known bug: page
 fn a_shorter_answer_pulls_no_button_under_the_finger() {
     let market = Market::open(None);
     let ((browser, _proxy), request) = (till(&market), request(&market));
