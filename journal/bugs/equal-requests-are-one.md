@@ -1,16 +1,13 @@
-# A second request for the same amount and memo is taken for the first
+# A second request for the same amount and memo was taken for the first
 
 **Found by** an independent tester (a model) of the page and the browser wallet.
 
-**Open.**
+**How it showed.** The page held the second request back as paid before.
 
-**How it shows.** The page holds the second request back as paid before. "Pay it a second time" pays it.
+**Cause.** The two requests were the same text, and a request's id was a hash of its address, amount and memo.
 
-**Cause.** The two requests are the same text, and a request's id is a hash of its address, amount and memo.
+**Fix.** Each request that a wallet makes has a random serial. [The design](../request-tags.md) has the options and the cost.
 
-**Options, none built.** A random field could tell them apart. But 0.5.0 refuses an unknown field, or ignores it if it begins with `x-`. A copy on 0.5.0 would then derive another id
-than an upgraded one, and the two could pay one request twice. A random ending on the memo would change what the recipient wrote.
+**Tests.** `page_repeats::a_second_request_for_the_same_amount_and_memo_is_paid_at_once`, and in `crates/wallet/tests/wallet/requests.rs` the seeded `each_of_several_equal_requests_is_paid_once_whichever_copies_are_asked_at_once`.
 
-**Meanwhile** the page says only what it knows: "This request, or one just like it, was paid before".
-
-**Test.** `page_repeats::a_second_request_for_the_same_amount_and_memo_is_paid_at_once`, expected to fail.
+**An attempt that failed.** At first `send` also let a new serial pass a send whose outcome was untold. An existing test showed the harm: the first hangs, the payee makes the request anew, and both are paid.

@@ -1,13 +1,18 @@
 # send-all-repeats-a-payment-of-the-library
 
-**Open.** Release 0.5.0 has it too.
-
 **Found by** reading, during the fix of [upgrade-denies-an-old-send-all](upgrade-denies-an-old-send-all.md).
 
-**How it shows.** The library, the API or a copy of 0.5.0 pays an amount under an id. `send all` with that id, address and memo exits 0, says what the id has paid, and leaves the rest.
+**How it showed.** The library or the API paid an amount under an id. `send all` with that id, address and memo exited 0, said what the id had paid, and left the rest.
 
-**Cause.** Only `send` logs that an amount was given. Any other payment looks like a sweep of 0.5.0.
+**Cause.** Only `send` logged that an amount was given. Any other payment looked like a sweep of 0.5.0.
 
-**Test.** `all_is_no_repeat_of_an_amount_that_the_library_was_given` in `crates/thistle/tests/commands/one_rule.rs`, expected to fail.
+**Fix.** The wallet notes it for every order. The intent carries it behind its list of lives, where 0.5.0 does not look. `send` no longer writes attachments.
 
-**Tried.** A guess from the history caught most of these. It also denied true repeats and advised a second sweep, which is worse. A note beside every payment of a server was not tried.
+**Tests.** `all_is_no_repeat_of_an_amount_that_the_library_was_given` in `crates/thistle/tests/commands/one_rule.rs`, and `remarks_follow_the_lives_in_their_list` in `crates/wallet/src/formats.rs`.
+
+**Cost.** A byte of log and a row in the store for each id.
+
+**What cannot be fixed.** Release 0.5.0 logs the same bytes for `all` and for the amount that it stood for. So `all` still repeats what that release paid, and says how much that was.
+It does so too in a folder that read the intent before its upgrade.
+
+**Tried before.** A guess from the history. It denied true repeats and advised a second sweep, which is worse.

@@ -58,19 +58,33 @@ impl Asked {
         untold.address == self.request.address && has_amount
     }
 
+    /// The request's id at release 0.5.0, which ignores tags.
+    fn plain_id(&self) -> Option<String> {
+        PaymentUri { tag: None, ..self.given.clone() }.payment_id()
+    }
+
+    /// A send that release 0.5.0 began goes on under its id.
+    fn resume(&mut self, earlier: &[Untold]) {
+        let begun = self.plain_id().filter(|id| earlier.iter().any(|it| it.id == *id));
+        if let (Naming::Request(id), Some(begun)) = (&mut self.naming, begun) {
+            *id = begun;
+        }
+    }
+
     fn has_id(&self, id: &str) -> bool {
         matches!(&self.naming, Naming::Given(own) | Naming::Request(own) if own == id)
     }
 
     /// Whether this may be a repeat of a send with the same address and amount.
     ///
-    /// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
-    /// two ids of the user's own, or a request with other terms, show that the amount is meant twice.
+    /// Someone whose `send` was cut short may type it again with a memo or an id added or left out, or with a
+    /// new request. Only two ids of the user's own, or a request with other terms, show that the amount is meant twice.
     fn may_repeat(&self, untold: &Untold) -> bool {
-        let is_request = PaymentUri::is_payment_id(&untold.id);
+        let plain_id = PaymentUri::split_id(&untold.id).map(|(plain_id, _)| plain_id);
+        let is_request = plain_id.is_some();
         let has_terms = untold.memo == self.request.memo
             || match is_request {
-                true => self.given.payment_id().is_none_or(|id| id == untold.id),
+                true => self.plain_id().is_none_or(|id| Some(&id[..]) == plain_id),
                 false => self.given.memo.is_empty() || untold.memo.is_empty(),
             };
         untold.is_minted
@@ -104,13 +118,14 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began = directory.stops_heard();
-    let asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
+    let mut asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;
     let mut earlier = Untold::list(&session)?;
+    asked.resume(&earlier);
     let outcome =
         pay(&mut session, &asked, &mut earlier, &meanwhile, &args.patience, began, format);
     // Nothing may fail a command whose payment is made.
@@ -159,12 +174,15 @@ fn pay(
     if this.is_minted || !(was_under_way || is_paid) {
         this.keep(session)?;
     }
-    if !(was_under_way || is_paid || this.is_minted) {
-        session.wallet.note_amount(&this.id, this.amount, request.amount.is_none())?;
-    }
     let pass_on = || if was_untold || !is_paid { meanwhile.add(&this) } else { Ok(()) };
     let refusal = session.wallet.last_refusal_before(&this.id, began)?;
-    let asking = Asking { refusal, has_expired: request.has_expired(unix_ms()), is_command: true };
+    let asking = Asking {
+        refusal,
+        has_expired: request.has_expired(unix_ms()),
+        is_command: true,
+        is_all: this.is_all,
+        request_serial: request.serial(),
+    };
     let mut answer = send(session, &this.payment(), &asking, patience)?;
     if answer == Err(SendError::IdReused) && this.is_all {
         answer = send(session, &this.as_paid(session)?, &asking, patience)?;
@@ -395,12 +413,8 @@ fn refuse_other_terms(session: &Session, id: &str, request: &PaymentUri) -> Resu
         OrderState::UnderWay(order) => order.recipients[0].amount,
         _ => return Ok(()),
     };
-    let is_all_anew = request.amount.is_none() && session.wallet.has_given_amount(id, amount)?;
-    ensure!(
-        !(is_all_anew && matches!(state, OrderState::Paid(_))),
-        "the id {id:?} has paid {amount} tokens, and was given that amount here, and not `all`. \
-         Nothing more was paid; to send the rest, use a new --id"
-    );
+    let is_all_anew = request.amount.is_none() && !session.wallet.was_whole_balance(id, amount)?;
+    ensure!(!(is_all_anew && matches!(state, OrderState::Paid(_))), not_all(id, amount));
     let OrderState::UnderWay(order) = state else { return Ok(()) };
     let is_asked = |it: &Recipient| is_twin(request, it) && it.memo == request.memo;
     ensure!(
@@ -410,6 +424,13 @@ fn refuse_other_terms(session: &Session, id: &str, request: &PaymentUri) -> Resu
          that one, unless you `cancel` its id first; then send this one with a new --id"
     );
     Ok(())
+}
+
+fn not_all(id: &str, amount: Amount) -> String {
+    format!(
+        "the id {id:?} belongs to a payment of {amount} tokens, which was given that amount, and not \
+         `all`. Nothing more was paid; to send the rest, use a new --id"
+    )
 }
 
 fn is_twin(request: &PaymentUri, recipient: &Recipient) -> bool {
@@ -461,11 +482,7 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
     if let Some(id) = id
         && let Some(amount) = amount_of(session, id, patience)?
     {
-        ensure!(
-            session.wallet.was_whole_balance(id, amount)?,
-            "the id {id:?} belongs to a payment of {amount} tokens, which was given that amount, and not \
-             `all`. Nothing more was paid; to send the rest, use a new --id"
-        );
+        ensure!(session.wallet.was_whole_balance(id, amount)?, not_all(id, amount));
         return Ok(amount);
     }
     let balance = session.wallet.balance();

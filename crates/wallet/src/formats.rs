@@ -88,10 +88,35 @@ fn an_intent_gives_its_plan_back_and_keeps_its_encoding_and_its_transaction() {
         let entry = Record::Intent(Intent::new(&built, [Life::new(9)])).encode();
         let Ok(Record::Intent(intent)) = Record::decode(&entry) else { panic!("no intent") };
         assert_eq!(bytes(&intent.plan().unwrap()), bytes(&built.plan));
-        assert_eq!((intent.transaction, intent.lives()), (built.id(), vec![Life::new(9)]));
+        assert_eq!(
+            (intent.transaction, intent.lives(&built.plan)),
+            (built.id(), vec![Life::new(9)])
+        );
         digest(&entry)
     });
     assert_eq!(pins.join(" "), "f3c49fea6734a593 6d7aca90a8b6d40d d69808ab9c0a8332");
+}
+
+#[test]
+fn remarks_follow_the_lives_in_their_list() {
+    let built = build(plan(&[40]));
+    let remark = |is_all, request_serial| Some(crate::order::Remark { is_all, request_serial });
+    let bare = Intent::new(&built, [Life::new(9)]);
+    assert_eq!(bare.remarks(&built.plan), [None]);
+    for (remark, list) in [
+        (None, &[2, 9, 0][..]),
+        (remark(true, None), &[2, 9, 2]),
+        (remark(false, None), &[2, 9, 1]),
+        (remark(false, Some(0)), &[3, 9, 5, 0]),
+    ] {
+        let intent = bare.clone().with_remarks(&[remark]);
+        assert_eq!(
+            bytes(&intent).strip_suffix(list).unwrap(),
+            bytes(&bare).strip_suffix(&[1, 9]).unwrap()
+        );
+        assert_eq!(intent.lives(&built.plan), [Life::new(9)]);
+        assert_eq!(intent.remarks(&built.plan), [remark]);
+    }
 }
 
 #[test]

@@ -20,7 +20,14 @@ const ANSWER_STANDS: Duration = Duration::from_secs(10);
 pub(crate) struct Proposal {
     pub built: Rc<Built>,
     pub lives: Vec<Life>,
-    pub appending: Appending,
+    /// Its own, and those that go ahead of it.
+    pub entries: Vec<Appending>,
+}
+
+impl Proposal {
+    pub fn withdraw(&self) {
+        self.entries.iter().for_each(Appending::withdraw);
+    }
 }
 
 #[derive(Clone, Copy)]

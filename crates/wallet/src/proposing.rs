@@ -45,9 +45,14 @@ impl Wallet {
         plan.steering = steering;
         let built = Rc::new(Built::new(plan, &coins, &self.0.keys)?);
         coins.iter().for_each(|coin| self.fetch_parents(coin));
-        let appending = self.append(&Record::Intent(Intent::new(&built, lives.clone())))?;
-        let proposed = Proposed(Rc::clone(&built), appending.clone());
-        self.0.pool.borrow_mut().propose(Proposal { built, lives, appending });
+        let remarks: Vec<_> =
+            self.read(|books| built.plan.ids().map(|id| books.remark(id)).collect())?;
+        let mut entries = self.take_plain_ids(&built)?;
+        let intent = Intent::new(&built, lives.clone()).with_remarks(&remarks);
+        let appending = self.append(&Record::Intent(intent))?;
+        entries.push(appending.clone());
+        let proposed = Proposed(Rc::clone(&built), appending);
+        self.0.pool.borrow_mut().propose(Proposal { built, lives, entries });
         Ok(Some(proposed))
     }
 
@@ -74,7 +79,7 @@ impl Wallet {
         self.unqueue(|order| order.id.as_deref() == Some(id));
         let pool = self.0.pool.borrow();
         let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(|it| it == id));
-        proposals.for_each(|proposal| proposal.appending.withdraw());
+        proposals.for_each(Proposal::withdraw);
     }
 
     /// Frees the coins of intents that the log has overtaken.
@@ -87,7 +92,7 @@ impl Wallet {
         }
         for id in void {
             let proposal = self.0.pool.borrow_mut().conclude(&id);
-            proposal.inspect(|proposal| proposal.appending.withdraw());
+            proposal.inspect(|proposal| proposal.withdraw());
         }
         Ok(())
     }

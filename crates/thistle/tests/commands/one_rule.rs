@@ -4,7 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use thistle_embed::local::{Directory, Passphrase, Session};
-use thistle_embed::{Amount, Handle, Pay, Payment};
+use thistle_embed::{Amount, Handle, Pay, Payment, PaymentUri};
+use thistle_store::{DiskStore, Store, Table};
 
 use crate::holder::Scene;
 use crate::support::TOKEN;
@@ -95,6 +96,16 @@ fn a_payment_that_is_final_and_unfinished_is_listed_once() {
     assert_eq!(kinds, ["received", "sent", "sent"], "it was listed twice");
 }
 
+/// That release ordered the balance that it had seen, with no remark.
+fn sweep_as_0_5_0(scene: &Scene, id: &str, tokens: u64) {
+    leave_waiting(scene, id, tokens);
+    let mut store = DiskStore::open(scene.folder.path("alice/store")).unwrap();
+    store.delete(Table(113), id.as_bytes());
+    store.sync().unwrap();
+    drop(store);
+    scene.folder.run("wallet --dir alice sync");
+}
+
 #[test]
 fn all_repeats_at_any_copy_only_what_was_the_whole_balance() {
     let scene = Scene::new();
@@ -107,11 +118,7 @@ fn all_repeats_at_any_copy_only_what_was_the_whole_balance() {
     // It takes one coin whole, and so has no change.
     folder.run(&format!("wallet --dir alice send {bob} 7 --id part"));
     folder.refuses(&format!("wallet --dir copy send {bob} all --id part"), "and not `all`");
-    // As release 0.5.0 sent `all`.
-    cut_short(&scene, "alice", |session| {
-        let wallet = session.wallet.clone();
-        session.block_on(wallet.send(payment(&scene, "old", 100))).unwrap().unwrap()
-    });
+    sweep_as_0_5_0(&scene, "old", 100);
     top_up();
     let repeat = folder.json(&format!("wallet --dir copy send {bob} all --id old"));
     assert_eq!((&repeat["repeated"], folder.synced_balance("copy")), (&true.into(), 7 * TOKEN));
@@ -124,11 +131,7 @@ fn all_repeats_a_sweep_of_0_5_0_that_a_deposit_overtook() {
     let alice = folder.run("wallet --dir alice address");
     folder.run(&format!("wallet --dir net/treasury send {} 7", alice.trim()));
     folder.run("wallet --dir alice sync");
-    // That release ordered the balance that it had seen, and noted nothing.
-    cut_short(&scene, "alice", |session| {
-        let wallet = session.wallet.clone();
-        session.block_on(wallet.send(payment(&scene, "old", 100))).unwrap().unwrap()
-    });
+    sweep_as_0_5_0(&scene, "old", 100);
     let repeat = folder.json(&format!("wallet --dir alice send {bob} all --id old"));
     assert_eq!((&repeat["repeated"], folder.synced_balance("alice")), (&true.into(), 7 * TOKEN));
 }
@@ -145,7 +148,6 @@ fn all_is_no_repeat_of_a_given_amount_that_was_all_that_had_been_collected() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for a repeat")] // Known bug: send-all-repeats-a-payment-of-the-library
 fn all_is_no_repeat_of_an_amount_that_the_library_was_given() {
     let scene = Scene::new();
     scene.copy("alice", "copy");
@@ -222,4 +224,35 @@ fn a_cancel_whose_file_outlives_it_does_not_count_again() {
     fs::write(&path, "march").unwrap();
     scene.folder.run("wallet --dir alice sync");
     assert!(files().is_empty());
+}
+
+#[test]
+fn equal_requests_are_each_paid_once_by_the_command_and_the_library() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let requests = [(); 3].map(|()| folder.run("wallet --dir bob address --amount 2"));
+    let sends = requests.each_ref().map(|it| format!("wallet --dir alice send {}", it.trim()));
+    let alice = Handle::open(folder.path("alice"), "").wait().unwrap();
+    alice.pay(Pay::new("first", &requests[0], Amount(2 * TOKEN))).wait().unwrap();
+    alice.close().wait().unwrap();
+    folder.run(&format!("{} --id second", sends[1]));
+    folder.run(&sends[2]);
+    sends.iter().for_each(|send| folder.refuses(send, "has already been paid"));
+    assert_eq!(folder.synced_balance("bob"), 6 * TOKEN);
+}
+
+#[test]
+fn the_send_of_a_tagged_request_that_0_5_0_began_is_finished_by_its_repeat() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let request = folder.run("wallet --dir bob address --amount 2");
+    let id = PaymentUri { tag: None, ..request.parse().unwrap() }.payment_id().unwrap();
+    leave_waiting(&scene, &id, 2);
+    let untold = serde_json::json!({
+        "id": id, "is_minted": false, "address": bob, "amount": 2 * TOKEN, "is_all": false, "memo": "",
+    });
+    let name = thistle_crypto::hash("thistle/untold-send", &id).to_string();
+    folder.write(&format!("alice/untold-send-{}.json", &name[..32]), &untold.to_string());
+    assert_eq!(folder.json(&format!("wallet --dir alice send {}", request.trim()))["id"], id);
+    assert_eq!(folder.synced_balance("bob"), 2 * TOKEN);
 }

@@ -68,7 +68,7 @@ const CANCELS: Table = Table(50);
 const UNPAID: Table = Table(51);
 /// Idempotency key to the [`StopsHeard`] with which its row in [`REFUSED`] was written.
 const REFUSED_AT: Table = Table(52);
-/// Idempotency key to the units that its caller gave, where it could have asked for the whole balance.
+/// Idempotency key to the units that its caller gave to release 0.5.0, in place of `all`.
 const GIVEN_AMOUNTS: Table = Table(60);
 /// A claim's id to when it was first found unpaid, or was logged if that was much later.
 pub(crate) const PARKED_SINCE: Table = Table(20);

@@ -105,6 +105,7 @@ impl Books {
         self.store.save(REFUSED, id.as_bytes(), &(&refusal, next));
         let Some(Placed { mut order, unix_ms, .. }) = self.placed(id)? else { return Ok(()) };
         self.store.delete(ORDERS, id.as_bytes());
+        self.set_remark(id, None)?;
         let earlier = self.unpaid_orders()?;
         for forgotten in earlier.iter().skip(MAX_REFUSED_ORDERS - 1) {
             self.store.delete(UNPAID, forgotten.id.as_bytes());
@@ -197,13 +198,6 @@ impl Books {
     pub fn has_given_amount(&self, id: &str, units: u64) -> Result<bool, StoreError> {
         let given = self.store.get(GIVEN_AMOUNTS, id.as_bytes())?;
         Ok(given.is_some_and(|it| it[..] == units.to_le_bytes()))
-    }
-
-    pub fn set_given_amount(&mut self, id: &str, units: Option<u64>) {
-        match units {
-            Some(units) => self.store.save(GIVEN_AMOUNTS, id.as_bytes(), &units),
-            None => self.store.delete(GIVEN_AMOUNTS, id.as_bytes()),
-        }
     }
 
     pub fn minted_id(&self, terms: &Hash) -> Result<Option<String>, StoreError> {

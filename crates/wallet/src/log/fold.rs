@@ -76,7 +76,7 @@ impl Wallet {
     fn fold_intent(&self, intent: &Intent) -> Result<(), WalletError> {
         let own = self.0.pool.borrow_mut().conclude(&intent.transaction);
         let plan = intent.plan()?;
-        if !self.read(|books| books.admits(&plan, &intent.lives()))? {
+        if !self.read(|books| books.admits(&plan, &intent.lives(&plan)))? {
             return Ok(());
         }
         let built = match &own {
@@ -84,6 +84,8 @@ impl Wallet {
             None => self.rebuild(plan, intent.transaction)?,
         };
         self.write(|books| {
+            let mut remarks = built.plan.ids().zip(intent.remarks(&built.plan));
+            remarks.try_for_each(|(id, remark)| books.set_remark(id, remark))?;
             books.log_intent(&built);
             built.plan.orders.iter().try_for_each(|order| books.fold_logged_order(order))
         })?;

@@ -8,7 +8,7 @@ use thistle_money::{Input, Note, TxId};
 use thistle_store::short::{List, Number, Text};
 
 use super::{Income, TightPlan};
-use crate::order::{Life, Stop};
+use crate::order::{Life, Remark, Stop};
 use crate::plan::{Built, Plan};
 use crate::{WalletError, migrate, payout};
 
@@ -79,14 +79,20 @@ impl Record {
     }
 }
 
+// The flags of a remark.
+const IS_GIVEN: u32 = 1;
+const IS_ALL: u32 = 2;
+/// It is the next number.
+const HAS_SERIAL: u32 = 4;
+
 /// A transaction that a copy wants to make.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Intent {
     plan: TightPlan,
     /// A copy that builds another transaction from the plan must not sign.
     pub transaction: TxId,
-    /// One for each order that has an id.
-    lives: List<Number<u32>>,
+    /// The life of each order that has an id. Their remarks may follow, where release 0.5.0 does not look.
+    numbers: List<Number<u32>>,
 }
 
 impl Intent {
@@ -94,7 +100,7 @@ impl Intent {
         Self {
             plan: TightPlan::new(&built.plan).expect("a new plan has counters, and adds up"),
             transaction: built.id(),
-            lives: lives.into_iter().map(|life| Number(life.number())).collect(),
+            numbers: lives.into_iter().map(|life| Number(life.number())).collect(),
         }
     }
 
@@ -102,7 +108,29 @@ impl Intent {
         self.plan.clone().plan().ok_or(WalletError::NewerFormat)
     }
 
-    pub fn lives(&self) -> Vec<Life> {
-        self.lives.0.iter().map(|number| Life::new(number.0)).collect()
+    /// Adds one for each order that has an id.
+    pub fn with_remarks(mut self, remarks: &[Option<Remark>]) -> Self {
+        for remark in remarks {
+            let serial = remark.and_then(|it| it.request_serial);
+            let amount = remark.map_or(0, |it| if it.is_all { IS_ALL } else { IS_GIVEN });
+            self.numbers.0.push(Number(amount | serial.map_or(0, |_| HAS_SERIAL)));
+            self.numbers.0.extend(serial.map(Number));
+        }
+        self
+    }
+
+    /// Those of the ids in its `plan`.
+    pub fn lives(&self, plan: &Plan) -> Vec<Life> {
+        self.numbers.0.iter().zip(plan.ids()).map(|(number, _)| Life::new(number.0)).collect()
+    }
+
+    pub fn remarks(&self, plan: &Plan) -> Vec<Option<Remark>> {
+        let mut numbers = self.numbers.0.iter().skip(plan.ids().count()).map(|number| number.0);
+        let remark = |_| {
+            let flags = numbers.next().filter(|flags| *flags != 0)?;
+            let request_serial = if flags & HAS_SERIAL == 0 { None } else { numbers.next() };
+            Some(Remark { is_all: flags & IS_ALL != 0, request_serial })
+        };
+        plan.ids().map(remark).collect()
     }
 }

@@ -7,7 +7,7 @@
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
 //! requests   paying a request once, whichever id has paid it
-//! sweeps     whether an id's amount stood for the whole balance
+//! remarks    whether an order was for the whole balance, and for which request
 //! used       what an id has paid, by looks that change nothing
 //! ids        ids that the wallet makes
 //! state      what callers are told about an order
@@ -18,9 +18,9 @@ mod cancel;
 mod ids;
 mod life;
 mod machine;
+mod remarks;
 mod requests;
 mod state;
-mod sweeps;
 mod used;
 
 use std::cell::{Cell, RefCell};
@@ -33,6 +33,8 @@ use thistle_money::{OneTimeKey, TxId};
 
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
+pub(crate) use remarks::Remark;
+pub(crate) use requests::PAID_WITH_A_TAG;
 pub(crate) use state::Refusal;
 pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{Fingerprint, IdPeek, IdUse};
@@ -168,7 +170,7 @@ impl Wallet {
                 if is_late {
                     return Err(SendError::Expired);
                 }
-                break self.place(order, life)?.ask(false, asking);
+                break self.place(order, life, asking)?.ask(false, asking);
             };
             self.await_cancel(id).await?;
             if let Some(paid) = self.read(|books| books.receipt_for(&order))? {
@@ -180,7 +182,7 @@ impl Wallet {
                     Box::pin(self.refuse_expired(id, &order)).await?;
                     continue;
                 }
-                None => break self.place(order, life)?.ask(false, asking),
+                None => break self.place(order, life, asking)?.ask(false, asking),
                 Some(handle) if handle.takes(&order, life) => {
                     self.release(&handle);
                     break handle.ask(true, asking);
@@ -206,7 +208,10 @@ impl Wallet {
         if let Some(placed) = self.read(|books| books.placed(id))? {
             return Ok(OrderState::UnderWay(self.describe(placed)?));
         }
-        if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
+        if let IdState::Taken { transaction, order, .. } = self.read(|books| books.id_state(id))? {
+            if order == PAID_WITH_A_TAG {
+                return Ok(OrderState::Refused(SendError::RequestPaid));
+            }
             let transfer = self.0.transfers.get(&transaction);
             let mut orders = transfer.iter().flat_map(|transfer| self.orders_in(transfer));
             if let Some(order) = orders.find(|order| order.id == id) {
@@ -361,12 +366,14 @@ impl Wallet {
         Ok(OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting, is_sent })
     }
 
-    fn place(&self, order: Order, life: Life) -> Result<Rc<Handle>, SendError> {
+    fn place(&self, order: Order, life: Life, asking: &Asking) -> Result<Rc<Handle>, SendError> {
         if self.0.orders.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
             return Err(SendError::Busy);
         }
         let placed = Placed { order, unix_ms: self.unix_ms(), life };
-        if placed.order.id.is_some() {
+        if let Some(id) = &placed.order.id {
+            let remark = Remark { is_all: asking.is_all, request_serial: asking.request_serial };
+            self.write(|books| books.set_remark(id, Some(remark)))?;
             self.write(|books| books.place(&placed))?;
         }
         Ok(Machine::start(self, placed))

@@ -17,6 +17,10 @@ pub struct Asking {
     /// Its caller follows whatever its copy has heard of. If that is [outdated](SendError::Outdated), the id
     /// is not refused once more, which would outdate every other copy in turn.
     pub is_command: bool,
+    /// Its amount stands for the whole balance.
+    pub is_all: bool,
+    /// That [of the request](crate::PaymentUri::serial) that names its only recipient.
+    pub request_serial: Option<u32>,
 }
 
 impl From<Option<String>> for Asking {
