@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use thistle_overlay::{Prefix, Stage};
+use thistle_overlay::{Prefix, Stage, cells};
 
 use super::fleet::Fleet;
 use super::wire::{millis, seconds};
@@ -109,11 +109,7 @@ fn catches_up_beside_two_liars(seed: u64) -> bool {
     (0..3).for_each(|number| fleet.step_in(number));
     fleet
         .run_until(seconds(60), |fleet| (0..3).all(|number| fleet.all_see(number, Stage::is_live)));
-    for leaver in leavers {
-        fleet.act(leaver, |node, now| node.retire(now));
-        fleet.run_until(seconds(60), |fleet| fleet.all_see(leaver, |stage| !stage.is_live()));
-        fleet.kill(leaver);
-    }
+    leavers.into_iter().for_each(|leaver| retire_for_good(&mut fleet, leaver));
     fleet.filter = Some(Box::new(move |from, to, message| {
         let is_word = matches!(message, Message::Holds { .. } | Message::Members(_));
         (!(is_word && to == sleeper && liars.contains(&from))).then_some(message)
@@ -123,6 +119,72 @@ fn catches_up_beside_two_liars(seed: u64) -> bool {
     fleet.act(sleeper, |_, _| {});
     fleet.run_for(seconds(120));
     fleet.is_settled()
+}
+
+fn retire_for_good(fleet: &mut Fleet, leaver: usize) {
+    fleet.act(leaver, |node, now| node.retire(now));
+    fleet.run_until(seconds(60), |fleet| fleet.all_see(leaver, |stage| !stage.is_live()));
+    fleet.kill(leaver);
+}
+
+/// Node 0 sleeps through `changes`, and is shown no certificate afterwards. No seed is of use to it.
+fn oversleep(fleet: &mut Fleet, mute: usize, changes: impl FnOnce(&mut Fleet)) {
+    let asleep = fleet.nodes[0].running.take();
+    changes(fleet);
+    fleet.run_for(seconds(1));
+    fleet.filter = Some(Box::new(move |from, _, message| match message {
+        Message::News { .. } => None,
+        Message::Holds { .. } | Message::Members(_) if from == mute => None,
+        other => Some(other),
+    }));
+    fleet.nodes[0].running = asleep;
+    fleet.act(0, |node, _| node.set_seeds(&[], &[]));
+    fleet.run_for(seconds(300));
+}
+
+#[test]
+#[should_panic(expected = "it stays behind")] // Known bug: member-never-serves-again
+fn so_does_one_whose_two_witnesses_share_any_group_of_its_roster() {
+    let mut tried = 0;
+    for seed in 0..40 {
+        let mut fleet = Fleet::found_patient_with(7, 1, seed);
+        let positions = Vec::from_iter(fleet.roster().live().iter().map(|seat| seat.position));
+        let witnesses = [1, 2].map(|number| fleet.seat(number).position);
+        let groups = cells(&positions, 4, Prefix::ROOT.cell());
+        if groups.iter().any(|(_, group)| witnesses.iter().all(|it| group.contains(it))) {
+            oversleep(&mut fleet, 3, |fleet| (4..7).for_each(|it| retire_for_good(fleet, it)));
+            assert!(fleet.is_settled(), "it stays behind in layout {seed}");
+            tried += 1;
+        }
+    }
+    assert!(tried >= 20);
+}
+
+/// In its only group, one member lies and another has been replaced.
+fn sleep_through_a_replacement() -> Fleet {
+    let mut fleet = Fleet::found_patient_with(5, 1, 1);
+    fleet.step_out([4]);
+    oversleep(&mut fleet, 3, |fleet| {
+        fleet.step_in(4);
+        fleet.run_until(seconds(10), |fleet| fleet.all_see(4, Stage::is_live));
+        retire_for_good(fleet, 2);
+    });
+    fleet
+}
+
+#[test]
+#[should_panic(expected = "it stays behind")] // Known bug: member-never-serves-again
+fn so_does_one_that_missed_a_replacement_beside_a_liar() {
+    assert!(sleep_through_a_replacement().is_settled(), "it stays behind");
+}
+
+#[test]
+fn that_one_asks_for_seeds_and_catches_up_on_fresh_ones() {
+    let mut fleet = sleep_through_a_replacement();
+    assert!(fleet.node(0).needs_seeds());
+    let fresh = [0, 1, 3, 4].map(|number| fleet.nodes[number].peer);
+    fleet.act(0, |node, _| node.set_seeds(&fresh, &[]));
+    fleet.run_until(seconds(60), Fleet::is_settled);
 }
 
 #[test]

@@ -106,8 +106,12 @@ impl Fleet {
 
     /// One in which every eviction takes the grace period, as it does after a large loss.
     pub fn found_patient(count: usize, seed: u64) -> Self {
+        Self::found_patient_with(count, 2, seed)
+    }
+
+    pub fn found_patient_with(count: usize, faults: u8, seed: u64) -> Self {
         let config = Config { quick_eviction: None, ..Config::default() };
-        Self::found_on(config, founding(count, 2, seed), count, seed)
+        Self::found_on(config, founding(count, faults, seed), count, seed)
     }
 
     /// A network of `count` founders, of which only the first few ever run.

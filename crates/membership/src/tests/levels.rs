@@ -27,6 +27,15 @@ impl Fleet {
         }
     }
 
+    fn install_switched(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        for number in numbers {
+            self.kill(number);
+            self.nodes[number].disk.save(tables::LEVEL, &[], &NEXT);
+            self.nodes[number].disk.sync().unwrap();
+            self.install(BOTH, [number]);
+        }
+    }
+
     fn switched(&self) -> usize {
         self.running().iter().filter(|it| self.node(**it).level() == NEXT).count()
     }
@@ -98,7 +107,7 @@ fn the_rest_follow_two_that_have_switched_alone_although_one_is_dead_and_all_are
 }
 
 #[test]
-#[should_panic(expected = "the switch stays half made")] // Known bug: straggler-keeps-a-split-switch-stalled
+#[should_panic(expected = "half made")] // Known bug: straggler-keeps-a-split-switch-stalled
 fn so_they_do_although_a_straggler_is_a_member() {
     let mut fleet = Fleet::found(8, 13);
     for number in 0..7 {
@@ -113,6 +122,36 @@ fn so_they_do_although_a_straggler_is_a_member() {
     }
     fleet.run_for(seconds(300));
     assert_eq!(fleet.switched(), 7, "the switch stays half made");
+}
+
+#[test]
+#[should_panic(expected = "still not done")] // Known bug: straggler-keeps-a-split-switch-stalled
+fn so_they_do_in_one_group_that_is_sealed_and_too_split_to_answer() {
+    let mut fleet = Fleet::found(7, 13);
+    fleet.install_switched(0..2);
+    fleet.install(BOTH, 2..6);
+    fleet.kill(5);
+    fleet.run_until(seconds(180), |fleet| fleet.switched() == 5);
+}
+
+#[test]
+#[should_panic(expected = "still not done")] // Known bug: straggler-keeps-a-split-switch-stalled
+fn stragglers_that_a_switch_has_left_behind_go_although_they_keep_their_groups_unsealed() {
+    let mut fleet = Fleet::found(15, 13);
+    fleet.install_switched(0..2);
+    fleet.install(BOTH, 2..13);
+    (0..13).for_each(|number| fleet.act(number, |node, _| node.set_sealed(false)));
+    fleet.run_until(seconds(240), |fleet| fleet.switched() == 13);
+    fleet.run_until(seconds(60), |fleet| fleet.roster().live().len() == 13);
+}
+
+#[test]
+fn two_liars_that_claim_a_split_leave_no_straggler_behind() {
+    let mut fleet = Fleet::found(7, 13);
+    fleet.install(BOTH, 0..6);
+    fleet.claim(vec![0, 1], |_| Announcement::at(NEXT));
+    fleet.run_for(seconds(600));
+    assert_eq!(fleet.switched(), 0);
 }
 
 #[test]

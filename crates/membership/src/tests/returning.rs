@@ -119,6 +119,28 @@ fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
     }
 }
 
+/// The seeds have retired, and their keys have passed into other hands.
+#[test]
+#[should_panic(expected = "it believes them")] // Known bug: five-of-seven-trust-old-seeds
+fn nor_do_five_of_seven_believe_three_former_seeds() {
+    let mut fleet = Fleet::found(10, 1);
+    for seed in 0..3 {
+        fleet.act(seed, |node, now| node.retire(now));
+        fleet.run_until(seconds(60), |fleet| fleet.all_see(seed, |stage| !stage.is_live()));
+    }
+    [8, 9].into_iter().for_each(|number| fleet.kill(number));
+    fleet.filter = Some(Box::new(|from, _, message| match message {
+        Message::Holds { id, .. } if from < 3 => Some(Message::Holds { id, held: vec![true] }),
+        other => Some(other),
+    }));
+    let lie = fleet.fact(7).left();
+    for _ in 0..30 {
+        fleet.forge(0, 6, &Message::Found(vec![lie]));
+        fleet.run_for(seconds(5));
+        assert!(fleet.stage_at(6, 7) < lie.seat.stage, "it believes them");
+    }
+}
+
 /// It asks for nothing, as a node does until it has copied.
 #[test]
 fn a_node_outside_that_hears_only_other_groups_turns_to_the_seeds() {

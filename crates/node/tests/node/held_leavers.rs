@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use thistle_liar::{Plot, Tactic};
+use thistle_membership::wire;
 use thistle_money::Address;
 use thistle_node::CellState;
 use thistle_overlay::{Position, Seat};
-use thistle_world::{Id, Plan, Purse, World};
+use thistle_protocol::Message;
+use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::Scene;
 
@@ -78,10 +80,15 @@ fn so_do_nodes_that_joined_the_cell_after_it_stalled() {
 
 /// Two groups of 4. Each has a liar that answers pings, and says for ever that it is starting.
 /// Gives the liars, and a member that was told to retire long ago.
-fn retire_between_idle_liars() -> (World, [Id; 2], Id) {
+fn retire_between_idle_liars(is_told_to_all: bool) -> (World, [Id; 2], Id) {
     let positions = (0..8).map(|place| Position(place << 61)).collect();
     let mut world = World::found(Plan { nodes: 8, faults: 1, positions, ..Plan::default() });
     let (liars, leaver) = ([0, 4].map(|place| world.nodes()[place]), world.nodes()[7]);
+    let absent = Message::Membership(wire::Message::Absent.encode());
+    world.filter(move |sent| match is_told_to_all || sent.to == leaver || sent.message != absent {
+        true => Verdict::Pass,
+        false => Verdict::Drop,
+    });
     let plot = Plot::new(1, Vec::new()).only(Tactic::Silent);
     liars.iter().for_each(|liar| world.corrupt(*liar, plot.clone()));
     world.run_for(LONG / 10);
@@ -93,13 +100,14 @@ fn retire_between_idle_liars() -> (World, [Id; 2], Id) {
 #[test]
 #[should_panic(expected = "it is still retiring")] // Known bug: retirement-never-ends
 fn liars_that_say_they_are_starting_keep_nobody_from_retiring() {
-    let (world, _, leaver) = retire_between_idle_liars();
+    let (world, _, leaver) = retire_between_idle_liars(true);
     assert!(world.has_retired(leaver), "it is still retiring");
 }
 
+/// They say it to the leaver alone, so no jury has cause to evict them.
 #[test]
 fn a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_one_is_evicted() {
-    let (mut world, liars, leaver) = retire_between_idle_liars();
+    let (mut world, liars, leaver) = retire_between_idle_liars(false);
     let (mut without, status) = (world.roster(), world.node(leaver).unwrap().status());
     assert!(status.sealed > 0 && status.unsealed == 0, "{status:?}");
     let named = liars.map(|liar| status.held_by.contains(&world.peer(liar)));
@@ -111,4 +119,32 @@ fn a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_
 
     world.crash(liars[0]);
     assert!(world.run_until(LONG, |world| world.has_retired(leaver)));
+}
+
+/// It leaves the roster, and stops before the far half of the fleet has released it.
+#[test]
+#[should_panic(expected = "it is still retiring")] // Known bug: forgotten-leaver-never-exits
+fn a_leaver_that_far_members_have_forgotten_still_goes() {
+    let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
+    let mut plan = Plan { nodes: 48, faults: 1, positions, shelves: true, ..Plan::default() };
+    plan.config.membership.seats_per_date = 1;
+    let mut world = World::found(plan);
+    world.settle();
+    let nodes = world.nodes();
+    let (leaver, key) = (nodes[0], world.peer(nodes[0]).key);
+    // Each return makes a date.
+    for node in &nodes[8..14] {
+        world.wipe(*node);
+        world.run_for(LONG / 10);
+    }
+    world.cut(&[leaver], &nodes[24..]);
+    world.retire(leaver);
+    let seat_at = |world: &World, id| world.node(id).unwrap().roster().get(&key).copied();
+    assert!(world.run_until(LONG, |world| !seat_at(world, leaver).unwrap().stage.is_live()));
+    world.run_for(LONG / 10);
+    world.crash(leaver);
+    world.heal();
+    assert!(nodes[24..].iter().all(|far| seat_at(&world, *far).is_none()), "it is remembered");
+    world.restart(leaver);
+    assert!(world.run_until(LONG, |world| world.has_retired(leaver)), "it is still retiring");
 }
