@@ -64,3 +64,5 @@ behind never found the level due, since a fleet of 7 cannot evict its silent mem
 | Count a silent member as what it last said | A restart forgets that, and restarted nodes are also unsealed. |
 | Signed words, so that one node can prove the switch | Whole, but it adds signatures to frozen bytes, and a stored certificate. Not built. |
 | Take one member's word after a minute, if the node's own count has nobody behind | Chosen. A liar can then only bring on a switch for which all that answer are ready. |
+
+That rule [has since been widened](bugs/straggler-keeps-a-split-switch-stalled.md) to fleets with stragglers.

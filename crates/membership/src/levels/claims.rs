@@ -37,9 +37,10 @@ impl Claims {
         self.0[0].said.insert(from, said);
     }
 
-    /// Whether any member says that it has left `level` behind. It may lie.
-    pub fn is_any_above(&self, level: Level) -> bool {
-        self.0.iter().flat_map(|tick| tick.said.values()).any(|said| said.active > level)
+    /// How many members say that they have left `level` behind. They may lie.
+    pub fn count_above(&self, level: Level) -> usize {
+        let above = self.0.iter().flat_map(|tick| &tick.said).filter(|(_, it)| it.active > level);
+        BTreeMap::from_iter(above).len()
     }
 
     /// Pings the group at `position`.

@@ -15,7 +15,7 @@ mod vigil;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Position, Seat};
+use thistle_overlay::{Position, Quorum, Seat};
 use thistle_protocol::{Level, Levels};
 use thistle_store::{Store, StoreError, StoreExt};
 
@@ -33,6 +33,7 @@ use crate::tables;
 const PATIENCE_TICKS: u32 = 720;
 /// Nodes that have switched are lost to their groups until the rest follow, and may be too few to be believed.
 /// So the rest take one's word after a minute, which lets the hearing of an evicted straggler end first.
+/// Each straggler adds a minute, in which it may yet be evicted.
 const SPLIT_TICKS: u32 = 12;
 /// How many groups' worth of the nearest members count as neighbours.
 const NEAR_GROUPS: usize = 3;
@@ -86,7 +87,7 @@ pub struct Ascent {
     count: Option<Count>,
     /// For how many ticks the fleet had been nearly ready at the last count, and has been now.
     ripe_ticks: (u32, u32),
-    /// For how many ticks a member has said that it has switched, while nobody was behind.
+    /// For how many ticks a member has said that it has switched, while the rest could follow.
     split_ticks: u32,
     stragglers: Stragglers,
     /// See [`crate::Membership::set_sealed`].
@@ -147,8 +148,8 @@ impl Ascent {
         let Self { highest, active, ripe_ticks: (waited, _), .. } = *self;
         // A count misses those who came in while it ran, unless stragglers were kept out all that time.
         let is_over = |count: Count| waited > 0 && count.is_whole() || waited >= PATIENCE_TICKS;
-        let is_due =
-            self.is_sealed && self.count.is_some_and(is_over) || self.split_ticks >= SPLIT_TICKS;
+        let is_split = |count: Count| (self.split_ticks / SPLIT_TICKS) as usize > count.behind;
+        let is_due = self.count.is_some_and(|it| self.is_sealed && is_over(it) || is_split(it));
         Announcement { highest, active, due: if is_due { highest } else { active } }
     }
 
@@ -211,8 +212,8 @@ impl Ascent {
 
     /// Returns the member whose eviction this node should endorse, if there is one.
     pub fn tick(&mut self, context: &mut Context) -> Option<Position> {
-        let is_split = self.claims.is_any_above(self.active)
-            && self.count.is_some_and(|count| count.is_as_whole_as_it_gets(context.quorum()));
+        let is_split = self.claims.count_above(self.active) > 0
+            && self.count.is_some_and(|count| self.may_follow(count, context.quorum()));
         self.split_ticks = if is_split { self.split_ticks.saturating_add(1) } else { 0 };
         self.claims.tick();
         self.ripe_ticks.1 = if self.is_ripe() { self.ripe_ticks.1.saturating_add(1) } else { 0 };
@@ -227,7 +228,19 @@ impl Ascent {
             }
         }
         self.poll.hear(&context.key, self.highest > self.active);
-        self.stragglers.tick(context, self.required(), self.is_ripe()).filter(|_| self.is_sealed)
+        let (position, highest) = self.stragglers.tick(context, self.required(), self.is_ripe())?;
+        // No hearing can need one that a switch has left behind.
+        (self.is_sealed || highest < self.active).then_some(position)
+    }
+
+    /// Whether to follow members that say they have switched. They may lie, so only a node whose
+    /// cells have stopped will leave anybody behind for them.
+    fn may_follow(&self, count: Count, quorum: Quorum) -> bool {
+        // One group has no evictions, so it stays sealed when it stops.
+        let lost = count.silent + self.claims.count_above(self.active);
+        let has_stopped =
+            !self.is_sealed || count.asked() <= quorum.size() && lost > quorum.faults();
+        count.is_as_whole_as_it_gets(quorum) || has_stopped && count.is_enough(quorum)
     }
 }
 

@@ -40,6 +40,16 @@ impl Count {
         self.behind + self.silent <= tolerated(self.asked())
     }
 
+    /// Whether it is nearly whole but for `f` members, which may have failed since it was.
+    pub(super) fn is_enough(self, quorum: Quorum) -> bool {
+        self.ready >= quorum.majority() && !self.is_hopeless(self.asked(), quorum)
+    }
+
+    /// Whether a poll of `size` members that has come to this can no longer be enough.
+    fn is_hopeless(self, size: usize, quorum: Quorum) -> bool {
+        self.behind + self.silent > tolerated(size) + quorum.faults()
+    }
+
     /// Whether none is behind, and at most 2% are silent.
     pub(super) fn is_whole(self) -> bool {
         self.behind == 0 && self.silent <= self.asked() / 50
@@ -75,8 +85,7 @@ impl Poll {
         self.count.silent += std::mem::take(&mut self.awaited[1]).len();
         self.awaited.swap(0, 1);
         let Self { size, count, .. } = *self;
-        let is_lost = count.behind + count.silent > tolerated(size);
-        let is_over = is_lost || count.asked() == size;
+        let is_over = count.is_hopeless(size, context.quorum()) || count.asked() == size;
         if is_over {
             // Upgrades take days, for most of which a short look now and then is enough.
             let rest_ticks = self.unasked.len() / PINGS_PER_TICK;

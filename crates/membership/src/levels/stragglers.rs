@@ -25,13 +25,13 @@ impl Stragglers {
     }
 
     /// Returns the neighbour with the lowest position that lacks the `required` level, so that a group
-    /// loses one at a time. Pings them all again if there is one, or if the node `is_alert`.
+    /// loses one at a time, and its highest. Pings them all again if there is one, or if the node `is_alert`.
     pub fn tick(
         &mut self,
         context: &mut Context,
         required: Level,
         is_alert: bool,
-    ) -> Option<Position> {
+    ) -> Option<(Position, Level)> {
         let heard = std::mem::take(&mut self.0);
         if heard.is_empty() && !is_alert {
             return None;
@@ -42,7 +42,8 @@ impl Stragglers {
                 .get(&seat.position)
                 .is_some_and(|(it, highest)| it == *seat && *highest < required)
         };
-        let first = neighbours.iter().find(is_behind).map(|seat| seat.position);
+        let first =
+            neighbours.iter().find(is_behind).map(|it| (it.position, heard[&it.position].1));
         if is_alert || first.is_some() {
             Census::of(context, &neighbours);
         }

@@ -107,7 +107,6 @@ fn the_rest_follow_two_that_have_switched_alone_although_one_is_dead_and_all_are
 }
 
 #[test]
-#[should_panic(expected = "half made")] // Known bug: straggler-keeps-a-split-switch-stalled
 fn so_they_do_although_a_straggler_is_a_member() {
     let mut fleet = Fleet::found(8, 13);
     for number in 0..7 {
@@ -125,7 +124,6 @@ fn so_they_do_although_a_straggler_is_a_member() {
 }
 
 #[test]
-#[should_panic(expected = "still not done")] // Known bug: straggler-keeps-a-split-switch-stalled
 fn so_they_do_in_one_group_that_is_sealed_and_too_split_to_answer() {
     let mut fleet = Fleet::found(7, 13);
     fleet.install_switched(0..2);
@@ -135,7 +133,6 @@ fn so_they_do_in_one_group_that_is_sealed_and_too_split_to_answer() {
 }
 
 #[test]
-#[should_panic(expected = "still not done")] // Known bug: straggler-keeps-a-split-switch-stalled
 fn stragglers_that_a_switch_has_left_behind_go_although_they_keep_their_groups_unsealed() {
     let mut fleet = Fleet::found(15, 13);
     fleet.install_switched(0..2);
