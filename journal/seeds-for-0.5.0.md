@@ -13,7 +13,7 @@
 
 In 16, a seat was retired for good. A `leave` while the roster was being fetched, and then a restart, did that. `594f8944` fixes it. The daemon refuses a `leave` so early, so real programs could not meet it.
 
-The others are open. A seed replays only on its build.
+The others were open at the release. A seed replays only on its build, and some only without debug assertions.
 
 | Build | Options | Seed | Check | What it saw |
 |---|---|---|---|---|
@@ -26,4 +26,4 @@ The others are open. A seed replays only on its build.
 | `e8d5ad50` | --aged | 51631658 | `stuck` | after 598 s, #0 does not serve: Member, 7 members, 11 cells unsealed, 0 unreleased, None |
 | `e8d5ad50` |  | 51632012 | `stuck` | after 600 s, #7 has not retired: Retiring, 11 members, 0 cells unsealed, 0 unreleased, None |
 
-There are two leads: a member that missed a replacement can stay behind beside a liar or an empty disk, and a leaver that far members have forgotten may never exit. Not every seed has been tied to a cause.
+Those of `stuck` have since been traced: to [idle liars](bugs/retirement-never-ends.md), [a forgotten leaver](bugs/forgotten-leaver-never-exits.md) and [laggards without witnesses](bugs/member-never-serves-again.md).

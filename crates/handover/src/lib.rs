@@ -349,6 +349,11 @@ impl Handover {
         self.zones().into_iter().any(covers)
     }
 
+    /// Where a leaver may lie that asks about `zone`, if this node follows that.
+    pub fn leavers_of(&self, roster: &Roster, zone: Prefix) -> Option<Prefix> {
+        self.territory.view_of(zone).map(|_| reach(roster, zone))
+    }
+
     /// The zones near enough to be followed, in order.
     pub fn zones(&self) -> Vec<Prefix> {
         self.territory.zones()

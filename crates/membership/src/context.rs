@@ -32,7 +32,7 @@ pub struct Context {
     pub run: u64,
     /// The fixed seeds, the operator's contacts and the named seeds. Each list is trusted as one group.
     pub contacts: [Vec<Peer>; 3],
-    /// Where a majority of the group was last heard. It may be the only one that can prove anything.
+    /// Where a majority of the group was last heard, or else `f+1`. It may be the only one that can prove anything.
     pub company: Option<Position>,
     pub book: Book,
     pub pending: Pending,

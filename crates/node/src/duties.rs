@@ -211,6 +211,14 @@ impl Duties {
     pub fn hear_handover(&mut self, shared: &mut Shared, from: Peer, message: handover::Message) {
         self.wake();
         if let Some(handover) = &mut shared.handover {
+            // A leaver waits for the members of far cells too, and needs them to hold its left fact.
+            if let handover::Message::Ask(handover::Ask { zone, left: Some(left), .. }) = message
+                && shared.membership.may_have_forgotten(left)
+                && shared.membership.roster().get(&from.key).is_none()
+                && let Some(prefix) = handover.leavers_of(shared.membership.roster(), zone)
+            {
+                shared.membership.keep(prefix);
+            }
             let copies = self.replicator.copies(&shared.records);
             let roster = shared.membership.roster();
             handover.handle(

@@ -272,6 +272,7 @@ impl Membership {
                 sightings::locate(&mut self.context, fact.seat.peer());
             }
         }
+        self.isolation.told(&self.context, &from, &facts);
         let in_bulk = self.gossip.expects_bulk(self.context.now, from.key);
         let with_contacts = self.needs_contacts();
         self.inquiries.open(

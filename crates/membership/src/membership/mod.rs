@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
-use thistle_overlay::{Peer, Position, Prefix, Roster, Seat};
+use thistle_overlay::{Peer, Position, Prefix, Roster, Seat, Stage};
 use thistle_protocol::{Acknowledgement, Network, Time};
 use thistle_store::{Store, StoreError};
 
@@ -404,6 +404,11 @@ impl Membership {
         self.context.book.keep(prefix);
     }
 
+    /// Whether a far seat that left with this stage may be missing from the roster.
+    pub fn may_have_forgotten(&self, left: Stage) -> bool {
+        left.date() < self.context.book.retention().horizon
+    }
+
     /// Gives the node's durable write counter: once after [`Self::open`], then at the end of each
     /// turn. A stamp that is nearly due is sent then.
     pub fn progress(&mut self, now: Time, counter: u64) {
@@ -565,6 +570,8 @@ impl Membership {
         self.absences.tick(&self.context);
         if self.is_absent() {
             absences::tell(&mut self.context);
+        } else {
+            self.absences.evict_idlers(&mut self.context, &mut self.votes);
         }
         let is_unanswered =
             self.watch.silent(self.context.now).count() > self.context.quorum().faults();
@@ -584,7 +591,7 @@ impl Membership {
             let contact = self.context.any_contact();
             self.compare(contact, Prefix::ROOT);
         }
-        if self.isolation.is_lasting() && self.may_compare_all() {
+        if self.isolation.is_lasting(&self.context) && self.may_compare_all() {
             for contact in self.context.one_of_each_list() {
                 self.compare(Some(contact), Prefix::ROOT);
             }
@@ -642,7 +649,7 @@ impl Membership {
     /// answers never takes the contacts' word, since old seeds may have passed into other hands.
     fn needs_contacts(&self) -> bool {
         self.standing == Standing::Starting
-            || self.isolation.is_lasting()
+            || self.isolation.is_lasting(&self.context)
             || self.life.is_ignored(&self.context, GRACE_TICKS)
     }
 

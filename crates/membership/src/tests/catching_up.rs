@@ -143,7 +143,6 @@ fn oversleep(fleet: &mut Fleet, mute: usize, changes: impl FnOnce(&mut Fleet)) {
 }
 
 #[test]
-#[should_panic(expected = "it stays behind")] // Known bug: member-never-serves-again
 fn so_does_one_whose_two_witnesses_share_any_group_of_its_roster() {
     let mut tried = 0;
     for seed in 0..40 {

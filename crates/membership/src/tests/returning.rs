@@ -121,7 +121,6 @@ fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
 
 /// The seeds have retired, and their keys have passed into other hands.
 #[test]
-#[should_panic(expected = "it believes them")] // Known bug: five-of-seven-trust-old-seeds
 fn nor_do_five_of_seven_believe_three_former_seeds() {
     let mut fleet = Fleet::found(10, 1);
     for seed in 0..3 {

@@ -98,7 +98,6 @@ fn retire_between_idle_liars(is_told_to_all: bool) -> (World, [Id; 2], Id) {
 }
 
 #[test]
-#[should_panic(expected = "it is still retiring")] // Known bug: retirement-never-ends
 fn liars_that_say_they_are_starting_keep_nobody_from_retiring() {
     let (world, _, leaver) = retire_between_idle_liars(true);
     assert!(world.has_retired(leaver), "it is still retiring");
@@ -123,7 +122,6 @@ fn a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_
 
 /// It leaves the roster, and stops before the far half of the fleet has released it.
 #[test]
-#[should_panic(expected = "it is still retiring")] // Known bug: forgotten-leaver-never-exits
 fn a_leaver_that_far_members_have_forgotten_still_goes() {
     let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
     let mut plan = Plan { nodes: 48, faults: 1, positions, shelves: true, ..Plan::default() };
