@@ -47,4 +47,14 @@ That was not built: only a payer that burns its own key gets here, and it choose
 But [a stolen key counts as a liar](../../docs/threat-model.md) in every group that a node still believes in, so run C has three. Members would lose that run already, since the words of `M1`, `M2` and `X` pass a mark.
 So a fix exists while an honest marker answers: it keeps the vouches, and members take those of a group that they know was in use. That trusts 5 past keys where words trust 3. It costs about 400 bytes for each mark until that has spread.
 
+**That fix would break a rule of the brief.** Here is a run with two liars and no stolen key.
+
+| Run | Liars | What happens | Wrong answer |
+|---|---|---|---|
+| D | `M1`, `M2` | The same five vouch as in A, but the payer shows the vouches to nobody. It burns its key, and all members learn of that. Only once `X` is gone does it give them to the liars, who act as in A. | Saved |
+
+A and D differ only in when `M1` and `M2` got the vouches, which nobody else sees, and no signature can date. In D no honest member took `S` before it knew that the parent was burnt,
+and "a spend is refused if any parent is burnt". The simulator's `parked-settle` requires just that. So B forbids *unsaved*, D forbids *saved*, and A must stay undecided.
+Kept vouches would end it only by letting any payer with one lying member have a child of a burnt key accepted, at a time of its choice. No independent reviewer has checked this yet.
+
 `two_lone_marks_are_completed_although_a_member_is_lost_for_good` is expected to fail, and `a_marker_that_is_evicted_unheard_is_no_denier` is run B.

@@ -26,3 +26,13 @@ A farewell without a release would not do. It counts in every later view, so two
 **Checked** by an independent reviewer (a model), by reading. A leaver now only stays longer, so no farewell counts that did not before. The fix claims no limit, and its cost beside a dead cell is not proved to be unavoidable.
 
 A second try at a proof failed: a leaver could hand its voice to live nodes, as in the last row. So that cost is an open bug, and `a_leaver_beside_a_dead_cell_that_never_had_it_goes` is expected to fail.
+
+**An attempt that was built.** After 10 s the farewell also covered unreleased cells in which the leaver held nothing and owed only its base. The leaver beside the dead cell then went, and the sleeper's cell still reopened.
+But `a_leaver_parts_from_a_cell_only_when_its_members_hold_the_left_fact` failed, and rightly, as follows.
+
+**No word that it leaves behind can replace it.** Let the last working view have the leaver, liars `x` and `y`, and `a`, `b`, `c` and `d`. One successor hears `a`, `b`, `x`, `y` and the word, and another `c`, `d`, `x`, `y` and the word.
+If words count, both seal, and no honest node tells either of the other. If they do not, a cell in which `x` and `y` are honest and `c` and `d` lost stays shut, though the leaver could have opened it. The first successor sees the same in both cases.
+Nor can the leaver know that it was never in such a view: of the older group it hears only 4, and two liars among those could have sealed one with the 3 that are silent.
+
+So only live nodes could take its place, by acting as that member for as long as the stall lasts, with a handover of their own. That was not built.
+A cell is dead only after 3 of its 7 are lost, which is beyond the brief's premise. Within it every stall ends, and the leaver then goes by itself.
