@@ -1,4 +1,4 @@
-# A fact can stay with its one holder (open if the seat does not help)
+# A fact can stay with its one holder (open for a return)
 
 **Found by** a developer (a model), by reasoning about how facts are adopted. It has not been shown on real processes.
 
@@ -12,16 +12,21 @@ incarnation without leaving. That fact supersedes the lone one, and needs nobody
 
 **Narrowed.** Since facts [wait for their surroundings](laggard-believes-in-three-liars.md), 3 signatures only make a fact pending, and it is dropped if nobody else can prove it. A lone holder now takes 5 signers of whom no 3 shared a group elsewhere.
 
-**Cost.** Four such liars can have a member take one incarnation an hour, which costs its cells a hearing.
+**Fix, for the departure of a seat that lies.** Members of its group that are shown such a certificate pass it to the seat and to each other at every tick, and all join in once 3 do.
+An honest seat obeys 3. Jurors evict one that 5 have asked for 90 s, so the lone fact becomes everyone's. No message is new.
 
-**What is left.** The seat lies, or dies while only the holder has its return. And a holder that is itself one of just 3 signers has no fourth signature.
+**Cost.** Four such liars can have a member take up to five incarnations an hour, one for each honest member of its group. Each costs its cells a hearing.
+A seat that runs 0.5.0 obeys only its own judgement, once an hour, so four liars could have it evicted by upgraded jurors.
+
+**What is left.** Only the holder has a seat's *return*, and that seat has died or lies. The jury would have to end an incarnation that it cannot know was asked for.
+An honest seat that is merely away would take that fact for proof of another disk, and give up its own. It cannot do otherwise, since a true rollback shows it the same.
+So liars could void disks. That needs the seat's own signature in each certificate of a return, which takes a new level, and was not built.
 
 | Other attempts, on paper | Outcome |
 |---|---|
 | Accept groups that any order of the recent changes would give | Unsafe. Others cannot tell an honest holder from a liar, so 3 liars that never shared a real group could plant facts. |
 | Have the seat step out, which makes the lone fact true | Unsafe. Two liars in its group and one next in line would become three in a group. |
 | Take 3 signatures only as a reason to vouch | A fact then needs 5 working jurors wherever it is late, and certificates exist for where there are not. |
-| Have the jury evict a seat that is shown such a certificate and takes no new incarnation in a grace period | Not built. It seems sound, since a lying seat could step out anyway. But an honest seat must then always comply, though it may judge the certificate otherwise than its jurors, and complies only once an hour. So it needs a challenge of its own, or 4 liars could have honest members evicted. |
 
 **Tests.** `rosters_agree_again_after_a_fact_from_a_group_that_only_its_holder_had` in `crates/membership/src/tests/returning.rs`, and `crates/node/tests/node/false_departures.rs`.
-`so_they_do_if_the_seat_is_a_liar_that_does_not_help`, beside the first, is marked as expected to fail.
+Three follow the first: a seat that lies, an honest one that sees no cause, and a lone return, which is expected to fail.

@@ -32,11 +32,14 @@ fn most_signatures(quorum: Quorum) -> usize {
     quorum.size() + 1
 }
 
+pub fn has_fair_size(context: &Context, certificate: &Certificate) -> bool {
+    (1..=most_signatures(context.quorum())).contains(&certificate.len())
+}
+
 /// Whether `certificate` proves `fact` to this node.
 pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdict {
     let book = &context.book;
-    let has_fair_size = (1..=most_signatures(context.quorum())).contains(&certificate.len());
-    if !has_fair_size || book.may_revive(fact) {
+    if !has_fair_size(context, certificate) || book.may_revive(fact) {
         return Verdict::Unproven;
     }
     let vouch = |seat: &Seat| Some(certificate.iter().find(|it| it.0 == seat.position)?.1);

@@ -252,8 +252,10 @@ impl Membership {
 
     fn take_news(&mut self, news: News) {
         proof::file(&mut self.context, &news.fact, &news.certificate);
-        self.is_unsettled |= self.life.outlive(&self.context, &news.fact, &news.certificate);
-        self.spread.receive(&mut self.context, news);
+        self.spread.receive(&mut self.context, news.clone());
+        if !self.context.knows(&news.fact) {
+            self.challenges.hear(&self.context, &news);
+        }
     }
 
     #[cfg(test)]

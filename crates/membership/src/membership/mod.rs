@@ -51,6 +51,7 @@ use crate::roster::retention::Retention;
 use crate::spreading::forgotten;
 use crate::spreading::gossip::Gossip;
 use crate::spreading::tree::Spread;
+use crate::voting::challenges::Challenges;
 use crate::voting::equivocation::Reports;
 use crate::voting::petitions::{Petitions, admit};
 use crate::voting::votes::Votes;
@@ -93,6 +94,7 @@ pub struct Membership {
     keeper: Keeper,
     petitions: Petitions,
     reports: Reports,
+    challenges: Challenges,
     votes: Votes,
     spread: Spread,
     gossip: Gossip,
@@ -193,6 +195,7 @@ impl Membership {
             keeper: Keeper::load(store)?,
             petitions: Petitions::new(network),
             reports: Reports::default(),
+            challenges: Challenges::default(),
             votes: Votes::load(&mut context, store)?,
             spread: Spread::default(),
             gossip: Gossip::default(),
@@ -560,6 +563,9 @@ impl Membership {
         self.votes.tick(self.context.now);
         self.context.pending.expire(self.context.now);
         self.petitions.tick(&self.context);
+        if self.challenges.tick(&mut self.context, &mut self.votes, &self.petitions) {
+            self.is_unsettled |= self.life.outlive(&self.context);
+        }
         self.spread.bulletins.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);

@@ -13,10 +13,9 @@ use thistle_store::{Store, StoreError, StoreExt};
 use thistle_ticket::Admission;
 
 use crate::addresses::sightings;
-use crate::adopting::proof;
 use crate::context::Context;
 use crate::message::Message;
-use crate::roster::fact::{Certificate, Fact};
+use crate::roster::fact::Fact;
 use crate::voting::votes::Votes;
 use crate::{Standing, tables};
 
@@ -24,8 +23,6 @@ use crate::{Standing, tables};
 const FORMAT: u32 = 1;
 /// Longer than a vote takes across the world.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
-/// Liars can have a member [outlive](Life::outlive) a false departure, but only this often.
-const OUTLIVES_EVERY: Duration = Duration::from_secs(3600);
 
 /// The row of [`Life::keeps_seat`], beside the record's.
 const KEEPS_SEAT: &[u8] = b"keeps-seat";
@@ -81,7 +78,6 @@ pub struct Life {
     /// A valid ticket, and the position that it drew.
     ticket: Option<(Position, Admission)>,
     wants_incarnation: bool,
-    may_outlive_at: Time,
     /// The incarnation that is to end without giving up the seat.
     steps_out_of: Option<Stage>,
     /// It came back to fill a group, and waits a random time before it tries to leave again.
@@ -111,7 +107,6 @@ impl Life {
             is_provisional: doubted.is_some(),
             ticket,
             wants_incarnation: record.claim.is_some(),
-            may_outlive_at: context.now,
             steps_out_of: None,
             is_filling_in: false,
             petition: None,
@@ -167,19 +162,12 @@ impl Life {
         std::mem::replace(&mut self.steps_out_of, stage) != stage
     }
 
-    /// Asks for the next incarnation, without leaving, if a neighbour may be alone in holding that this
-    /// one has left. No other fact could bring their rosters together. Returns whether it does.
-    pub fn outlive(&mut self, context: &Context, fact: &Fact, certificate: &Certificate) -> bool {
+    /// Asks for the next incarnation without leaving, unless this one is ending anyway. Returns whether it does.
+    pub fn outlive(&mut self, context: &Context) -> bool {
         let held = self.record.held.filter(|held| self.steps_out_of != Some(*held));
-        let is_due = fact.seat.key == context.key
-            && held.is_some_and(|held| held.left() == fact.seat.stage)
-            && context.seat().map(|seat| seat.stage) == held
-            && !(self.record.retiring || fact.is_retired())
-            && self.may_outlive_at <= context.now
-            && proof::may_have_convinced(context, fact, certificate);
-        if is_due {
-            (self.wants_incarnation, self.may_outlive_at) = (true, context.now + OUTLIVES_EVERY);
-        }
+        let is_due =
+            context.seat().is_some_and(|it| Some(it.stage) == held) && !self.record.retiring;
+        self.wants_incarnation |= is_due;
         is_due
     }
 

@@ -43,6 +43,7 @@ struct Recent {
     stands_by_until: Option<Time>,
 }
 
+#[derive(Clone)]
 pub struct News {
     pub from: Peer,
     pub fact: Fact,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::fleet::Fleet;
 use super::wire::{address, millis, seconds};
 use crate::message::Message;
+use crate::roster::fact::Fact;
 
 fn is_within(fleet: &mut Fleet, limit: Duration, is_done: impl Fn(&Fleet) -> bool) -> bool {
     let end = fleet.wire.now + limit;
@@ -191,13 +192,18 @@ fn the_evictions_of_a_node_that_once_moved_add_nothing_to_its_back_off() {
 
 /// One node adopts the departure of node 10, on the signatures of a group that only it has had.
 fn strand_holder() -> Fleet {
+    strand_holder_of(|fleet| fleet.fact(10).left())
+}
+
+fn strand_holder_of(lone: impl FnOnce(&mut Fleet) -> Fact) -> Fleet {
     let mut fleet = Fleet::found(30, 1);
     let row = fleet.roster().nearest(fleet.seat(10).position, 17);
-    let (numbers, lone) = (fleet.numbers_of(&row), fleet.fact(10).left());
+    let (numbers, lone) = (fleet.numbers_of(&row), lone(&mut fleet));
     let (bearer, holder) = (numbers[1], numbers[16]);
     // In the common order, no three of the signers are ever in one group.
     let (signers, common, own) = (&row[7..12], [1, 7, 8, 9, 2, 3, 4], [1, 2, 3, 4, 0, 7, 8, 9]);
-    let facts = Vec::from_iter(numbers.iter().map(|number| fleet.fact(*number).left()));
+    let mut facts = Vec::from_iter(numbers.iter().map(|number| fleet.fact(*number).left()));
+    facts[0] = lone;
     common.into_iter().for_each(|leaver| fleet.kill(numbers[leaver]));
     fleet.cut(move |from, _| from != bearer);
     for turn in 0..own.len() {
@@ -226,12 +232,39 @@ fn rosters_agree_again_after_a_fact_from_a_group_that_only_its_holder_had() {
 }
 
 #[test]
-#[should_panic(expected = "its holder stays alone")] // Known bug: lone-roster-fact
 fn so_they_do_if_the_seat_is_a_liar_that_does_not_help() {
     let mut fleet = strand_holder();
     fleet.filter = Some(Box::new(|from, _, message| {
         let is_help = matches!(message, Message::Petition { .. } | Message::Endorse(_));
         (from != 10 || !is_help).then_some(message)
     }));
+    assert!(is_within(&mut fleet, seconds(300), Fleet::agrees), "its holder stays alone");
+}
+
+#[test]
+fn an_honest_seat_that_sees_no_cause_itself_obeys_its_group_and_stays() {
+    let mut fleet = strand_holder();
+    fleet.filter = Some(Box::new(|_, to, mut message| {
+        if let (10, Message::News { certificate, .. }) = (to, &mut message) {
+            certificate.truncate(1);
+        }
+        Some(message)
+    }));
+    fleet.nodes[10].is_eager = false;
+    fleet.run_for(seconds(600));
+    assert!(fleet.agrees() && fleet.is_member(10));
+    assert_eq!(fleet.seat(10).stage.incarnations(), 2);
+}
+
+#[test]
+#[should_panic(expected = "its holder stays alone")] // Known bug: lone-roster-fact
+fn rosters_agree_again_if_only_one_holds_the_return_of_a_seat_that_has_died() {
+    let mut fleet = strand_holder_of(|fleet| {
+        fleet.step_out([10]);
+        fleet.kill(10);
+        let mut fact = fleet.fact(10);
+        fact.seat.stage = fact.seat.stage.next(1).unwrap();
+        fact
+    });
     assert!(is_within(&mut fleet, seconds(300), Fleet::agrees), "its holder stays alone");
 }

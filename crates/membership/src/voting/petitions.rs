@@ -144,8 +144,12 @@ impl Petitions {
         // the incarnation that it asked for.
         let is_wanted = after.is_live() == context.book.is_short();
         let is_return = is_next && if fact.is_retired() { is_wanted } else { after.is_live() };
-        let strikes = self.strikes.get(&fact.seat.key);
-        (is_return || after == before) && strikes.is_none_or(|it| context.now >= it.free_at())
+        (is_return || after == before) && !self.backs_off(context.now, &fact.seat.key)
+    }
+
+    /// Whether the node must wait before it returns or moves again.
+    pub fn backs_off(&self, now: Time, key: &PublicKey) -> bool {
+        self.strikes.get(key).is_some_and(|it| now < it.free_at())
     }
 
     /// The ticket that entitles a newcomer to exactly `fact`, once it is found saved.
