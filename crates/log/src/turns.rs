@@ -74,12 +74,18 @@ struct Holder {
     is_own: bool,
 }
 
+/// The latest term that a holder has shown, by its bid or its head.
+#[derive(Clone, Copy)]
+struct Shown {
+    term: u32,
+    seen_at: Time,
+}
+
 pub(crate) struct Turns {
     /// The wall clock is read once, so that one that steps or races cannot cut others' turns short.
     started: (Time, u64),
     holder: Option<Holder>,
-    /// The latest term that a bid or a head has shown, and when it first did.
-    shown: Option<(u32, Time)>,
+    shown: Option<Shown>,
     /// The term in which this copy began to wait, until it has written something or had time to.
     waits_since: Option<u32>,
 }
@@ -87,7 +93,7 @@ pub(crate) struct Turns {
 impl Turns {
     pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
         let own = |bid| Holder { bid, stage: Stage::Resting, is_own: true };
-        let shown = last_bid.map(|bid| (bid.term, now));
+        let shown = last_bid.map(|bid| Shown { term: bid.term, seen_at: now });
         Self { started: (now, unix_ms), holder: last_bid.map(own), shown, waits_since: None }
     }
 
@@ -114,7 +120,7 @@ impl Turns {
         if leap > STARTING_TERMS {
             self.waits_since = self.waits_since.map(|since| since + leap);
         }
-        self.shown = self.shown.filter(|(shown, _)| *shown >= term).or(Some((term, now)));
+        self.shown = self.shown.filter(|it| it.term >= term).or(Some(Shown { term, seen_at: now }));
     }
 
     pub fn is_outbid(&self, bid: Bid) -> bool {
@@ -184,7 +190,7 @@ impl Turns {
 
     /// The clock's second, unless counting on from the latest term that was shown gives more.
     fn term(&self, now: Time) -> u32 {
-        let count_on = |(term, seen_at): (u32, Time)| u64::from(term) + (now - seen_at).as_secs();
+        let count_on = |holder: Shown| u64::from(holder.term) + (now - holder.seen_at).as_secs();
         let term = (self.unix_ms(now) / 1000).min(LAST_CLOCK_TERM);
         let term = term.max(self.shown.map_or(0, count_on));
         u32::try_from(term).unwrap_or(u32::MAX)

@@ -1,6 +1,6 @@
 //! Members that run and answer pings, but do no work: their disk is empty, old or not yet checked.
 //!
-//! Silence does not show them, so they say it themselves. One that goes on saying it is evicted.
+//! Silence does not show them, so they say it themselves. One that goes on saying it is [evicted](super::idlers).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +10,7 @@ use thistle_overlay::Stage;
 use thistle_protocol::Time;
 
 use crate::context::Context;
-use crate::liveness::watch::GRACE_TICKS;
 use crate::message::Message;
-use crate::voting::votes::Votes;
 
 /// The word is repeated at every tick, and holds for this many.
 const LASTS_TICKS: u32 = 3;
@@ -20,54 +18,38 @@ const LASTS_TICKS: u32 = 3;
 const OVERTAKEN_WITHIN: Duration = Duration::from_millis(500);
 /// How many groups' worth of nodes are told.
 const TOLD_GROUPS: usize = 3;
-/// An honest node whose jury works has started or stepped out long before this.
-const IDLE_TICKS: u32 = 2 * GRACE_TICKS;
 
+/// The incarnation that each is absent from, and when it last said so.
 #[derive(Default)]
-pub struct Absences {
-    /// The incarnation that each is absent from, and when it last said so.
-    said: BTreeMap<PublicKey, (Stage, Time)>,
-    /// At how many ticks in a row each has been absent.
-    idle_ticks: BTreeMap<PublicKey, u32>,
-}
+pub struct Absences(BTreeMap<PublicKey, (Stage, Time)>);
 
 impl Absences {
     /// Returns whether the word is news.
     pub fn hear(&mut self, context: &Context, key: PublicKey) -> bool {
         let seat = context.book.roster().get_resident(&key).filter(|seat| seat.stage.is_live());
-        seat.is_some_and(|seat| self.said.insert(key, (seat.stage, context.now)).is_none())
+        seat.is_some_and(|seat| self.0.insert(key, (seat.stage, context.now)).is_none())
     }
 
     /// It has given a sign of being at work.
     pub fn forget(&mut self, now: Time, key: &PublicKey) {
-        if self.said.get(key).is_some_and(|(_, said)| *said + OVERTAKEN_WITHIN < now) {
-            self.said.remove(key);
+        if self.0.get(key).is_some_and(|(_, said)| *said + OVERTAKEN_WITHIN < now) {
+            self.0.remove(key);
         }
     }
 
     pub fn contains(&self, context: &Context, now: Time, key: &PublicKey) -> bool {
-        self.said.get(key).is_some_and(|(stage, said)| {
+        self.0.get(key).is_some_and(|(stage, said)| {
             now < *said + context.tick * LASTS_TICKS
                 && context.book.roster().get(key).is_some_and(|it| it.stage == *stage)
         })
     }
 
-    pub fn tick(&mut self, context: &Context) {
-        self.said.retain(|_, (_, said)| context.now < *said + context.tick * LASTS_TICKS);
-        let idle = self.said.keys().filter(|key| self.contains(context, context.now, key));
-        let count = |key| self.idle_ticks.get(key).map_or(1, |ticks| ticks.saturating_add(1));
-        self.idle_ticks = idle.map(|key| (*key, count(key))).collect();
+    pub fn speakers(&self) -> impl Iterator<Item = &PublicKey> {
+        self.0.keys()
     }
 
-    /// Those that stay absent are faults that no silence would end, and leavers wait for them.
-    pub fn evict_idlers(&self, context: &mut Context, votes: &mut Votes) {
-        for (key, _) in self.idle_ticks.iter().filter(|(_, ticks)| **ticks > IDLE_TICKS) {
-            if let Some(fact) = context.book.get(key)
-                && context.book.neighbours(fact.position()).iter().any(|it| it.key == context.key)
-            {
-                votes.endorse_if_spared(context, fact.left());
-            }
-        }
+    pub fn tick(&mut self, context: &Context) {
+        self.0.retain(|_, (_, said)| context.now < *said + context.tick * LASTS_TICKS);
     }
 }
 

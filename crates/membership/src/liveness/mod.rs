@@ -2,6 +2,7 @@
 
 pub mod absences;
 pub mod census;
+pub mod idlers;
 pub mod isolation;
 pub mod lost_machine;
 pub mod patrol;

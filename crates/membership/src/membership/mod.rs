@@ -34,6 +34,7 @@ use crate::fetching::backfill::Backfill;
 use crate::fetching::bootstrap::Bootstrap;
 use crate::levels::Ascent;
 use crate::liveness::absences::{self, Absences};
+use crate::liveness::idlers::Idlers;
 use crate::liveness::isolation::Isolation;
 use crate::liveness::patrol::Patrol;
 use crate::liveness::quick_eviction::{Hearsay, QuickEviction};
@@ -107,6 +108,7 @@ pub struct Membership {
     isolation: Isolation,
     quick_eviction: QuickEviction,
     absences: Absences,
+    idlers: Idlers,
     locator: Locator,
     askers: Askers,
     sightings: Sightings,
@@ -212,6 +214,7 @@ impl Membership {
                 Trials::load(&context, store)?,
             ),
             absences: Absences::default(),
+            idlers: Idlers::default(),
             locator: Locator::new(context.address),
             askers: Askers::default(),
             sightings: Sightings::default(),
@@ -577,7 +580,7 @@ impl Membership {
         if self.is_absent() {
             absences::tell(&mut self.context);
         } else {
-            self.absences.evict_idlers(&mut self.context, &mut self.votes);
+            self.idlers.tick(&mut self.context, &mut self.votes, &self.absences);
         }
         let is_unanswered =
             self.watch.silent(self.context.now).count() > self.context.quorum().faults();
