@@ -1,15 +1,17 @@
 # One liar's words hold up every retirement
 
-**Open. Found by** an independent tester (a model) of liars.
+**Fixed. Found by** an independent tester (a model) of liars.
 
 **How it showed.** A liar listed 200,000 words, and was evicted. An honest node's retirement had not ended after 700 s.
 
 **Cause.** Each word opens a case, which only a mark closes. `Rulings::awaits` holds every leaver for two passes over all cases, at 640 a second.
 
-**An attempt, not in the product.** Words with no record open no case: see [one-liars-words-stop-the-network](one-liars-words-stop-the-network.md).
+**Fix.** Words and claims of marks are [lone items](../lone-items.md), so a liar opens only as many cases as its allowances hold. The tester's retirement now takes 2 s.
+A liar that uses them up every day still lengthens the passes, by some thousands of cases a day.
 
-**What it leaves.** Marks on made-up settles open as many. The wait cannot simply go, since it keeps a true case from being buried until its witnesses have left.
+**Rejected.** The wait cannot simply go, since it keeps a true case from being buried until its witnesses have left.
+Closing a case that is ruled unsaved needs a new level, since a neighbour that still lists the words would open it again.
 
-**Design.** A quota for each neighbour bounds the pass. Closing a case that is ruled unsaved, with its words, would empty it. That needs a new level, since a neighbour that still lists the words would open the case again.
+**Tests,** in `crates/node/tests/node/junk.rs`: `words_with_no_record_behind_them_hold_up_no_retirement` and `marks_on_made_up_settles_hold_up_no_retirement`.
 
-**Tests,** in `crates/node/tests/node/junk.rs`. `words_with_no_record_behind_them_hold_up_no_retirement` and `marks_on_made_up_settles_hold_up_no_retirement` are expected to fail.
+**Cost.** See [the design](../lone-items.md#what-it-costs).

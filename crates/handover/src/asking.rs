@@ -18,7 +18,7 @@ use crate::closure::{Debt, Judge, Voice};
 use crate::farewell::{Departed, Farewells};
 use crate::territory::{Duty, Patch, Territory, reach};
 use crate::witnesses::{Witnesses, past_views};
-use crate::{Action, Context, Me};
+use crate::{Action, Context, Me, Need};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 pub(crate) const LAST_RETRY: Duration = Duration::from_secs(2);
@@ -402,17 +402,46 @@ impl Round {
             return !parts.is_empty();
         }
 
-        // A report and its records count only together.
-        let is_copied = |one: &Hearing| {
-            context.copies.has_copied(&one.key, patch.cell, one.cursor)
-                && context.copies.drops_of(&one.key) <= one.drops
-        };
-        let parts = self.judge(quorum, me, patch, is_copied, Judge::sealable);
+        let (parts, need) = self.sealable(context, me, patch);
+        actions.extend(need.map(Action::CopyLone));
         for part in &parts {
             territory.update(*part, Duty::seal);
             actions.push_back(Action::Sealed);
         }
         !parts.is_empty()
+    }
+
+    /// The parts of a member's `patch` that can be sealed, and what the rest needs of any lone items.
+    fn sealable(&self, context: Context, me: Me, patch: &Patch) -> (Vec<Cell>, Option<Need>) {
+        let (quorum, copies, cell) = (context.roster.quorum(), context.copies, patch.cell);
+        let sealable = |counts: &dyn Fn(&Hearing) -> bool| {
+            self.judge(quorum, me, patch, counts, Judge::sealable)
+        };
+        // A report and its records count only together.
+        let is_copied = |one: &Hearing| {
+            copies.has_copied(&one.key, cell, one.cursor) && copies.drops_of(&one.key) <= one.drops
+        };
+        let (closed, lone) = (sealable(&is_copied), copies.lone_listers(cell));
+        let crowded = self.hearings.values().filter(|it| copies.is_crowded(&it.key));
+        let mut crowded = Vec::from_iter(crowded.filter(|it| !is_copied(it)).map(|it| it.key));
+        if lone.is_empty() && crowded.is_empty() {
+            return (closed, None);
+        }
+        // Any closed set has an honest holder of all that was saved. So an item can be left out if
+        // there is one without its listers.
+        let (mut parts, mut listers) = (closed.clone(), Vec::new());
+        for set in lone.into_iter().filter(|_| !closed.is_empty()) {
+            let rest = sealable(&|one| is_copied(one) && !set.contains(&one.key));
+            if closed.iter().any(|part| !part.without(rest.iter().copied()).is_empty()) {
+                let shared = |part: Cell| rest.iter().filter_map(move |it| it.intersection(part));
+                parts = parts.into_iter().flat_map(shared).collect();
+                listers.push(set);
+            }
+        }
+        if sealable(&|one| is_copied(one) || crowded.contains(&one.key)).is_empty() {
+            crowded.clear();
+        }
+        (parts, Some(Need { cell, listers, crowded }))
     }
 
     /// Notes where binding claims would let it seal. The other members find that out as it does,

@@ -17,7 +17,7 @@ mod stored;
 mod territory;
 mod witnesses;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -54,18 +54,34 @@ pub trait Copies {
     fn log_end(&self) -> Cursor;
     /// How many times this node has dropped records that it had answered for.
     fn own_drops(&self) -> u64;
-    /// Whether this node holds all that `peer` held in `cell` at `cursor` and has not dropped.
+    /// Whether this node holds all that `peer` held in `cell` at `cursor` and has not dropped,
+    /// except for [lone items](Self::lone_listers).
     fn has_copied(&self, peer: &PublicKey, cell: Cell, cursor: Cursor) -> bool;
+    /// For each item in `cell` that this node has put off copying, all who have listed it.
+    fn lone_listers(&self, cell: Cell) -> BTreeSet<Vec<PublicKey>>;
+    /// Whether `peer` has listed so many of those that copying it may have stopped.
+    fn is_crowded(&self, peer: &PublicKey) -> bool;
     /// The most drops that `peer` has owned to while being copied.
     fn drops_of(&self, peer: &PublicKey) -> u64;
-    /// Whether `peer` calls a spend in `cell` saved that this node has not marked, or has shares of
-    /// a draw there that this node has not opened.
+    /// Whether `peer` calls a spend in `cell` saved that this node has not marked, has lone items
+    /// there, or has shares of a draw there that this node has not opened.
     fn doubts(&self, peer: &PublicKey, cell: Cell) -> bool;
     /// Whether this node may have yet to rule out that an earlier group saved a spend. For that it
     /// needs more of that group's members than their farewells say.
     fn has_yet_to_rule(&self) -> bool;
     /// Whether it still waits for `leaver` to say what such a ruling needs of it. That wait has an end.
     fn awaits_answer(&self, leaver: &PublicKey, now: Time) -> bool;
+}
+
+/// The lone items that keep a cell from sealing on the reports so far.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Need {
+    /// The cell.
+    pub cell: Cell,
+    /// The [sets of listers](Copies::lone_listers) that it cannot do without.
+    pub listers: Vec<Vec<PublicKey>>,
+    /// The [crowded](Copies::is_crowded) reporters, if it could seal once they are copied.
+    pub crowded: Vec<PublicKey>,
 }
 
 /// What the node must do for a handover.
@@ -75,6 +91,8 @@ pub enum Action {
     Send(Peer, Message),
     /// Copy from this peer now, at least up to the cursor if there is one.
     Copy(PublicKey, Option<Cursor>),
+    /// Copy these too. It replaces what was last said of the cell.
+    CopyLone(Need),
     /// Exchange the facts under this prefix with this peer.
     Reconcile(Peer, Prefix),
     /// A cell was sealed, so requests that were held may go on.

@@ -31,6 +31,10 @@ pub struct Config {
     pub refill_bytes_per_s: u32,
     /// The room for notes and slots, beyond 1 KiB for each saved spend. Their toll rises as it fills.
     pub unbacked_quota_bytes: u64,
+    /// How many unmarked spends and words a day it stores on one neighbour's word. Each KiB counts as one.
+    pub lone_allowance: usize,
+    /// How many further ones of each neighbour it remembers, in case a seal needs them.
+    pub lone_entries: usize,
     /// What all nodes on this machine know, and no others. Without it the node never stands aside.
     pub machine_secret: Option<Hash>,
     /// The stage at which an earlier node on this seat finished leaving. While the seat is still
@@ -49,6 +53,8 @@ impl Default for Config {
             standby_interval: Duration::from_secs(300),
             refill_bytes_per_s: 1_000_000,
             unbacked_quota_bytes: 16 << 30,
+            lone_allowance: 512,
+            lone_entries: 16 * 1024,
             machine_secret: None,
             handed_over: None,
         }

@@ -180,6 +180,7 @@ impl Duties {
             self.courtesy.step_back(shared);
             self.siblings.outdate();
             self.choose_cells(shared);
+            self.replicator.change_view();
             crate::past_views::note(shared)?;
         }
         Ok(())
@@ -360,6 +361,7 @@ impl Duties {
             match action {
                 Action::Send(peer, message) => shared.outbox.send(peer, Message::Handover(message)),
                 Action::Copy(peer, cursor) => self.replicator.hurry(shared.now, peer, cursor),
+                Action::CopyLone(need) => self.replicator.need(shared.now, need),
                 Action::Reconcile(peer, prefix) => {
                     let handover = shared.handover.as_ref();
                     if handover.is_some_and(|it| {

@@ -385,7 +385,7 @@ pub enum Answer {
         /// Its items as in [`Chunk::digest_of`], if they were wanted.
         items: Option<Vec<u8>>,
     },
-    /// Where the sender is sealed, and has stored what was offered.
+    /// Where the sender is sealed, and has taken in what was offered. It stores only so many spends of unknown keys.
     Kept(Vec<Address>),
     /// What the sender knows of the spends asked about.
     Recalled {

@@ -104,6 +104,9 @@ pub struct Args {
     /// The same, and have each incarnation make a date, so that left facts grow old and far ones end.
     #[arg(long)]
     pub aged: bool,
+    /// Have nodes copy nothing on one neighbour's word until a seal needs it, as after a flood of junk. Burns may then be late.
+    #[arg(long, requires = "safety_only")]
+    pub flooded: bool,
     /// Have nodes leave where they would retire, and then give each seat to an empty disk elsewhere.
     #[arg(long)]
     pub heirs: bool,
@@ -169,6 +172,7 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));
     shape.has_recovery = !args.safety_only;
     shape.is_aged |= args.aged;
+    shape.is_flooded = args.flooded;
     shape.has_heirs = args.heirs;
     shape.shelves = args.shelves || shape.is_aged;
     shape.checks_successors = !args.past_blind_successors;

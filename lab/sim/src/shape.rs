@@ -50,6 +50,8 @@ pub struct Shape {
     pub shelves: bool,
     /// Each incarnation makes a date.
     pub is_aged: bool,
+    /// Nodes have no allowance for lone items, and remember few.
+    pub is_flooded: bool,
     /// Nodes leave where they would retire, and their seats are used again.
     pub has_heirs: bool,
     pub steps: usize,
@@ -115,6 +117,7 @@ impl Shape {
             checks_successors: true,
             shelves: false,
             is_aged: false,
+            is_flooded: false,
             has_heirs: false,
             steps: random.random_range(40..=160),
             actions,

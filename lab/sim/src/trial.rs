@@ -79,6 +79,9 @@ impl Trial {
         if shape.acts_large {
             config.membership.small_fleet = 0;
         }
+        if shape.is_flooded {
+            (config.lone_allowance, config.lone_entries) = (0, 4);
+        }
         if shape.is_aged {
             config.membership.seats_per_date = 1;
         }

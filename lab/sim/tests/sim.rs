@@ -21,6 +21,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         past_blind_successors: false,
         shelves: false,
         aged: false,
+        flooded: false,
         heirs: false,
         trace: false,
     }
@@ -68,6 +69,13 @@ fn no_promise_breaks_when_seats_pass_to_empty_disks() {
 #[test]
 fn no_promise_breaks_when_left_facts_grow_old() {
     let report = run(Args { aged: true, ..args(0..20, None) }).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    assert!(report.events.0["roster_changes"] > 0);
+}
+
+#[test]
+fn nothing_saved_is_hidden_when_nodes_put_off_every_lone_item() {
+    let report = run(Args { flooded: true, safety_only: true, ..args(0..20, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
     assert!(report.events.0["roster_changes"] > 0);
 }

@@ -82,6 +82,14 @@ impl Copies for Shelf {
         })
     }
 
+    fn lone_listers(&self, _: Cell) -> std::collections::BTreeSet<Vec<PublicKey>> {
+        Default::default()
+    }
+
+    fn is_crowded(&self, _: &PublicKey) -> bool {
+        false
+    }
+
     fn drops_of(&self, peer: &PublicKey) -> u64 {
         self.copied.get(peer).map_or(0, |(records, _)| records.drops)
     }

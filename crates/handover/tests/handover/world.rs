@@ -171,7 +171,7 @@ impl World {
                     cells.into_iter().for_each(|cell| node.shelf.drop_cell(cell));
                     continue;
                 }
-                Action::Sealed => continue,
+                Action::Sealed | Action::CopyLone(_) => continue,
             };
             let to = self.peers.iter().position(|peer| peer.key == key).unwrap();
             let is_repeat = |(from, other, sent): &(usize, usize, Packet)| {

@@ -19,7 +19,10 @@ use crate::operator::Operator;
 const LONG: Duration = Duration::from_secs(600);
 
 pub fn operator(seed: u64) -> Operator {
-    let mut config = thistle_node::Config::default();
+    operator_with(seed, thistle_node::Config::default())
+}
+
+pub fn operator_with(seed: u64, mut config: thistle_node::Config) -> Operator {
     config.membership.grace = Duration::from_millis(2700);
     Operator::new(Plan { seed, nodes: 15, config, ..Plan::default() })
 }

@@ -7,14 +7,14 @@ use std::{
 };
 
 use thistle_client::Reading;
-use thistle_money::{Address, BurnProof, Spend};
-use thistle_protocol::replication::{self, Answer, Entry, Query, Version, Word};
-use thistle_protocol::{Held, Mark, Message, Record, Reply, Request, ShortId};
+use thistle_money::{Address, BurnProof, Lock, Spend};
+use thistle_protocol::replication::{self, Answer, Entry, Key, Kind, Query, Version, Word};
+use thistle_protocol::{Held, Mark, Message, Record, Reply, Request, ShortId, position_of};
 use thistle_store::{Store, StoreExt, Table};
 use thistle_ticket::{DrawRequest, Form, draw_secret, is_waiver};
-use thistle_world::{Id, Verdict};
+use thistle_world::{Id, Verdict, World};
 
-use crate::churn::{Exit, fund, operator, order};
+use crate::churn::{Exit, fund, operator, operator_with, order};
 use crate::escrows::entrusted;
 use crate::operator::Operator;
 
@@ -39,7 +39,10 @@ fn marked(draw: &Spend) -> Record {
 
 impl OldJoin {
     fn new() -> Self {
-        let mut operator = operator(5);
+        Self::of(operator(5))
+    }
+
+    fn of(mut operator: Operator) -> Self {
         let paid = fund(&mut operator);
         let (client, ticket) = (operator.world.client(operator.machine), paid.clone());
         let write = async move { client.write(&ticket).await };
@@ -108,14 +111,16 @@ impl OldJoin {
         entries.extend(words.map(|(at, it)| Entry { key: it.key(at), version: Version::Word(it) }));
         let last = entries.last().unwrap().key;
         world.send(liar, reader, Message::Replication(page));
-        assert!(
-            world.run_until(SCENE, |it| it.node(reader).unwrap().item(&last).unwrap().is_some())
-        );
+        let has = |world: &World, key| world.node(reader).unwrap().item(&key).unwrap().is_some();
+        let has_record = has(world, Key { kind: Kind::Spend, ..last });
+        assert_eq!(world.run_until(SCENE, |it| has(it, last)), has_record);
     }
 
     /// Liars forge every member's word for the later of two draws. `junk_pages` of other words lie before those.
     fn retire_under_forged_words(leavers: usize, junk_pages: u8, is_shown: bool) {
-        let mut join = Self::new();
+        // Liars may have gathered the junk over many days.
+        let config = thistle_node::Config { lone_allowance: usize::MAX, ..Default::default() };
+        let mut join = Self::of(operator_with(5, config));
         join.draw();
         let (group, draw, [liar, _]) = (join.operator.group(), join.draw(), join.liars());
         if is_shown {
@@ -125,13 +130,28 @@ impl OldJoin {
         let word = |id: &Id| Word { tx, speaker: join.operator.world.peer(*id).key };
         let words = Vec::from_iter(group.iter().map(word));
         join.forge(liar, words.iter().map(|word| (address, *word)));
-        for page in 0..junk_pages {
-            let junk = |index: u16| {
-                let (mut near, [high, low]) = (address, index.to_be_bytes());
-                near.0.0[8..13].copy_from_slice(&[0, 0, page, high, low]);
-                (near, words[0])
-            };
-            join.forge(liar, (0..480).map(junk));
+        // A word needs a record, and an unmarked settle needs no signature.
+        let (roster, first) = (join.operator.world.roster(), draw.signed().unwrap().tx);
+        let settle = |number: u64| {
+            let mut tx = first;
+            tx.0.0[..8].copy_from_slice(&number.to_be_bytes());
+            Record::of_settle(Lock { key: draw.key, tx })
+        };
+        let group_at = |address| roster.group(position_of(&address)).id();
+        let is_before =
+            |it: &Record| it.address() < address && group_at(it.address()) == group_at(address);
+        let mut settles = (0..).map(settle).filter(is_before);
+        for _ in 0..junk_pages {
+            let junk = Vec::from_iter(settles.by_ref().take(480));
+            for (id, parcel) in (0..).zip(junk.chunks(120)) {
+                let offer = replication::Message::Query(id, Query::Keep(parcel.to_vec()));
+                join.operator.world.deliver(liar, group[2], Message::Replication(offer));
+            }
+            join.operator.world.run_for(Duration::from_millis(200));
+            let last = Key { address: junk[479].address(), kind: Kind::Spend };
+            assert!(join.operator.world.node(group[2]).unwrap().item(&last).unwrap().is_some());
+            let word = |it: &Record| (it.address(), Word { tx: ShortId::of(it.tx), ..words[0] });
+            join.forge(liar, junk.iter().map(word));
         }
         join.operator.replace(group[7 - leavers..].to_vec(), Exit::Retire);
         // Holders of the draw are kept for its sake, but their successors are not.
@@ -326,6 +346,7 @@ fn so_is_one_that_liars_keep_in_doubt_beside_a_lost_member() {
     let tx = draw.signed().unwrap().tx;
     let word = |id: Id| Word { tx: ShortId::of(tx), speaker: join.operator.world.peer(id).key };
     let words = [group[0], group[1], group[6]].map(|id| (draw.address(), word(id)));
+    join.offer(liar, record(&draw, None));
     join.forge(liar, words.into_iter());
     join.operator.replace(group[6..].to_vec(), Exit::Vanish);
     assert_eq!(join.operator.assert_keeps_ticket().tx, tx);

@@ -45,6 +45,13 @@ impl Heard<'_> {
         all.filter(move |(_, word)| word.tx == self.claim.tx && word.is_marked())
     }
 
+    /// Those that have answered that they hold the spend, marked or not.
+    pub fn holders(self) -> Vec<PublicKey> {
+        let answered = self.answers().filter_map(|(key, version)| Some((key, version?)));
+        let all = answered.chain(self.logged.iter().copied());
+        all.filter(|(_, version)| version.tx == self.claim.tx).map(|(key, _)| key).collect()
+    }
+
     pub fn testimony(self) -> Testimony {
         let backs_claim = |word| backs(&word, &self.claim);
         let denials = self.answers().filter(|(_, version)| !version.is_some_and(backs_claim));

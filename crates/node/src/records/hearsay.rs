@@ -51,6 +51,12 @@ impl Records {
         Ok(own.is_some_and(|own| ShortId::of(own.tx) == *tx && own.is_marked()))
     }
 
+    /// Whether it holds the spend, or the burn that may have displaced it.
+    pub fn has_record(&self, (address, tx): &SpendName) -> Result<bool> {
+        let own = self.spend_version(address)?;
+        Ok(own.is_some_and(|own| own.is_burnt || ShortId::of(own.tx) == *tx))
+    }
+
     /// Keeps a word. `sealed_in` is the last view in which this node was sealed. Had the spend been
     /// saved before that, a word for it would have come before the seal.
     pub fn add_word(&mut self, address: Address, word: Word, sealed_in: Option<Hash>) -> Result {

@@ -52,6 +52,8 @@ pub(crate) const DOUBTS: Table = Table(6);
 pub(crate) const PAST_VIEWS: Table = Table(7);
 pub(crate) const KEPT_SPENDS: Table = Table(8);
 pub(crate) const STRAYS: Table = Table(12);
+/// The entries that neighbours have listed, and this node has put off copying.
+pub(crate) const LONE: Table = Table(25);
 const HEARSAY: Table = Table(13);
 /// What leavers have said of their groups, by spend and leaver.
 const LEAVER_ACCOUNTS: Table = Table(15);

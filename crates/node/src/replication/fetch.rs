@@ -6,11 +6,12 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::Group;
-use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion};
+use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion, Version};
 use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
 
+use super::allowance::{signed_spend, units};
 use super::costs::{ITEM_COST, SMALL_QUERY};
-use super::{Common, adopt};
+use super::{Common, adopt, intake};
 use crate::Result;
 use crate::marks::doubts;
 use crate::marks::testimony::{Heard, Witness};
@@ -32,6 +33,8 @@ pub(super) struct Fetch {
     items_at: Time,
     /// When it started, if a seal waits for it.
     urgent_since: Option<Time>,
+    /// Without the witnesses' answers, some of the spends would be taken for lone.
+    needs_holders: bool,
     /// The spends among the entries, each with its current group and the source's word.
     spends: Vec<(Key, Group, SpendVersion)>,
     witnesses: Vec<Witness>,
@@ -46,6 +49,7 @@ impl Fetch {
         source: PublicKey,
         entries: Vec<Entry>,
         is_urgent: bool,
+        needs_holders: bool,
     ) -> Result<Self> {
         let (mut to_fetch, mut spends, mut keys) = (Vec::new(), Vec::new(), BTreeSet::new());
         for Entry { key, version } in &entries {
@@ -82,6 +86,7 @@ impl Fetch {
             items: to_fetch.is_empty().then(Vec::new),
             items_at: shared.now,
             urgent_since: is_urgent.then_some(shared.now),
+            needs_holders,
             to_fetch,
             spends,
             witnesses: keys.into_iter().map(|key| (key, None)).collect(),
@@ -132,11 +137,13 @@ impl Fetch {
         Heard { source: self.source, claim, witnesses: &self.witnesses, index, logged }
     }
 
-    /// Whether every mark has enough words from its present group.
+    /// Whether every mark has enough words from its present group, and every spend any holders that it needs.
     fn is_settled(&self, shared: &Shared) -> bool {
         let mut spends = self.spends.iter().enumerate();
         spends.all(|(index, (_, group, _))| {
-            self.heard(index).suffices(group, shared.network.quorum())
+            let (heard, quorum) = (self.heard(index), shared.network.quorum());
+            heard.suffices(group, quorum)
+                && (!self.needs_holders || heard.holders().len() >= quorum.faults())
         })
     }
 
@@ -148,6 +155,7 @@ impl Fetch {
         // At a hearing the witnesses' own pages are being read too, and bring their words.
         let patience = self
             .urgent_since
+            .filter(|_| !self.needs_holders)
             .map_or(WITNESS_PATIENCE, |since| WITNESS_PATIENCE.min((self.items_at - since) / 8));
         Some(if is_ready { shared.now } else { self.items_at + patience })
     }
@@ -159,8 +167,14 @@ impl Fetch {
         common.has_fetched = true;
     }
 
-    /// Stores what came, and returns the entries whose items have yet to be fetched.
-    pub fn finish(mut self, shared: &mut Shared, common: &mut Common) -> Result<Vec<Entry>> {
+    /// Stores what came, and returns the entries whose items have yet to be fetched. Those that it has
+    /// no grounds to store go to `lone`.
+    pub fn finish(
+        mut self,
+        shared: &mut Shared,
+        common: &mut Common,
+        lone: &mut Vec<Entry>,
+    ) -> Result<Vec<Entry>> {
         self.release(common);
         shared.pacer.charge(shared.now, self.entries.len() + self.to_fetch.len() * ITEM_COST);
         let items = self.items.take().unwrap_or_default();
@@ -180,12 +194,29 @@ impl Fetch {
 
         shared.records.look_ahead(self.spends.iter().map(|(key, ..)| key.address))?;
         let mut records: Vec<(Address, Record)> = Vec::new();
+        let source = self.source;
         for (key, item) in adopt::verified(shared, fetched.collect()) {
             shared.counters.copied += 1;
             common.last_copied = shared.now;
             match item {
                 Item::Spend(record) => records.push((key.address, record)),
-                other => adopt::store(shared, key, other)?,
+                other => {
+                    let (entry, units) = (Entry { key, version: other.version() }, units(&other));
+                    let Some(grounds) =
+                        common.intake.grounds(shared, source, &entry, Vec::new())?
+                    else {
+                        lone.push(entry);
+                        continue;
+                    };
+                    adopt::store(shared, key, other)?;
+                    common.intake.charge(
+                        shared,
+                        source,
+                        grounds,
+                        intake::spend_of(&entry),
+                        units,
+                    )?;
+                }
             }
         }
         for (index, (key, group, claim)) in self.spends.iter().enumerate() {
@@ -203,7 +234,15 @@ impl Fetch {
                 fetched => fetched,
             };
             if let Some(record) = record.filter(|record| record.tx == claim.tx) {
+                let entry = Entry { key: *key, version: Version::Spend(*claim) };
+                let holders = self.heard(index).holders();
+                let Some(grounds) = common.intake.grounds(shared, source, &entry, holders)? else {
+                    lone.push(entry);
+                    continue;
+                };
+                let (spend, units) = (signed_spend(&record), units(&record));
                 common.doubts.weigh(shared, address, group, record, &testimony)?;
+                common.intake.charge(shared, source, grounds, Some(spend), units)?;
             } else if claim.is_marked() && !self.to_fetch.contains(key) {
                 // It was held, unmarked, when the fetch began. A marked rival has displaced it.
                 unsent.push(*key);
@@ -211,7 +250,15 @@ impl Fetch {
         }
         // These came in place of slots or other spends. Their own entries lie further on, and bring their marks.
         for (address, record) in records {
+            let version = Version::Spend(SpendVersion::of(&record));
+            let entry = Entry { key: Key { address, kind: Kind::Spend }, version };
+            let Some(grounds) = common.intake.grounds(shared, source, &entry, Vec::new())? else {
+                lone.push(entry);
+                continue;
+            };
+            let (spend, units) = (signed_spend(&record), units(&record));
             shared.records.merge_spend(&address, record, None)?;
+            common.intake.charge(shared, source, grounds, Some(spend), units)?;
         }
         self.entries.retain(|entry| unsent.contains(&entry.key));
         Ok(self.entries)

@@ -1,5 +1,7 @@
 //! How far one neighbour has been copied.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
@@ -7,10 +9,10 @@ use thistle_protocol::Time;
 use thistle_protocol::replication::{Answer, Chunk, Cursor, SpendVersion};
 use thistle_store::StoreExt;
 
-use super::Common;
 use super::arrears::Arrears;
 use super::page_copy::{PageCopy, Progress, Task};
 use super::scan::{Extent, Scan};
+use super::{Common, touches};
 use crate::Result;
 use crate::records::LINKS;
 use crate::shared::Shared;
@@ -20,8 +22,15 @@ const PARTS_AT_ONCE: usize = 16;
 const IDLE_PARTS_AT_ONCE: usize = 2;
 /// With more scans waiting than this, logged chunks are given up on, and all is compared afresh.
 const MAX_WAITING: usize = 4096;
+/// The pause before each page of a review.
+const REVIEW_PAUSE: Duration = Duration::from_millis(25);
 
-/// All that the neighbour held in `cells` at `cursor` is held here, unless it dropped it first.
+/// The row of a link that has lone entries, and back. Release 0.5.0 knows none, and would take them for copied.
+pub(super) fn alias(key: PublicKey) -> PublicKey {
+    PublicKey(key.0.map(|byte| !byte))
+}
+
+/// All that the neighbour held in `cells` at `cursor` is held here or is lone, unless it dropped it first.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Coverage {
     cursor: Option<Cursor>,
@@ -33,6 +42,8 @@ pub(super) struct Link {
     peer: PublicKey,
     coverage: Coverage,
     saved: Coverage,
+    /// That lies under the [`alias`].
+    pub is_aliased: bool,
     /// The first follows the log. The rest compare cells, or fetch arrears.
     page_copies: Vec<PageCopy>,
     /// Parts of long cells and logged chunks, which wait for a page copy or for a copy of chunks to end.
@@ -55,6 +66,7 @@ impl Link {
         Self {
             peer,
             saved: coverage.clone(),
+            is_aliased: false,
             settled: coverage.cursor,
             coverage,
             page_copies: vec![PageCopy::new(Task::Tail)],
@@ -156,6 +168,27 @@ impl Link {
         }
     }
 
+    /// Looks at the lone entries that are due, a page at a time.
+    pub fn start_review(&mut self, now: Time, common: &mut Common) {
+        if !self.page_copies.iter().any(PageCopy::is_review) {
+            let entries = common.intake.lone.take_due(&self.peer);
+            let start = now + REVIEW_PAUSE;
+            self.page_copies
+                .extend((!entries.is_empty()).then(|| PageCopy::of(Task::Review, start, entries)));
+        }
+    }
+
+    /// Gives up all that is known of `cells`, and compares them afresh.
+    pub fn uncover(&mut self, common: &mut Common, cells: &[Cell]) {
+        let covered = std::mem::take(&mut self.coverage.cells).into_iter();
+        self.coverage.cells = covered.flat_map(|own| own.without(cells.iter().copied())).collect();
+        let is_spoilt = |scan: Scan| !scan.is_of_chunk() && touches(cells, scan.cell);
+        self.waiting.retain(|scan| !is_spoilt(*scan));
+        let spoilt = self.page_copies.extract_if(.., |it| it.scan().is_some_and(is_spoilt));
+        spoilt.for_each(|page_copy| page_copy.abandon(common));
+        self.plan_scans(common);
+    }
+
     /// Fits the link to the cells that are now held.
     pub fn follow_held(&mut self, shared: &mut Shared, common: &mut Common) {
         self.is_new = false;
@@ -225,10 +258,23 @@ impl Link {
         self.plan_scans(common);
     }
 
-    /// Moves the cursor on. The cells of `chunks` do not count as covered until they are compared.
-    fn follow(&mut self, common: &mut Common, cursor: Cursor, chunks: &[Chunk]) {
+    /// Moves the cursor on. The cells of `chunks` and the `overflow` do not count as covered until they are compared.
+    fn follow(
+        &mut self,
+        common: &mut Common,
+        cursor: Cursor,
+        chunks: &[Chunk],
+        overflow: Option<Cell>,
+    ) {
         common.has_grown |= self.coverage.cursor.replace(cursor) != Some(cursor);
-        for scan in chunks.iter().flat_map(|chunk| Scan::of_chunk(chunk).within(&common.held)) {
+        let is_planned = |scan: &Scan| {
+            self.waiting.iter().any(|other| other.is_of_overflow() && other.cell.covers(scan.cell))
+        };
+        let overflow = common.held.iter().filter_map(|cell| cell.intersection(overflow?));
+        let mut scans =
+            Vec::from_iter(overflow.flat_map(Scan::of_overflow).filter(|it| !is_planned(it)));
+        scans.extend(chunks.iter().flat_map(|chunk| Scan::of_chunk(chunk).within(&common.held)));
+        for &scan in &scans {
             if !self.waiting.iter_mut().rev().any(|earlier| earlier.join(scan)) {
                 self.waiting.push(scan);
             }
@@ -236,9 +282,9 @@ impl Link {
                 break;
             }
         }
-        if !chunks.is_empty() && self.waiting.len() > MAX_WAITING {
+        if !scans.is_empty() && self.waiting.len() > MAX_WAITING {
             self.start_afresh(common, cursor, self.coverage.drops);
-        } else if !chunks.is_empty() {
+        } else if !scans.is_empty() {
             self.start_waiting(common);
         }
         if !self.unfinished().any(|scan| scan.is_of_chunk()) {
@@ -322,7 +368,9 @@ impl Link {
                 page_copy.advance(shared, common, self.peer, cursor, &mut self.is_hurried)?;
             pages += usize::from(progress.is_none() && page_copy.takes_room());
             match progress {
-                Some(Progress::Followed(cursor, chunks)) => self.follow(common, cursor, &chunks),
+                Some(Progress::Followed(cursor, chunks, overflow)) => {
+                    self.follow(common, cursor, &chunks, overflow)
+                }
                 Some(Progress::Finished) => {
                     let page_copy = self.page_copies.remove(index);
                     if let Some(scan) = page_copy.scan().filter(|scan| !scan.is_of_chunk()) {
@@ -334,6 +382,9 @@ impl Link {
                     if page_copy.is_batch() {
                         common.arrears.settle(&self.peer);
                         self.start_batch(shared.now, &mut common.arrears);
+                    }
+                    if page_copy.is_review() {
+                        common.intake.lone.settle(shared.records.store_mut(), &self.peer);
                     }
                     page_copy.abandon(common);
                     (common.has_grown, has_room) = (true, true);
@@ -355,18 +406,29 @@ impl Link {
     pub fn save(&mut self, shared: &mut Shared, common: &Common) {
         let earliest = common.arrears.earliest(&self.peer).unwrap_or(u64::MAX);
         let cursor = self.settled.map(|at| Cursor { entries: at.entries.min(earliest), ..at });
-        let coverage = Coverage { cursor, ..self.coverage.clone() };
+        let cells =
+            self.coverage.cells.iter().flat_map(|it| it.without(common.intake.waived(&self.peer)));
+        let coverage = Coverage { cursor, cells: cells.collect(), drops: self.coverage.drops };
         if self.saved != coverage {
+            if self.is_aliased != (common.intake.lone.count(&self.peer) > 0) {
+                shared.records.store_mut().delete(LINKS, &self.row().0);
+                self.is_aliased = !self.is_aliased;
+            }
             self.saved = coverage;
-            shared.records.store_mut().save(LINKS, &self.peer.0, &self.saved);
+            shared.records.store_mut().save(LINKS, &self.row().0, &self.saved);
         }
+    }
+
+    fn row(&self) -> PublicKey {
+        if self.is_aliased { alias(self.peer) } else { self.peer }
     }
 
     pub fn close(&mut self, shared: &mut Shared, common: &mut Common) {
         self.page_copies.drain(..).for_each(|page_copy| page_copy.abandon(common));
         common.arrears.forget(&self.peer);
+        common.intake.lone.forget(shared.records.store_mut(), &self.peer);
         if self.saved != Coverage::default() {
-            shared.records.store_mut().delete(LINKS, &self.peer.0);
+            shared.records.store_mut().delete(LINKS, &self.row().0);
         }
     }
 }

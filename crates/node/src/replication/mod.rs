@@ -5,13 +5,16 @@
 //! neighbour held is held here too. A standby uses the same links, but lets [`Arrears`] gather.
 
 mod adopt;
+mod allowance;
 mod arrears;
 mod chunk_copies;
 mod chunk_copy;
 mod costs;
 mod feeds;
 mod fetch;
+mod intake;
 mod link;
+mod lone;
 mod page;
 mod page_copy;
 mod retries;
@@ -25,15 +28,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_handover::Copies;
+use thistle_handover::{Copies, Need};
 use thistle_overlay::{Cell, Peer};
 use thistle_protocol::Time;
 use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query};
 use thistle_store::decode;
 
-use self::arrears::{Arrears, Rounds};
+use self::arrears::{Arrears, Rounds, is_in};
 use self::chunk_copies::ChunkCopies;
 pub use self::chunk_copies::NEXT_IN_LINE_HASTE;
+use self::intake::Intake;
 use self::link::Link;
 use self::retries::Retries;
 pub use self::schedule::planned_copy_time;
@@ -73,6 +77,7 @@ struct Common {
     /// Until when a hearing may wait for each node.
     awaited: BTreeMap<PublicKey, Time>,
     arrears: Arrears,
+    intake: Intake,
     /// For comparisons that nobody waits for.
     idle_pacer: Pacer,
     /// For arrears that nobody waits for.
@@ -98,6 +103,7 @@ impl Default for Common {
             acquaintances: BTreeSet::new(),
             awaited: BTreeMap::new(),
             arrears: Arrears::default(),
+            intake: Intake::default(),
             idle_pacer: Pacer::new(IDLE_ENTRIES_PER_S),
             round_pacer: Pacer::new(ROUND_ITEMS_PER_S),
             fetching: BTreeSet::new(),
@@ -135,10 +141,12 @@ pub(crate) struct Replicator {
     saved_at: Time,
     /// The last piece of bulk work was for a neighbour.
     has_served: bool,
+    /// With so many lone entries, a neighbour's scans may be waiting for room.
+    crowded_from: usize,
 }
 
 impl Replicator {
-    pub fn open(shared: &Shared) -> Result<Self> {
+    pub fn open(shared: &mut Shared) -> Result<Self> {
         let mut rows = Vec::new();
         shared.records.store().scan(LINKS, &[], &mut |key, value| {
             rows.push((decode(LINKS, key), decode(LINKS, value)));
@@ -147,9 +155,18 @@ impl Replicator {
         let rounds = Rounds::new(shared);
         let mut replicator = Self { saved_at: shared.now, rounds, ..Self::default() };
         replicator.common.last_copied = shared.now;
-        for (key, coverage) in rows {
-            let key: PublicKey = key?;
-            let link = Link::new(key, coverage?, shared.now + LINGER);
+        replicator.common.intake = Intake::open(shared)?;
+        replicator.crowded_from = shared.config.lone_entries.div_ceil(2);
+        for (row, coverage) in rows {
+            let row: PublicKey = row?;
+            let is_aliased = shared.roster().get(&link::alias(row)).is_some();
+            let key = if is_aliased { link::alias(row) } else { row };
+            if replicator.links.contains_key(&key) {
+                shared.records.store_mut().delete(LINKS, &row.0);
+                continue;
+            }
+            let mut link = Link::new(key, coverage?, shared.now + LINGER);
+            link.is_aliased = is_aliased;
             replicator.common.held.extend(link.scanned());
             replicator.links.insert(key, link);
         }
@@ -174,6 +191,7 @@ impl Replicator {
         common.awaited.retain(|_, until| *until > shared.now);
         if is_changed {
             common.arrears.keep_to(&held, close);
+            common.intake.lone.retain(shared.records.store_mut(), |_, key| is_in(&held, key));
             (common.held, common.close) = (held, close.clone());
         }
         self.links.retain(|key, link| {
@@ -224,6 +242,20 @@ impl Replicator {
         }
         if self.link(now, peer).is_some_and(|link| link.hurry(now, cursor)) {
             self.due = Some(now);
+        }
+    }
+
+    /// Copies the lone items that a cell cannot seal without, unless further reports come soon.
+    pub fn need(&mut self, now: Time, need: Need) {
+        self.common.intake.need(now, need);
+    }
+
+    /// Must follow each change of view, before any cell is sealed in it.
+    pub fn change_view(&mut self) {
+        for (peer, cells) in self.common.intake.change_view() {
+            if let Some(link) = self.links.get_mut(&peer) {
+                link.uncover(&mut self.common, &cells);
+            }
         }
     }
 
@@ -298,6 +330,7 @@ impl Replicator {
         self.common.idle_pacer.begin_turn(shared.now);
         self.common.round_pacer.begin_turn(shared.now);
         !shared.records.news.is_empty()
+            || self.common.intake.is_stirred(shared)
             || self.rounds.is_due(shared.now, shared.records.log_end().entries)
     }
 
@@ -332,9 +365,26 @@ impl Replicator {
         shared.cells_in_chunk_copy.extend(self.common.chunk_copies.cells());
         if std::mem::take(&mut self.common.chunk_copies.has_ended) {
             self.links.values_mut().for_each(|link| link.start_waiting(&self.common));
+            self.common.intake.review_now();
             self.due = Some(shared.now);
         }
+        self.advance_intake(shared);
         Ok(())
+    }
+
+    fn advance_intake(&mut self, shared: &mut Shared) {
+        if std::mem::take(&mut self.common.intake.has_waived) {
+            self.save_after(shared, Duration::ZERO);
+        }
+        self.common.intake.advance(shared);
+        for peer in Vec::from_iter(self.common.intake.lone.peers()) {
+            let Some(link) = self.links.get_mut(&peer) else {
+                self.common.intake.lone.forget(shared.records.store_mut(), &peer);
+                continue;
+            };
+            link.start_review(shared.now, &mut self.common);
+            self.due = self.due.into_iter().chain(link.due()).min();
+        }
     }
 
     fn advance_round(&mut self, shared: &Shared) {
@@ -380,6 +430,7 @@ impl Replicator {
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
         self.save_after(shared, SAVE_INTERVAL);
         shared.pipelines.forget_old(shared.now);
+        self.common.intake.allowances.forget_unused(shared.now);
         self.retries.start(shared, &mut self.common)?;
         self.due = self.due.into_iter().chain(self.retries.due()).min();
         Ok(())
@@ -388,7 +439,9 @@ impl Replicator {
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
         let bulk =
             [self.server.next_deadline(shared), self.common.chunk_copies.next_deadline(shared)];
-        bulk.into_iter().flatten().chain(self.due).chain(self.rulings.next_deadline()).min()
+        let own =
+            [self.due, self.rulings.next_deadline(), self.common.intake.next_deadline(shared)];
+        bulk.into_iter().chain(own).flatten().min()
     }
 
     /// Whether more has been copied since this was last asked.
@@ -448,6 +501,14 @@ impl Copies for Copied<'_> {
         link.is_some_and(|link| link.has_reached(cursor)) && self.replicator.covers(peer, cell)
     }
 
+    fn lone_listers(&self, cell: Cell) -> BTreeSet<Vec<PublicKey>> {
+        self.replicator.common.intake.lone.lister_sets(cell)
+    }
+
+    fn is_crowded(&self, peer: &PublicKey) -> bool {
+        self.replicator.common.intake.lone.count(peer) >= self.replicator.crowded_from
+    }
+
     fn drops_of(&self, peer: &PublicKey) -> u64 {
         self.replicator.links.get(peer).map_or(0, Link::drops)
     }
@@ -456,6 +517,7 @@ impl Copies for Copied<'_> {
         // A failed read stops the node at its next use of the store. Until then, claim nothing.
         self.replicator.common.doubts.any_from(self.records, peer, cell).unwrap_or(true)
             || self.records.awaits_shares(peer, cell)
+            || self.replicator.common.intake.lone.any_from(peer, cell)
     }
 
     fn awaits_answer(&self, leaver: &PublicKey, now: Time) -> bool {

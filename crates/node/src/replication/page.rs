@@ -4,23 +4,34 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_money::NOTE_BYTES;
-use thistle_protocol::Time;
+use thistle_overlay::{Cell, Prefix};
 use thistle_protocol::replication::{Cursor, Entry, Kind, Version};
+use thistle_protocol::{Time, position_of};
 
 use super::Common;
 use super::arrears::is_in;
 use super::costs::ANSWER_BYTES;
 use super::fetch::{self, Fetch};
+use super::intake::{self, Grounds, Intake};
 use crate::Result;
 use crate::shared::Shared;
 
 /// All members list the same items, so on a slow or full link they would otherwise be fetched from each.
 const LONG_PATIENCE: Duration = Duration::from_secs(10);
+/// How long entries wait that there was no room to put off, unless room is made.
+const OVERFLOW_PAUSE: Duration = Duration::from_secs(30);
 /// Storing one item costs about as much as looking up this many.
 const LOOKUPS_PER_ITEM: usize = 16;
 
 pub(super) struct Page {
     entries: Vec<Entry>,
+    /// Lone entries that there was no room to put off, and since when.
+    overflow: Vec<Entry>,
+    overflowed_at: Time,
+    /// How many lone entries it has had.
+    pub lone: usize,
+    /// Some of the entries may be stored only if others turn out to hold them.
+    needs_holders: bool,
     pub fetch: Option<Fetch>,
     patient_since: Time,
     /// It holds arrears that nobody waits for.
@@ -31,7 +42,17 @@ pub(super) struct Page {
 
 impl Page {
     pub fn new(now: Time, entries: Vec<Entry>) -> Self {
-        Self { entries, fetch: None, patient_since: now, is_idle: false, is_awaited: false }
+        Self {
+            entries,
+            overflow: Vec::new(),
+            overflowed_at: now,
+            lone: 0,
+            needs_holders: false,
+            fetch: None,
+            patient_since: now,
+            is_idle: false,
+            is_awaited: false,
+        }
     }
 
     /// Leaves to the next round what this page of `peer`'s log lists in a standby's cells.
@@ -55,23 +76,64 @@ impl Page {
         self.fetch.as_ref().map_or(0, Fetch::size) + self.entries.len() / LOOKUPS_PER_ITEM
     }
 
-    /// Stores what the fetch brought, and returns how many entries are still lacking.
-    pub fn sift(&mut self, shared: &mut Shared, common: &mut Common) -> Result<usize> {
+    /// Where the entries lie that could be neither copied nor put off.
+    pub fn overflow(&self) -> Option<Cell> {
+        let places = self.overflow.iter().map(|it| Prefix::of(position_of(&it.key.address), 64));
+        places.reduce(Prefix::hull).map(Prefix::cell)
+    }
+
+    /// Stores what the fetch brought, and returns how many entries are still to be fetched from `peer`.
+    pub fn sift(
+        &mut self,
+        shared: &mut Shared,
+        common: &mut Common,
+        peer: PublicKey,
+    ) -> Result<usize> {
+        if common.intake.has_room(shared, &peer)
+            || shared.now >= self.overflowed_at + OVERFLOW_PAUSE
+        {
+            self.entries.append(&mut self.overflow);
+        }
+        let mut lone = Vec::new();
         if let Some(fetch) = self.fetch.take() {
-            self.entries.extend(fetch.finish(shared, common)?);
+            self.entries.extend(fetch.finish(shared, common, &mut lone)?);
             self.patient_since = shared.now;
         }
         shared.records.remove_held(&mut self.entries);
         shared.records.look_ahead(self.entries.iter().map(|entry| entry.key.address))?;
-        for entry in std::mem::take(&mut self.entries) {
-            if is_in(&common.held, &entry.key) && shared.records.lacks(&entry)? {
-                match entry.version {
-                    Version::Word(word) => shared.add_word(entry.key.address, word)?,
-                    _ => self.entries.push(entry),
+        let unasked = std::mem::take(&mut self.entries).into_iter().map(|entry| (entry, false));
+        self.needs_holders = false;
+        for (entry, was_asked) in unasked.chain(lone.into_iter().map(|entry| (entry, true))) {
+            let is_wanted = is_in(&common.held, &entry.key) && intake::is_well_formed(&entry);
+            if !is_wanted || !shared.records.lacks(&entry)? {
+                continue;
+            }
+            let intake = &mut common.intake;
+            match (intake.grounds(shared, peer, &entry, Vec::new())?, entry.version) {
+                (Some(Grounds::Needed), _) if intake.is_early(shared.now, &peer) => {
+                    self.leave(shared, intake, peer, entry)
                 }
+                (Some(grounds), Version::Word(word)) => {
+                    shared.add_word(entry.key.address, word)?;
+                    intake.charge(shared, peer, grounds, intake::spend_of(&entry), 1)?;
+                }
+                (Some(_), _) => self.entries.push(entry),
+                (None, _) if !was_asked && intake.is_worth_asking(shared, peer, &entry) => {
+                    self.entries.push(entry);
+                    self.needs_holders = true;
+                }
+                (None, _) => self.leave(shared, intake, peer, entry),
             }
         }
         Ok(self.entries.len())
+    }
+
+    fn leave(&mut self, shared: &mut Shared, intake: &mut Intake, peer: PublicKey, entry: Entry) {
+        self.lone += 1;
+        if !intake.put_off(shared, peer, entry) {
+            self.overflow.push(entry);
+            self.overflowed_at = shared.now;
+        }
     }
 
     /// Starts the next fetch, unless other page copies are fetching all that is lacking.
@@ -95,7 +157,8 @@ impl Page {
         };
         let batch: Vec<Entry> = self.entries.extract_if(.., is_taken).collect();
         if !batch.is_empty() {
-            self.fetch = Some(Fetch::start(shared, common, peer, batch, is_urgent)?);
+            self.fetch =
+                Some(Fetch::start(shared, common, peer, batch, is_urgent, self.needs_holders)?);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
+use thistle_overlay::Cell;
 use thistle_protocol::Time;
 use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, SpendVersion};
@@ -31,6 +32,8 @@ const CLOSE_POLL: Duration = Duration::from_millis(100);
 const QUIET_ENTRY_GAP: Duration = Duration::from_millis(100);
 /// Nobody waits for a quiet log, so its question is repeated as if it had been lost twice already.
 const QUIET_TRIES: u32 = 2;
+/// How often a page that waits for room among the lone entries looks for it.
+const ROOM_POLL: Duration = Duration::from_millis(500);
 /// With more writes waiting than this, the node's link may be full.
 const CALM_WRITES: usize = 8;
 
@@ -40,6 +43,8 @@ pub(super) enum Task {
     Scan(Scan),
     /// Fetches arrears.
     Batch,
+    /// Looks at lone entries again.
+    Review,
     Reconsider,
 }
 
@@ -47,8 +52,8 @@ pub(super) enum Task {
 pub(super) enum Progress {
     /// The log does not reach back to the cursor, and ends here.
     Restart(Cursor),
-    /// All of the log up to here is copied, except perhaps these chunks.
-    Followed(Cursor, Vec<Chunk>),
+    /// All of the log up to here is copied, except perhaps these chunks, and lone items in this cell.
+    Followed(Cursor, Vec<Chunk>, Option<Cell>),
     /// The page copy is done, and so is its scan if it had one.
     Finished,
     /// The page copy is done, but this is still to be compared: in parts, and after any copy of chunks there.
@@ -133,7 +138,7 @@ impl PageCopy {
     pub fn scan(&self) -> Option<Scan> {
         match self.task {
             Task::Scan(scan) => Some(scan),
-            Task::Tail | Task::Batch | Task::Reconsider => None,
+            Task::Tail | Task::Batch | Task::Review | Task::Reconsider => None,
         }
     }
 
@@ -153,6 +158,10 @@ impl PageCopy {
 
     pub fn is_batch(&self) -> bool {
         matches!(self.task, Task::Batch)
+    }
+
+    pub fn is_review(&self) -> bool {
+        matches!(self.task, Task::Review)
     }
 
     /// Whether it is a scan between two pages.
@@ -210,7 +219,8 @@ impl PageCopy {
     }
 
     pub fn wake_page(&mut self, now: Time) {
-        if matches!(&self.step, Step::Copying(page, _) if page.fetch.is_none()) {
+        if matches!(&self.step, Step::Copying(page, _) if page.fetch.is_none()) && !self.is_review()
+        {
             self.due = now;
         }
     }
@@ -428,17 +438,22 @@ impl PageCopy {
             }
             common.round_pacer.charge(now, page.work());
         }
-        let lacking = page.sift(shared, common)?;
-        if lacking == 0 {
-            return Ok(self.reach(shared, common, &peer, is_hurried));
-        }
-        self.has_news = true;
+        let lacking = page.sift(shared, common, peer)?;
         if let (Task::Scan(scan), Goal::Scan { through: Some(_) }) = (self.task, goal)
-            && lacking >= FEWEST_FOR_CHUNKS
+            && lacking + std::mem::take(&mut page.lone) >= FEWEST_FOR_CHUNKS
             && scan.copy_in_chunks(&mut common.chunk_copies)
         {
             return Ok(Some(Progress::Deferred(scan)));
         }
+        if lacking == 0 {
+            // A log is read on, since half of a conflict may lie further on.
+            if page.overflow().is_none() || matches!(self.task, Task::Tail) {
+                return Ok(self.reach(shared, common, &peer, is_hurried));
+            }
+            self.due = now + ROOM_POLL;
+            return Ok(None);
+        }
+        self.has_news = true;
         page.fetch(shared, common, peer, is_urgent)?;
         let Some(fetch) = &page.fetch else {
             self.due = page.patient_until(shared, &peer);
@@ -460,7 +475,7 @@ impl PageCopy {
     ) -> Option<Progress> {
         self.tries = 0;
         match (std::mem::replace(&mut self.step, Step::Resting), self.task) {
-            (Step::Copying(_, Goal::Tail { end, chunks, more, is_urgent, entries_read }), _) => {
+            (Step::Copying(page, Goal::Tail { end, chunks, more, is_urgent, entries_read }), _) => {
                 *is_hurried |= more && self.is_awaited;
                 if !more {
                     self.ends_wanted =
@@ -482,7 +497,7 @@ impl PageCopy {
                 } else {
                     self.next_poll(shared, common, entries_read)
                 };
-                Some(Progress::Followed(end, chunks))
+                Some(Progress::Followed(end, chunks, page.overflow()))
             }
             (Step::Copying(_, Goal::Scan { through }), Task::Scan(scan)) => {
                 let Some(rest) = scan.beyond(through) else { return Some(Progress::Finished) };

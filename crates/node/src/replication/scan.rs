@@ -39,6 +39,17 @@ impl Scan {
         Self { cell: chunk.cell, after: chunk.after, extent: Extent::Chunk(chunk.through) }
     }
 
+    /// Of all of `cell`, for the sake of entries in the log that there was no room for.
+    pub fn of_overflow(cell: Cell) -> impl Iterator<Item = Self> {
+        let parts = Self { cell, after: None, extent: Extent::Whole }.parts();
+        parts.into_iter().map(|part| Self { extent: Extent::Chunk(None), ..part })
+    }
+
+    /// Whether it is such a one, and has not begun.
+    pub fn is_of_overflow(&self) -> bool {
+        self.after.is_none() && self.extent == Extent::Chunk(None)
+    }
+
     pub fn is_of_chunk(&self) -> bool {
         matches!(self.extent, Extent::Chunk(_))
     }

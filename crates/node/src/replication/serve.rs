@@ -8,6 +8,7 @@ use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{self, Answer, Cursor, Item, Key, Kind, Query};
 use thistle_protocol::{Held, Message, Time};
 
+use super::allowance::Allowances;
 use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY};
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
@@ -33,6 +34,8 @@ pub(super) struct Server {
     /// This turn's questions for the newest page of the log.
     urgent: Vec<(Peer, u64, Query)>,
     feeds: Feeds,
+    /// For the strays that others offer.
+    offers: Allowances,
 }
 
 impl Server {
@@ -101,7 +104,7 @@ impl Server {
     }
 
     fn answer(&mut self, shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
-        let body = answer(shared, &query)?;
+        let body = answer(shared, &mut self.offers, to.key, &query)?;
         if let Query::Tail { cells, wants_feed, .. } = query {
             self.feeds.remove(&shared.config, &to.key);
             if let Some(end) = last_page_end(&body).filter(|_| wants_feed) {
@@ -134,7 +137,12 @@ fn last_page_end(page: &Answer) -> Option<Cursor> {
     if let Answer::Tail { end, more: false, .. } = page { Some(*end) } else { None }
 }
 
-fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
+fn answer(
+    shared: &mut Shared,
+    offers: &mut Allowances,
+    asker: PublicKey,
+    query: &Query,
+) -> Result<Answer> {
     let (body, cost) = match *query {
         Query::Tail { after, ref cells, is_urgent, .. } => {
             (shared.records.tail(after, cells, is_urgent)?, 0)
@@ -166,7 +174,7 @@ fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
             (Answer::Recalled { since, spends }, recollection::COST * asked.len())
         }
         Query::Keep(ref records) => {
-            (Answer::Kept(strays::keep(shared, records)?), 2 * records.len())
+            (Answer::Kept(strays::keep(shared, offers, asker, records)?), 2 * records.len())
         }
     };
     shared.pacer.charge(shared.now, cost);

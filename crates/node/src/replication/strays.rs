@@ -3,7 +3,7 @@
 //! No member reads the log of a node that only copies ahead, and that node hands nothing over. Yet a
 //! liar may have shown it alone half of a conflict. A mark has an honest member behind it, but an
 //! unmarked spend or a burn is a *stray*. It stays on disk, also after its cell is dropped, until
-//! `f+1` sealed members have taken it.
+//! a majority of sealed members have seen it. One of those holds its rival, if that is saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -17,6 +17,7 @@ use thistle_protocol::{Mark, Record, ShortId, position_of};
 use thistle_store::{StoreExt, decode};
 
 use super::adopt;
+use super::allowance::{Account, Allowances, signed_spend, units};
 use super::costs::{ANSWER_BYTES, ITEM_COST};
 use crate::Result;
 use crate::records::{Records, STRAYS};
@@ -26,6 +27,9 @@ use crate::shared::Shared;
 pub(super) const MAX_OFFERED: usize = 128;
 /// The most rows that one look reads.
 const READ_AT_ONCE: usize = 8 * MAX_OFFERED;
+
+/// Ends the row of a burn that this node has witnessed.
+const WITNESSED: u8 = 2;
 
 /// A cell may be dropped and copied again, and what comes then must not replace an earlier stray.
 fn row(address: &Address, record: &Record) -> Vec<u8> {
@@ -72,6 +76,16 @@ impl Strays {
         Ok(())
     }
 
+    /// Must follow when a spend's parents have passed here, and a rival has kept it from its mark. In
+    /// the log, that burn looks like the junk that this node relays, and may be put off with it.
+    pub fn note_witnessed(shared: &mut Shared, address: &Address) -> Result {
+        if let Some(record) = shared.records.spend(address)? {
+            let row = [row(address, &record), vec![WITNESSED]].concat();
+            shared.records.store_mut().save(STRAYS, &row, &record);
+        }
+        Ok(())
+    }
+
     /// Whether any has yet to be given back.
     pub fn are_left(records: &Records) -> Result<bool> {
         let mut is_found = false;
@@ -92,7 +106,7 @@ impl Strays {
                 self.resume_at = row.to_vec();
                 return false;
             }
-            if !shared.is_member(&record.address()) {
+            if row.ends_with(&[WITNESSED]) || !shared.is_member(&record.address()) {
                 outside += 1;
                 bytes += borsh::object_length(&record).unwrap_or(0);
             }
@@ -105,13 +119,14 @@ impl Strays {
             let address = record.address();
             let own = shared.records.spend_version(&address)?;
             let is_marked = own.is_some_and(|own| own.tx == record.tx && own.is_marked());
+            let is_witnessed = row.ends_with(&[WITNESSED]);
             if is_marked && record.rival.is_none() {
                 shared.records.store_mut().delete(STRAYS, &row);
-            } else if shared.sealed_group(&address).is_some() {
+            } else if !is_witnessed && shared.sealed_group(&address).is_some() {
                 // From here on it is handed over like any record.
                 shared.records.merge_spend(&address, record, None)?;
                 shared.records.store_mut().delete(STRAYS, &row);
-            } else if !shared.is_member(&address) {
+            } else if is_witnessed || !shared.is_member(&address) {
                 let group = shared.roster().group(position_of(&address));
                 for seat in group.members() {
                     parcels.entry(seat.key).or_default().push(record.clone());
@@ -128,7 +143,7 @@ impl Strays {
         Ok(())
     }
 
-    /// Takes a member's word that it has the strays at `kept`.
+    /// Takes a member's word that it has seen the strays at `kept`.
     pub fn hear(
         &mut self,
         shared: &mut Shared,
@@ -139,7 +154,7 @@ impl Strays {
         if id != self.id || self.offers.is_empty() || kept.len() > MAX_OFFERED {
             return Ok(());
         }
-        let enough = shared.network.quorum().witnesses();
+        let enough = shared.network.quorum().majority();
         self.offers.retain_mut(|offer| {
             if offer.group.contains(&from) && kept.contains(&offer.address) {
                 offer.takers.insert(from);
@@ -155,8 +170,16 @@ impl Strays {
     }
 }
 
-/// The member's side: stores the offered spends where it is sealed, and returns their addresses.
-pub(super) fn keep(shared: &mut Shared, offered: &[Record]) -> Result<Vec<Address>> {
+/// The member's side: returns the addresses at which it is sealed. There it stores the offered spends of
+/// keys that have a record, and as many others as `from` is allowed.
+pub(super) fn keep(
+    shared: &mut Shared,
+    allowances: &mut Allowances,
+    from: PublicKey,
+    offered: &[Record],
+) -> Result<Vec<Address>> {
+    let is_known = |shared: &Shared, key: &Key| shared.records.version(key).map(|it| it.is_some());
+    let account = |shared: &Shared, key: &Key| Account::of(shared, from, &key.address, false);
     let (mut kept, mut lacking) = (Vec::new(), Vec::new());
     for record in offered {
         let key = Key { address: record.address(), kind: Kind::Spend };
@@ -165,15 +188,27 @@ pub(super) fn keep(shared: &mut Shared, offered: &[Record]) -> Result<Vec<Addres
         }
         kept.push(key.address);
         let version = SpendVersion { mark: Mark::None, ..SpendVersion::of(record) };
-        if shared.records.lacks(&Entry { key, version: Version::Spend(version) })? {
+        if shared.records.lacks(&Entry { key, version: Version::Spend(version) })?
+            && (is_known(shared, &key)? || allowances.have_room(shared, account(shared, &key))?)
+        {
             lacking.push((key, Item::Spend(record.clone())));
         }
     }
     shared.pacer.charge(shared.now, lacking.len() * ITEM_COST);
     for (key, item) in adopt::verified(shared, lacking) {
-        if let Item::Spend(record) = item {
-            shared.records.merge_spend(&key.address, record, None)?;
+        let Item::Spend(record) = item else { continue };
+        if !is_known(shared, &key)? {
+            if !allowances.have_room(shared, account(shared, &key))? {
+                continue;
+            }
+            allowances.charge(
+                shared,
+                account(shared, &key),
+                signed_spend(&record),
+                units(&record),
+            )?;
         }
+        shared.records.merge_spend(&key.address, record, None)?;
     }
     Ok(kept)
 }

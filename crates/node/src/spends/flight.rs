@@ -12,6 +12,7 @@ use super::kept::{Kept, Row};
 use super::parents::{ParentChecks, Verdict};
 use super::settles::has_settle;
 use super::showing::Showing;
+use crate::replication::Strays;
 use crate::shared::Shared;
 use crate::{Result, draws};
 
@@ -284,6 +285,9 @@ impl Flight {
             && let Some(rival) = self.attempts.iter().find(|attempt| attempt.tx() != own.tx)
         {
             shared.records.add_rival(address, rival.checked.signed)?;
+            if !own.is_marked() && self.attempts.iter().any(|it| it.passed().is_some()) {
+                Strays::note_witnessed(shared, address)?;
+            }
         }
         Ok(marked)
     }

@@ -2,28 +2,36 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::{PublicKey, hash};
 use thistle_money::{Address, Lock, OneTimeKey, TxId};
+use thistle_node::Config;
+use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
 use thistle_protocol::replication::{
     Answer, Entry, Item, Key, Kind, Message as Replication, Query, Word,
 };
-use thistle_protocol::{Held, Message, Record, ShortId};
-use thistle_world::{Id, Purse, Verdict};
+use thistle_protocol::{Held, Message, Record, Request, ShortId, position_of};
+use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::inboxes::note;
-use crate::{SOON, Scene, item, lock, record};
+use crate::{SOON, Scene, is_burnt, item, lock, record};
 
 type Items = BTreeMap<Key, Item>;
 
-/// The first node adds `listed` to the pages of its log, and hands out those and `unlisted`.
-fn list(scene: &mut Scene, listed: &Items, unlisted: &Items) {
-    let (nodes, caught) = (scene.world.nodes(), Rc::new(RefCell::new(Vec::new())));
-    let (liar, catch) = (nodes[0], caught.clone());
+/// The first node adds `listed` to the pages of its log, and hands them out.
+fn list(scene: &mut Scene, listed: &Items) {
+    let nodes = scene.world.nodes();
+    list_to_each(scene, nodes[0], nodes[1..].iter().map(|node| (*node, listed)).collect());
+}
+
+fn list_to_each(scene: &mut Scene, liar: Id, listed: BTreeMap<Id, &Items>) {
+    let caught = Rc::new(RefCell::new(Vec::new()));
+    let (catch, readers) = (caught.clone(), Vec::from_iter(listed.keys().copied()));
     let filter = scene.world.filter(move |envelope| {
         let Message::Replication(message) = &envelope.message else { return Verdict::Pass };
         let reader = match message {
@@ -33,10 +41,14 @@ fn list(scene: &mut Scene, listed: &Items, unlisted: &Items) {
             Replication::Query(_, Query::Fetch(_)) if envelope.to == liar => envelope.from,
             _ => return Verdict::Pass,
         };
+        if !readers.contains(&reader) {
+            return Verdict::Pass;
+        }
         catch.borrow_mut().push((reader, message.clone()));
         Verdict::Drop
     });
-    let mut unread = BTreeMap::from_iter(nodes.iter().map(|node| (*node, listed.iter())));
+    let mut unread =
+        BTreeMap::from_iter(listed.iter().map(|(reader, items)| (*reader, items.iter())));
     let (end, mut disk) = (scene.world.now() + 3 * SOON, (0, 0));
     while scene.world.now() < end {
         scene.world.run_for(Duration::from_millis(10));
@@ -51,7 +63,7 @@ fn list(scene: &mut Scene, listed: &Items, unlisted: &Items) {
                     (id, body)
                 }
                 Replication::Query(id, Query::Fetch(keys)) => {
-                    let find = |key| listed.get(key).or(unlisted.get(key)).cloned();
+                    let find = |key| listed[&reader].get(key).cloned();
                     (id, Answer::Items(keys.iter().map(find).collect()))
                 }
                 _ => unreachable!(),
@@ -59,7 +71,7 @@ fn list(scene: &mut Scene, listed: &Items, unlisted: &Items) {
             let answer = Replication::Answer { id, log: disk.0, drops: disk.1, body };
             scene.world.deliver(liar, reader, Message::Replication(answer));
         }
-        for reader in nodes[1..].iter().filter(|reader| unread[reader].len() > 0) {
+        for reader in listed.keys().filter(|reader| unread[reader].len() > 0) {
             scene.world.deliver(liar, *reader, Message::Replication(Replication::Changed));
         }
     }
@@ -99,7 +111,7 @@ fn orphan(scene: &Scene, name: u64) -> Record {
 }
 
 fn retire_after(mut scene: Scene, junk: &Items) {
-    list(&mut scene, junk, &Items::new());
+    list(&mut scene, junk);
     let nodes = scene.world.nodes();
     scene.world.crash(nodes[0]);
     scene.world.run_for(2 * SOON);
@@ -109,53 +121,52 @@ fn retire_after(mut scene: Scene, junk: &Items) {
 }
 
 #[test]
-#[should_panic(expected = "words with no record")] // Known bug: one-liars-words-stop-the-network
 fn words_with_no_record_behind_them_are_not_copied() {
     let mut scene = Scene::new(7);
     let words = bare_words(&scene, 1000);
-    list(&mut scene, &words, &Items::new());
+    list(&mut scene, &words);
     assert_eq!(most_held(&scene, &words), 0, "words with no record");
 }
 
 #[test]
 fn a_word_that_is_listed_ahead_of_its_record_is_copied() {
     let mut scene = Scene::new(7);
-    let records = Vec::from_iter((100..400).map(|name| orphan(&scene, name)));
+    let records = Vec::from_iter((100..300).map(|name| orphan(&scene, name)));
     let words = Items::from_iter(records.iter().map(|it| word(&scene, it.address(), it.tx)));
-    list(&mut scene, &words, &records.into_iter().map(filed).collect());
+    list(&mut scene, &words);
+    list(&mut scene, &records.into_iter().map(filed).collect());
     assert_eq!(most_held(&scene, &words), words.len());
 }
 
 #[test]
-#[should_panic(expected = "holds up")] // Known bug: one-liars-words-hold-up-every-retirement
 fn words_with_no_record_behind_them_hold_up_no_retirement() {
     let scene = Scene::new(9);
     let words = bare_words(&scene, 30_000);
     retire_after(scene, &words);
 }
 
-fn marked_settles(count: u32) -> Items {
+fn marked_settles(numbers: Range<u32>) -> Items {
     let settle =
         |Lock { key, tx }| Record { tx, held: Held::Settle { key, is_marked: true }, rival: None };
-    (0..count).map(made_up).map(settle).map(filed).collect()
+    numbers.map(made_up).map(settle).map(filed).collect()
 }
 
 #[test]
-#[should_panic(expected = "holds up")] // Known bug: one-liars-words-hold-up-every-retirement
 fn marks_on_made_up_settles_hold_up_no_retirement() {
-    retire_after(Scene::new(9), &marked_settles(30_000));
+    retire_after(Scene::new(9), &marked_settles(0..30_000));
 }
 
 #[test]
-#[should_panic(expected = "every word")] // Known bug: one-liars-words-stop-the-network
 fn marks_on_made_up_settles_leave_a_bounded_number_of_words() {
     let mut scene = Scene::new(7);
-    list(&mut scene, &marked_settles(5000), &Items::new());
-    assert!(most_held(&scene, &bare_words(&scene, 5000)) < 5000, "every word is kept");
+    list(&mut scene, &marked_settles(0..5000));
+    assert!(
+        most_held(&scene, &bare_words(&scene, 5000)) <= Config::default().lone_allowance,
+        "every word is kept"
+    );
 }
 
 #[test]
-#[should_panic(expected = "every spend")] // Known bug: one-liar-fills-its-neighbours-disks
 fn a_member_cannot_plant_any_number_of_spends_of_coins_that_never_were() {
     let mut scene = Scene::new(7);
     let nodes = scene.world.nodes();
@@ -167,7 +178,7 @@ fn a_member_cannot_plant_any_number_of_spends_of_coins_that_never_were() {
     }
     scene.world.run_for(12 * SOON);
     let relayed = junk.iter().filter_map(|it| record(&scene.world, nodes[2], it.address()));
-    assert!(relayed.count() < junk.len(), "every spend is kept");
+    assert!(relayed.count() <= Config::default().lone_allowance, "every spend is kept");
 }
 
 #[test]
@@ -179,7 +190,209 @@ fn a_member_cannot_plant_any_number_of_unpaid_notes() {
     let notes = Items::from_iter((0..8000).map(note).map(file));
     // One call has time for about half of them.
     for numbers in [0..4000, 4000..8000] {
-        list(&mut scene, &numbers.map(note).map(file).collect(), &Items::new());
+        list(&mut scene, &numbers.map(note).map(file).collect());
     }
     assert!(most_held(&scene, &notes) <= 4096, "unpaid notes pass the cheap size");
+}
+
+/// A network whose nodes take `lone_allowance` items on one neighbour's word, and remember `lone_entries` more.
+fn tight(nodes: usize, lone_allowance: usize, lone_entries: usize) -> Plan {
+    let config = Config { lone_allowance, lone_entries, ..Config::default() };
+    Plan { nodes, outputs: Purse::outputs(64), config, ..Plan::default() }
+}
+
+/// `liar` lists other marked settles to each of the rest, and this returns them all.
+fn flood(scene: &mut Scene, liar: Id, each: u32) -> Items {
+    let nodes = scene.world.nodes();
+    let first = nodes.iter().position(|it| *it == liar).unwrap() as u32 * 1_000_000;
+    let share = |index| marked_settles(first + index * each..first + (index + 1) * each);
+    let shares = Vec::from_iter((0..nodes.len() as u32).map(share));
+    list_to_each(scene, liar, nodes.into_iter().filter(|it| *it != liar).zip(&shares).collect());
+    shares.into_iter().flatten().collect()
+}
+
+/// Has `marker` alone mark the spends of some genesis coins, and returns their addresses.
+fn lone_marks(scene: &mut Scene, marker: Id, coins: Range<u32>) -> Vec<Address> {
+    let spends = Vec::from_iter(coins.map(|it| scene.world.purse(it).pay(100 + u64::from(it)).0));
+    spends.iter().for_each(|spend| drop(scene.offer(marker, spend)));
+    spends.iter().map(|spend| spend.address()).collect()
+}
+
+fn is_sealed(world: &World, node: Id, address: &Address) -> bool {
+    world.node(node).is_some_and(|it| it.sealed_group(position_of(address)).is_some())
+}
+
+/// Restarts `members`, which then need each other's reports, and runs until they have sealed at `addresses`.
+fn reseal(scene: &mut Scene, members: &[Id], addresses: &[Address]) {
+    members.iter().for_each(|node| scene.world.restart(*node));
+    let are_sealed = |world: &World| {
+        members.iter().all(|it| addresses.iter().all(|at| is_sealed(world, *it, at)))
+    };
+    assert!(scene.world.run_until(6 * SOON, are_sealed));
+}
+
+/// The two that are silent may be honest markers, and two of those that are heard may have lied.
+#[test]
+fn a_member_that_hears_only_a_majority_seals_with_all_that_any_of_them_holds() {
+    for seed in 0..12 {
+        let mut scene = Scene::of(Plan { seed, ..tight(7, 0, [1, 8, 1000][seed as usize % 3]) });
+        let nodes = scene.world.nodes();
+        let mut lone = lone_marks(&mut scene, nodes[0], 0..20);
+        lone.extend(lone_marks(&mut scene, nodes[1], 10..30));
+        // The later seeds' links are saved before the restart.
+        scene.world.run_for(SOON * seed as u32);
+        assert!(lone.iter().all(|address| record(&scene.world, nodes[2], *address).is_none()));
+        nodes[5..].iter().for_each(|node| scene.world.crash(*node));
+        reseal(&mut scene, &nodes[..5], &lone);
+        for address in lone {
+            assert!(record(&scene.world, nodes[2], address).is_some(), "hidden in seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn seals_beside_two_liars_take_none_of_their_junk_although_the_honest_have_lone_items_too() {
+    for each in [50, 500] {
+        let mut scene = Scene::of(tight(7, 0, 100));
+        let nodes = scene.world.nodes();
+        let mut junk = flood(&mut scene, nodes[0], each);
+        junk.extend(flood(&mut scene, nodes[1], each));
+        for (coin, node) in (0..).zip(&nodes[2..]) {
+            lone_marks(&mut scene, *node, coin..coin + 1);
+        }
+        scene.world.run_for(4 * SOON);
+        let places = Vec::from_iter((0..64).map(|number| made_up(number).address()));
+        (0..3).for_each(|_| reseal(&mut scene, &nodes[2..], &places));
+        assert_eq!(most_held(&scene, &junk), 0);
+    }
+}
+
+#[test]
+fn a_leaver_is_released_however_many_lone_items_it_has() {
+    for lone_entries in [2, 1000] {
+        let mut scene = Scene::of(tight(9, 0, lone_entries));
+        let leaver = scene.world.nodes()[0];
+        lone_marks(&mut scene, leaver, 0..40);
+        scene.world.run_for(SOON);
+        scene.world.retire(leaver);
+        assert!(scene.world.run_until(3 * SOON, |world| world.has_retired(leaver)));
+    }
+}
+
+#[test]
+fn what_was_waived_for_an_evicted_member_is_needed_again_once_it_is_back() {
+    let mut scene = Scene::of(tight(8, 0, 1000));
+    let address = scene.world.purse(0).key().address();
+    let (nodes, group) = (scene.world.nodes(), scene.world.group(address));
+    lone_marks(&mut scene, group[0], 0..1);
+    scene.world.run_for(SOON);
+    scene.isolate(group[0]);
+    assert!(scene.world.run_until(12 * SOON, |it| !it.group(address).contains(&group[0])));
+    scene.world.run_for(SOON);
+    scene.world.heal();
+    assert!(scene.world.run_until(12 * SOON, |it| it.group(address).contains(&group[0])));
+    scene.world.run_for(6 * SOON);
+    let silent = nodes.iter().filter(|node| !group[..5].contains(node));
+    silent.for_each(|node| scene.world.crash(*node));
+    reseal(&mut scene, &group[..5], &[address]);
+    assert!(record(&scene.world, group[1], address).is_some());
+}
+
+/// Each honest node has more of the liar's junk, with its words, than its neighbours take from it.
+#[test]
+fn junk_that_honest_nodes_relay_stops_no_handover() {
+    let mut scene = Scene::of(tight(10, 32, 1000));
+    let nodes = scene.world.nodes();
+    let junk = flood(&mut scene, nodes[0], 2000);
+    scene.world.run_for(3 * SOON);
+    // The liar has one allowance where it is a member, and one elsewhere.
+    assert!(most_held(&scene, &junk) <= nodes.len() * 2 * 32);
+    nodes[..2].iter().for_each(|node| scene.world.crash(*node));
+    scene.world.run_for(6 * SOON);
+    scene.world.retire(nodes[2]);
+    assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(nodes[2])));
+    for coin in 0..16 {
+        scene.write(&scene.world.purse(coin).pay(100 + u64::from(coin)).0).unwrap();
+    }
+}
+
+#[test]
+fn nor_does_it_crowd_out_a_mark_or_a_burn_that_one_member_has() {
+    let mut scene = Scene::of(tight(7, 8, 1000));
+    let nodes = scene.world.nodes();
+    // It passes none on, so that it does not come to have three holders.
+    let (relay, others) = (nodes[1], nodes[3..].to_vec());
+    scene.world.filter(move |envelope| match &envelope.message {
+        Message::Replication(Replication::Answer { body: Answer::Tail { .. }, .. })
+            if others.contains(&envelope.to) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    list_to_each(&mut scene, nodes[0], [(relay, &marked_settles(0..100))].into());
+    let marked = lone_marks(&mut scene, relay, 1..2)[0];
+    scene.await_records(&nodes[2..3], marked, Record::is_marked);
+
+    let coin = scene.paid(100);
+    for half in [101, 102].map(|name| Request::write(Box::new(coin.pay(name).0))) {
+        scene.world.deliver(scene.client, relay, Message::request(1, GroupId::NONE, half));
+    }
+    let is_unmarked_burn = |it: &Record| is_burnt(it) && !it.is_marked();
+    scene.await_records(&nodes[1..3], coin.key().address(), is_unmarked_burn);
+}
+
+#[test]
+fn unpaid_notes_fill_no_store_and_make_no_toll_unpayable() {
+    let config = Config { unbacked_quota_bytes: 32 * 10_000, ..Config::default() };
+    let mut scene = Scene::of(Plan { nodes: 7, config, ..Plan::default() });
+    let inbox = Purse::secret(900).public();
+    let key = |note: &_| Key { address: Address::of(&inbox), kind: Kind::Note(NoteId::of(note)) };
+    let notes = Items::from_iter((0..1000).map(note).map(|it| (key(&it), Item::Note(it.into()))));
+    list(&mut scene, &notes);
+    assert!(most_held(&scene, &notes) < 200);
+    let client = scene.world.client(scene.client);
+    let post = async move { client.post(inbox, &note(1000)).await };
+    scene.world.block_on(scene.client, post).unwrap();
+}
+
+#[test]
+fn a_member_with_no_allowance_left_still_catches_up_from_the_logs_alone() {
+    let mut scene = Scene::of(tight(7, 0, 4));
+    let sleeper = scene.world.nodes()[0];
+    scene.world.run_for(4 * SOON);
+    scene.world.crash(sleeper);
+    let spends = Vec::from_iter((0..40).map(|it| scene.world.purse(it).pay(100 + u64::from(it)).0));
+    spends.iter().for_each(|spend| scene.write(spend).unwrap());
+    scene.world.filter(|envelope| {
+        let Message::Replication(message) = &envelope.message else { return Verdict::Pass };
+        assert!(!matches!(message, Replication::Query(_, Query::Range { .. })), "it compares all");
+        Verdict::Pass
+    });
+    let addresses = Vec::from_iter(spends.iter().map(|spend| spend.address()));
+    reseal(&mut scene, &[sleeper], &addresses);
+    addresses.iter().for_each(|at| scene.await_records(&[sleeper], *at, Record::is_marked));
+}
+
+#[test]
+#[should_panic(expected = "junk came in")] // Known bug: a-seal-that-needs-a-crowded-member-takes-junk
+fn a_seal_takes_no_junk_beside_an_honest_member_with_more_lone_marks_than_are_remembered() {
+    let mut scene = Scene::of(tight(7, 0, 8));
+    let nodes = scene.world.nodes();
+    let lone = lone_marks(&mut scene, nodes[2], 0..20);
+    let junk = marked_settles(0..100);
+    for liar in &nodes[..2] {
+        scene.world.crash(*liar);
+    }
+    // One liar falls silent, and the other has the junk on its disk.
+    let mut disk = scene.world.disk(nodes[0]);
+    for item in junk.values() {
+        let Item::Spend(record) = item else { unreachable!() };
+        thistle_world::plant(&mut disk, scene.world.network().id(), record.clone());
+    }
+    thistle_store::Store::sync(&mut disk).unwrap();
+    scene.world.restart(nodes[0]);
+    list(&mut scene, &junk);
+    reseal(&mut scene, &nodes[2..], &lone);
+    assert_eq!(most_held(&scene, &junk), 0, "junk came in");
 }
