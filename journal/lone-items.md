@@ -44,16 +44,16 @@ An entry is never dropped because others deny it now. They may take the write a 
 takes a leaver's marks of those, as the rulings require. The leaver's other lone items were not saved, and it can save
 nothing in this view. So they are waived. At the next change of view, or restart, that cell is compared with it afresh.
 
-**Halves of a conflict meet.** Rule 2 needs no allowance, and a crowded log is read on. Each neighbour has three allowances:
-for what it has marked, relays and offers. A liar can use up only the second of an honest node, which marks no junk.
-A burn of two unmarked halves would travel by that one, so the member that saw their parents pass offers it as a stray.
+**Halves of a conflict meet.** Rule 2 needs no allowance, and a crowded log is read on. What a neighbour has seen pass
+and what it only relays have separate allowances, in its log and in its offers. A liar can use up only an honest node's second kind.
+In the log a burn of two unmarked halves looks relayed, so the member that saw their parents pass offers it as a stray.
 An offer may now be seen and not stored, so a stray waits for 5 members, like a showing, and not for 3.
 
 **No honest neighbour is silenced.** What it relays is put off, which does not stop its report from counting. If it is
 crowded, as a node of 0.5.0 beside a liar will be, a cell that needs it copies all of it.
 
 **The bound.** With 5 honest members that report and are not crowded, no seal needs an item that only liars list.
-So junk comes in only by allowance: 1,536 items a day from one liar at each neighbour, and as many for all outsiders together.
+So junk comes in only by allowance: 2,048 items a day from one liar at each neighbour, and as many for all outsiders together.
 Each can later grow to one whole spend and its rival. While 3 members of a group run 0.5.0, they pass junk on by rule 1.
 
 **Going back.** The store's format is unchanged. Release 0.5.0 would ignore the table of lone entries and trust the cursors

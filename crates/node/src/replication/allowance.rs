@@ -32,15 +32,15 @@ pub(super) fn signed_spend(record: &Record) -> SpendName {
 pub(super) struct Account {
     /// All who are in no known group of the address share theirs.
     member: Option<PublicKey>,
-    /// No honest node marks junk, so what it relays cannot crowd out its marks.
-    is_for_marks: bool,
+    /// The source claims that the parents have passed. The junk that an honest node relays cannot use this up.
+    is_first_hand: bool,
 }
 
 impl Account {
-    pub fn of(shared: &Shared, source: PublicKey, address: &Address, is_for_marks: bool) -> Self {
+    pub fn of(shared: &Shared, source: PublicKey, address: &Address, is_first_hand: bool) -> Self {
         let is_member = shared.roster().group(position_of(address)).contains(&source)
             || shared.known_groups(address).iter().any(|group| group.contains(&source));
-        Self { member: is_member.then_some(source), is_for_marks }
+        Self { member: is_member.then_some(source), is_first_hand }
     }
 }
 

@@ -179,7 +179,11 @@ pub(super) fn keep(
     offered: &[Record],
 ) -> Result<Vec<Address>> {
     let is_known = |shared: &Shared, key: &Key| shared.records.version(key).map(|it| it.is_some());
-    let account = |shared: &Shared, key: &Key| Account::of(shared, from, &key.address, false);
+    // A member offers only burns that it has witnessed.
+    let account = |shared: &Shared, Key { address, .. }: &Key| {
+        let is_member = shared.roster().group(position_of(address)).contains(&from);
+        Account::of(shared, from, address, is_member)
+    };
     let (mut kept, mut lacking) = (Vec::new(), Vec::new());
     for record in offered {
         let key = Key { address: record.address(), kind: Kind::Spend };

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,10 +16,13 @@ use thistle_protocol::replication::{
     Answer, Entry, Item, Key, Kind, Message as Replication, Query, Word,
 };
 use thistle_protocol::{Held, Message, Record, Request, ShortId, position_of};
+use thistle_store::{Store, Table};
 use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::inboxes::note;
 use crate::{SOON, Scene, is_burnt, item, lock, record};
+
+const LONE: Table = Table(25);
 
 type Items = BTreeMap<Key, Item>;
 
@@ -281,21 +284,46 @@ fn a_leaver_is_released_however_many_lone_items_it_has() {
 
 #[test]
 fn what_was_waived_for_an_evicted_member_is_needed_again_once_it_is_back() {
-    let mut scene = Scene::of(tight(8, 0, 1000));
-    let address = scene.world.purse(0).key().address();
-    let (nodes, group) = (scene.world.nodes(), scene.world.group(address));
-    lone_marks(&mut scene, group[0], 0..1);
-    scene.world.run_for(SOON);
-    scene.isolate(group[0]);
-    assert!(scene.world.run_until(12 * SOON, |it| !it.group(address).contains(&group[0])));
-    scene.world.run_for(SOON);
-    scene.world.heal();
-    assert!(scene.world.run_until(12 * SOON, |it| it.group(address).contains(&group[0])));
-    scene.world.run_for(6 * SOON);
-    let silent = nodes.iter().filter(|node| !group[..5].contains(node));
-    silent.for_each(|node| scene.world.crash(*node));
-    reseal(&mut scene, &group[..5], &[address]);
-    assert!(record(&scene.world, group[1], address).is_some());
+    for is_restarted in [false, true] {
+        let mut scene = Scene::of(tight(8, 0, 1000));
+        let address = scene.world.purse(0).key().address();
+        let group = scene.world.group(address);
+        let (marker, reader) = (group[0], group[1]);
+        let has_put_off = |world: &World| {
+            let mut is_found = false;
+            let mut find = |_: &[u8], _: &[u8]| {
+                is_found = true;
+                ControlFlow::Break(())
+            };
+            world.disk(reader).scan(LONE, &[], &mut find).unwrap();
+            is_found
+        };
+        lone_marks(&mut scene, marker, 0..1);
+        assert!(scene.world.run_until(SOON, has_put_off));
+        scene.world.run_for(4 * SOON);
+        scene.isolate(marker);
+        assert!(scene.world.run_until(12 * SOON, |it| !it.group(address).contains(&marker)));
+        scene.world.run_for(SOON);
+        // It stays out for as long as it cannot copy.
+        let blind = scene.world.filter(move |envelope| match envelope.message {
+            Message::Replication(Replication::Answer { .. }) if envelope.to == marker => {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        scene.world.heal();
+        assert!(scene.world.run_until(3 * SOON, |world| !has_put_off(world)), "nothing is waived");
+        if is_restarted {
+            scene.world.run_for(Duration::from_millis(50));
+            scene.world.crash(reader);
+        }
+        scene.world.lift(blind);
+        assert!(scene.world.run_until(12 * SOON, |it| it.group(address).contains(&marker)));
+        if is_restarted {
+            scene.world.restart(reader);
+        }
+        assert!(scene.world.run_until(6 * SOON, has_put_off), "its mark is forgotten");
+    }
 }
 
 /// Each honest node has more of the liar's junk, with its words, than its neighbours take from it.
@@ -390,7 +418,7 @@ fn a_seal_takes_no_junk_beside_an_honest_member_with_more_lone_marks_than_are_re
         let Item::Spend(record) = item else { unreachable!() };
         thistle_world::plant(&mut disk, scene.world.network().id(), record.clone());
     }
-    thistle_store::Store::sync(&mut disk).unwrap();
+    disk.sync().unwrap();
     scene.world.restart(nodes[0]);
     list(&mut scene, &junk);
     reseal(&mut scene, &nodes[2..], &lone);
