@@ -104,7 +104,8 @@ impl Lone {
         most: usize,
     ) -> bool {
         let (name, lister) = (Name::of(peer, &entry), self.listers.entry(peer).or_default());
-        if self.entries.contains_key(&name) {
+        let is_here = self.entries.contains_key(&name);
+        if is_here {
             lister.under_way.remove(&name);
         } else if lister.count < most {
             lister.count += 1;
