@@ -296,3 +296,33 @@ fn a_file_that_cannot_be_looked_up_is_a_failing_disk_and_stays_where_it_is() {
     fs::rename(&kept, &table).unwrap();
     assert_eq!(count_records(folder.path()), Ok(6));
 }
+
+#[test]
+#[should_panic(expected = "the check passes it")] // Known bug: core
+fn the_check_of_an_open_store_finds_any_file_of_the_tree_changed_or_gone() {
+    let in_order = |folder: &TempDir| {
+        let mut files = files_under(&folder.path().join("tree"));
+        files.sort();
+        files
+    };
+    let opened = || {
+        let folder = store_of(6, 3);
+        (DiskStore::open(&folder).unwrap(), folder)
+    };
+    for index in 0..in_order(&opened().1).len() {
+        for is_deleted in [false, true] {
+            let (store, folder) = opened();
+            let file = in_order(&folder).remove(index);
+            let mut bytes = fs::read(&file).unwrap();
+            let place = bytes.len() - 2;
+            bytes[place] ^= 1;
+            if is_deleted { fs::remove_file(&file) } else { fs::write(&file, bytes) }.unwrap();
+            let scrub = store.scrub().unwrap();
+            let found = (0..3000).find_map(|_| {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+                scrub.check().err()
+            });
+            assert!(matches!(found, Some(StoreError::Damaged(_))), "the check passes it: {file:?}");
+        }
+    }
+}

@@ -169,3 +169,40 @@ fn nor_is_that_of_a_node_with_a_mistake_in_its_settings() {
     wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
     assert_eq!(launches(&folder, "n0.bak"), 0, "the backup runs");
 }
+
+#[test]
+#[should_panic(expected = "it has vanished")] // Known bug: core
+fn a_node_whose_mount_point_is_empty_is_missed() {
+    let folder = machine(0);
+    fs::rename(folder.path("n0"), folder.path("nodes/n0")).unwrap();
+    let mut run = supervise(&folder, "--log info");
+    await_answer(&folder, "nodes/n0");
+    run.signal(Signal::TERM);
+    run.end();
+    fs::rename(folder.path("nodes/n0"), folder.path("n0")).unwrap();
+    for name in ["nodes/n0", "nodes/for-later"] {
+        fs::create_dir(folder.path(name)).unwrap();
+    }
+    let output = folder.output("nodes list --json");
+    let list: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(list["nodes"][0]["name"], "n0", "it has vanished");
+    assert!(list["nodes"][1].is_null() && !output.status.success());
+}
+
+#[test]
+#[should_panic(expected = "it holds up the rest")] // Known bug: core
+fn an_upgrade_passes_over_a_node_that_reached_nobody_before_it() {
+    let (folder, elsewhere) = (machine(1), machine(0));
+    let mut others = start_all(&folder, 7);
+    others.remove(0);
+    symlink(elsewhere.path("n0"), folder.path("nodes/a")).unwrap();
+    let _run = supervise(&folder, "--log info");
+    await_answer(&folder, "nodes/a");
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    install(&folder);
+    let output = installed(&folder, "nodes upgrade --json --timeout 40").output().unwrap();
+    assert_eq!(launches(&folder, "n0"), 2, "it holds up the rest");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["passed_over"], launches(&folder, "a")), (&json!(["a"]), 2));
+    assert!(!output.status.success());
+}

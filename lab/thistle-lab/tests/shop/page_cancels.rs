@@ -156,3 +156,27 @@ fn more_cancels_than_a_browser_has_connections_all_arrive_before_any_is_answered
     market.wait_until("nothing is in doubt", || !browser.text("main").contains("may still"));
     market.await_balance(&market.shop, 50_000_000);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "it waits for the lost one")] // Known bug: core
+fn a_cancel_that_meets_silence_is_repeated_while_its_request_is_still_open() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    market.strike_three(FaultKind::Pause);
+    send(&browser, &market.customer, "3");
+    browser.await_text("#orders button", "Cancel");
+    browser.evaluate(
+        "void (window.fetch = ((real) => (url, options) => {
+            if (!url.includes('cancel')) return real(url, options);
+            if (window.lost) return (window.wasGivenUp ??= lost.aborted, real(url, options));
+            window.lost = options.signal;
+            return new Promise((_, reject) => lost.addEventListener('abort', reject));
+        })(window.fetch.bind(window)))",
+    );
+    browser.click("#orders button");
+    browser.await_text("#orders", "record that it is refused");
+    assert_eq!(browser.evaluate("wasGivenUp"), false, "it waits for the lost one");
+    market.strike_three(FaultKind::Resume);
+    browser.await_text("#refused", "cancelled");
+}
