@@ -298,7 +298,6 @@ fn a_file_that_cannot_be_looked_up_is_a_failing_disk_and_stays_where_it_is() {
 }
 
 #[test]
-#[should_panic(expected = "the check passes it")] // Known bug: core
 fn the_check_of_an_open_store_finds_any_file_of_the_tree_changed_or_gone() {
     let in_order = |folder: &TempDir| {
         let mut files = files_under(&folder.path().join("tree"));

@@ -176,3 +176,17 @@ fn a_store_that_is_followed_for_the_first_time_asks_for_a_sync() {
     site.shell("rm store/synced.*; cp -a backup/. store");
     assert_eq!(site.origin(), Origin::Copy, "it passes");
 }
+
+#[test]
+#[should_panic(expected = "it passes")] // Known bug: backup-of-0.5.0-restored-in-place-pays-twice
+fn a_backup_that_was_restored_before_the_store_was_ever_followed_shows() {
+    let site = Site::new();
+    let mut open = DiskStore::open(site.store()).unwrap();
+    origin::mark(&site.store(), 0).unwrap();
+    sync(&mut open, 1);
+    site.shell("cp -a store backup");
+    sync(&mut open, 1);
+    drop(open);
+    site.shell("cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}

@@ -37,10 +37,10 @@ pub fn of<'a>(error: lsm_tree::Error, tables: impl IntoIterator<Item = &'a Table
         return suspicion;
     }
     for table in tables {
-        match checksum(&table.path) {
-            Ok(found) if found == table.checksum().into_u128() => {}
-            Err(error) if error.kind() != ErrorKind::NotFound => return error.into(),
-            _ => return suspicion,
+        match is_whole(table) {
+            Ok(true) => {}
+            Ok(false) => return suspicion,
+            Err(error) => return error.into(),
         }
     }
     io::Error::other("a file of records could not be used, although it is whole").into()
@@ -59,7 +59,14 @@ pub fn open<T>(tables: &Path, open: impl Fn() -> lsm_tree::Result<T>) -> Result<
     open().map_err(at_face_value)
 }
 
-pub fn checksum(path: &Path) -> io::Result<u128> {
+pub fn is_whole(table: &Table) -> io::Result<bool> {
+    match checksum(&table.path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        found => Ok(found? == table.checksum().into_u128()),
+    }
+}
+
+fn checksum(path: &Path) -> io::Result<u128> {
     let (file, mut buffer, mut hasher) = (File::open(path)?, vec![0; READ_BYTES], Xxh3::new());
     let length = file.metadata()?.len();
     for start in (0..length).step_by(READ_BYTES) {

@@ -2,16 +2,18 @@
 //!
 //! Otherwise it would gather in cold records, until one scan met it in all their copies at once.
 
-use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::Duration;
+use std::{fs, io};
 
 use lsm_tree::Table;
 
 use super::diagnosis;
 use super::files::Listing;
+use super::tree::check_manifest;
 use crate::StoreError;
 
 const BYTES_PER_S: f64 = (1 << 20) as f64;
@@ -24,40 +26,51 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    pub(super) fn start(listing: Weak<Listing>) -> io::Result<Self> {
+    pub(super) fn start(tree: PathBuf, listing: Weak<Listing>) -> io::Result<Self> {
         let ((stop, stopped), (report, damage)) = (channel(), channel());
-        let work = move || find_damage(&listing, &stopped).map(|error| report.send(error));
+        // A store that was renamed as a whole has lost nothing.
+        let work = move || {
+            find_damage(&tree, &listing, &stopped)
+                .filter(|_| tree.exists())
+                .map(|error| report.send(error))
+        };
         thread::Builder::new().name("scrub".into()).spawn(work)?;
         Ok(Self { damage, _stop: stop })
     }
 
-    /// Fails with [`StoreError::Damaged`] when a record has been found that cannot be read.
+    /// Fails with [`StoreError::Damaged`] when a file is not as it was written, and otherwise if the disk fails.
     pub fn check(&self) -> Result<(), StoreError> {
         self.damage.try_recv().map_or(Ok(()), Err)
     }
 }
 
-fn find_damage(listing: &Weak<Listing>, stopped: &Receiver<()>) -> Option<StoreError> {
+fn find_damage(tree: &Path, listing: &Weak<Listing>, stopped: &Receiver<()>) -> Option<StoreError> {
     let rest = |time| (stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(());
-    // Holding the tables themselves would keep those that merges replace on the disk.
-    let describe = |it: &Table| (it.path.clone(), it.checksum().into_u128(), it.metadata.file_size);
     loop {
-        let pass = Vec::from_iter(listing.upgrade()?.files().tables().map(describe));
-        for (path, written, bytes) in pass {
-            if diagnosis::checksum(&path).is_ok_and(|found| found != written) {
-                // A change that spoils no record is not worth a store.
-                let files = listing.upgrade()?.files();
-                let table = files.tables().find(|table| table.path == path);
-                if let Some(Err(error @ StoreError::Damaged(_))) = table.map(read_records) {
-                    return Some(error);
-                }
+        // A merge may replace the list of files meanwhile.
+        let version = || fs::read(tree.join("current")).ok();
+        let (before, checked) = (version(), check_manifest(tree));
+        if checked.is_err() && version() == before {
+            return checked.err();
+        }
+        // Holding all the tables would keep those that merges replace on the disk.
+        for id in Vec::from_iter(listing.upgrade()?.files().tables().map(Table::id)) {
+            let table = listing.upgrade()?.files().tables().find(|it| it.id() == id).cloned();
+            match table.map_or(Ok(0), check_table) {
+                Ok(bytes) => rest(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S))?,
+                Err(error) => return Some(error),
             }
-            rest(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S))?;
         }
         rest(REST_BETWEEN_PASSES)?;
     }
 }
 
-fn read_records(table: &Table) -> Result<(), StoreError> {
-    table.iter().try_for_each(|read| read.map(drop)).map_err(|error| diagnosis::of(error, [table]))
+/// Gives its size.
+fn check_table(table: Table) -> Result<u64, StoreError> {
+    match diagnosis::is_whole(&table)? {
+        true => Ok(table.metadata.file_size),
+        false => {
+            Err(StoreError::Damaged("a file of records is missing or fails its checksum".into()))
+        }
+    }
 }

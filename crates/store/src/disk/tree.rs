@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -52,6 +52,7 @@ pub struct Checkpoint {
 type Worker = Option<JoinHandle<Result<(), StoreError>>>;
 
 pub struct Tree {
+    path: PathBuf,
     tree: AnyTree,
     /// Numbers the flushes, so that a merge knows which of two values is newer.
     writes: SequenceNumberCounter,
@@ -89,6 +90,7 @@ impl Tree {
         let listing = Arc::<Listing>::default();
         listing.renew(&tree);
         Ok(Self {
+            path: directory.join(NAME),
             tree,
             writes,
             listing,
@@ -109,7 +111,7 @@ impl Tree {
     }
 
     pub fn scrub(&self) -> io::Result<Scrub> {
-        Scrub::start(Arc::downgrade(&self.listing))
+        Scrub::start(self.path.clone(), Arc::downgrade(&self.listing))
     }
 
     pub fn import(
@@ -221,7 +223,7 @@ fn config(directory: &Path, writes: &SequenceNumberCounter) -> Config {
 
 /// The library stores a checksum of its list of files but never reads it, and starts an empty tree
 /// if the list is gone.
-fn check_manifest(tree: &Path) -> Result<(), StoreError> {
+pub fn check_manifest(tree: &Path) -> Result<(), StoreError> {
     let read = |name: &str| fs::read(tree.join(name)).map_err(|error| at_face_value(error.into()));
     let intact = match borsh::from_slice::<(u64, u128, u8)>(&read("current")?) {
         Ok((version, checksum, _)) => xxh3_128(&read(&format!("v{version}"))?) == checksum,
