@@ -79,7 +79,7 @@ impl Node {
     pub fn open(setup: Setup, mut store: Box<dyn Store>, now: Time) -> Result<Self> {
         let Setup { network, secret, address, admission, is_copy, payout, config, seed } = setup;
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
-        claim(&mut *store, network.id(), &secret)?;
+        let has_run_before = claim(&mut *store, network.id(), &secret)?;
         StallList::prepare(&mut *store)?;
         let mut records = Records::open(store, network.id())?;
         let membership = thistle_membership::Setup {
@@ -106,6 +106,7 @@ impl Node {
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,
+            has_run_before,
             reply_shares: Default::default(),
             escrows: Escrows::new(Position::of(&secret.derive("thistle/node-run", &seed)).0),
             network,

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub outbox: Outbox,
     pub signatures: Signatures,
     pub reply_shares: ReplyShares,
+    /// Its store is of an earlier process.
+    pub has_run_before: bool,
     pub escrows: Escrows,
     /// For repair.
     pub pacer: Pacer,

@@ -99,7 +99,8 @@ impl Siblings {
         let (room, mut preferred) =
             shared.membership.judge_provider(shared.now, (&own, was_for_provider), &groups);
         self.room = Some(room);
-        let was_for_machine = std::mem::take(&mut self.is_aside_for_machine);
+        let was_for_machine = std::mem::take(&mut self.is_aside_for_machine)
+            || shared.has_run_before && room_before.is_none() && !is_live;
         let siblings =
             self.judge_machine(shared, (&own, was_for_machine), &groups, is_starting && !is_live);
         self.is_aside_for_machine = !siblings.is_empty();

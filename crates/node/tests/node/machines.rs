@@ -408,3 +408,20 @@ fn a_node_that_has_long_stood_aside_is_found_although_no_listing_has_it() {
         world.block_on(client, async move { asker.seats_aside(&roster).await });
     assert_eq!((Vec::from_iter(seats.iter().map(|seat| seat.key)), unanswered), (vec![key], 0));
 }
+
+#[test]
+fn a_restart_brings_nobody_in_however_large_the_machines_share_has_grown() {
+    let mut world =
+        Scene::of(Plan { nodes: 33, seed: 4, machines: MACHINES, ..Plan::default() }).world;
+    let machine = trio(&world);
+    let others = world.nodes().into_iter().rev().filter(|node| !machine.contains(node));
+    for leaver in Vec::from_iter(others.take(21)) {
+        world.retire(leaver);
+        assert!(world.run_until(6 * SOON, |world| world.has_retired(leaver)));
+        world.run_for(SOON);
+        let before = aside(&world);
+        before.iter().for_each(|node| world.restart(*node));
+        world.run_for(3 * SOON);
+        assert_eq!(aside(&world), before, "a restart has brought it in");
+    }
+}
