@@ -171,7 +171,6 @@ fn nor_is_that_of_a_node_with_a_mistake_in_its_settings() {
 }
 
 #[test]
-#[should_panic(expected = "it has vanished")] // Known bug: core
 fn a_node_whose_mount_point_is_empty_is_missed() {
     let folder = machine(0);
     fs::rename(folder.path("n0"), folder.path("nodes/n0")).unwrap();
@@ -190,7 +189,6 @@ fn a_node_whose_mount_point_is_empty_is_missed() {
 }
 
 #[test]
-#[should_panic(expected = "it holds up the rest")] // Known bug: core
 fn an_upgrade_passes_over_a_node_that_reached_nobody_before_it() {
     let (folder, elsewhere) = (machine(1), machine(0));
     let mut others = start_all(&folder, 7);

@@ -33,6 +33,9 @@ pub struct Run {
     /// What it starts nodes with.
     pub program: PathBuf,
     pub nodes: BTreeMap<String, Launch>,
+    /// The nodes that it last found. This stays when it ends, so that an empty mount point is missed.
+    #[serde(default)]
+    pub found: BTreeSet<String>,
 }
 
 /// One node's latest start.
@@ -94,10 +97,12 @@ impl Folder {
         );
         let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let entries = entries.with_context(|| format!("cannot list the nodes in {shown}"))?;
-        let mut names = Vec::new();
+        let (mut names, found) = (Vec::new(), self.read_run().unwrap_or_default().found);
         for entry in entries {
             let path = entry.path();
-            let is_unmounted = path.is_symlink() && !path.exists();
+            let was_found = entry.file_name().to_str().is_some_and(|name| found.contains(name));
+            let is_unmounted =
+                if path.exists() { was_found && is_empty(&path) } else { path.is_symlink() };
             if is_unmounted || path.is_dir() && NodeDirectory::is_at(&path).unwrap_or(true) {
                 let name = entry.file_name().into_string().ok();
                 names.push(name.with_context(|| format!("rename {path:?}, which is not text"))?);
@@ -181,6 +186,10 @@ impl Folder {
     pub fn write_run(&self, run: &Run) -> Result<()> {
         Ok(replace(&self.0.join(RUN_FILE), &serde_json::to_vec(run)?, Readers::Anyone)?)
     }
+}
+
+fn is_empty(folder: &Path) -> bool {
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_none())
 }
 
 /// A node with any other trouble is started, and says itself what is wrong.

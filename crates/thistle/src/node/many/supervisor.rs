@@ -1,6 +1,6 @@
 //! `thistle nodes run`: a process for each node, so that each fails and is upgraded by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
@@ -160,13 +160,13 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         command
     };
     let (mut slots, mut written) = (BTreeMap::<String, Slot>::new(), Run::default());
-    let mut next_scan = Instant::now();
+    let (mut next_scan, mut found) = (Instant::now(), BTreeSet::from_iter(folder.names()?));
     loop {
         slots.iter_mut().for_each(|(name, slot)| slot.reap(name));
         if stop.load(Ordering::Relaxed) {
             slots.retain(|_, slot| slot.process.as_mut().map(Process::stop).is_some());
             if slots.is_empty() {
-                _ = folder.write_run(&Run { program, ..Run::default() });
+                _ = folder.write_run(&Run { program, found, ..Run::default() });
                 log.finish();
                 return Ok(());
             }
@@ -174,7 +174,8 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
             if Instant::now() >= next_scan {
                 next_scan = Instant::now() + SCAN_INTERVAL;
                 let names = folder.names().inspect_err(|error| tracing::error!("{error:#}"));
-                names.into_iter().flatten().for_each(|name| _ = slots.entry(name).or_default());
+                found = names.map_or(found, BTreeSet::from_iter);
+                found.iter().for_each(|name| _ = slots.entry(name.clone()).or_default());
             }
             slots.retain(|name, slot| !slot.is_due() || should_run(&folder.node(name)));
             if slots.values().any(Slot::is_due) {
@@ -192,7 +193,8 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 slot.process.iter_mut().for_each(Process::stop);
             }
             let nodes = slots.iter().map(|(name, slot)| (name.clone(), slot.launch.clone()));
-            let run = Run { program: program.clone(), nodes: nodes.collect() };
+            let run =
+                Run { program: program.clone(), nodes: nodes.collect(), found: found.clone() };
             // A full disk must not end the nodes that are on others.
             if run != written && folder.write_run(&run).is_ok() {
                 written = run;

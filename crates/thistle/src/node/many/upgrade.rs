@@ -10,17 +10,19 @@ use thistle_node::{CellState, Phase, Status};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{Format, notice};
 
-use super::folder::{Build, Folder, Launch};
+use super::folder::{Build, Folder, Launch, Run};
 
 const POLL: Duration = Duration::from_millis(100);
+/// The most that it waits for a node that was out of work before.
+const IDLE_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:
   sudo install thistle /usr/local/bin/ && thistle nodes upgrade
 
-It passes over a node whose group has no member to spare, or that was failing already, and then exits
-with 1. If it is interrupted, run it again.")]
+It passes over a node whose group has no member to spare, or that was failing or out already, and then
+exits with 1. If it is interrupted, run it again.")]
 pub struct Args {
     /// Also restart the nodes that run this program already, as after a change of their settings
     #[arg(long)]
@@ -45,15 +47,19 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     );
     let (mut restarted, mut needed, mut broken) = (Vec::new(), Vec::new(), Vec::new());
     // Those that have this program must first show that it works, or each repeat would cost another node.
-    let mut nodes = Vec::from_iter(&run.nodes);
-    nodes.sort_by_key(|(_, launch)| (launch.failure.is_none(), launch.program != Some(build)));
+    let (mut nodes, idle) = (Vec::from_iter(&run.nodes), idle_nodes(folder, &run, build));
+    nodes.sort_by_key(|(name, launch)| {
+        (idle.contains(name), launch.failure.is_none(), launch.program != Some(build))
+    });
     for (name, _) in nodes {
         let Some(launch) = folder.read_run()?.nodes.remove(name) else { continue };
-        match restart(folder, name, &launch, build, args) {
+        let (timeout, is_idle) = (Duration::from_secs(args.timeout.into()), idle.contains(name));
+        let patience = if is_idle { timeout.min(IDLE_PATIENCE) } else { timeout };
+        match restart(folder, name, &launch, build, patience, args.all) {
             Ok(Outcome::Current) => {}
             Ok(Outcome::Restarted) => restarted.push(name),
             Ok(Outcome::Needed) => needed.push(name.as_str()),
-            Err(error) if was_broken(folder, name)? => {
+            Err(error) if is_idle || was_broken(folder, name)? => {
                 notice!(
                     "node {name} is passed over, since this program is not its trouble: {error:#}"
                 );
@@ -87,6 +93,20 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     Ok(())
 }
 
+/// The nodes that run and are no members, where this program is not to blame.
+fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
+    let names = Vec::from_iter(run.nodes.keys().cloned());
+    let is_idle = |it: Status| matches!(it.phase, Phase::Starting | Phase::Joining);
+    let states = folder.ask(&names, |path| control::status(path).ok().map(|it| is_idle(it.node)));
+    let that_are =
+        |idle| names.iter().zip(&states).filter(move |it| *it.1 == Some(idle)).map(|it| it.0);
+    let has_program = |name: &String| run.nodes[name].program == Some(build);
+    let is_proven = that_are(false).any(has_program);
+    // Where none works, the trouble is the machine's, and a bad program would go unnoticed.
+    let has_work = that_are(false).next().is_some();
+    that_are(true).filter(|name| is_proven || has_work && !has_program(name)).cloned().collect()
+}
+
 enum Outcome {
     /// It works on this program already.
     Current,
@@ -100,14 +120,15 @@ fn restart(
     name: &str,
     launch: &Launch,
     build: Build,
-    args: &Args,
+    patience: Duration,
+    restarts_all: bool,
 ) -> Result<Outcome> {
-    let (path, patience) = (folder.node(name), Duration::from_secs(args.timeout.into()));
+    let path = folder.node(name);
     ensure!(!is_missing(&path), "{} leads to no node; mount its disk", path.display());
     if launch.program == Some(build) && launch.failure.is_none() {
         let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
         await_start(folder, name, None, patience, is_well)?;
-        if !args.all {
+        if !restarts_all {
             return Ok(Outcome::Current);
         }
     }
