@@ -9,12 +9,14 @@ import { markLateCancel } from "./history.js";
 
 // Well within the time for which a server that starts holds its orders back.
 const RETRY_MS = 300;
+// A request that has had no answer for so long gets a repeat beside it, since TCP's own repeats soon grow rare.
+const SILENCE_MS = 1000;
 // In an outage each request stays open. A browser has 6 connections to a server, and the lists and Send need theirs.
 const MOST_OPEN = 4;
 
 /** @type {Map<string, Cancel>} */
 const kept = new Map();
-/** @type {Map<Cancel, AbortController>} */
+/** @type {Map<AbortController, { asked: Cancel, sinceMs: number }>} */
 const open = new Map();
 /** @type {((id: string, isPaid: boolean) => void)[]} */
 const listeners = [];
@@ -52,49 +54,52 @@ function warn(id, text) {
 /** @param {Cancel} asked */
 const sayUnconfirmed = (asked) => warn(asked.id, `The cancellation is not confirmed, so ${nameOf(asked)} may still be sent.`);
 
-const pause = () => new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+/** @param {number} ms */
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-/** Ends the requests of the cancels that the wallet is known to have. */
+/** @param {AbortController} request */
+function end(request) {
+  open.delete(request);
+  request.abort();
+}
+
+/** Ends the requests that are old, or whose cancels the wallet is known to have. */
 function makeRoom() {
-  for (const [asked, request] of open) if (kept.get(asked.id) !== asked) request.abort();
+  for (const [request, { asked, sinceMs }] of open) {
+    if (kept.get(asked.id) !== asked || performance.now() - sinceMs > MOST_OPEN * SILENCE_MS) end(request);
+  }
 }
 
 /** @param {Cancel} asked */
 async function ask(asked) {
-  const request = new AbortController();
-  open.set(asked, request);
-  const answer = await cancelPayment(asked.id, request).catch(failure);
-  open.delete(asked);
-  return answer;
+  const [{ id }, request] = [asked, new AbortController()];
+  open.set(request, { asked, sinceMs: performance.now() });
+  const answer = await cancelPayment(id, request).catch(failure);
+  if (!open.delete(request)) return;
+  // A conflict is about a payout of that name. The payment, which is what the page means, is stopped.
+  const outcome = answer instanceof Error && answer.code === "conflict" ? { paid: false } : answer;
+  if (!(outcome instanceof Error)) {
+    for (const [repeat, its] of open) if (its.asked === asked) end(repeat);
+    drop(asked);
+    warn(id, "");
+    if (outcome.paid) markLateCancel(id);
+    listeners.forEach((listener) => listener(id, outcome.paid));
+  } else if (kept.get(id) === asked && outcome.code !== "outcome_unknown") {
+    warn(id, `The cancellation has not reached the wallet, so ${nameOf(asked)} may still be sent. Keep this page open: it goes on trying.`);
+  } else if (warnings.has(id)) {
+    sayUnconfirmed(asked);
+  }
 }
 
 /** @param {Cancel} asked */
 async function deliver(asked) {
-  const [{ id }, what] = [asked, nameOf(asked)];
-  kept.set(id, asked);
+  kept.set(asked.id, asked);
   save();
-  warn(id, `Cancelling ${what}…`);
-  while (kept.get(id) === asked) {
-    if (open.size >= MOST_OPEN) {
-      makeRoom();
-      await pause();
-      continue;
-    }
-    const answer = await ask(asked);
-    // A conflict is about a payout of that name. The payment, which is what the page means, is stopped.
-    const outcome = answer instanceof Error && answer.code === "conflict" ? { paid: false } : answer;
-    if (!(outcome instanceof Error)) {
-      drop(asked);
-      warn(id, "");
-      if (outcome.paid) markLateCancel(id);
-      return listeners.forEach((listener) => listener(id, outcome.paid));
-    }
-    if (kept.get(id) === asked && outcome.code !== "outcome_unknown") {
-      warn(id, `The cancellation has not reached the wallet, so ${what} may still be sent. Keep this page open: it goes on trying.`);
-    } else if (warnings.has(id)) {
-      sayUnconfirmed(asked);
-    }
-    await pause();
+  warn(asked.id, `Cancelling ${nameOf(asked)}…`);
+  while (kept.get(asked.id) === asked) {
+    if (open.size >= MOST_OPEN) makeRoom();
+    if (open.size < MOST_OPEN) await Promise.race([ask(asked), pause(SILENCE_MS)]);
+    await pause(RETRY_MS);
   }
 }
 

@@ -15,6 +15,7 @@ use thistle_client::Client;
 use thistle_embed::local::Desk;
 use thistle_program::files::{Readers, make_folder};
 use thistle_store::{DiskStore, StoreError};
+use thistle_teller::limits::CANCEL_GRACE;
 use thistle_wallet::Wallet;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -36,10 +37,6 @@ const OWNER_ONLY: u32 = 0o700;
 
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
-
-/// How long the last run's orders wait for cancels that found no server. The page repeats those, and
-/// from a tab that is out of sight only once a second.
-const CANCEL_GRACE: Duration = Duration::from_secs(3);
 
 /// A listening server. Requests that need the wallet wait until it is [run](Self::run).
 pub struct Server {

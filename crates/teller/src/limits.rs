@@ -8,6 +8,9 @@ use crate::failure::{Code, Failure};
 pub const PATIENCE: Duration = Duration::from_secs(25);
 /// The longest that a request may ask to wait for an event.
 pub const MAX_WAIT_S: u64 = 30;
+/// How long the last run's orders wait for cancels that found no wallet. The page repeats those, and
+/// from a tab that is out of sight only once a second.
+pub const CANCEL_GRACE: Duration = Duration::from_secs(3);
 /// How long a question waits for the network, before its answer says what is unknown.
 pub const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -10,6 +10,7 @@ use thistle_embed::local::{Desk, Secret};
 use thistle_protocol::Network;
 use thistle_store::{ReplayedStore, Store, StoreError, StoreExt, Table};
 use thistle_teller::failure::Failure;
+use thistle_teller::limits::CANCEL_GRACE;
 use thistle_wallet::{Wallet, WalletError};
 
 use crate::bindings::{File, Owner};
@@ -58,6 +59,7 @@ impl Running {
         let side = Rc::new(RefCell::new(side));
         keep_cancels(&wallet, side.clone())?;
         drop(client.spawn(keep_routes(client.clone(), side.clone())));
+        wallet.hold_orders(CANCEL_GRACE);
         wallet.go_online();
 
         let (handle, mut desk) = Desk::new(&wallet, &client);

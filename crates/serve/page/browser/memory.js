@@ -7,7 +7,16 @@ let items = {};
 
 /** @param {string | null} saved */
 export function recall(saved) {
-  items = JSON.parse(saved ?? "{}");
+  items = JSON.parse(sessionStorage.unsaved ?? saved ?? "{}");
+  if (sessionStorage.unsaved) save();
+}
+
+/** A full disk can stop the wallet and reload the page, so the tab keeps a copy until the wallet has one. */
+function save() {
+  const text = JSON.stringify(items);
+  // If the disk fails, the wallet takes no payment until it has stored this.
+  call("memory", text).then(() => sessionStorage.unsaved === text && delete sessionStorage.unsaved, console.warn);
+  sessionStorage.unsaved = text;
 }
 
 /**
@@ -18,8 +27,7 @@ export function recall(saved) {
 function change(key, value) {
   if (items[key] === value) return;
   items[key] = value;
-  // If the disk fails, the wallet takes no payment until it has stored this.
-  call("memory", JSON.stringify(items)).catch(console.warn);
+  save();
 }
 
 /** @type {import("../api.js").Host["memory"]} */

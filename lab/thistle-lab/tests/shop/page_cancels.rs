@@ -159,7 +159,6 @@ fn more_cancels_than_a_browser_has_connections_all_arrive_before_any_is_answered
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "it waits for the lost one")] // Known bug: core
 fn a_cancel_that_meets_silence_is_repeated_while_its_request_is_still_open() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);

@@ -307,3 +307,19 @@ fn a_private_window_makes_no_wallet() {
         private.text("#notice").contains("private")
     });
 }
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+fn a_cancel_that_the_wallet_never_stored_outlasts_a_reload() {
+    let phone = Phone::with_money();
+    phone.strike_three(FaultKind::Pause);
+    send(&phone, &phone.market.shop, "6");
+    phone.await_text("#orders", "Waiting −6");
+    phone.evaluate("void (Worker.prototype.postMessage = () => {})");
+    phone.click("#orders button");
+    phone.order("/refresh", &json!({}));
+    phone.strike_three(FaultKind::Resume);
+    phone.enter(PASSPHRASE);
+    phone.await_text("#refused", "cancelled");
+    phone.await_balance("50");
+}
