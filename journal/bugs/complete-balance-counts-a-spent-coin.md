@@ -12,4 +12,6 @@
 
 **Cost.** 7 requests for each coin, and a round trip for each 128. A sync with one receipt takes 6 round trips, where it took 5.
 
-**What is left.** `balance` and a served balance still ask after no coin, so they count such a coin until a sync or a payment finds it. A watch-only shop has a coin for each sale, and could not ask after them all within a question's patience. `nor_does_a_look_at_the_balance`, in the same file, is expected to fail.
+**The balance.** The first fix left out `balance` and the served balance, for speed. They now ask too, after their look, and callers of a server share the questions. A command that finds a spent coin says that it is not up to date, and a server records the loss.
+That costs the same 7 requests a coin at every call. A watch-only shop has a coin for each sale, so the wait goes on while answers keep coming, to 4 times its length. At 80 ms and 128 coins a round trip, a served balance then has time for about 12,000 coins.
+Beyond that it says incomplete, until syncs with the seed have merged them. Events, invoices and payments ask after no more than before. `nor_does_a_look_at_the_balance`, in the same file, shows the fix.

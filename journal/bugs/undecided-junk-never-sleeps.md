@@ -1,4 +1,4 @@
-# A contested note never leaves the store (open)
+# A contested note never leaves the store
 
 **Found by** a tester (a model), as a lead, and shown on the virtual network.
 
@@ -12,7 +12,9 @@ Before 0.5.0 notes that were 30 days old shared one read for each parent, so a w
 
 **Cause.** Either kind may be an honest payment. Two liars and two silent members make a saved spend look like the first. The second is paid when its payer comes back, and a payer that has lost its plan posts no new note.
 
-**Why it is open.** The payer's settle was expected to end this, and ended only the junk that a majority denies. Dropping the rest after 30 days would let a wrong clock and one bad moment hide a payment from every later balance.
-Sharing one answer among a look's notes of one transaction was not built: each note can have a transaction of its own.
+**Fix.** No date may end such a note, so their number is bounded instead: beyond 256 they [stay in their inboxes](../waiting-notes.md). Those that a wallet inherits are all logged, since no stranger can add to them afterwards.
+The balance was incomplete because a look paused 2 ms for each note, and queued behind the wallet's own retries. The pause now ends after 0.5 s, a look has its own queue, and a balance waits up to 4 times as long while answers keep coming.
 
-**Tests.** `a_note_with_an_undecided_parent_leaves_the_store_after_30_days` and `thousands_of_inherited_notes_leave_a_served_balance_complete` are expected to fail.
+**Tests.** Those in `crates/wallet/tests/wallet/waiting_notes.rs`, and `thousands_of_inherited_notes_leave_a_served_balance_complete`.
+
+**Cost.** Each note still costs every look a question or two, and a server that is polled no longer keeps that to 500 a second. So enough of them outlast the wait for a list of events, and later for a served balance. `sync` has no such limit, nor has an invoice with another memo.

@@ -21,7 +21,8 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 const MAX_LABEL_BYTES: usize = 128;
 
 impl Handle {
-    /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds.
+    /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds, or
+    /// within 8 while answers about thousands of coins keep coming.
     pub fn balance(&self) -> Reply<Balance> {
         let patience = self.brief_patience();
         self.call(async move |wallet, _| {

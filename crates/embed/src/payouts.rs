@@ -189,7 +189,7 @@ impl Run {
     }
 
     async fn catch_up(&self) -> Result<(), Error> {
-        if !self.wallet.checked_balance(self.patience.min(LOOK_PATIENCE)).await.complete {
+        if !self.wallet.has_caught_up(self.patience.min(LOOK_PATIENCE)).await {
             unless_silent(self.wallet.refresh(), &self.client, self.patience).await?;
         }
         if self.wallet.is_restoring() { Err(Error::Unavailable) } else { Ok(()) }

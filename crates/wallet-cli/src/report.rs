@@ -20,7 +20,7 @@ pub const STALLED_RECORDS: &str = "a stalled cell holds some of this wallet's re
 
 #[derive(clap::Args)]
 pub struct BalanceArgs {
-    /// How long the network has to confirm that the balance is up to date
+    /// How long the network has to confirm that the balance is up to date. Thousands of coins get up to 4 times that
     #[arg(long, default_value_t = 5, value_name = "SECONDS")]
     timeout: u32,
 }

@@ -9,10 +9,11 @@
 //! 4. nothing that an earlier release may have done is in doubt.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
-//! to a person comes from [`Wallet::checked_balance`], which looks again.
+//! to a person comes from [`Wallet::checked_balance`], which looks again, and asks after every coin.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,12 +26,15 @@ use crate::log::Interest;
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
-/// The pause after a look, and what each waiting note adds: strangers can cost 500 reads a second. Inboxes
-/// add nothing, since their number is limited, and a pause for each would outlast a caller's patience.
+/// The pause after a look, and what each waiting note or coin adds. A long one would outlast a caller's patience.
 const LOOK_GAP: Duration = Duration::from_millis(20);
 const LOOK_GAP_PER_ITEM: Duration = Duration::from_millis(2);
+const MAX_LOOK_GAP: Duration = Duration::from_millis(500);
 /// So many add nothing to the pause.
 const FREE_ITEMS: u64 = 256;
+/// A balance's patience begins anew if so many coins and notes have had an answer within it, up to so many times.
+const STEADY_ANSWERS: u64 = 128;
+const MAX_PATIENCES: u32 = 4;
 
 pub(crate) struct Freshness {
     is_newborn: Cell<bool>,
@@ -44,6 +48,8 @@ pub(crate) struct Freshness {
     looks: RefCell<BTreeMap<Scope, Rc<Looks>>>,
     /// The memos of the notes that the last look for news left open, if it knew them all. No other needs a look.
     open_memos: RefCell<Option<BTreeSet<String>>>,
+    /// How many coins and waiting notes have been asked after.
+    answers: Cell<u64>,
 }
 
 /// Looks of one kind. They run one at a time, and each serves all who asked before it began.
@@ -52,9 +58,10 @@ struct Looks {
     wanted: Cell<u64>,
     begun: Cell<u64>,
     ended: Cell<u64>,
-    rest_until: Cell<Option<Time>>,
-    /// How long the last one took.
-    took: Cell<Duration>,
+    /// The last that had an answer for each coin that it asked after.
+    answered: Cell<u64>,
+    /// When the most patient caller gives up.
+    deadline: Cell<Time>,
     has_task: Cell<bool>,
     has_ended: Notify,
 }
@@ -69,6 +76,8 @@ enum Scope {
     Receipts,
     /// Those, and what has been spent.
     Coins,
+    /// The coins' own keys, with which other software may have signed. It follows a look for coins.
+    Keys,
 }
 
 impl Scope {
@@ -100,6 +109,7 @@ impl Freshness {
             is_sought: Cell::new(false),
             looks: RefCell::default(),
             open_memos: RefCell::default(),
+            answers: Cell::new(0),
         }
     }
 
@@ -116,6 +126,10 @@ impl Freshness {
     pub fn doubt(&self) {
         self.is_newborn.set(false);
         self.doubts.update(|count| count + 1);
+    }
+
+    pub fn count_answer(&self) {
+        self.answers.update(|count| count + 1);
     }
 
     pub fn start(&self) -> Start {
@@ -159,9 +173,31 @@ impl Wallet {
     /// The balance, which is `complete` only if the network has confirmed it since this call began.
     ///
     /// An online wallet learns what it has missed. Any other only looks, and leaves the rest to a sync.
+    /// With thousands of coins or waiting notes, it takes up to 4 times the `patience` while answers keep coming.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
+        let (client, answers) = (self.client(), &self.0.freshness.answers);
+        let mut check = pin!(self.check_balance(patience.saturating_mul(MAX_PATIENCES)));
+        loop {
+            let before = answers.get();
+            if let Some(balance) = client.timeout(patience, &mut check).await {
+                return balance;
+            } else if answers.get() - before < STEADY_ANSWERS {
+                return Balance { complete: false, ..self.balance() };
+            }
+        }
+    }
+
+    /// Whether this copy has every payment to the wallet, and all that its copies have paid. It asks after no coin.
+    pub async fn has_caught_up(&self, patience: Duration) -> bool {
+        self.confirm(&Scope::Coins, patience).await == Outlook::Complete
+    }
+
+    async fn check_balance(&self, patience: Duration) -> Balance {
         let (deadline, asked_at) = (self.now() + patience, self.entries_made());
         let mut outlook = self.confirm(&Scope::Coins, patience).await;
+        if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
+            outlook = Outlook::Behind;
+        }
         let mut balance = self.balance();
         if outlook == Outlook::Complete && self.is_online() && self.entries_made() > asked_at {
             match self.client().timeout(deadline - self.now(), self.balance_by_log()).await {
@@ -172,6 +208,17 @@ impl Wallet {
         balance.complete = outlook == Outlook::Complete && !balance.has_stalled_records;
         balance.has_stalled_records |= outlook == Outlook::Hidden;
         balance
+    }
+
+    /// Whether no coin in the books was spent before this call.
+    async fn has_its_coins(&self, deadline: Time) -> bool {
+        let check = async {
+            match self.is_online() {
+                true => self.look_by(&Scope::Keys, deadline).await,
+                false => self.glance_at_coins().await == Ok(true),
+            }
+        };
+        self.client().timeout(deadline - self.now(), check).await == Some(true)
     }
 
     /// The balance with no income that is newer than its spending. Other copies may have paid before any
@@ -235,18 +282,12 @@ impl Wallet {
         self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
     }
 
-    /// Waits for the end of a look that begins after this call. In a long pause, a caller asks for no look that
-    /// would end too late for it, since that would only put the next caller off by another pause.
+    /// Waits for the end of a look that begins after this call. False if some coin had no answer.
     async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
         let looks =
             Rc::clone(self.0.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
         let number = looks.begun.get() + 1;
-        let _ = self.until_told(&looks.has_ended, || Ok(looks.ended.get() + 1 >= number)).await;
-        let is_too_late =
-            |time: Time| time > self.now() + LOOK_GAP && time + looks.took.get() * 5 / 4 > deadline;
-        if looks.wanted.get() < number && looks.rest_until.get().is_some_and(is_too_late) {
-            return false;
-        }
+        looks.deadline.update(|it| it.max(deadline));
         looks.wanted.update(|wanted| wanted.max(number));
         if !looks.has_task.replace(true) {
             let (scope, looks) = (scope.clone(), Rc::clone(&looks));
@@ -258,26 +299,31 @@ impl Wallet {
             });
         }
         self.until_told(&looks.has_ended, || Ok(looks.ended.get() >= number)).await.is_ok()
+            && looks.answered.get() >= number
     }
 
     async fn keep_looking(&self, scope: &Scope, looks: &Looks) {
         while looks.ended.get() < looks.wanted.get() {
             looks.begun.update(|count| count + 1);
-            let began = self.now();
-            let items = self.look_once(scope).await.inspect_err(|_| self.0.freshness.doubt());
+            let items = self.look_once(scope, looks.deadline.get()).await;
+            // A silent coin hides no receipt, and no search would ask after it.
+            if items.is_ok() || *scope != Scope::Keys {
+                looks.answered.set(looks.begun.get());
+            }
+            if items.is_err() && *scope != Scope::Keys {
+                self.0.freshness.doubt();
+            }
             let excess = items.unwrap_or(0).saturating_sub(FREE_ITEMS);
             let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * u32::try_from(excess).unwrap_or(u32::MAX);
-            looks.took.set(self.since(began));
-            looks.rest_until.set(Some(self.now() + gap));
             looks.ended.set(looks.begun.get());
             looks.has_ended.notify_all();
             self.0.progress.notify_all();
-            self.client().sleep(gap).await;
+            self.client().sleep(gap.min(MAX_LOOK_GAP)).await;
         }
     }
 
-    /// Returns how many waiting notes it has asked after.
-    async fn look_once(&self, scope: &Scope) -> Result<u64, WalletError> {
+    /// Returns how many waiting notes or coins it has asked after.
+    async fn look_once(&self, scope: &Scope, deadline: Time) -> Result<u64, WalletError> {
         let search = Search::new(self);
         Ok(match scope {
             Scope::News => {
@@ -293,6 +339,12 @@ impl Wallet {
             Scope::Coins => {
                 let notes = search.find_receipts(Interest::Money).await?;
                 search.check_spending().await.map(|()| notes as u64)?
+            }
+            Scope::Keys => {
+                let checked =
+                    self.client().timeout(deadline - self.now(), self.check_coins()).await;
+                checked.filter(|it| *it == Ok(0)).ok_or(WalletError::Unavailable)??;
+                self.read(|books| Ok(books.totals.unspent_coins))?
             }
         })
     }

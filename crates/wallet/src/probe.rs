@@ -67,6 +67,25 @@ impl Wallet {
     /// Asks after every coin outside stalled cells, since other software tells the log nothing. Returns how
     /// many had no answer.
     pub(crate) async fn check_coins(&self) -> Result<u64, WalletError> {
+        let (spent, unanswered) = self.find_spent_coins().await?;
+        if !spent.is_empty() {
+            self.account_for(&spent).await?;
+        }
+        Ok(unanswered)
+    }
+
+    /// Whether that would have every answer, and lose no coin. It never writes.
+    pub(crate) async fn glance_at_coins(&self) -> Result<bool, WalletError> {
+        let (spent, unanswered) = self.find_spent_coins().await?;
+        if !spent.is_empty() {
+            // A copy may have paid with them meanwhile.
+            self.glance_at_log(Interest::Money).await?;
+        }
+        let is_gone = |key| self.read(|books| Ok(books.unspent(key)?.is_none())) == Ok(true);
+        Ok(unanswered == 0 && spent.iter().all(is_gone))
+    }
+
+    async fn find_spent_coins(&self) -> Result<(Vec<OneTimeKey>, u64), WalletError> {
         let (client, coins) = (self.client(), self.read(Books::all_coins)?);
         let ask = async |(_, key): (u64, OneTimeKey)| {
             (key, self.unless_stalled(|| key.address(), finality(&client, key)).await)
@@ -78,6 +97,7 @@ impl Wallet {
             && let Some((key, answer)) = answers.next().await
         {
             unheard -= 1;
+            self.0.freshness.count_answer();
             match answer {
                 Some(Finality::Final(_) | Finality::Forfeited) => spent.push(key),
                 Some(Finality::Unknown) => silent.push(key),
@@ -86,11 +106,10 @@ impl Wallet {
         }
         drop(answers);
         self.heed_stalls()?;
-        if !spent.is_empty() {
-            self.account_for(&spent).await?;
-        }
         silent.retain(|key| !self.is_stalled(&key.address()));
-        Ok((unheard + silent.len()) as u64)
+        // This copy may have paid with some meanwhile.
+        spent.retain(|key| self.read(|books| Ok(books.unspent(key)?.is_some())) != Ok(false));
+        Ok((spent, (unheard + silent.len()) as u64))
     }
 
     /// Takes coins out of the balance whose keys have been seen to be spent.

@@ -210,7 +210,7 @@ impl Collector<'_> {
             let _permit = queue.acquire().await;
             collector.step(id, None, Cue::Turn).await
         });
-        retry.await
+        retry.await.inspect(|()| self.0.0.freshness.count_answer())
     }
 
     /// The claims that are parked, in the books or for this run alone.
@@ -251,6 +251,7 @@ impl Collector<'_> {
         let mut outlooks =
             stream::iter(claims.into_values()).map(glance).buffer_unordered(MAX_GLANCES);
         while let Some(outlook) = outlooks.try_next().await? {
+            self.0.0.freshness.count_answer();
             if outlook != Outlook::Complete {
                 return Ok(outlook);
             }

@@ -326,7 +326,7 @@ impl Machine {
     async fn look_afresh(&self) -> Result<Stage, WalletError> {
         let wallet = &self.wallet;
         self.handle.waiting.set(Waiting::Funds);
-        if wallet.is_online() && wallet.checked_balance(LOOK_PATIENCE).await.complete {
+        if wallet.is_online() && wallet.has_caught_up(LOOK_PATIENCE).await {
             return Ok(Stage::Opening);
         }
         if wallet.0.freshness.is_sought.get() {

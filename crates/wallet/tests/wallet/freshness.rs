@@ -259,7 +259,7 @@ fn merges_never_lower_the_balance_wherever_a_sync_is_cut_short() {
 }
 
 #[test]
-fn a_coin_costs_a_complete_balance_nothing_and_an_idle_sync_one_question() {
+fn a_coin_costs_a_complete_balance_and_an_idle_sync_one_question() {
     for coins in [10, 4000] {
         let mut town = Town::new(1, 7, &[(1, 10_000)]);
         let (payer, shop) = (town.create(1), town.create(2));
@@ -274,19 +274,21 @@ fn a_coin_costs_a_complete_balance_nothing_and_an_idle_sync_one_question() {
             Verdict::Pass
         });
         // Two inboxes, and the homes: all three at first, and then the two that answered.
-        assert!(shop.wallet.coins().unwrap().len() > coins / 2);
+        let held = shop.wallet.coins().unwrap().len() as u32;
+        assert!(held as usize > coins / 2);
         for homes in [3, 2] {
             let start = town.world.now();
             assert_eq!(checked(&mut town, &shop), settled(coins as u64));
-            assert_eq!(requests.take(), 7 * (2 + homes), "with {coins} coins");
-            assert!(town.world.now() - start < ROUND_TRIP * (2 * homes + 1) / 2);
+            assert_eq!(requests.take(), 7 * (2 + homes + held), "with {coins} coins");
+            assert!(
+                town.world.now() - start < ROUND_TRIP * (2 * (homes + held.div_ceil(128)) + 1) / 2
+            );
         }
         shop = town.run_again(&shop);
         town.sync(&shop);
         let (start, _) = (town.world.now(), requests.take());
         town.sync(&shop);
         // Two inboxes, a reading and two heads for two homes, and the coins. A client asks 128 at once.
-        let held = shop.wallet.coins().unwrap().len() as u32;
         assert_eq!(requests.take(), 7 * (2 + 3 * 2 + held), "with {coins} coins");
         let took = town.world.now() - start;
         assert!(took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2, "{took:?} for {held} coins");

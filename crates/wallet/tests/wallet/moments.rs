@@ -158,13 +158,18 @@ fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
 /// Alice has coins of 900 and 100, and other software has spent the first.
 fn spend_a_coin_by_hand() -> (Town, Holder) {
     let mut town = Town::new(1, 7, &[(1, 900), (1, 100)]);
-    let (alice, shop) = (town.create(1), town.create(2));
+    let alice = town.create(1);
+    spend_the_first_coin(&mut town);
+    (town, alice)
+}
+
+fn spend_the_first_coin(town: &mut Town) {
+    let shop = town.create(2);
     let keys = WalletKeys::from_seed(&seed(1).0);
     let (input, origin) = town.world.genesis().output(0).unwrap();
     let coin = keys.view().own_coin(input, origin).unwrap();
-    let (spend, _) = Loose { secret: keys.secret(&coin), coin }.promise(&town, &shop, 0);
-    assert!(pay(&mut town, spend));
-    (town, alice)
+    let (spend, _) = Loose { secret: keys.secret(&coin), coin }.promise(town, &shop, 0);
+    assert!(pay(town, spend));
 }
 
 #[test]
@@ -186,11 +191,46 @@ fn no_sync_counts_a_coin_that_other_software_has_spent() {
 }
 
 #[test]
-#[should_panic(expected = "a spent coin counts")] // Known bug: complete-balance-counts-a-spent-coin
 fn nor_does_a_look_at_the_balance() {
-    let (mut town, alice) = spend_a_coin_by_hand();
-    let balance = look(&mut town, &alice);
-    assert!(!balance.complete || balance == settled(100), "a spent coin counts");
+    for is_watch_only in [false, true] {
+        let mut town = Town::new(1, 7, &[(1, 900), (1, 100)]);
+        let mut alice = town.create(1);
+        if is_watch_only {
+            alice = watch_only(&mut town, 1);
+            town.sync(&alice);
+        }
+        spend_the_first_coin(&mut town);
+        assert!(!look(&mut town, &alice).complete, "a spent coin counts");
+        town.go_online(&alice);
+        assert_eq!(look(&mut town, &alice), settled(100), "a spent coin counts");
+    }
+}
+
+/// At 128 for each round trip, they take longer than a served balance waits for a silent network.
+#[test]
+fn a_shop_with_thousands_of_coins_has_a_complete_balance() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), watch_only(&mut town, 2));
+    crate::freshness::shower(&mut town, &payer, &shop, 5000, 1);
+    town.sync(&shop);
+    assert_eq!(town.ask(&shop, async |it| it.checked_balance(SECOND * 2).await), settled(5000));
+    crate::crowds::serve_and_look(&mut town, &shop);
+}
+
+#[test]
+fn a_silent_coin_leaves_a_served_balance_incomplete_and_its_receipts_complete() {
+    let mut town = Town::new(1, 7, &[(1, 900)]);
+    let alice = town.create(1);
+    town.go_online(&alice);
+    let quiet = silence(&mut town, &alice, vec![alice.wallet.coins().unwrap()[0].key.address()]);
+    for _ in 0..8 {
+        let start = town.world.now();
+        assert!(!look(&mut town, &alice).complete, "it may be spent");
+        assert!(town.world.now() - start < SECOND * 6, "silence has prolonged the wait");
+        assert!(crate::completeness::has_all_receipts(&mut town, &alice));
+    }
+    town.world.lift(quiet);
+    assert_eq!(look(&mut town, &alice), settled(900));
 }
 
 #[test]

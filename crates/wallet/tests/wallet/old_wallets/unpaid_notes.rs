@@ -156,7 +156,6 @@ fn an_unpaid_note_of_the_old_kind_is_junk_once_the_upgrade_has_listed_the_inboxe
 }
 
 #[test]
-#[should_panic(expected = "it is not complete")] // Known bug: undecided-junk-never-sleeps
 fn thousands_of_inherited_notes_leave_a_served_balance_complete() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.seed_only(OLD));
