@@ -1,4 +1,4 @@
-# A payment is dated by when its wallet collected it (open)
+# A payment is dated by when its wallet collected it
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,11 @@
 
 **Cause.** A note has no date, and neither does a spend or a settle. The recipient has only its own clock.
 
-**Why it is open.** A date from the payer takes a new version of note, which may go only to a new kind of address, and a payer could give any date. A date from the inbox's members takes a new level of the protocol.
+**Fix.** A note carries its plan's date in 8 bytes of its padding, which 0.5.0 leaves zero and never reads. So it takes no new version or address, and the two releases pay each other as before.
+A payer could give any date, so it counts only between the recipient's last search and now, and never for a note that is pushed. Listed notes are credited in order of date.
 
-**Test.** `a_payment_that_came_while_its_wallet_was_closed_has_the_day_that_it_came`, in `crates/wallet/tests/wallet/dates.rs`, is expected to fail.
+**Tests.** The last three in `crates/wallet/tests/wallet/dates.rs`.
+
+**Cost.** A listed payment waits for earlier notes, for up to 1 s at a server and 10 s in a command. The recipient sees its payer's clock. A copy of 0.5.0 that finishes the payment posts a second note, which is cleared with the first.
+
+Nothing can date the note of a payer that runs 0.5.0, so that still has the time of its collection. So has the rare note whose origin and memo leave no room.

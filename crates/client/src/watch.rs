@@ -62,7 +62,8 @@ pub struct Watch {
 
 #[derive(Default)]
 struct State {
-    unread: VecDeque<Note>,
+    /// With whether each was pushed.
+    unread: VecDeque<(Note, bool)>,
     seen: HashMap<NoteId, Time>,
     is_ready: bool,
     /// A member has listed notes that are not here.
@@ -141,6 +142,11 @@ impl Client {
 impl Watch {
     /// The next note. Dropping the future loses none.
     pub async fn next(&mut self) -> Note {
+        self.next_with_news().await.0
+    }
+
+    /// The same, and whether a member has pushed it as new. Any other may have waited for long.
+    pub async fn next_with_news(&mut self) -> (Note, bool) {
         loop {
             if let Some(note) = self.feed.state.borrow_mut().unread.pop_front() {
                 return note;
@@ -151,7 +157,7 @@ impl Watch {
 
     /// The next note, if one is here.
     pub fn try_next(&mut self) -> Option<Note> {
-        self.feed.state.borrow_mut().unread.pop_front()
+        self.feed.state.borrow_mut().unread.pop_front().map(|(note, _)| note)
     }
 
     /// Has `on_hint` called with each hint that is pushed. Anyone can send those, and none is sure to come.
@@ -183,18 +189,18 @@ impl Sink for Feed {
     }
 
     fn put(&mut self, id: NoteId, note: Note) {
-        self.add(id, note);
+        self.add(id, note, false);
     }
 }
 
 impl Feed {
-    fn add(&self, id: NoteId, note: Note) {
+    fn add(&self, id: NoteId, note: Note, is_pushed: bool) {
         let mut state = self.state.borrow_mut();
         if state.seen.len() >= MAX_SEEN_IDS {
             state.seen = HashMap::new();
         }
         state.seen.insert(id, self.client.now());
-        state.unread.push_back(note);
+        state.unread.push_back((note, is_pushed));
         self.changed.notify_all();
     }
 
@@ -224,7 +230,7 @@ impl Feed {
             match exchange.next().await? {
                 Some(Answer { from, group, reply: Reply::NoteIds { ids, more, notes } }) => {
                     standing.insert(from.key, group, ());
-                    self.hear_notes(notes);
+                    self.hear_notes(notes, false);
                     // Each id is looked at, since that keeps it remembered.
                     if ids.into_iter().filter(|id| self.wants(*id)).count() > 0 || more {
                         self.state.borrow_mut().is_behind = true;
@@ -237,7 +243,7 @@ impl Feed {
                         exchange.reject(&from.key);
                     }
                     if let Reply::Notes(notes) = reply {
-                        renewals.notes[0] += self.hear_notes(notes);
+                        renewals.notes[0] += self.hear_notes(notes, true);
                     }
                 }
                 None => {}
@@ -277,12 +283,12 @@ impl Feed {
     }
 
     /// Returns how many of the notes were new.
-    fn hear_notes(&mut self, notes: Vec<Note>) -> u32 {
+    fn hear_notes(&mut self, notes: Vec<Note>, is_pushed: bool) -> u32 {
         let mut new = 0;
         for note in notes {
             let id = NoteId::of(&note);
             if self.wants(id) {
-                self.add(id, note);
+                self.add(id, note, is_pushed);
                 new += 1;
             }
         }

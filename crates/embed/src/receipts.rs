@@ -78,7 +78,7 @@ pub struct Incoming {
     pub key: OneTimeKey,
     /// Which of the wallet's addresses was paid. The main one is 0.
     pub address_index: u32,
-    /// When it became final, by the clock of the copy that saw it.
+    /// When it became final, by the clock of the copy that saw it, or by its payer's if that copy was closed.
     pub unix_ms: u64,
     /// Where to go on from, once this payment has been dealt with.
     pub cursor: Cursor,

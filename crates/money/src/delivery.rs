@@ -158,7 +158,7 @@ impl Delivery {
             return Err(PayError::OtherMemo);
         }
         let Input { index, amount, .. } = self.input;
-        let contents = Contents { index, amount, origin, memo: memo.to_owned() };
+        let contents = Contents { index, amount, origin, memo: memo.to_owned(), unix_ms: None };
         Ok(Note::seal(self.version, &self.sealer, contents, &[])?)
     }
 }

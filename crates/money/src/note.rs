@@ -17,6 +17,7 @@ pub const SHORT_NOTE_BYTES: usize = 1024;
 pub const MAX_MEMO_BYTES: usize = 80;
 
 const HEADER_BYTES: usize = 1 + size_of::<PublicKey>();
+const SALT_BYTES: usize = 8;
 const TEXT_PREFIX: &str = "thistlenote:";
 
 /// Tells a recipient of one coin. All but a version byte looks random to anyone else.
@@ -61,6 +62,30 @@ pub(crate) struct Contents {
     pub amount: Amount,
     pub origin: Origin,
     pub memo: String,
+    /// It follows the salt, where releases up to 0.5.0 write zeros and read nothing.
+    #[borsh(skip)]
+    pub unix_ms: Option<u64>,
+}
+
+impl Contents {
+    /// Writes these, as much of the `salt` as there is room for, and the date if there is room for all of it.
+    fn write(&self, mut plaintext: &mut [u8], salt: &[u8]) -> std::io::Result<()> {
+        self.serialize(&mut plaintext)?;
+        plaintext.iter_mut().zip(salt).for_each(|(byte, salt)| *byte = *salt);
+        if let Some(date) = plaintext.get_mut(SALT_BYTES..).and_then(<[u8]>::first_chunk_mut) {
+            *date = self.unix_ms.unwrap_or(0).to_le_bytes();
+        }
+        Ok(())
+    }
+
+    fn read(mut plaintext: &[u8]) -> std::io::Result<Self> {
+        let contents = Self::deserialize(&mut plaintext)?;
+        let date = plaintext.get(SALT_BYTES..).and_then(<[u8]>::first_chunk);
+        Ok(Self {
+            unix_ms: date.map(|it| u64::from_le_bytes(*it)).filter(|it| *it > 0),
+            ..contents
+        })
+    }
 }
 
 fn note_key(shared: &Hash, ephemeral: &PublicKey) -> Hash {
@@ -100,13 +125,12 @@ impl Note {
         let is_short = version != NoteVersion::One && least_bytes <= room(SHORT_NOTE_BYTES);
         let end = if is_short { SHORT_NOTE_BYTES } else { NOTE_BYTES };
         // The trail gets what room is left. Without it, every valid origin fits.
-        while length(&contents) + salt.len() > room(end)
+        let date_bytes = contents.unix_ms.as_ref().map_or(0, size_of_val);
+        while length(&contents) + salt.len() + date_bytes > room(end)
             && contents.origin.trail.landmarks.pop().is_some()
         {}
         let mut plaintext = vec![0; room(end)];
-        let mut padding = &mut plaintext[..];
-        contents.serialize(&mut padding).map_err(|_| SpendError::FalseProof)?;
-        padding.iter_mut().zip(salt).for_each(|(byte, salt)| *byte = *salt);
+        contents.write(&mut plaintext, salt).map_err(|_| SpendError::FalseProof)?;
         let mut note = Note([0; NOTE_BYTES]);
         note.0[0] = version as u8;
         note.0[1..HEADER_BYTES].copy_from_slice(&ephemeral.0);
@@ -125,9 +149,7 @@ impl Note {
             let depth = u32::from_le_bytes(std::array::from_fn(|position| entropy[position]));
             contents.origin.trail = Trail { depth, landmarks: Vec::new() };
         }
-        let mut padding = &mut plaintext[..];
-        contents.serialize(&mut padding).map_err(|_| NoteError::Malformed)?;
-        padding.iter_mut().zip(entropy).for_each(|(byte, random)| *byte = random);
+        contents.write(&mut plaintext, &entropy).map_err(|_| NoteError::Malformed)?;
         let mut note = self.clone();
         let key = note_key(&shared, &self.ephemeral());
         note.0[HEADER_BYTES..].copy_from_slice(&sealed::seal(&key, &plaintext));
@@ -158,8 +180,7 @@ impl Note {
         let plaintext =
             sealed::open(&note_key(shared, &self.ephemeral()), &self.trimmed()[HEADER_BYTES..])
                 .ok_or(NoteError::NotOurs)?;
-        let contents =
-            Contents::deserialize(&mut &plaintext[..]).map_err(|_| NoteError::Malformed)?;
+        let contents = Contents::read(&plaintext).map_err(|_| NoteError::Malformed)?;
         if contents.memo.len() > MAX_MEMO_BYTES {
             return Err(NoteError::Malformed);
         }

@@ -16,6 +16,8 @@ pub struct Received {
     pub parents: Option<Parents>,
     /// The payer's own words, to be shown as text only.
     pub memo: String,
+    /// When the payer says that it paid. The key does not commit to this.
+    pub unix_ms: Option<u64>,
     /// The note's, which [`ViewKeys::collection`](crate::ViewKeys::collection) needs. The key commits to it.
     pub version: NoteVersion,
 }
@@ -62,7 +64,7 @@ impl Receiver {
             .as_input(source, contents.index);
         let parents = contents.origin.check(&input, genesis).map_err(NoteError::Unpaid)?;
         let coin = Coin { input, origin: contents.origin, tweak, address_number: self.number };
-        Ok(Received { coin, parents, memo: contents.memo, version })
+        Ok(Received { coin, parents, memo: contents.memo, unix_ms: contents.unix_ms, version })
     }
 
     /// The address in a hint, if that is for this receiver.

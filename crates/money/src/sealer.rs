@@ -5,6 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 
+use crate::note::Contents;
 use crate::{Address, Note};
 
 /// Tells a recipient where a settle is about to be saved. It is worth nothing, and anyone can make one up.
@@ -58,8 +59,15 @@ impl Sealer {
     /// # Panics
     /// If `note` is not the one that this came with.
     pub fn salt(&self, note: &Note, salt: [u8; 8]) -> Note {
+        self.salt_and_date(note, salt, 0)
+    }
+
+    /// The same, with the payment's date. Zero is none.
+    pub fn salt_and_date(&self, note: &Note, salt: [u8; 8], unix_ms: u64) -> Note {
+        let unix_ms = Some(unix_ms).filter(|it| *it > 0);
         let contents = note.contents(&self.shared).expect("it is this sealer's note");
         let version = note.version().expect("it was made here");
-        Note::seal(version, self, contents, &salt).expect("it has fitted before")
+        Note::seal(version, self, Contents { unix_ms, ..contents }, &salt)
+            .expect("it has fitted before")
     }
 }

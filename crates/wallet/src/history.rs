@@ -9,7 +9,8 @@ use thistle_money::{Amount, Input, NetworkId, OneTimeKey, PublicKeys, TxId, Wall
 pub struct Entry {
     /// Counts from 1 without gaps. A wallet restored from its seed numbers its entries anew.
     pub sequence: u64,
-    /// When it happened, by the clock of the copy that recorded it.
+    /// When it happened, by the clock of the copy that recorded it. A payment that came while that copy was away
+    /// has its payer's date, if that lies in this time.
     pub unix_ms: u64,
     /// What happened.
     pub kind: Kind,

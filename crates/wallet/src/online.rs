@@ -181,13 +181,14 @@ impl Wallet {
             wallet.take_hint(move || opener.open_hint(&hint));
         });
         loop {
-            let note = watch.next().await;
+            let (note, is_pushed) = watch.next_with_news().await;
+            let cue = if is_pushed { Cue::Push } else { Cue::Watch };
             seen(&note);
             let claim = Claim::new(number, note);
             let (permit, receiver) = (Collector(self).permit().await, Arc::clone(&receiver));
             self.spawn(async move |wallet| {
                 let _permit = permit;
-                Collector(&wallet).take(&receiver, claim, Cue::Watch).await
+                Collector(&wallet).take(&receiver, claim, cue).await
             });
         }
     }

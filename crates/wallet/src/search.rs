@@ -70,7 +70,7 @@ impl<'a> Search<'a> {
     pub async fn run(&self, log_check: LogCheck) -> Result<(), WalletError> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.begin_finishing();
-        let start = freshness.start();
+        let (start, start_unix_ms) = (freshness.start(), wallet.unix_ms());
         let found = self.collect().await;
         self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
         wallet.heed_stalls()?;
@@ -93,6 +93,7 @@ impl<'a> Search<'a> {
                 books.totals.restoring &= !is_answered || books.doubted_coins > 0;
                 if is_answered {
                     books.end_first_listing();
+                    books.set_listed_at(start_unix_ms);
                 }
                 if is_answered && !is_hidden {
                     books.reveal_unparked_claims();
@@ -218,7 +219,7 @@ impl<'a> Search<'a> {
     pub async fn collect(&self) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
-        let mut listing = pin!(self.list(&none));
+        let (mut listing, mut place) = (pin!(self.list(&none)), Some(wallet.head_the_line()));
         // The import takes a settled note for the work of an earlier release.
         let is_far_behind = wallet.is_online() || wallet.is_restoring() || !wallet.is_imported()?;
         let patience = if is_far_behind { Duration::ZERO } else { LISTING_PATIENCE };
@@ -245,12 +246,16 @@ impl<'a> Search<'a> {
             if !claims.is_empty() && !wallet.is_online() {
                 wallet.lead_soon();
             }
-            let reading = async { if read.is_ok() { self.read_log().await } else { Ok(()) } };
+            let reading = async {
+                let _place = place.take();
+                if read.is_ok() { self.read_log().await } else { Ok(()) }
+            };
             let (reading, claimed) = join(reading, try_join_all(claims)).await;
             claimed?;
             read = read.and(reading);
             listings = self.list(&done).await;
         }
+        drop(place);
         if read.is_ok() {
             collector.find_treasury()?;
         }

@@ -111,6 +111,8 @@ impl Wallet {
     pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Result<Telling, WalletError> {
         // A view key can build the notes from the log, and must not be able to post these very ones early.
         let salt = self.0.keys.spending()?.note_salt(built.id());
+        // The plan's, so that every copy posts the same bytes.
+        let date = built.plan.unix_ms;
         let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();
         for (position, order) in built.plan.orders.iter().enumerate() {
             let lines = (0..order.lines.len())
@@ -133,8 +135,10 @@ impl Wallet {
             )| {
                 let (order, inbox) = (&shared[position], wallet.inbox_of(*to).await);
                 let (note, sealer) = (Box::new(note.clone()), sealer.clone());
-                let note =
-                    wallet.client().compute(move || Box::new(sealer.salt(&note, salt))).await;
+                let note = wallet
+                    .client()
+                    .compute(move || Box::new(sealer.salt_and_date(&note, salt, date)))
+                    .await;
                 if wallet.post(inbox, &note, gives_way).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
                     if order.lines.borrow().is_empty() {

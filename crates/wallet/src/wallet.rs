@@ -160,6 +160,7 @@ impl Wallet {
             failure: RefCell::default(),
             stopped: Notify::new(),
         }));
+        wallet.date_birth();
         wallet.run_log();
         wallet.reload_transfers()?;
         wallet.reload_orders()?;

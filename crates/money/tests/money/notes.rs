@@ -269,6 +269,21 @@ fn shortcuts_bring_every_link_of_a_long_chain_within_a_few_dozen_reads_of_its_ti
 }
 
 #[test]
+fn a_date_changes_nothing_else_in_a_note_and_outlasts_its_resealing() {
+    let world = World::new(&[100]);
+    let payment = world.pay_bob_steered(70, 2, &Steering::default());
+    let Paid::Wallet { note, sealer, .. } = &payment.paid[0] else { panic!("no note") };
+    let (bob, dated) = (world.bob.view().receiver(0), sealer.salt_and_date(note, [7; 8], 1 << 40));
+    let mut expected = bob.open(note, &world.genesis).unwrap();
+    assert_eq!(expected.unix_ms.replace(1 << 40), None);
+    assert_eq!(dated.id().to_string()[..16], *"d4a44827c7e78db2", "its format has changed");
+    assert_eq!(dated.trimmed().len(), SHORT_NOTE_BYTES);
+    for note in [bob.reseal(&dated, [9; 8]).unwrap(), dated] {
+        assert_eq!(bob.open(&note, &world.genesis).unwrap(), expected);
+    }
+}
+
+#[test]
 fn a_salted_note_says_the_same_under_another_id_and_a_hint_opens_only_for_its_recipient() {
     let world = World::new(&[100]);
     let (bob, payment) = (world.bob.view(), world.pay_bob_steered(70, 2, &Steering::default()));

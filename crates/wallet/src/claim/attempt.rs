@@ -3,6 +3,7 @@
 use thistle_money::{Coin, NoteError, NoteVersion, Received, TxId};
 
 use super::Cue;
+use super::dates::Place;
 use super::inquiry::Inquiry;
 use super::state::{Claim, Finding};
 use crate::books::Books;
@@ -82,6 +83,7 @@ pub(super) async fn attempt(
     claim: &Claim,
     opened: &Result<Received, NoteError>,
     cue: Cue,
+    place: Option<Place<'_>>,
 ) -> Result<Finding, WalletError> {
     let attempt = match begin(wallet, claim, opened, true)? {
         Begun::Asking(attempt) => attempt,
@@ -97,6 +99,11 @@ pub(super) async fn attempt(
     let is_old = received.version != NoteVersion::Three;
     let old_slot = wallet.look_early(coin.input.key, is_old && cue != Cue::Turn)?;
     let finding = attempt.find().await?;
+    // A payment that only the log can credit would hold up the line.
+    let place = place.filter(|_| finding == Finding::Credited && !has_loose_memo(received));
+    if let Some(place) = &place {
+        place.await_turn(wallet).await;
+    }
     if cue == Cue::Listing {
         // The log comes first, so that the history keeps its order and dates.
         wallet.until(|| Ok(wallet.0.claims.log_readings.get() == 0)).await?;
@@ -106,7 +113,10 @@ pub(super) async fn attempt(
         }
     }
     if finding == Finding::Credited && !has_loose_memo(received) {
-        let unix_ms = wallet.unix_ms();
+        let unix_ms = match cue {
+            Cue::Push => wallet.unix_ms(),
+            _ => wallet.read(|books| books.date_of_listed(received, wallet.unix_ms()))?,
+        };
         wallet.keep_note(paid.input.key, claim)?;
         let credit = |books: &mut Books| books.credit(received, coin, unix_ms, wallet.view_keys());
         wallet.write(|books| old_slot.credit(books, credit))?;

@@ -83,6 +83,7 @@ impl Wallet {
                 coin,
                 parents,
                 memo: String::new(),
+                unix_ms: None,
                 version: NoteVersion::One,
             }),
             _ => Err(WalletError::Note(NoteError::NotOurs)),
@@ -99,7 +100,7 @@ impl Wallet {
         for claim in self.0.claims.held.take() {
             self.spawn(async move |wallet| {
                 let receiver = wallet.0.keys.view.receiver(claim.address_number);
-                Collector(&wallet).take(&receiver.into(), claim, Cue::Watch).await
+                Collector(&wallet).take(&receiver.into(), claim, Cue::Push).await
             });
         }
     }

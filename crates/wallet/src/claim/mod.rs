@@ -4,6 +4,7 @@
 //! This module says when: each claim has one attempt at a time, and parked ones have a queue of their own.
 
 mod attempt;
+mod dates;
 mod handover;
 mod holdings;
 mod inquiry;
@@ -26,6 +27,7 @@ use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::{Recent, Time};
 
+use dates::{Line, Place};
 pub use handover::treasury_delivery;
 use memos::Memos;
 use overflow::Overflow;
@@ -60,7 +62,9 @@ type Filter = Box<dyn Fn(&str) -> bool>;
 /// Why a claim is tried now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cue {
-    /// A watch has just brought its note.
+    /// A member has just taken its note, and pushed it.
+    Push,
+    /// A watch found its note in an inbox.
     Watch,
     /// A sync found its note in an inbox.
     Listing,
@@ -86,6 +90,7 @@ pub(crate) struct Claims {
     memos: RefCell<Memos>,
     overflow: RefCell<Overflow>,
     opened: Notify,
+    line: Line,
     checks: Checks,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
@@ -110,6 +115,7 @@ impl Claims {
             memos: RefCell::default(),
             overflow: RefCell::default(),
             opened: Notify::new(),
+            line: Line::default(),
             checks: Checks::default(),
             alarms: RefCell::default(),
             recent: Recent::new(RECENT_NOTES).into(),
@@ -348,7 +354,10 @@ impl Collector<'_> {
         let parked = wallet.read(|books| books.parked(&id))?;
         let parked = parked.or_else(|| claims.overflow.borrow().get(&id));
         let Some(claim) = parked.or(listed) else { return Ok(()) };
+        let place = matches!(cue, Cue::Watch | Cue::Listing).then(|| claims.line.join(id));
         let opened = wallet.client().compute(self.opening(&claim, receiver)).await;
+        let received = opened.as_ref().ok();
+        let place = place.and_then(|it| Place::by_date(it, received?));
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
             && holds(&received.memo)
         {
@@ -357,8 +366,7 @@ impl Collector<'_> {
         }
         claims.memos.borrow_mut().learn(id, &opened);
         claims.opened.notify_all();
-        let mut finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
-        let received = opened.as_ref().ok();
+        let mut finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue, place)).await?;
         if received.is_some_and(|it| claims.overflow.borrow().is_twin(&claim, it, finding)) {
             finding = Finding::Dead;
         }

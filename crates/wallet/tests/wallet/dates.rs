@@ -5,7 +5,7 @@ use std::cell::Cell;
 use thistle_store::MemoryStore;
 use thistle_wallet::{Clock, Config};
 
-use crate::town::{Town, plain};
+use crate::town::{Holder, Town, plain};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
@@ -34,7 +34,6 @@ fn a_wallet_that_stays_open_dates_each_payment_by_the_clock_of_that_moment() {
 }
 
 #[test]
-#[should_panic(expected = "it has the day of the sync")] // Known bug: history-dates-by-collection
 fn a_payment_that_came_while_its_wallet_was_closed_has_the_day_that_it_came() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let config = Config { clock: Clock::Wall(|| WALL_MS.get()), ..Config::default() };
@@ -46,4 +45,43 @@ fn a_payment_that_came_while_its_wallet_was_closed_has_the_day_that_it_came() {
     WALL_MS.set(103 * DAY_MS);
     town.sync(&shop);
     assert_eq!(shop.history()[0].unix_ms / DAY_MS, 100, "it has the day of the sync");
+}
+
+/// A shop that last synced on day 90, is paid by clocks that show these `days`, and opens on day 103. Returns the
+/// amounts and days in its history. Each amount is the payment's place in `days`, from 1.
+fn history_after(days: &[u64], open: fn(&mut Town, &Holder), is_open: bool) -> Vec<(u64, u64)> {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let on = |day| Config {
+        clock: Clock::Simulated { unix_ms_at_open: day * DAY_MS },
+        ..Config::default()
+    };
+    let (payer, shop) = (town.create(1), town.open_with(2, MemoryStore::new(), on(90)));
+    town.sync(&shop);
+    let shop = town.open_with(2, shop.disk.snapshot(), on(103));
+    if is_open {
+        open(&mut town, &shop);
+    }
+    for (units, day) in (1..).zip(days) {
+        let payer = town.open_with(1, payer.disk.snapshot(), on(*day));
+        town.send(&payer, plain(&shop, units)).unwrap();
+    }
+    open(&mut town, &shop);
+    town.world.run_for(std::time::Duration::from_secs(5));
+    Vec::from_iter(shop.history().iter().map(|it| (it.amount.0, it.unix_ms / DAY_MS)))
+}
+
+const SYNC: fn(&mut Town, &Holder) = |town, shop| _ = town.sync(shop);
+
+#[test]
+fn such_payments_are_listed_in_the_order_that_they_came() {
+    let days = Vec::from_iter(91..103);
+    for open in [SYNC, Town::go_online] {
+        assert_eq!(history_after(&days, open, false), Vec::from_iter((1..).zip(91..103)));
+    }
+}
+
+#[test]
+fn no_payer_dates_a_payment_outside_the_time_that_its_wallet_was_closed() {
+    assert_eq!(history_after(&[89, 104], SYNC, false), [(1, 103), (2, 103)]);
+    assert_eq!(history_after(&[95], Town::go_online, true), [(1, 103)]);
 }

@@ -1,0 +1,95 @@
+//! When a payment came, if the wallet was not there to see it.
+//!
+//! Its note has the payer's word for that, which counts only if it lies in the time that the wallet was away.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use thistle_client::sync::Notify;
+use thistle_crypto::Hash;
+use thistle_money::Received;
+use thistle_store::{StoreError, StoreExt};
+
+use crate::Wallet;
+use crate::books::{Books, HEAD};
+
+/// When the last search began that had an answer for every note.
+const LISTED_AT: &[u8] = b"listed-at";
+/// A payment is dated when it is planned, which may be this long before its note is posted.
+const POSTING_MS: u64 = 60_000;
+/// How long a final payment waits for earlier notes, which may be junk. A command waits for them all in any case.
+const ONLINE_PATIENCE: Duration = Duration::from_secs(1);
+const OFFLINE_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Wallet {
+    /// Nobody has paid new keys before they were made.
+    pub(crate) fn date_birth(&self) {
+        if self.0.freshness.knows_the_past() {
+            self.0.books.borrow_mut().set_listed_at(self.unix_ms());
+        }
+    }
+
+    /// Keeps the notes that a watch has found waiting for those that a search is about to.
+    pub(crate) fn head_the_line(&self) -> impl Drop {
+        self.0.claims.line.join(Hash::default())
+    }
+}
+
+impl Books {
+    pub fn set_listed_at(&mut self, unix_ms: u64) {
+        self.store.save(HEAD, LISTED_AT, &unix_ms);
+    }
+
+    pub(super) fn date_of_listed(&self, paid: &Received, now_ms: u64) -> Result<u64, StoreError> {
+        let listed_ms = self.store.load(HEAD, LISTED_AT)?.unwrap_or(0).min(now_ms);
+        let away = listed_ms.saturating_sub(POSTING_MS)..=now_ms;
+        Ok(paid.unix_ms.filter(|it| away.contains(it)).map_or(now_ms, |it| it.max(listed_ms)))
+    }
+}
+
+/// A note's date and output's index, once it is opened, and its claim.
+type Rank = (Option<(u64, u32)>, Hash);
+
+/// The listed notes that have an attempt under way, so that they are credited in order of date.
+#[derive(Default)]
+pub(super) struct Line(RefCell<BTreeMap<Rank, Notify>>);
+
+/// A place in the line, until it is dropped.
+pub(super) struct Place<'a>(&'a Line, Rank);
+
+impl Line {
+    /// Stands ahead of all opened notes, since it may be the earliest.
+    pub fn join(&self, claim: Hash) -> Place<'_> {
+        self.take((None, claim))
+    }
+
+    fn take(&self, rank: Rank) -> Place<'_> {
+        self.0.borrow_mut().insert(rank, Notify::new());
+        Place(self, rank)
+    }
+}
+
+impl Place<'_> {
+    /// A note without a date keeps nobody waiting.
+    pub fn by_date(self, received: &Received) -> Option<Self> {
+        Some(self.0.take((Some((received.unix_ms?, received.coin.input.index)), self.1.1)))
+    }
+
+    pub async fn await_turn(&self, wallet: &Wallet) {
+        let (line, client) = (&self.0.0, wallet.client());
+        if line.borrow().keys().next() != Some(&self.1) {
+            let turn = line.borrow()[&self.1].notified();
+            let patience = if wallet.is_online() { ONLINE_PATIENCE } else { OFFLINE_PATIENCE };
+            client.timeout(patience, turn).await;
+        }
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut line = self.0.0.borrow_mut();
+        line.remove(&self.1);
+        line.values().take(1).for_each(Notify::notify_all);
+    }
+}
