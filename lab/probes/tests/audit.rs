@@ -247,15 +247,20 @@ fn a_cheats_undecided_settle_is_named_and_leaves_no_cell_unverified() {
 
 #[test]
 fn an_audit_behind_four_megabits_with_a_short_queue_is_sound() {
-    audit_behind_four_megabits(1350);
+    audit_behind(4000, 0.0, 1350);
 }
 
 #[test]
 fn so_is_a_longer_audit_behind_four_megabits() {
-    audit_behind_four_megabits(6000);
+    audit_behind(4000, 0.0, 6000);
 }
 
-fn audit_behind_four_megabits(coins: u32) {
+#[test]
+fn so_is_one_behind_one_megabit_with_loss() {
+    audit_behind(1000, 0.03, 3400);
+}
+
+fn audit_behind(kbit_per_s: u32, loss: f64, coins: u32) {
     let world =
         &mut World::found(Plan { nodes: 13, outputs: Purse::outputs(coins), ..Plan::default() });
     world.settle();
@@ -266,7 +271,7 @@ fn audit_behind_four_megabits(coins: u32) {
         world.block_on(id, async move { client.write_and_settle(&spend).await }).unwrap();
     }
     let id = world.add_client();
-    world.narrow(&[id], Width { kbit_per_s: 4000, queue: Duration::from_millis(128) });
+    world.narrow(&[id], Width { kbit_per_s, queue: Duration::from_millis(128) }).lose(loss);
     let walker =
         Walker::new(world.client(id), Box::new(MemoryStore::new()), world.genesis().clone());
     let audit = world.block_on(id, async move { walker.unwrap().audit().await }).unwrap();

@@ -267,3 +267,15 @@ fn a_sync_that_nobody_answers_ends_within_a_minute_however_much_it_has_to_ask() 
     town.sync(&shop);
     assert_eq!(shop.wallet.balance(), settled(6000));
 }
+
+#[test]
+#[should_panic(expected = "a coin elsewhere is frozen")] // Known bug: small-stall-freezes-a-whole-wallet
+fn a_stall_of_its_payers_cell_freezes_no_coin() {
+    let (mut town, shop, gone) = stall_a_final_payment(0, false);
+    town.reopen(&gone);
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(100));
+    town.make_stall(shop.wallet.payers().unwrap()[0].address());
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance().frozen, Amount::ZERO, "a coin elsewhere is frozen");
+}
