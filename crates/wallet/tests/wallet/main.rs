@@ -1,6 +1,7 @@
 //! Wallets against production nodes, on the virtual network.
 
 mod attachments;
+mod busy_copies;
 mod cancels;
 mod completeness;
 mod copies;
