@@ -176,7 +176,7 @@ impl Wallet {
     /// With thousands of coins or waiting notes, it takes up to 4 times the `patience` while answers keep coming.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
         let (client, answers) = (self.client(), &self.0.freshness.answers);
-        let mut check = pin!(self.check_balance(patience.saturating_mul(MAX_PATIENCES)));
+        let mut check = pin!(self.check_balance(patience));
         loop {
             let before = answers.get();
             if let Some(balance) = client.timeout(patience, &mut check).await {
@@ -192,8 +192,10 @@ impl Wallet {
         self.confirm(&Scope::Coins, patience).await == Outlook::Complete
     }
 
-    async fn check_balance(&self, patience: Duration) -> Balance {
+    async fn check_balance(&self, least_patience: Duration) -> Balance {
+        let (patience, start) = (least_patience.saturating_mul(MAX_PATIENCES), self.moment());
         let (deadline, asked_at) = (self.now() + patience, self.entries_made());
+        let leisure_end = self.now() + least_patience / 8 * 7;
         let mut outlook = self.confirm(&Scope::Coins, patience).await;
         if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
             outlook = Outlook::Behind;
@@ -203,6 +205,13 @@ impl Wallet {
             match self.client().timeout(deadline - self.now(), self.balance_by_log()).await {
                 Some(Ok(read)) => balance = read,
                 _ => outlook = Outlook::Behind,
+            }
+        }
+        if outlook == Outlook::Complete {
+            let (client, look) =
+                (self.client(), self.look_up_to_spending(start, patience, &mut balance));
+            if client.timeout(leisure_end - self.now(), look).await.is_some_and(|it| it.is_err()) {
+                outlook = Outlook::Behind;
             }
         }
         balance.complete = outlook == Outlook::Complete && !balance.has_stalled_records;
@@ -219,15 +228,6 @@ impl Wallet {
             }
         };
         self.client().timeout(deadline - self.now(), check).await == Some(true)
-    }
-
-    /// The balance with no income that is newer than its spending. Other copies may have paid before any
-    /// credit, so it reads the log, and leaves out what only a note has brought meanwhile.
-    async fn balance_by_log(&self) -> Result<Balance, WalletError> {
-        let credited = self.entries_made();
-        self.catch_up(Interest::Money).await?;
-        self.until(|| self.read(|books| Ok(books.doubted_coins == 0))).await?;
-        self.balance_without_news(credited)
     }
 
     /// Whether the history holds every incoming payment, and the network can be reached now.

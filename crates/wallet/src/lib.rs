@@ -38,6 +38,7 @@ mod inboxes;
 mod keyring;
 mod log;
 mod migrate;
+mod moments;
 mod online;
 mod order;
 mod payees;

@@ -84,7 +84,7 @@ impl<'a> Search<'a> {
                 wallet.finish_transfers();
             }
             if !wallet.is_online() && !wallet.is_watch_only() {
-                wallet.wait_while_progressing(|| Ok(wallet.moving_transfers())).await?;
+                wallet.await_transfers(|| wallet.moving_transfers()).await?;
             }
             self.check_spending().await?;
             let is_answered = wallet.0.claims.are_all_answered(None);
@@ -163,28 +163,42 @@ impl<'a> Search<'a> {
         interest: Interest<'_>,
     ) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
-        let list = async |&number| {
-            let has_met = |note| wallet.0.claims.has_met(number, note);
-            let (notes, listed) = wallet.list_notes(number, has_met).await;
-            listed.map(|()| (number, notes))
-        };
-        let listings = try_join_all(numbers.iter().map(list)).await?;
+        let listed = self.list_new_notes(numbers).await?;
         let mut met = Vec::new();
         if let Some(open) = open {
             met = collector.open_claims()?;
             met.retain(|id| open.binary_search(id).is_err());
         }
-        let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
-            |(number, notes)| {
-                let receiver = Arc::new(wallet.0.keys.view.receiver(number));
-                notes.into_iter().map(move |note| {
-                    take_listed(wallet, Arc::clone(&receiver), Claim::new(number, note))
-                })
-            },
-        );
+        let claims =
+            listed.into_iter().map(|(receiver, claim)| take_listed(wallet, receiver, claim));
         let (claimed, retried, caught_up) =
             join3(try_join_all(claims), collector.retry(met), wallet.catch_up(interest)).await;
         claimed.and(retried).and(caught_up)
+    }
+
+    /// Gives an attempt to each note that this run has not met. False if there is none.
+    pub async fn take_new_notes(&self) -> Result<bool, WalletError> {
+        let listed = self.list_new_notes(&Vec::from_iter(self.wallet.address_numbers()?)).await?;
+        let take = |(receiver, claim)| take_listed(self.wallet, receiver, claim);
+        try_join_all(listed.into_iter().map(take)).await.map(|taken| !taken.is_empty())
+    }
+
+    async fn list_new_notes(
+        &self,
+        numbers: &[u32],
+    ) -> Result<Vec<(Arc<Receiver>, Claim)>, WalletError> {
+        let wallet = self.wallet;
+        let list = async |&number| {
+            let has_met = |note| wallet.0.claims.has_met(number, note);
+            let (notes, listed) = wallet.list_notes(number, has_met).await;
+            listed.map(|()| (number, notes))
+        };
+        let listings = try_join_all(numbers.iter().map(list)).await?.into_iter();
+        let claims = listings.filter(|(_, notes)| !notes.is_empty()).flat_map(|(number, notes)| {
+            let receiver = Arc::new(wallet.0.keys.view.receiver(number));
+            notes.into_iter().map(move |note| (Arc::clone(&receiver), Claim::new(number, note)))
+        });
+        Ok(claims.collect())
     }
 
     /// What a search would find. It changes nothing on the network.

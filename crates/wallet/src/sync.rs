@@ -3,10 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_protocol::Time;
+
 use crate::search::{LogCheck, Search};
 use crate::tending::MAX_MERGES;
 use crate::transfer::Transfer;
-use crate::{Kind, Wallet, WalletError};
+use crate::{Kind, Waiting, Wallet, WalletError};
 
 /// How long a sync waits for background work that shows no progress.
 pub(crate) const STALL: Duration = Duration::from_secs(10);
@@ -33,6 +35,7 @@ impl Wallet {
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
             wallet.wake();
+            let start = wallet.moment();
             let mut report = wallet.sync_now(LogCheck::Confirm).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if wallet.count_cancels()? > 0 {
@@ -52,6 +55,13 @@ impl Wallet {
                 wallet.0.freshness.doubt();
             }
             report.unfinished += unchecked?;
+            if report.unfinished == 0 {
+                let entries = wallet.entries_made();
+                wallet.collect_up_to_spending(start).await?;
+                report.received += wallet.received_since(entries)?;
+                report.unknown_notes = wallet.0.claims.unanswered().len() as u64;
+                report.unfinished = report.unknown_notes;
+            }
             Ok(report)
         })
         .await
@@ -81,27 +91,29 @@ impl Wallet {
         if result.is_ok() && search.has_left_notes() {
             result = Search::new(self).run(log_check).await.and(self.archive().await);
         }
+        let mut due = self.now();
         if result.is_ok() && !self.is_online() && !self.is_watch_only() {
             // Taking the turn may have brought what another copy has just begun.
             self.finish_transfers();
-            self.wait_while_progressing(|| Ok(self.untried_transfers(&tried))).await?;
+            due = self.await_transfers(|| self.untried_transfers(&tried)).await?;
         }
         // An online wallet's search does not wait for these, and a turn may have brought more.
         let has_waited = self.is_watch_only() || !(self.is_online() || self.0.transfers.has_idle());
         if result.is_ok() && !has_waited && self.inherited_transfers() > 0 {
             self.finish_transfers();
-            self.wait_while_progressing(|| Ok(self.inherited_transfers())).await?;
+            due = self.await_transfers(|| self.inherited_transfers()).await?;
             result = self.archive().await;
         }
         self.durable().await?;
         result?;
         let unknown_notes = self.0.claims.unanswered().len() as u64;
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
+        let open = (self.transfers_in_flight() - self.transfers_after(due).count()) as u64;
         Ok(SyncReport {
             received: self.received_since(first_sequence)?,
             unfinished: unknown
                 + self.count_letters()
-                + if self.is_watch_only() { 0 } else { self.transfers_in_flight() as u64 },
+                + if self.is_watch_only() { 0 } else { open },
             waiting_notes: self.0.claims.count_waiting(),
             unknown_notes,
             stalled_notes: self.0.claims.count_stalled(),
@@ -136,6 +148,24 @@ impl Wallet {
             sequence = last.sequence;
         }
         Ok(received as u64)
+    }
+
+    /// Those of other copies that the log has brought since then.
+    fn transfers_after(&self, time: Time) -> impl Iterator<Item = Rc<Transfer>> {
+        let all = self.0.transfers.all().into_iter();
+        all.filter(move |it| !it.is_of_this_run() && it.opened_at > time)
+    }
+
+    /// Waits for the transactions that `left` counts, but for none that the log brings from now on: another copy
+    /// may never stop paying. Returns that time.
+    pub(crate) async fn await_transfers(
+        &self,
+        left: impl Fn() -> u64,
+    ) -> Result<Time, WalletError> {
+        let start = self.now();
+        let is_moving = |it: &Rc<Transfer>| self.waiting_of(it) != Waiting::Stalled;
+        let later = || self.transfers_after(start).filter(is_moving).count() as u64;
+        self.wait_while_progressing(|| Ok(left().saturating_sub(later()))).await.map(|()| start)
     }
 
     fn untried_transfers(&self, tried: &[Rc<Transfer>]) -> u64 {

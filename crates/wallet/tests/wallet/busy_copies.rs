@@ -17,7 +17,6 @@ fn close_town(grants: &[(u32, u64)]) -> Town {
 }
 
 #[test]
-#[should_panic(expected = "it blames the network")] // Known bug: sync-fails-beside-a-busy-copy
 fn a_sync_neither_waits_for_the_later_payments_of_another_copy_nor_counts_them() {
     [2, 3].into_iter().for_each(sync_beside_a_payer);
 }
@@ -98,7 +97,6 @@ fn least_of_each_kind(rest: Duration) -> [[u64; 2]; 2] {
 }
 
 #[test]
-#[should_panic(expected = "it never had so little")] // Known bug: complete-balance-below-all-the-wallet-ever-had
 fn a_complete_balance_has_the_income_that_came_before_its_spending() {
     let least = least_of_each_kind(Duration::from_secs(7));
     assert_eq!(least, [[1000; 2]; 2], "it never had so little");
