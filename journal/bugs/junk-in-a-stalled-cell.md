@@ -19,5 +19,8 @@ The note and every reply are the same, so an answer that is right for the junk d
 **Checked** by a model that did not write the proof. It holds for today's notes only, so this stays a bug. A payer has its vouches before it posts, and a note that carried them could be told from junk that rests on no saved spend.
 That adds 5 signatures for each input, of a group that the wallet may never have known, and notes of earlier releases have none.
 A wallet must go on taking those, so a stranger would post one. Vouches would therefore help only a new kind of address, whose payers all send them.
+Nor would they end it. A stranger can make a true payment of one unit from each cell, and post its note once that cell has stalled.
+
+**Since then** such notes [no longer grow the wallet](../waiting-notes.md).
 
 **Test.** `junk_that_is_aimed_at_a_stalled_cell_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, is expected to fail. `a_payment_whose_own_key_is_stalled_may_be_final` is the other case.
