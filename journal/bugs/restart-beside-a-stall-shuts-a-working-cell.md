@@ -13,6 +13,8 @@ The counter covers the whole disk, so that confirms it for all cells. A member t
 The tester's script and its control pass.
 The fix was once held back, since its new schedule failed two tests of the log. Both were true bugs: [open pages](open-pages-starve-a-copy.md) and [a late clock](late-clock-wins-a-stale-turn.md).
 
+It also let the mutant `log-page-in-one-cell` survive. Its test left it to chance whether a page had a slot in the one open quarter, and now opens the first page's own.
+
 **Cost.** A round of stamps goes to up to 28 nodes and not 7, and each start asks as many.
 
 **What is left.** Release 0.5.0 stamped only jurors. So a node that is first upgraded while 4 of them are gone still waits for one.

@@ -1,5 +1,8 @@
 //! Storing and fetching pages.
 
+use std::cell::OnceCell;
+use std::rc::Rc;
+
 use std::collections::BTreeSet;
 
 use thistle_log::{Error, MAX_ENTRY_BYTES, Reading};
@@ -65,13 +68,16 @@ fn a_reader_resumes_from_any_entry() {
 fn no_head_names_a_page_that_only_one_cell_has() {
     let world = &mut world(Plan::default());
     let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
-    let only = quarter(&keys(false).homes()[0]);
-    let stall = lose(world, move |sent| sent.home.is_none() && sent.quarter() != only);
+    let first = Rc::new(OnceCell::new());
+    let only = Rc::clone(&first);
+    let stall = lose(world, move |sent| {
+        sent.home.is_none() && sent.quarter() != *only.get_or_init(|| sent.quarter())
+    });
     let stream = copy.stream(world, 0..10, 1100, millis(50));
     world.run_for(millis(20_000));
     assert_eq!(copy.entries().len(), 4, "a head named a page too soon");
     world.lift(stall);
-    lose(world, move |sent| sent.quarter() == only);
+    lose(world, move |sent| Some(&sent.quarter()) == first.get());
     watcher.read(world).unwrap();
     world.finish(stream);
     watcher.read(world).unwrap();
