@@ -13,3 +13,5 @@
 **Test.** `a_node_whose_mount_point_is_empty_is_missed`.
 
 **Cost.** Each search of the folder reads that file, and looks into each directory.
+
+**A first attempt** mended only the list. The metrics and `nodes add` took the empty directory for one that a join had prepared.

@@ -133,7 +133,16 @@ impl Registrar {
         let path = directory.join(FILE);
         // To note a seat twice does no harm.
         let (mut all, clock) = (read(&path).unwrap_or_default(), read_clock(directory));
-        let now = clock.unwrap_or_else(date);
+        let mut now = clock.unwrap_or_else(date);
+        // The rows and the clock catch up together, so that the rows are fair as dates too.
+        let rest_s = date().saturating_sub(now);
+        let moved = |it: &Sighting| Sighting { time_s: it.time_s.saturating_add(rest_s), ..*it };
+        if clock.is_some() && rest_s > 0 && now + rest_s < u32::MAX {
+            let moved = Vec::from_iter(all.iter().map(moved));
+            if write(&path, &moved).is_ok() {
+                (all, now) = (moved, now + rest_s);
+            }
+        }
         // A date in the future would keep every later seat young.
         if all.last().is_some_and(|it| it.time_s > now) {
             let saved = clock.map_or_else(|| write(&directory.join(DATED_FILE), &all), |_| Ok(()));
@@ -142,13 +151,17 @@ impl Registrar {
         }
         let mut noted = Vec::from_iter(all.iter().map(|it| it.seat));
         noted.sort_unstable();
-        Self {
+        let registrar = Self {
             path,
             noted,
             roster_version: None,
             most: MOST_SIGHTINGS,
             start: (Instant::now(), now),
+        };
+        if clock.is_some() {
+            registrar.tick(Duration::ZERO);
         }
+        registrar
     }
 
     pub fn follow(&mut self, roster: &Roster) {
@@ -271,6 +284,19 @@ mod tests {
             [130, 30],
             "they are erased"
         );
+    }
+
+    #[test]
+    fn a_seat_is_no_older_without_the_clock_than_the_date_makes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        Registrar { start: (Instant::now(), 5), ..Registrar::new(folder.path()) }
+            .tick(Duration::ZERO);
+        let mut second = Registrar::new(folder.path());
+        let now = second.tick(Duration::ZERO);
+        note(&mut second, &[1], now);
+        fs::write(folder.path().join(CLOCK_FILE), [1; SIGHTING_BYTES]).unwrap();
+        let age = SeatAges::read(folder.path()).unwrap().of(Position(1));
+        assert!(age.as_secs() < 3600, "earlier rests count");
     }
 
     #[test]

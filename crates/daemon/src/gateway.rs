@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use futures_util::StreamExt;
 use thistle_crypto::PublicKey;
 use thistle_gateway::{Gateway, Gauge};
 use thistle_overlay::Roster;
+use thistle_program::home;
 use thistle_protocol::Network;
 use thistle_runtime::{Driver, RuntimeError, names};
 
@@ -23,6 +25,8 @@ type Introduction = (PublicKey, Option<SocketAddr>);
 
 pub struct NodeGateway {
     gateway: Gateway,
+    ip: IpAddr,
+    file: Network,
     /// The node's address and the roster's version when it was last told, and when it may be again.
     told: Option<(IpAddr, u64)>,
     due: Instant,
@@ -36,23 +40,25 @@ impl NodeGateway {
     pub fn start(config: &Config, network: &Network) -> Result<Option<Self>, DaemonError> {
         let Some(settings) = &config.gateway else { return Ok(None) };
         let ip = config.socket(network.family())?.ip();
-        let gateway = Gateway::start(settings, network, ip, names::system)
-            .map_err(|cause| DaemonError::Gateway { address: settings.listen, cause })?;
-        let ((sender, introductions), file) = (channel(), network.clone());
-        if !file.named_seeds().is_empty() {
-            let log = |error: &RuntimeError| tracing::warn!(%error, "cannot ask the named seeds");
-            thread::Builder::new()
-                .name("gateway-seeds".into())
-                .spawn(move || ask_names(ip, &file, &sender).inspect_err(log))
-                .map_err(|cause| DaemonError::Gateway { address: settings.listen, cause })?;
+        let blame = |cause| DaemonError::Gateway { address: settings.listen, cause };
+        let gateway = Gateway::start(settings, network, ip, names::system).map_err(blame)?;
+        let introductions = start_asking(ip, network.clone()).map_err(blame)?;
+        let (file, named, due) = (network.clone(), BTreeMap::new(), Instant::now());
+        Ok(Some(Self { gateway, ip, file, told: None, due, named, introductions }))
+    }
+
+    /// Takes the names of a new network file in `folder`. A wrong file is named at the next start.
+    pub fn follow_file(&mut self, folder: &Path) {
+        let is_new =
+            |it: &Network| it.id() == self.file.id() && it.named_seeds() != self.file.named_seeds();
+        let Some(file) = home::network(folder).ok().filter(is_new) else { return };
+        match self.gateway.set_names(&file).and_then(|()| start_asking(self.ip, file.clone())) {
+            Ok(introductions) => {
+                (self.file, self.introductions, self.told) = (file, introductions, None);
+                self.named.clear();
+            }
+            Err(error) => tracing::warn!(%error, "the gateway cannot follow the new named seeds"),
         }
-        Ok(Some(Self {
-            gateway,
-            told: None,
-            due: Instant::now(),
-            named: BTreeMap::new(),
-            introductions,
-        }))
     }
 
     pub fn gauge(&self) -> Gauge {
@@ -72,6 +78,16 @@ impl NodeGateway {
             self.gateway.set_members(home, members.chain(self.named.values().copied()).collect());
         }
     }
+}
+
+fn start_asking(ip: IpAddr, file: Network) -> io::Result<Receiver<Introduction>> {
+    let (sender, introductions) = channel();
+    if !file.named_seeds().is_empty() {
+        let log = |error: &RuntimeError| tracing::warn!(%error, "cannot ask the named seeds");
+        let work = move || ask_names(ip, &file, &sender).inspect_err(log);
+        thread::Builder::new().name("gateway-seeds".into()).spawn(work)?;
+    }
+    Ok(introductions)
 }
 
 /// Goes on until nobody takes the answers.

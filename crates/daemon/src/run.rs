@@ -216,6 +216,7 @@ fn serve<H: Hooks>(
             scrub.check()?;
             upkeep.advance(node);
             seeds.advance(node);
+            gateway.iter_mut().for_each(|it| it.follow_file(directory.path()));
         }
         agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
         if node.has_retired() && node.keeps_seat() {

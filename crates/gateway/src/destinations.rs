@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Weak;
 use std::sync::mpsc::Sender;
 use std::thread;
 use std::time::Duration;
@@ -16,8 +17,10 @@ const NAME_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) enum Update {
     /// The address of the gateway's node, and those of all members.
     Members(IpAddr, Vec<SocketAddr>),
-    /// Where the name at this place in the network file leads.
-    Seed(usize, Vec<Peer>),
+    /// Where the name at this place in the network file leads, unless that file has been replaced.
+    Seed(Weak<()>, usize, Vec<Peer>),
+    /// It has been replaced.
+    NewFile,
 }
 
 #[derive(Default)]
@@ -33,7 +36,10 @@ impl Destinations {
             Update::Members(home, all) => {
                 (self.home, self.members) = (Some(home), HashSet::from_iter(all))
             }
-            Update::Seed(place, peers) => drop(self.seeds.insert(place, peers)),
+            Update::Seed(file, place, peers) => {
+                self.seeds.extend(file.upgrade().map(|_| (place, peers)))
+            }
+            Update::NewFile => self.seeds.clear(),
         }
     }
 
@@ -56,24 +62,23 @@ impl Destinations {
     }
 }
 
-/// Looks a seed up until nobody takes the answers. Each has a thread, so a dead name delays no other.
+/// Looks a seed up until its `file` is dropped. Each has a thread, so a dead name delays no other.
 pub(crate) fn follow_name(
     (place, seed): (usize, NamedSeed),
+    file: Weak<()>,
     family: Family,
     resolver: Resolver,
     updates: Sender<Update>,
 ) -> io::Result<()> {
     let mut peers = Vec::new();
     let work = move || {
-        loop {
+        while file.strong_count() > 0 {
             // The last answer stands while the resolver fails.
             if let Ok(addresses) = resolver(&seed.address) {
                 let peer = |address| Peer { key: seed.key, address };
                 peers = names::usable(addresses, family).map(peer).collect();
             }
-            if updates.send(Update::Seed(place, peers.clone())).is_err() {
-                return;
-            }
+            _ = updates.send(Update::Seed(file.clone(), place, peers.clone()));
             thread::sleep(if peers.is_empty() { names::INTERVAL } else { NAME_INTERVAL });
         }
     };

@@ -22,6 +22,9 @@ use crate::{Gauge, Settings, Status};
 /// Serves until it is dropped. It refuses everyone until it has been given members.
 pub struct Gateway {
     updates: Sender<Update>,
+    /// Stands for the network file whose names are followed.
+    file: Arc<()>,
+    resolver: Resolver,
     gauge: Gauge,
     stop: Arc<AtomicBool>,
     waker: Waker,
@@ -41,9 +44,6 @@ impl Gateway {
         let (address, waker) = (door.listener.local_addr()?, Waker::new(poll.registry(), WAKER)?);
         let ((updates, received), gauge, stop) = (channel(), Gauge::default(), Arc::default());
         gauge.write(Status { address: Some(address), max_connections, ..Status::default() });
-        for seed in network.named_seeds().iter().cloned().enumerate() {
-            follow_name(seed, network.family(), resolver, updates.clone())?;
-        }
         let relay = Relay::new(network.id(), udp_ip, settings.bytes_per_s(), gauge.read());
         let mut server = Server {
             poll,
@@ -60,7 +60,19 @@ impl Gateway {
         };
         let thread = Some(thread::Builder::new().name("gateway".into()).spawn(serve)?);
         tracing::info!(%address, max_connections, "serving a gateway");
-        Ok(Self { updates, gauge, stop, waker, thread })
+        let mut gateway =
+            Self { updates, file: Arc::default(), resolver, gauge, stop, waker, thread };
+        gateway.set_names(network).map(|()| gateway)
+    }
+
+    /// From now on it forwards to the named seeds of this file.
+    pub fn set_names(&mut self, network: &Network) -> io::Result<()> {
+        self.file = Arc::new(());
+        let _ = self.updates.send(Update::NewFile);
+        network.named_seeds().iter().cloned().enumerate().try_for_each(|seed| {
+            let file = Arc::downgrade(&self.file);
+            follow_name(seed, file, network.family(), self.resolver, self.updates.clone())
+        })
     }
 
     /// From now on it forwards to these `members`, but for any that are more private than `home`,

@@ -23,6 +23,7 @@ const ANSWERS = [element("waiting"), element("send-result")];
  */
 const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_funds", "burnt", "expired", "cancelled", "stalled"]);
 const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
+const BEHIND = "The wallet is not up to date, and might miss the same payment from elsewhere, so nothing was sent now.";
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
 const OVER_LIMIT = "That is more than this token may still pay today. Nothing was paid.";
 const PAID_BEFORE = "This request, or one just like it, was paid before. Nothing more was sent.";
@@ -217,8 +218,10 @@ async function repeatedAttempt(open, isMeantTwice) {
   if (isMeantTwice) return open;
   try {
     const terms = termsOf(await get("request", { text: open.to }), toUnits(open.amount), open.memo);
+    const { complete } = await get("balance");
     const ids = await findTwins(terms, open.since);
     twinIds = ids.includes(open.id) ? [] : ids.filter((id) => !open.besideIds?.includes(id));
+    if (!twinIds.length && !complete && !ids.includes(open.id)) throw new Error(BEHIND);
     if (!twinIds.length) return open;
     askAboutTwin(await get("payments", { limit: 1000 }));
     return null;

@@ -41,7 +41,7 @@ pub fn for_many(
 ) -> Result<()> {
     let (program, folder) = (own_path()?, folder.canonicalize()?);
     let mut linked = linked_folders(&folder)?;
-    for node in nodes {
+    for node in nodes.iter().filter(|node| node.exists()) {
         linked.extend(linked_folders(node)?);
     }
     // Without this sign, one disk that is missing would keep the whole service from starting.
@@ -72,9 +72,11 @@ fn linked_folders(directory: &Path) -> Result<BTreeSet<PathBuf>> {
     for entry in directory.read_dir()? {
         let path = entry?.path();
         if path.is_symlink() && !path.ends_with(GENESIS_FILE) {
-            let end = path.canonicalize();
+            // A link that leads nowhere is taken for one to a disk that is missing.
+            let end =
+                path.canonicalize().or_else(|_| path.read_link().map(|end| directory.join(end)));
             let mut end = end.with_context(|| format!("cannot follow {}", path.display()))?;
-            if !end.is_dir() {
+            if end.is_file() {
                 end.pop();
             }
             folders.insert(end);

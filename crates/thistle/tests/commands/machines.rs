@@ -210,7 +210,6 @@ fn through_a_gateway_a_named_seed_counts_although_its_node_stands_aside() {
     await_aside(&folder);
     let name = |index| folder.run(&format!("node seed --dir n{index} localhost:750{index}"));
     let names: String = (0..3).map(name).collect();
-    folder.write("n8/network.toml", &(folder.read("n8/network.toml") + &names));
     configure(&folder, "n8", "[gateway]\nlisten = \"127.0.0.17:7480\"");
     for index in [0, 1, 2, 8] {
         let node = format!("n{index}");
@@ -219,6 +218,8 @@ fn through_a_gateway_a_named_seed_counts_although_its_node_stands_aside() {
         wait_until("it is back", || folder.is_sealed(&node) || stands_aside(&folder, &node));
     }
     await_aside(&folder);
+    // The gateway runs already.
+    folder.write("n8/network.toml", &(folder.read("n8/network.toml") + &names));
     folder.run("network --from n8 --gateway ws://127.0.0.17:7480 --out published.toml");
     let published = folder.read("published.toml");
     folder.write("named.toml", &(published.split("[[seeds]]").next().unwrap().to_owned() + &names));

@@ -186,6 +186,11 @@ fn a_node_whose_mount_point_is_empty_is_missed() {
     let list: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(list["nodes"][0]["name"], "n0", "it has vanished");
     assert!(list["nodes"][1].is_null() && !output.status.success());
+    let address = free_address().to_string();
+    let _run = supervise(&folder, &format!("--metrics {address}"));
+    wait_until("it is tried", || launches(&folder, "n0") > 0);
+    let page = http(&address, b"GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n");
+    assert!(page.contains("thistle_up{node=\"n0\"} 0"), "{page}");
 }
 
 #[test]
@@ -203,4 +208,23 @@ fn an_upgrade_passes_over_a_node_that_reached_nobody_before_it() {
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!((&report["passed_over"], launches(&folder, "a")), (&json!(["a"]), 2));
     assert!(!output.status.success());
+}
+
+#[test]
+fn a_store_on_a_missing_disk_stops_neither_the_unit_nor_an_upgrade_that_knows_no_past() {
+    let (folder, elsewhere) = (machine(1), machine(0));
+    fs::remove_dir_all(elsewhere.path("n0/store")).unwrap();
+    symlink(elsewhere.path("disk/store"), elsewhere.path("n0/store")).unwrap();
+    symlink(elsewhere.path("n0"), folder.path("nodes/a")).unwrap();
+    assert!(folder.run("nodes service").contains("disk/store"));
+    let mut others = start_all(&folder, 7);
+    others.remove(0);
+    fs::rename(folder.path("nodes/a"), folder.path("a")).unwrap();
+    let _run = supervise(&folder, "--log info");
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    install(&folder);
+    // Of a first failure the supervisor tells as little as that of 0.5.0 does of any.
+    fs::rename(folder.path("a"), folder.path("nodes/a")).unwrap();
+    wait_until("it is tried", || launches(&folder, "a") > 0);
+    assert_eq!(upgrade(&folder).0, json!({"restarted": ["n0"], "passed_over": ["a"]}));
 }

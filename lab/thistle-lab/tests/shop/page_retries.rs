@@ -1,6 +1,7 @@
 //! A second try on the page pays nothing twice, and blames no earlier payment.
 
 use serde_json::json;
+use thistle_history::FaultKind;
 
 use crate::browser::Browser;
 use crate::market::{Market, address};
@@ -79,4 +80,25 @@ fn a_shorter_answer_pulls_no_button_under_the_finger() {
     browser.click("#pay");
     browser.await_text("#twice", "second time");
     assert!(place() >= before, "the buttons rise");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_wallet_that_is_behind_sends_no_second_try() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    lose_three_tokens(&market, &browser, &proxy);
+    market.strike_three(FaultKind::Pause);
+    market.wait_until("it is behind", || {
+        market.shop.full.get("/v1/balance").unwrap()["complete"] == false
+    });
+    let sends = proxy.sends();
+    browser.click("#pay");
+    market.wait_until("it says why not", || {
+        assert_eq!(proxy.sends(), sends, "it is sent blind");
+        browser.text("#send-result").contains("not up to date")
+    });
+    market.strike_three(FaultKind::Resume);
+    market.await_balance(&market.shop, 50_000_000);
+    assert!(!asks_at_retry(&market, &browser));
 }

@@ -10,7 +10,7 @@ use thistle_daemon::{Config, DaemonError, NodeDirectory};
 use thistle_program::files::{Readers, make_folder};
 use thistle_program::output::{Format, notice};
 
-use super::folder::{Folder, MOST_NODES};
+use super::folder::{Folder, MOST_NODES, is_empty};
 use crate::node::join::{self, Choice, Purchase};
 use crate::node::setup::Place;
 
@@ -44,7 +44,11 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         match NodeDirectory::open(folder.node(&name)) {
             _ if copies.contains_key(&name) => {}
             // The seat that an interrupted run took for it waits for this very directory.
-            Err(DaemonError::NoNode(path)) if NodeDirectory::is_only_prepared(&path) => continue,
+            Err(DaemonError::NoNode(path))
+                if NodeDirectory::is_only_prepared(&path) && !is_empty(&path) =>
+            {
+                continue;
+            }
             Err(DaemonError::Retired(_) | DaemonError::Left(_)) => {}
             node => {
                 let node = node.with_context(|| format!("mend or delete node {name} first"))?;

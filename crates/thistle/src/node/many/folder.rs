@@ -188,7 +188,8 @@ impl Folder {
     }
 }
 
-fn is_empty(folder: &Path) -> bool {
+/// Of the folder's nodes, such a one has lost its mount.
+pub fn is_empty(folder: &Path) -> bool {
     fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_none())
 }
 
@@ -197,6 +198,6 @@ pub fn should_run(node: &Path) -> bool {
     match NodeDirectory::open(node) {
         Ok(node) => node.has_seat().unwrap_or(true),
         Err(DaemonError::Retired(_) | DaemonError::Left(_)) => false,
-        Err(_) => !NodeDirectory::is_only_prepared(node),
+        Err(_) => is_empty(node) || !NodeDirectory::is_only_prepared(node),
     }
 }

@@ -93,11 +93,18 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     Ok(())
 }
 
-/// The nodes that run and are no members, where this program is not to blame.
+/// The nodes that run but are no members or hear nobody, where this program is not to blame.
 fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
     let names = Vec::from_iter(run.nodes.keys().cloned());
-    let is_idle = |it: Status| matches!(it.phase, Phase::Starting | Phase::Joining);
-    let states = folder.ask(&names, |path| control::status(path).ok().map(|it| is_idle(it.node)));
+    let is_idle = |it: Status| {
+        let mut others_heard = it.cells.iter().map(|cell| {
+            cell.members.iter().filter(|peer| !cell.unheard.contains(peer)).count() > 1
+        });
+        matches!(it.phase, Phase::Starting | Phase::Joining)
+            || !it.cells.is_empty() && !others_heard.any(|heard| heard)
+    };
+    let look = |path: &Path| control::probe(path).and_then(|()| control::status(path)).ok();
+    let states = folder.ask(&names, |path| look(path).map(|it| is_idle(it.node)));
     let that_are =
         |idle| names.iter().zip(&states).filter(move |it| *it.1 == Some(idle)).map(|it| it.0);
     let has_program = |name: &String| run.nodes[name].program == Some(build);
@@ -124,7 +131,7 @@ fn restart(
     restarts_all: bool,
 ) -> Result<Outcome> {
     let path = folder.node(name);
-    ensure!(!is_missing(&path), "{} leads to no node; mount its disk", path.display());
+    ensure!(!is_missing(&path), "{} leads to no node or no store; mount its disk", path.display());
     if launch.program == Some(build) && launch.failure.is_none() {
         let is_well = |it: &Status| it.unsealed == 0 || !it.stalled.is_empty();
         await_start(folder, name, None, patience, is_well)?;
@@ -143,7 +150,8 @@ fn restart(
 }
 
 fn is_missing(node: &Path) -> bool {
-    !NodeDirectory::is_at(node).unwrap_or(false)
+    let lacks_disk = |it: NodeDirectory| it.store_path().is_symlink() && !it.store_path().exists();
+    !NodeDirectory::is_at(node).unwrap_or(false) || NodeDirectory::open(node).is_ok_and(lacks_disk)
 }
 
 /// Whether the node has lost its disk, or began to fail by itself.
