@@ -256,3 +256,18 @@ fn the_send_of_a_tagged_request_that_0_5_0_began_is_finished_by_its_repeat() {
     assert_eq!(folder.json(&format!("wallet --dir alice send {}", request.trim()))["id"], id);
     assert_eq!(folder.synced_balance("bob"), 2 * TOKEN);
 }
+
+#[test]
+#[should_panic(expected = "it is told to take a new id")] // Known bug: library-still-calls-a-paid-id-refused
+fn the_library_calls_nothing_refused_that_has_been_paid() {
+    let scene = Scene::new();
+    let request = scene.folder.run("wallet --dir bob address --amount 2");
+    let request_id = request.parse::<PaymentUri>().unwrap().payment_id().unwrap();
+    let alice = Handle::open(scene.folder.path("alice"), "").wait().unwrap();
+    let pay = |id| Pay::new(id, &request, Amount(2 * TOKEN));
+    alice.pay(pay("own")).wait().unwrap();
+    for repeat in [pay(&request_id), pay("own").memo("other")] {
+        let error = alice.pay(repeat).wait().unwrap_err();
+        assert!(!error.is_refusal(), "it is told to take a new id");
+    }
+}

@@ -9,7 +9,7 @@ use thistle_world::Purse;
 use crate::completeness::records;
 use crate::orders::{SECOND, ask_and_give_up, scene};
 use crate::payouts::{heard, rows, run};
-use crate::town::{Town, silence};
+use crate::town::{Town, named, silence};
 
 #[test]
 fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_at_its_payee_or_its_coin() {
@@ -65,4 +65,32 @@ fn a_row_that_a_run_has_called_paid_stays_so_while_another_of_its_batch_is_untol
         Payout::new(&wallet, &file, Some("a"), Leave::default(), began)?.status(|| SECOND).await
     });
     assert_eq!(keys(status.unwrap().results), reported, "a paid row was taken back");
+}
+
+#[test]
+#[should_panic(expected = "it does not wait")] // Known bug: stalled-inbox-refuses-a-waiting-order
+fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_that_hides_its_money() {
+    let mut town = Town::new(1, 60, &[(0, 1000)]);
+    let spares_the_rest = |name: &u32| {
+        let mut others = records(&town, *name);
+        let lost = &town.world.group(others.remove(3))[..3];
+        others.into_iter().all(|it| !lost.iter().all(|at| town.world.group(it).contains(at)))
+    };
+    let name = (1..30).find(spares_the_rest).unwrap();
+    let (bank, payer) = (town.create(0), town.create(name));
+    town.send(&bank, named("funds", &payer, 100)).unwrap();
+    town.world.isolate(payer.id);
+    for (id, units) in [("kept", 5), ("too much", 500)] {
+        ask_and_give_up(&mut town, &payer, named(id, &bank, units));
+    }
+    let (lost, _) = town.make_stall(Inbox::of(&payer.wallet.address()).address());
+    let payer = town.run_again(&payer);
+    town.go_online(&payer);
+    town.world.run_for(120 * SECOND);
+    let waiting = Vec::from_iter(payer.wallet.orders().unwrap().iter().map(|it| it.waiting));
+    assert_eq!(waiting, [Waiting::Stalled; 2], "it does not wait");
+    assert!(town.send(&payer, named("new", &bank, 5)).unwrap_err().is_refusal());
+    town.reopen(&lost);
+    town.drain(&payer, 95);
+    assert_eq!(payer.wallet.orders(), Ok(vec![]));
 }

@@ -4,6 +4,7 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, PartName, RequestTag};
 use thistle_wallet::{Asking, OrderState, Payment, PaymentUri, SendError};
 
+use crate::copies::kill_after;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
 use crate::town::{Holder, named, recipient, seeds};
 
@@ -93,7 +94,7 @@ fn numbered(shop: &Holder, serial: u32) -> Payment {
 
 #[test]
 fn each_of_several_equal_requests_is_paid_once_whichever_copies_are_asked_at_once() {
-    for seed in seeds("REQUEST_SEEDS", 0..20) {
+    for seed in seeds("THISTLE_REQUEST_SEEDS", 0..20) {
         let (mut town, [first, second, shop, _]) = crate::orders::scene_of(seed);
         let (mut asked, mut sends) = (std::collections::BTreeSet::new(), Vec::new());
         for step in 0..10_u32 {
@@ -177,4 +178,25 @@ fn a_rest_is_paid_unless_this_wallet_has_made_an_equal_payment_that_it_does_not_
             10 * (parts + u64::from(is_last_named)),
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "it was paid again")] // Known bug: standby-pays-a-paid-request-after-a-kill
+fn a_copy_that_has_lost_its_turn_pays_no_request_that_a_killed_one_has_begun_to_pay() {
+    let has_ended = (0..200).any(|messages| {
+        let mut town = crate::town::Town::new(1, 7, &[(1, 10), (1, 100)]);
+        let (first, stale, shop) = (town.create(1), town.restore(1), town.create(2));
+        town.attach(&stale, "turn", 1);
+        town.world.run_for(SECOND);
+        let mut earlier = named("bill", &shop, 10);
+        earlier.recipients.push(recipient(shop.wallet.address(), 50, ""));
+        let was_cut = kill_after(&mut town, &first, messages, |it| it.start(&first, earlier));
+        town.world.run_for(SECOND);
+        let is_paid = town.send(&stale, numbered(&shop, 1)).is_ok();
+        town.sync(&stale);
+        let is_paid_before = stale.wallet.is_id_taken("bill").unwrap();
+        assert_ne!(is_paid, is_paid_before, "it was paid again, or not at all: {messages}");
+        !was_cut
+    });
+    assert!(has_ended);
 }

@@ -127,3 +127,18 @@ fn the_rest_of_an_invoice_is_paid_after_an_equal_first_part() {
     assert_ne!(status, 409, "the rest is called paid");
     market.await_balance(&market.shop, 10);
 }
+
+#[test]
+#[should_panic(expected = "a repeat was charged")] // Known bug: repeat-at-standby-uses-up-daily-limit
+fn the_repeat_of_what_another_copy_has_paid_costs_its_token_nothing() {
+    let mut market = Market::open(None);
+    let (to, clerk) = (&address(&market.shop), &restart(&mut market, |_| {}));
+    market.await_balance(&market.customer, FORTUNE);
+    for id in ["a", "b", "c"] {
+        pay_elsewhere(&market, id, 10);
+        let terms = json!({ "id": id, "to": to, "amount": 10, "memo": "elsewhere" });
+        assert_eq!(clerk.post("/v1/payments", &terms).unwrap()["repeated"], true);
+    }
+    assert_eq!(pay(clerk, "own", to, 1), 200);
+    assert_eq!(left(clerk), 99, "a repeat was charged");
+}
