@@ -122,7 +122,8 @@ impl<'a> Term<'a> {
             return Err(Stop::Outbid(self.bid));
         }
         let mut changed = shared.changed.notified();
-        while !is_overdue
+        // The owner may withdraw its entries once it has folded those that were adopted.
+        while shared.is_leading.get()
             && self.draft.has_room()
             && let Some((entry, is_fact)) = shared.outbox.borrow_mut().take(self.draft.end())
         {

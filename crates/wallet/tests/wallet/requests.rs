@@ -181,7 +181,6 @@ fn a_rest_is_paid_unless_this_wallet_has_made_an_equal_payment_that_it_does_not_
 }
 
 #[test]
-#[should_panic(expected = "it was paid again")] // Known bug: standby-pays-a-paid-request-after-a-kill
 fn a_copy_that_has_lost_its_turn_pays_no_request_that_a_killed_one_has_begun_to_pay() {
     let has_ended = (0..200).any(|messages| {
         let mut town = crate::town::Town::new(1, 7, &[(1, 10), (1, 100)]);
@@ -199,4 +198,23 @@ fn a_copy_that_has_lost_its_turn_pays_no_request_that_a_killed_one_has_begun_to_
         !was_cut
     });
     assert!(has_ended);
+}
+
+#[test]
+fn a_view_key_shows_a_request_as_paid_once_its_maker_does_wherever_the_payer_is_killed() {
+    for funds in [100, 5] {
+        let has_ended = (0..400).step_by(3).any(|messages| {
+            let mut town = crate::town::Town::new(1, 7, &[(1, funds)]);
+            let (payer, shop) = (town.create(1), town.create(2));
+            let was_cut =
+                kill_after(&mut town, &payer, messages, |it| it.start(&payer, numbered(&shop, 1)));
+            town.world.run_for(SECOND);
+            let watcher = crate::restoring::watch_only(&mut town, 1);
+            [&shop, &watcher].into_iter().for_each(|it| _ = town.sync(it));
+            assert!(watcher.wallet.balance().complete && town.read_archive(&watcher).is_ok());
+            assert!(watcher.history().len() > shop.history().len(), "it lacks the send");
+            !was_cut
+        });
+        assert!(has_ended);
+    }
 }
