@@ -130,13 +130,20 @@ pub enum Error {
 
 impl Error {
     /// Whether a payment that failed so is over: no copy of the wallet will make it unless it is asked
-    /// for again. If not, its outcome is unknown, and a repeat with the same id finds it out.
+    /// for again. Unless it is this or a [conflict](Self::is_conflict), its outcome is unknown, and a repeat
+    /// with the same id finds it out.
     pub fn is_refusal(&self) -> bool {
         match self {
             Self::Expired => true,
-            Self::Send(error) => error.is_refusal(),
+            Self::Send(error) => error.is_refusal() && !self.is_conflict(),
             _ => false,
         }
+    }
+
+    /// Whether the id has paid other terms, or another id has paid its request. A repeat changes nothing,
+    /// and a new id may pay a second time.
+    pub fn is_conflict(&self) -> bool {
+        matches!(self, Self::Send(SendError::IdReused | SendError::RequestPaid))
     }
 
     /// Whether a payment's call must be corrected before it is repeated. It has done nothing, and an earlier

@@ -18,6 +18,7 @@
 //! match wallet.pay(Pay::new("order-17", supplier, "2.5".parse::<Amount>()?)).wait() {
 //!     Ok(receipt) => println!("paid, with key {}", receipt.outputs[0].key),
 //!     Err(error) if error.is_refusal() => println!("not paid: {error}"),
+//!     Err(error) if error.is_conflict() => println!("see what was paid before: {error}"),
 //!     Err(error) if error.is_invalid() => println!("correct it, and keep its id: {error}"),
 //!     Err(error) => println!("not known yet, so send the same again: {error}"),
 //! }

@@ -137,8 +137,8 @@ fn threads_runtimes_and_the_command_line_pay_one_id_once() {
     assert_eq!((received.key, received.amount, &*received.memo), (key, Amount::TOKEN, "March"));
 
     let refusal = |pay| alice.pay(pay).wait().err().filter(Error::is_refusal).unwrap();
-    let reused = refusal(Pay::new("rent", bob.address(), Amount(1)));
-    assert!(matches!(reused, Error::Send(SendError::IdReused)));
+    let reused = alice.pay(Pay::new("rent", bob.address(), Amount(1))).wait().unwrap_err();
+    assert!(matches!(reused, Error::Send(SendError::IdReused)) && reused.is_conflict());
     let too_much = refusal(Pay::new("house", bob.address(), Amount(5000 * TOKEN)));
     assert!(matches!(too_much, Error::Send(SendError::Insufficient { .. })));
     let invalid = |pay| alice.pay(pay).wait().err().filter(Error::is_invalid).unwrap();

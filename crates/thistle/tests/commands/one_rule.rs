@@ -258,7 +258,6 @@ fn the_send_of_a_tagged_request_that_0_5_0_began_is_finished_by_its_repeat() {
 }
 
 #[test]
-#[should_panic(expected = "it is told to take a new id")] // Known bug: library-still-calls-a-paid-id-refused
 fn the_library_calls_nothing_refused_that_has_been_paid() {
     let scene = Scene::new();
     let request = scene.folder.run("wallet --dir bob address --amount 2");
@@ -268,6 +267,6 @@ fn the_library_calls_nothing_refused_that_has_been_paid() {
     alice.pay(pay("own")).wait().unwrap();
     for repeat in [pay(&request_id), pay("own").memo("other")] {
         let error = alice.pay(repeat).wait().unwrap_err();
-        assert!(!error.is_refusal(), "it is told to take a new id");
+        assert!(error.is_conflict() && !error.is_refusal(), "it is told to take a new id");
     }
 }
