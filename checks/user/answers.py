@@ -134,7 +134,8 @@ def denials(books: Books) -> Violations:
 def _denied(entry: Entry) -> list[str]:
     about, answer = entry["about"], entry["answer"]
     if entry["kind"] == "proof":
-        is_unsaved = entry["code"] == BAD_REQUEST or "does not have the money" in entry["error"]
+        denials = ("does not have the money", "is not final")
+        is_unsaved = entry["code"] == BAD_REQUEST or any(it in entry["error"] for it in denials)
         return [about["order"]] if is_unsaved or (answer and not answer["final"]) else []
     if entry["kind"] == "collection" and answer:
         rows = zip(about["orders"], answer["results"], strict=True)

@@ -42,13 +42,16 @@ pub(crate) async fn check(
     let Json(Shown { proof, address }) = body?;
     let proof: PaymentProof = proof.trim().parse().map_err(|error| Code::Invalid.because(error))?;
     match shop.wallet.with_patience(PATIENCE).check_proof(proof.clone(), address).await {
-        Ok(is_final) => Ok(Json(json!({
+        Ok(true) => Ok(Json(json!({
             "address": proof.to,
             "amount": proof.amount(),
             "key": proof.output.key,
             "memo": proof.memo,
-            "final": is_final,
+            "final": true,
         }))),
+        Ok(false) => Err(Code::Unavailable.because(
+            "the payment is not final, so its payer could still destroy it; check again later",
+        )),
         Err(Error::Unavailable) => Err(Code::Unavailable.because(ProofError::Unavailable)),
         Err(Error::Proof(error @ ProofError::NeedsAddress)) => {
             Err(Code::Invalid.because(format!("{error} as `address`")))

@@ -9,8 +9,8 @@ use serde_json::Value;
 use thistle_store::{DiskStore, StoreExt, Table};
 
 use crate::old_files::copy;
-use crate::operator::found;
-use crate::support::{Folder, Process, TOKEN};
+use crate::operator::{found, http};
+use crate::support::{Folder, Process, TOKEN, free_address};
 
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 
@@ -388,4 +388,23 @@ fn a_payout_that_0_4_0_booked_is_listed_cancelled_and_finished_at_any_copy() {
     assert_eq!(statuses("again", "march", "--timeout 60"), ["paid"; 2]);
     assert_eq!(statuses("payroll", "march", "--timeout 60"), ["already_paid"; 2]);
     assert_eq!(folder.synced_balance("payroll"), 52 * TOKEN);
+}
+
+#[test]
+fn a_server_passes_no_proof_of_a_payment_that_is_not_final() {
+    let ((_, folder, _), at) = (&resume("0.4.0"), free_address().to_string());
+    folder.create_wallet("judge", "launch/network.toml");
+    let mut server = folder.start(&format!("wallet --dir judge serve --listen {at}"), "serve.log");
+    server.wait_for_line("Tokens:");
+    let body = serde_json::json!({ "proof": folder.read("proof.txt") }).to_string();
+    let request = format!(
+        "POST /v1/proofs HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
+         Content-Type: application/json\r\n\r\n{body}",
+        folder.read("judge/shop/read.token").trim(),
+        body.len()
+    );
+    let answer = http(&at, request.as_bytes());
+    assert!(answer.contains(" 503 ") && answer.contains("is not final"), "it passed: {answer}");
+    folder.run("wallet --dir bob sync");
+    assert!(http(&at, request.as_bytes()).contains("200 OK"));
 }
