@@ -1,13 +1,15 @@
 # other-copy-calls-a-refusal-cancelled
 
-**Open.**
-
 **Found by** reading, during the fixes to refused ids.
 
-**How it shows.** One server refuses a payment as `insufficient_funds`. Another copy answers its repeat with `cancelled`, though nobody cancelled it. Both rightly say that it is not paid.
+**How it showed.** One server refused a payment as `insufficient_funds`. Another copy answered its repeat with `cancelled`, though nobody had cancelled it.
 
-**Cause.** The log holds no reasons. Only the store of the copy that refused has one.
+**Cause.** The log held no reasons.
 
-**Test.** `a_copy_that_did_not_give_a_refusal_does_not_call_it_a_cancel` in `lab/thistle-lab/tests/shop/fates.rs`, expected to fail.
+**Fix.** An attachment with the reason goes ahead of the refusal, under the name of its nonce. Release 0.5.0 ignores it. What that release refused, or read before its upgrade, is still "cancelled or refused" at other copies.
 
-**Not tried.** An attachment with the reason. A new kind of record would stop copies of 0.5.0.
+**Test.** `a_copy_that_did_not_give_a_refusal_does_not_call_it_a_cancel` in `lab/thistle-lab/tests/shop/fates.rs`.
+
+**Cost.** About 50 bytes of log in the refusal's head, and four rows at each copy.
+
+**Considered.** A new kind of record would stop copies of 0.5.0. The nonce has no room for the amounts.

@@ -2,7 +2,7 @@
 
 **Fixed for a running server. Open for one that starts with a wrong date.**
 
-**Found by** reading, during the fix of [wrong-date-erases-daily-tally](wrong-date-erases-daily-tally.md).
+**Found by** reading, during the fix of [wrong-date-erases-daily-tally](wrong-date-erases-daily-tally.md). An independent tester (a model) of the API then showed it with a date that was behind, and was put right.
 
 **How it showed.** While a server's date was ahead, a limited token could pay again too early, and after a jump of a day its whole limit.
 

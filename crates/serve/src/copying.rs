@@ -319,18 +319,20 @@ impl<'a> Copier<'a> {
                 Ok((invoices.into_iter().map(offer).collect::<Result<Vec<_>, StoreError>>()?, last))
             };
             let (offers, last) = self.ask(list).await?;
-            for (completion, Invoice { reference, terms, .. }) in offers {
+            for (completion, Invoice { reference, terms, received, .. }) in offers {
                 let memo = memo_of(&reference);
                 // A copy that had the terms without this would complete the invoice anew.
                 completion.map(|it| self.wallet.share_completion(&memo, it)).transpose()?;
                 // An earlier run may have offered either.
                 is_unlogged |= completion.is_some() || self.wallet.attachment(&memo)?.is_none();
+                self.wallet.keep_paid_terms(&memo, terms, received)?;
                 self.wallet.attach(memo, terms.to_late_value())?;
             }
             if last.is_none() {
                 if is_unlogged {
                     self.wallet.await_archive().await?;
                 }
+                self.wallet.durable().await?;
                 self.copied.send_modify(|it| it.is_shared = true);
                 return Ok(());
             }

@@ -101,6 +101,11 @@ async fn refused_before(wallet: &Handle, id: String) -> Failure {
 async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Failure {
     let failure = match error {
         Error::Send(SendError::Withdrawn) => refused_before(wallet, id.clone()).await,
+        Error::Send(short @ (SendError::Insufficient { .. } | SendError::Frozen { .. }))
+            if wallet.ask(Wallet::balance).await.is_ok_and(|it| it.has_stalled_records) =>
+        {
+            Code::InsufficientFunds.because(format!("{short}. A stalled cell may hide more money"))
+        }
         error => failure(error),
     };
     if failure.may_be_asked_again()

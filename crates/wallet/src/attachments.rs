@@ -2,6 +2,7 @@
 //!
 //! They go into the log, so the seed restores them and every copy learns them. The first value in
 //! the log is a name's value for good. Until then this copy's own is only offered, and is not shown.
+//! A watch-only copy keeps the terms of an invoice of its own that the log's would reopen.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::sync::Notify;
@@ -46,7 +47,10 @@ impl Books {
         let is_first = !self.is_attachment_logged(name)?;
         if is_first {
             self.store.save(LOGGED_NAMES, name.as_bytes(), &());
-            self.show(&Attachment { name: name.into(), value: value.into(), is_archived: true });
+            let logged = Attachment { name: name.into(), value: value.into(), is_archived: true };
+            if !self.would_reopen(&logged)? {
+                self.show(&logged);
+            }
         }
         Ok(is_first)
     }

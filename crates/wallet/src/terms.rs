@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Amount, OneTimeKey};
 use thistle_store::StoreError;
 
+use crate::books::Books;
+use crate::history::Cause;
 use crate::migrate::OldLine;
 use crate::{Attachment, Wallet, WalletError};
 
@@ -53,6 +55,11 @@ impl Terms {
     /// Such terms left a server's books only at an upgrade, maybe long after their payments.
     fn is_of_first_format(self) -> bool {
         self.created_unix_ms == 0
+    }
+
+    /// Whether payments that add up to `received` pay it.
+    pub fn is_covered_by(self, received: Amount) -> bool {
+        self.amount.is_some_and(|due| due <= received)
     }
 
     /// Whole seconds, as in a request, and never less than the lifetime.
@@ -105,7 +112,48 @@ fn completion_by(attachment: &Attachment, lines: &[OldLine]) -> Result<Past, Sto
     Ok(Past::Open)
 }
 
+impl Books {
+    /// Whether this is a watch-only copy whose own invoice is paid, and would not be under the `logged` terms.
+    pub(crate) fn would_reopen(&mut self, logged: &Attachment) -> Result<bool, StoreError> {
+        if self.is_watch_only
+            && logged.name.starts_with(INVOICE_PREFIX)
+            && let Some(own) = self.attachment(&logged.name)?
+            && let (Ok(own), Ok(terms)) = (Terms::of(&own), Terms::of(logged))
+            && own.amount.is_some_and(|due| !terms.is_covered_by(due))
+        {
+            let mut received = Amount::ZERO;
+            self.visit_postings(self.totals.last_sequence, |_, posting| {
+                if matches!(posting.cause, Cause::Received { .. }) && posting.memo == logged.name {
+                    received.0 = received.0.saturating_add(posting.output.amount.0);
+                }
+                Ok(())
+            })?;
+            return Ok(own.is_covered_by(received) && !terms.is_covered_by(received));
+        }
+        Ok(false)
+    }
+}
+
 impl Wallet {
+    /// Gives a rebuilt watch-only store back the `terms` of an invoice that is paid, if the log's would reopen it.
+    pub fn keep_paid_terms(
+        &self,
+        memo: &str,
+        terms: Terms,
+        received: Amount,
+    ) -> Result<(), WalletError> {
+        if self.is_watch_only()
+            && terms.is_covered_by(received)
+            && let Some(logged) = self.attachment(memo)?
+            && !Terms::of(&logged)?.is_covered_by(received)
+        {
+            let own = Attachment { value: terms.to_late_value(), is_archived: false, ..logged };
+            self.change(|books| books.show(&own))?;
+            self.0.progress.notify_all();
+        }
+        Ok(())
+    }
+
     /// The past of the invoice with this memo. It is the same at every copy that has read the log.
     pub fn past_of_invoice(&self, memo: &str) -> Result<Past, WalletError> {
         if self.0.keys.is_new_seed {

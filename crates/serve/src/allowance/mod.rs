@@ -240,10 +240,11 @@ fn fate_of(
     {
         return Ok(Fate::Stopped);
     }
+    let paid = if wallet.is_taken_elsewhere(id)? { Fate::PaidElsewhere } else { Fate::Paid };
     Ok(match wallet.order(id)? {
-        OrderState::Paid(receipt) => Fate::Paid(receipt.outputs.iter().map(|it| it.amount.0).sum()),
+        OrderState::Paid(receipt) => paid(receipt.outputs.iter().map(|it| it.amount.0).sum()),
         OrderState::UnderWay(_) => Fate::UnderWay,
-        _ if wallet.is_id_taken(id)? => Fate::Paid(u64::MAX),
+        _ if wallet.is_id_taken(id)? => paid(u64::MAX),
         OrderState::Refused(SendError::IdClosed) => Fate::Stopped,
         _ if has_read_log && wallet.is_batch_stopped(id)? => Fate::Stopped,
         _ if has_read_log && !wallet.is_batch_booked(id)? => Fate::Unbooked,

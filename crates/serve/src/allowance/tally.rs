@@ -80,6 +80,8 @@ impl Asked {
 pub enum Fate {
     /// At most this much.
     Paid(u64),
+    /// The same, by a transaction that this store has not proposed.
+    PaidElsewhere(u64),
     UnderWay,
     Stopped,
     Unheard,
@@ -95,13 +97,15 @@ struct Charge {
     callers: usize,
     /// An earlier run made it, and the store that had its order may be lost.
     is_inherited: bool,
+    /// So this store knows of all that it may have paid.
+    is_of_this_run: bool,
     /// This store has no such order, so it counts only for a day.
     is_lost: bool,
 }
 
 impl Charge {
     fn new(sum: Sum, asked: Asked, is_inherited: bool) -> Self {
-        Self { sum, asked, callers: 0, is_inherited, is_lost: false }
+        Self { sum, asked, callers: 0, is_inherited, is_of_this_run: !is_inherited, is_lost: false }
     }
 
     fn units(&self, now: Moment) -> u64 {
@@ -233,7 +237,8 @@ impl Tally {
             return Ok(());
         };
         let paid = match fate(&charge.asked)? {
-            Fate::Paid(units) => units.min(charge.sum.units),
+            Fate::PaidElsewhere(_) if charge.is_of_this_run => 0,
+            Fate::Paid(units) | Fate::PaidElsewhere(units) => units.min(charge.sum.units),
             Fate::UnderWay => {
                 // With no fingerprint to go by, this store's order is taken for the one that was charged.
                 charge.is_inherited &= matches!(charge.asked, Asked::By(_));

@@ -93,7 +93,7 @@ impl Books {
             // A watch-only server's own terms give way to the log's, but what it has called paid stays so.
             let completed =
                 self.takings(reference)?.filter(|it| it.is_completed && known.is_some());
-            if completed.is_some_and(|it| terms.amount.is_none_or(|due| due > it.received)) {
+            if completed.is_some_and(|it| !terms.is_covered_by(it.received)) {
                 return Ok(());
             }
             if let Some(known) = known {

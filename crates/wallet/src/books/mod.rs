@@ -72,6 +72,10 @@ const REFUSED_AT: Table = Table(52);
 const GIVEN_AMOUNTS: Table = Table(60);
 /// A claim's id to when it was first found unpaid, or was logged if that was much later.
 pub(crate) const PARKED_SINCE: Table = Table(20);
+/// Idempotency key to the last reason that the log has for refusing it, and the life that this began.
+const LOGGED_REASONS: Table = Table(115);
+/// The transactions with ids that this store has proposed, and that count.
+const OWN_INTENTS: Table = Table(116);
 /// The stalled cells as last heard.
 const STALLS: Table = Table(25);
 

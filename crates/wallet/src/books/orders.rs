@@ -2,11 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
-use thistle_money::Amount;
-use thistle_store::{StoreError, StoreExt};
+use thistle_money::{Amount, TxId};
+use thistle_store::{StoreError, StoreExt, Table};
 
 use super::{
-    Books, CANCELS, GIVEN_AMOUNTS, IdState, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID,
+    Books, CANCELS, GIVEN_AMOUNTS, IdState, LOGGED_REASONS, MINTED, ORDERS, OWN_INTENTS, RECEIPTS,
+    REFUSED, REFUSED_AT, UNPAID,
 };
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
@@ -64,15 +65,30 @@ impl Books {
         Ok(self.refused(id)?.map(|(refusal, _)| refusal))
     }
 
-    /// Why this copy refused the id, unless another has stopped it since.
+    /// Why the id was last stopped, if this copy did that or the log says.
     pub fn last_reason(&self, id: &str) -> Result<Option<Refusal>, StoreError> {
-        let known = self.known_life(id)?;
-        Ok(self.refused(id)?.filter(|(_, life)| *life == known).map(|(refusal, _)| refusal))
+        Ok(self.reason_in(LOGGED_REASONS, id)?.or(self.reason_in(REFUSED, id)?))
+    }
+
+    fn reason_in(&self, table: Table, id: &str) -> Result<Option<Refusal>, StoreError> {
+        let Some((refusal, life)) = self.store.load(table, id.as_bytes())? else { return Ok(None) };
+        Ok((self.known_life(id)? == life).then_some(refusal))
+    }
+
+    /// Takes the reason for the stop with this `nonce`, which has just been folded, if it came with one.
+    pub fn log_reason(&mut self, id: &str, nonce: [u8; 8]) -> Result<(), StoreError> {
+        if let Some(note) = self.attachment(&Refusal::name_of_note(nonce))?
+            && let Ok(reason) = borsh::from_slice::<Refusal>(&note.value)
+            && let IdState::Open(life) = self.id_state(id)?
+        {
+            self.store.save(LOGGED_REASONS, id.as_bytes(), &(life.explain(reason), life));
+        }
+        Ok(())
     }
 
     /// When this copy heard of the id's last refusal. `None` also if it gave that before release 0.5.0.
     pub fn refused_at(&self, id: &str) -> Result<Option<StopsHeard>, StoreError> {
-        let is_foreign = self.last_reason(id)?.is_none();
+        let is_foreign = self.reason_in(REFUSED, id)?.is_none();
         let heard = self.store.load(REFUSED_AT, id.as_bytes())?;
         Ok(heard.or(is_foreign.then_some(StopsHeard::UNCOUNTED)))
     }
@@ -193,6 +209,14 @@ impl Books {
             true => Ok(Receipt { repeated: true, ..receipt }),
             false => Err(Refusal::IdReused),
         }))
+    }
+
+    pub fn note_own_intent(&mut self, transaction: &TxId) {
+        self.store.save(OWN_INTENTS, &transaction.0.0, &());
+    }
+
+    pub fn is_own_intent(&self, transaction: &TxId) -> Result<bool, StoreError> {
+        Ok(self.store.get(OWN_INTENTS, &transaction.0.0)?.is_some())
     }
 
     pub fn has_given_amount(&self, id: &str, units: u64) -> Result<bool, StoreError> {

@@ -46,8 +46,9 @@ impl Wallet {
                 self.write(|books| books.log_end(&transaction))?;
                 self.close_transfer(&transaction, is_burnt).map(drop)
             }
-            Record::Stopped { id, life, stop, .. } => {
-                self.write(|books| books.log_stop(&id.0, life, stop))
+            Record::Stopped { id, life, stop, nonce } => {
+                self.write(|books| books.log_stop(&id.0, life, stop))?;
+                self.write(|books| books.log_reason(&id.0, nonce))
             }
             Record::Received(income) => self.fold_income(&income),
             Record::Parked { address_number, note, since_unix_ms } => {
@@ -87,6 +88,9 @@ impl Wallet {
             let mut remarks = built.plan.ids().zip(intent.remarks(&built.plan));
             remarks.try_for_each(|(id, remark)| books.set_remark(id, remark))?;
             books.log_intent(&built);
+            if own.is_some() && built.plan.ids().next().is_some() {
+                books.note_own_intent(&built.id());
+            }
             built.plan.orders.iter().try_for_each(|order| books.fold_logged_order(order))
         })?;
         self.open_transfer(built, if own.is_some() { Author::ThisRun } else { Author::Another })

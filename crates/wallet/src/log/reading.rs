@@ -9,6 +9,7 @@ use thistle_log::Reading;
 use super::{Income, Record};
 use crate::claim::{Claim, Collector};
 use crate::finality::{Finality, finality};
+use crate::order::Refusal;
 use crate::transfer::Author;
 use crate::{Wallet, WalletError};
 
@@ -37,6 +38,7 @@ impl Interest<'_> {
             (Self::Watchers, _) => true,
             (_, Record::Ended { is_burnt, .. }) => !is_burnt,
             (_, Record::Dropped(_)) => false,
+            (_, Record::Attached { name, .. }) if name.0.starts_with(Refusal::NOTE_PREFIX) => false,
             (_, Record::Old(record)) => record.is_news(),
             (Self::Archive, Record::Stopped { .. } | Record::Payout(_)) => false,
             (Self::Archive | Self::Everything, _) => true,

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use hex::FromHex;
 use thistle_crypto::PublicKey;
-use thistle_store::short::Text;
+use thistle_store::short::{List, Text};
 
 use super::requests::is_of_request;
-use super::{Asking, Life, Stop};
+use super::{Asking, Life, Refusal, Stop};
 use crate::books::{Fate, IdState};
 use crate::log::Record;
 use crate::{
@@ -183,7 +183,7 @@ impl Wallet {
             };
             let Some(stop) = stop else { return Ok(false) };
             self.durable().await?;
-            let next = self.stop_in_log(id, stop).await?;
+            let next = self.stop_in_log(id, stop, &Refusal::Withdrawn).await?;
             self.end_cancel(id, stop, next).map(|()| next.is_none())
         };
         let is_paid = decide.await;
@@ -212,6 +212,7 @@ impl Wallet {
         &self,
         id: &str,
         stop: Stop,
+        reason: &Refusal,
     ) -> Result<Option<Life>, WalletError> {
         if self.receipt(id)?.is_some() {
             return Ok(None);
@@ -222,6 +223,11 @@ impl Wallet {
             let ordered = self.read(|books| books.placed(id))?.map(|placed| placed.life);
             let life = self.read(|books| books.known_life(id))?.max(ordered.unwrap_or(Life::FIRST));
             let (id, nonce) = (Text(id.to_owned()), self.client().random_bytes());
+            if *reason != Refusal::Withdrawn {
+                let value = List(borsh::to_vec(reason).expect("memory takes any encoding"));
+                self.await_import().await?;
+                self.append(&Record::Attached { name: Text(Refusal::name_of_note(nonce)), value })?;
+            }
             self.record(&Record::Stopped { id, life, stop, nonce }).await?;
         }
         Ok(match state()? {

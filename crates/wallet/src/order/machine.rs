@@ -179,12 +179,15 @@ impl Machine {
         };
         let ending = ending.map_err(|refusal| self.placed.life.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
-            let earlier = self.earlier_reason.as_ref().filter(|_| *refusal == Refusal::Withdrawn);
-            let refusal = earlier.unwrap_or(refusal);
+            let refusal = self.reason_for(refusal);
             self.wallet.write(|books| books.record_refused(id, refusal, self.placed.life))?;
         }
         self.wallet.durable().await?;
         if self.is_outdated { Err(SendError::Outdated) } else { Ok(ending?) }
+    }
+
+    fn reason_for<'a>(&'a self, refusal: &'a Refusal) -> &'a Refusal {
+        self.earlier_reason.as_ref().filter(|_| *refusal == Refusal::Withdrawn).unwrap_or(refusal)
     }
 
     fn answer(&self, answer: &Answer) {
@@ -280,11 +283,17 @@ impl Machine {
             {
                 Box::pin(self.look_for_funds()).await?
             }
-            Err(refusal) if refusal.ends_with_a_stall() && order.id.is_some() => {
+            Err(refusal) if self.may_end_with_a_stall(&refusal) && order.id.is_some() => {
                 Box::pin(self.meet_stall(refusal)).await?
             }
             Err(refusal) => Stage::Refusing(self.handle.doom(refusal)),
         })
+    }
+
+    fn may_end_with_a_stall(&self, refusal: &Refusal) -> bool {
+        let is_short = matches!(refusal, Refusal::Insufficient { .. } | Refusal::Frozen { .. });
+        refusal.ends_with_a_stall()
+            || is_short && !self.wallet.client().stalls().is_empty() && self.wallet.hides_records()
     }
 
     /// The list of stalled cells outlasts an outage. So it refuses an order only while the first caller still
@@ -345,7 +354,7 @@ impl Machine {
         assert!(self.handle.is_doomed(), "a refusal takes no more callers");
         self.handle.waiting.set(Waiting::Refusal);
         if let Some(id) = &self.placed.order.id {
-            match self.wallet.stop_in_log(id, Stop::Refuse).await? {
+            match self.wallet.stop_in_log(id, Stop::Refuse, self.reason_for(&refusal)).await? {
                 Some(next) => self.placed.life = next,
                 None => return Ok(Stage::Opening),
             }

@@ -125,7 +125,7 @@ impl fmt::Display for Waiting {
     }
 }
 
-/// Why an order ended unpaid. It is stored: add variants at the end, and change nothing.
+/// Why an order ended unpaid. It is stored and logged: add variants at the end, and change nothing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Refusal {
     Insufficient { needed: Amount, available: Amount },
@@ -139,6 +139,13 @@ pub(crate) enum Refusal {
 }
 
 impl Refusal {
+    pub const NOTE_PREFIX: &str = "refusal:";
+
+    /// A stop's record has no room for its reason, so an attachment with this name goes ahead of it.
+    pub fn name_of_note(nonce: [u8; 8]) -> String {
+        format!("{}{}", Self::NOTE_PREFIX, hex::encode(nonce))
+    }
+
     /// Whether the order could be paid if every stalled cell reopened.
     pub fn ends_with_a_stall(&self) -> bool {
         match self {

@@ -63,6 +63,14 @@ impl Wallet {
         })
     }
 
+    /// Whether the log has the id paid by a transaction that this store does not know to be its own.
+    pub fn is_taken_elsewhere(&self, id: &str) -> Result<bool, WalletError> {
+        self.read(|books| match books.id_state(id)? {
+            IdState::Taken { transaction, .. } => Ok(!books.is_own_intent(&transaction)?),
+            IdState::Open(_) => Ok(false),
+        })
+    }
+
     /// One look at the log, which a watch-only wallet can take too. Unlike [`Wallet::is_paid`], it
     /// does not keep a copy from paying the id later. [`Wallet::order`] then knows what it has found.
     pub async fn peek_id(&self, id: &str) -> Result<IdPeek, WalletError> {

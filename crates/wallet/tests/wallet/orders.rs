@@ -96,7 +96,7 @@ fn an_order_that_never_reached_the_network_is_not_paid_after_another_copy_refuse
         let backup = first.disk.snapshot();
         let refusal = town.send(&second, payment.clone()).unwrap_err();
         assert!(matches!(refusal, SendError::Insufficient { .. }) && refusal.is_refusal());
-        assert_eq!(second.wallet.order("rent"), Ok(OrderState::Refused(refusal)));
+        assert_eq!(second.wallet.order("rent"), Ok(OrderState::Refused(refusal.clone())));
         town.send(&bank, plain(&first, 1000)).unwrap();
         town.world.reconnect(first.id);
         let first = match comeback {
@@ -107,7 +107,7 @@ fn an_order_that_never_reached_the_network_is_not_paid_after_another_copy_refuse
             }
         };
         assert_shop_has(&mut town, &[&first, &second], &shop, 0);
-        assert_eq!(first.wallet.order("rent"), Ok(OrderState::Refused(SendError::Withdrawn)));
+        assert_eq!(first.wallet.order("rent"), Ok(OrderState::Refused(refusal)));
 
         assert!(!town.send(&second, payment).unwrap().repeated, "the first copy {comeback}");
         assert_shop_has(&mut town, &[&first, &second], &shop, 500);

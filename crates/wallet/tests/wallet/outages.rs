@@ -68,7 +68,6 @@ fn a_row_that_a_run_has_called_paid_stays_so_while_another_of_its_batch_is_untol
 }
 
 #[test]
-#[should_panic(expected = "it does not wait")] // Known bug: stalled-inbox-refuses-a-waiting-order
 fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_that_hides_its_money() {
     let mut town = Town::new(1, 60, &[(0, 1000)]);
     let spares_the_rest = |name: &u32| {

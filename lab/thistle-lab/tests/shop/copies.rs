@@ -195,7 +195,6 @@ fn a_watch_only_server_completes_its_own_invoice_under_the_id_that_a_copy_with_t
 }
 
 #[test]
-#[should_panic(expected = "it is no longer paid")] // Known bug: paid-invoice-reopens-with-rebuilt-books
 fn an_invoice_that_a_watch_only_server_has_called_paid_stays_so_in_rebuilt_books() {
     let market = Market::open(None);
     let folder = market.shop_folder().join("watcher");
@@ -207,12 +206,18 @@ fn an_invoice_that_a_watch_only_server_has_called_paid_stays_so_in_rebuilt_books
     bill(&market.shop.full, "later", 1);
     let last_status = |watcher: Served| {
         market.wait_until("the log is read", || watcher.full.get("/v1/invoices/later").is_ok());
+        market.wait_until("it has all", || {
+            watcher.full.get("/v1/status").unwrap()["complete"] == true
+        });
+        assert_eq!(completions(&bare_by_id(&market, &watcher.full, 2)), 1);
         watcher.full.get("/v1/invoices/a").unwrap()["status"].take()
     };
     assert_eq!(last_status(watcher), "paid");
-    std::fs::remove_dir_all(folder.join("shop/books")).unwrap();
-    let rebuilt = Served::watch(&market.fleet, 1, &folder).unwrap();
-    assert_eq!(last_status(rebuilt), "paid", "it is no longer paid");
+    for lost in ["shop/books", "store", "shop/books"] {
+        std::fs::remove_dir_all(folder.join(lost)).unwrap();
+        let rebuilt = Served::watch(&market.fleet, 1, &folder).unwrap();
+        assert_eq!(last_status(rebuilt), "paid", "it is no longer paid");
+    }
 }
 
 #[test]

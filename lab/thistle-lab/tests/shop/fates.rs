@@ -102,13 +102,16 @@ fn a_repeat_of_a_refused_request_is_told_the_reason() {
 }
 
 #[test]
-#[should_panic(expected = "nobody cancelled")] // Known bug: other-copy-calls-a-refusal-cancelled
 fn a_copy_that_did_not_give_a_refusal_does_not_call_it_a_cancel() {
     let market = Market::open(None);
     let terms = json!({ "id": "a", "to": address(&market.customer), "amount": 1 });
     let code = |at: &Served| at.full.call("/v1/payments", Some(&terms)).unwrap().1["code"].take();
     assert_eq!(code(&market.shop), "insufficient_funds");
-    assert_ne!(code(&market.restore_shop("standby")), "cancelled", "nobody cancelled");
+    let standby = market.restore_shop("standby");
+    let codes = || [&standby, &market.shop, &standby].map(code);
+    assert_eq!(codes(), ["insufficient_funds"; 3], "nobody cancelled");
+    market.shop.full.post("/v1/payments/a/cancel", &json!({})).unwrap();
+    assert_eq!(codes(), ["cancelled"; 3]);
 }
 
 #[test]
@@ -129,7 +132,6 @@ fn the_rest_of_an_invoice_is_paid_after_an_equal_first_part() {
 }
 
 #[test]
-#[should_panic(expected = "a repeat was charged")] // Known bug: repeat-at-standby-uses-up-daily-limit
 fn the_repeat_of_what_another_copy_has_paid_costs_its_token_nothing() {
     let mut market = Market::open(None);
     let (to, clerk) = (&address(&market.shop), &restart(&mut market, |_| {}));
