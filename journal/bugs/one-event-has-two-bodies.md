@@ -26,7 +26,9 @@ For parts, let each server have heard of another one. Each sees the run in which
 | The payer's date, in the note | A stranger could date a late payment before its invoice expired |
 | The members' dates | Two majorities give two medians |
 | The log's leader tells at once, and the others wait | A leader does not know that it is deposed |
-| No date and no running total | Programs of 0.4.0 read both |
+| No date and no running total | The API requires `unix_ms` and `key`, so a generated client may fail on every event. The page's history and its guard against repeats read the date too |
+
+**Looked at again.** Taking out what can differ was weighed once more, and not built: no field on which a shop credits or delivers differs, so users would only lose. The API said "An event never changes", and now names the fields that are each list's own.
 
 **Tests.** `rebuilt_books_and_a_restore_give_the_events_that_were_given_before` and `two_servers_that_heard_of_parts_at_once_rebuild_the_same_events`, in `lab/thistle-lab/tests/shop/copies.rs`, compare whole events.
 `two_servers_that_tell_of_an_unlogged_payment_differ_only_in_its_date` pins the limit.

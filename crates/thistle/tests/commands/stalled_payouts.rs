@@ -222,7 +222,9 @@ impl Stall {
             let address = address_of(&seed, self.network);
             self.folder.run(&format!("wallet --dir net/treasury send {address} 500"));
             assert!(self.restore("donor", &seed));
-            self.spares("donor")
+            // Three lost nodes may stall several cells.
+            let homes = Payer(WalletKeys::from_seed(&seed.0), self.network).homes();
+            self.spares("donor") && homes.into_iter().filter(|it| self.covers(*it)).count() < 2
         };
         (0..100).find(is_spared).unwrap();
         self.begin();
