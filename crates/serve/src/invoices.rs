@@ -221,6 +221,9 @@ pub(crate) async fn create(
     if amount == Some(Amount::ZERO) {
         let advice = "leave it out to take deposits of any amount";
         return Err(Code::Invalid.because(format!("{}; {advice}", InvalidPayment::ZeroAmount)));
+    } else if amount.is_some_and(|it| i64::try_from(it.0).is_err()) {
+        // A generated client could never list the invoices again.
+        return Err(Code::Invalid.because(format!("`amount` is at most {}", i64::MAX)));
     } else if expires_in_s == Some(0) {
         return Err(Code::Invalid.because("`expires_in_s` must be more than zero"));
     }

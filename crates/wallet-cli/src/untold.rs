@@ -47,8 +47,13 @@ impl Untold {
             let entry = entry?;
             if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
                 let path = entry.path();
-                let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-                found.push(read().with_context(|| {
+                let bytes = fs::read(&path).with_context(|| {
+                    format!(
+                        "cannot read {}. Keep it, since it guards against paying twice, and try again",
+                        path.display()
+                    )
+                })?;
+                found.push(serde_json::from_slice(&bytes).with_context(|| {
                     format!(
                         "cannot read {}, which records a `send` that was cut short. Look for that \
                          payment in `history`, and then delete the file",

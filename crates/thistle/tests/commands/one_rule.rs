@@ -270,3 +270,15 @@ fn the_library_calls_nothing_refused_that_has_been_paid() {
         assert!(error.is_conflict() && !error.is_refusal(), "it is told to take a new id");
     }
 }
+
+#[test]
+fn only_a_damaged_record_of_a_send_is_to_be_deleted() {
+    let scene = Scene::new();
+    let (send, record) =
+        (format!("wallet --dir alice send {} 1", scene.bob), "alice/untold-send-0.json");
+    fs::create_dir(scene.folder.path(record)).unwrap();
+    scene.folder.refuses(&send, "Keep it");
+    fs::remove_dir(scene.folder.path(record)).unwrap();
+    scene.folder.write(record, "{");
+    scene.folder.refuses(&send, "delete the file");
+}

@@ -144,3 +144,13 @@ fn the_repeat_of_what_another_copy_has_paid_costs_its_token_nothing() {
     assert_eq!(pay(clerk, "own", to, 1), 200);
     assert_eq!(left(clerk), 99, "a repeat was charged");
 }
+
+#[test]
+fn no_invoice_has_an_amount_beyond_the_schemas_type() {
+    let market = Market::open(None);
+    let bill = |amount: u64| {
+        let terms = json!({ "reference": "a", "amount": amount });
+        market.shop.receive.call("/v1/invoices", Some(&terms)).unwrap().0
+    };
+    assert_eq!([1 << 63, (1 << 63) - 1].map(bill), [400, 201]);
+}
