@@ -118,19 +118,29 @@ fn two_servers_that_heard_of_parts_at_once_rebuild_the_same_events() {
     assert_eq!(dated_by_id(&market, &market.restore_shop("third").full, PARTS + 1), rebuilt);
 }
 
-/// This pins a limit. Neither can log, so each tells of the payment on its own reads.
-#[test]
-fn two_servers_that_tell_of_an_unlogged_payment_differ_only_in_its_date() {
+/// The events of two servers, with dates and without. Neither can log, so each tells of a payment on its own reads.
+fn events_of_an_unlogged_payment() -> [(Events, Events); 2] {
     let mut market = Market::open(None);
     let to = address(&market.shop);
     bill(&market.shop.full, "a", 7);
     market.shop.stop().unwrap();
     market.pay("sale", &to, 7, "invoice:a");
-    let [early, late] = ["early", "late"].map(|name| {
+    ["early", "late"].map(|name| {
         let watcher = Served::watch(&market.fleet, 1, &market.shop_folder().join(name)).unwrap();
         (dated_by_id(&market, &watcher.full, 2), by_id(&market, &watcher.full, 2))
-    });
-    assert_ne!(early.0, late.0);
+    })
+}
+
+#[test]
+#[should_panic(expected = "one event has two bodies")] // Known bug: one-event-has-two-bodies
+fn two_servers_that_tell_of_an_unlogged_payment_give_it_one_date() {
+    let [early, late] = events_of_an_unlogged_payment();
+    assert_eq!(early.0, late.0, "one event has two bodies");
+}
+
+#[test]
+fn two_servers_that_tell_of_an_unlogged_payment_differ_only_in_its_date() {
+    let [early, late] = events_of_an_unlogged_payment();
     assert_eq!((completions(&early.1), early.1), (1, late.1));
 }
 
