@@ -120,14 +120,15 @@ impl Roster {
         self.quorum
     }
 
-    /// Grows with every change, of a stage or of an address.
+    /// Grows with every change, of a stage or of an address. The empty roster with which a new node starts
+    /// has a version of its own, since the one that replaces it has had no change either.
     pub fn version(&self) -> u64 {
-        self.version
+        if self.version == 0 && self.live().is_empty() { u64::MAX } else { self.version }
     }
 
     /// Where the one change since `version` lies, if there has been just one.
     pub fn sole_change_since(&self, version: u64) -> Option<Position> {
-        (self.version == version + 1).then_some(self.last_changed)
+        (Some(self.version) == version.checked_add(1)).then_some(self.last_changed)
     }
 
     /// Adopts a fact, and returns whether it was new. A known seat keeps its address. A fact that

@@ -210,3 +210,13 @@ fn a_cell_is_named_by_its_bits() {
     assert_eq!(Cell::new(0b1101 << 60, 0b0101 << 60).to_string(), "01x1*");
     assert_eq!(Cell::ALL.to_string(), "*");
 }
+
+#[test]
+fn a_first_roster_is_news_to_whoever_has_seen_the_empty_one() {
+    let key = thistle_crypto::SecretKey::from_seed(&[1; 32]).public();
+    let (address, stage) = ("127.0.0.1:1".parse().unwrap(), Stage::FOUNDER);
+    let seat = Seat { position: Position(1), key, address, stage };
+    let [empty, first] = [None, Some(seat)].map(|it| Roster::new(Quorum::default(), it));
+    assert_ne!(empty.version(), first.version());
+    assert_eq!(first.sole_change_since(empty.version()), None);
+}
