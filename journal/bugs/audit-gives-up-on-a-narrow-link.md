@@ -1,4 +1,4 @@
-# An audit gives up behind a narrow link (open)
+# An audit gives up behind a narrow link
 
 **Found by** an independent tester (a model), on real processes. Release 0.4.0 has it too.
 
@@ -8,4 +8,5 @@
 
 **Since then.** Members list digests, and each spend is fetched once. That leaves the cause: with 3,326 spends, real processes still ended `incomplete`.
 
-**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` has 1,350 spends, and now passes. `so_is_a_longer_audit_behind_four_megabits` has 6,000, and passes since a listing goes on while a slow link carries it. That has not been tried on real processes, so this stays open.
+**Test.** `an_audit_behind_four_megabits_with_a_short_queue_is_sound` has 1,350 spends, and now passes. `so_is_a_longer_audit_behind_four_megabits` has 6,000, and passes since a listing goes on while a slow link carries it. `so_is_one_behind_one_megabit_with_loss` has 3,400, at 3% loss.
+On 13 real nodes, behind `tc` at 1 Mbit/s each way with 3% loss, an audit of 3,928 spends was sound after 115 s. It had received 14.0 MB, which fills that time.

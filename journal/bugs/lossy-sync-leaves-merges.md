@@ -11,6 +11,6 @@ That also happened in 1 run of 3 before streams. Nothing is lost.
 
 **On a narrow link.** Another independent tester (a model) saw a sync of 1,000 payments run for over 130 s at 1 Mbit/s. That is the link's limit, and no collapse.
 On the virtual network the sync moves 41.8 MB over a wide link, nearly all of it to merge 864 coins. At 1 Mbit/s with 3% loss it moves 45.8 MB, in 347 s.
-On 13 real nodes, behind `tc` at 1 Mbit/s each way with 3% loss, it exited 0 with all 1,000 payments after 340 s. It had sent 38.5 MB, which fills 91% of that time. The merges go to every member, so only fewer or smaller ones would help.
+On 13 real nodes, behind `tc` at 1 Mbit/s each way with 3% loss, it exited 0 with all 1,000 payments after 340 s. It had sent 38.5 MB, which fills 91% of that time. A second run took 398 s and 43.0 MB. The merges go to every member, so only fewer or smaller ones would help.
 
 `a_sync_of_a_thousand_payments_at_one_megabit_with_loss_ends_right_and_wastes_little` holds bytes and time to 1.25 times what the wide link's bytes take. It replaces a test that asked for 60 s, which is under a fifth of that.

@@ -21,6 +21,8 @@ const POSTING_MS: u64 = 60_000;
 /// How long a final payment waits for earlier notes, which may be junk. A command waits for them all in any case.
 const ONLINE_PATIENCE: Duration = Duration::from_secs(1);
 const OFFLINE_PATIENCE: Duration = Duration::from_secs(10);
+/// Nobody waits in a longer line, since that would leave too few attempts for the notes that are yet to join it.
+const MAX_LINE: usize = super::MAX_ATTEMPTS / 4 * 3;
 
 impl Wallet {
     /// Nobody has paid new keys before they were made.
@@ -71,14 +73,15 @@ impl Line {
 }
 
 impl Place<'_> {
-    /// A note without a date keeps nobody waiting.
-    pub fn by_date(self, received: &Received) -> Option<Self> {
-        Some(self.0.take((Some((received.unix_ms?, received.coin.input.index)), self.1.1)))
+    /// A note without a date will get the present one.
+    pub fn by_date(self, received: &Received) -> Self {
+        let date = received.unix_ms.unwrap_or(u64::MAX);
+        self.0.take((Some((date, received.coin.input.index)), self.1.1))
     }
 
     pub async fn await_turn(&self, wallet: &Wallet) {
         let (line, client) = (&self.0.0, wallet.client());
-        if line.borrow().keys().next() != Some(&self.1) {
+        if line.borrow().len() <= MAX_LINE && line.borrow().keys().next() != Some(&self.1) {
             let turn = line.borrow()[&self.1].notified();
             let patience = if wallet.is_online() { ONLINE_PATIENCE } else { OFFLINE_PATIENCE };
             client.timeout(patience, turn).await;

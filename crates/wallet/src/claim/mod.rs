@@ -27,7 +27,7 @@ use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::{Recent, Time};
 
-use dates::{Line, Place};
+use dates::Line;
 pub use handover::treasury_delivery;
 use memos::Memos;
 use overflow::Overflow;
@@ -357,7 +357,7 @@ impl Collector<'_> {
         let place = matches!(cue, Cue::Watch | Cue::Listing).then(|| claims.line.join(id));
         let opened = wallet.client().compute(self.opening(&claim, receiver)).await;
         let received = opened.as_ref().ok();
-        let place = place.and_then(|it| Place::by_date(it, received?));
+        let place = place.zip(received).map(|(place, it)| place.by_date(it));
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
             && holds(&received.memo)
         {

@@ -88,6 +88,7 @@ fn least_shown(rest: Duration, open: fn(&mut Town) -> Holder, is_synced: bool) -
         shown.extend(balance.complete.then_some(balance.spendable.0 + balance.pending.0));
     }
     assert!(shown.len() >= 20 && shown.iter().all(|it| *it <= 1100), "{shown:?}");
+    assert!(far.history().iter().all(|it| it.kind != thistle_wallet::Kind::Lost));
     shown.into_iter().min().unwrap()
 }
 

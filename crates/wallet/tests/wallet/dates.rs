@@ -1,9 +1,12 @@
 //! Dates follow the wall clock, wherever it jumps.
 
 use std::cell::Cell;
+use std::time::Duration;
 
+use thistle_protocol::Request;
 use thistle_store::MemoryStore;
 use thistle_wallet::{Clock, Config};
+use thistle_world::Verdict;
 
 use crate::town::{Holder, Town, plain};
 
@@ -66,7 +69,7 @@ fn history_after(days: &[u64], open: fn(&mut Town, &Holder), is_open: bool) -> V
         town.send(&payer, plain(&shop, units)).unwrap();
     }
     open(&mut town, &shop);
-    town.world.run_for(std::time::Duration::from_secs(5));
+    town.world.run_for(Duration::from_secs(5));
     Vec::from_iter(shop.history().iter().map(|it| (it.amount.0, it.unix_ms / DAY_MS)))
 }
 
@@ -84,4 +87,32 @@ fn such_payments_are_listed_in_the_order_that_they_came() {
 fn no_payer_dates_a_payment_outside_the_time_that_its_wallet_was_closed() {
     assert_eq!(history_after(&[89, 104], SYNC, false), [(1, 103), (2, 103)]);
     assert_eq!(history_after(&[95], Town::go_online, true), [(1, 103)]);
+}
+
+#[test]
+fn that_order_does_not_hold_up_a_sync_of_more_notes_than_it_tries_at_once() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), crate::restoring::watch_only(&mut town, 2));
+    let recipients = vec![crate::town::recipient(shop.wallet.address(), 1, ""); 20];
+    for _ in 0..450 {
+        town.send(&payer, thistle_wallet::Payment { id: None, recipients: recipients.clone() })
+            .unwrap();
+    }
+    // The earliest payment is slow to answer.
+    let id = shop.id;
+    let earliest = payer.history().iter().find_map(|it| match it.kind {
+        thistle_wallet::Kind::Sent { transaction, .. } => Some(transaction),
+        _ => None,
+    });
+    town.world.filter(move |it| match crate::town::request(it) {
+        Some(Request::Settle { lock, .. }) if it.from == id && Some(lock.tx) == earliest => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let wallet = shop.wallet.clone();
+    let _sync = town.world.spawn(id, async move { wallet.sync().await });
+    let has_most =
+        town.world.run_until(Duration::from_secs(15), |_| shop.wallet.entries_made() > 5000);
+    assert!(has_most, "they wait in line");
 }
