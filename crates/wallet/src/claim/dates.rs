@@ -39,8 +39,12 @@ impl Wallet {
 }
 
 impl Books {
+    /// A small step is not worth a write to the disk.
     pub fn set_listed_at(&mut self, unix_ms: u64) {
-        self.store.save(HEAD, LISTED_AT, &unix_ms);
+        let last = self.store.load::<u64>(HEAD, LISTED_AT);
+        if !matches!(last, Ok(Some(last)) if last.abs_diff(unix_ms) < POSTING_MS) {
+            self.store.save(HEAD, LISTED_AT, &unix_ms);
+        }
     }
 
     pub(super) fn date_of_listed(&self, paid: &Received, now_ms: u64) -> Result<u64, StoreError> {
