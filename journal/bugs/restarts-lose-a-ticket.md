@@ -1,11 +1,35 @@
-# Three restarts beside two liars lose a ticket (open)
+# Three restarts beside two liars lose a ticket (partly open)
 
-**Found by** reading: trustees keep [escrows](../draw-escrow.md) only in memory. 66 real joins under restarts, with no liars, lost nothing.
+**Found by** reading: trustees kept [escrows](../draw-escrow.md) only in memory. 66 real joins under restarts, with no liars, lost nothing.
 
-**How it shows.** A joiner dies as it writes its draw, which only two liars get. Three honest trustees restart within a second, and forget the escrow. The other two have too few shares to write the draw. Later four holders retire, and a liar offers the draw as a record to copy. It is saved with one honest holder left, so it never opens, and the join waits for ever.
+**How it showed.** A joiner dies as it writes its draw, which only two liars get. Three honest trustees restart within a second, and forget the escrow. The other two have too few shares to write the draw. Later four holders retire, and a liar offers the draw as a record to copy. It is saved with one honest holder left, so it never opens, and the join waits for ever.
 
-**Cause.** The joiner sends its draw once the trustees have taken the escrow, but their promise is not durable. A restarted trustee also refuses the others' relays, since its stamp is of another run's clock.
+**Causes.** A trustee's promise was not durable. And a restarted trustee refused the others' relays, since its stamp was of another run's clock.
 
-**Tests,** in `crates/join/tests/join/escrows.rs`. `a_draw_that_restarted_trustees_forgot_costs_no_ticket_when_liars_offer_it_stale` is expected to fail. The ticket survives two restarts, and liars that use the draw to burn its replacement.
+**Fix.** No message changes.
 
-**Fix to try.** None was built. A trustee could store the escrow and its own share before it answers, and relay them after a restart. The deadlines then need a new argument: a trustee that returns late cannot tell how late, and must not write a draw that has been replaced.
+1. A stamp's clock is the machine's uptime, behind a secret offset. So a restart of the process moves no deadline.
+2. A trustee syncs an escrow before it says "taken". At its next start it acts as if it were shown the escrow just then. Liars could have done that, so the deadlines' argument stands.
+3. If it is too late by then, or has rebooted and cannot tell, it asks the others whether they took the escrow. It gives up its share once 5 did, itself included. It asks for an hour, and a trustee remembers for a day, or until the draw's key has a record.
+
+Rule 3 is never the first to leak a draw with under three crashes. Three of those 5 are honest and took the escrow in time. Either one of them relayed its share, and two liars have the draw already, or all three went down within a second of taking it. And 5 takers are all that the joiner itself waits for.
+
+**Tests,** in `crates/join/tests/join/escrows.rs`: `a_draw_whose_trustees_restart_costs_no_ticket_when_liars_offer_it_stale`, the three after it, `a_restart_moves_no_deadline` and the two after that.
+
+**Cost.** Each trustee writes and later deletes one row of a few KB for a join, and the join waits for one more sync.
+Rule 3 can write a draw late, in the moment in which its joiner writes a replacement. The key is then burnt, and the join needs its [waiver](../draw-pardon.md).
+
+**Not built.**
+
+| Idea | Why not |
+|---|---|
+| Relay a stored share after any downtime | Two liars show the escrow to one trustee. Its one crash then hands them the draw. |
+| Measure a reboot by the wall clock | A machine with no battery resumes its clock where it stopped, so the same happens. |
+| A late trustee that is shown two shares records the draw itself, if no holder has gone | After one reboot at any time, liars that step out and return could time that to burn the replacement. |
+| The joiner waits for all 7 takers | It passes the test below and saves no ticket: the first relay gives liars the draw anyway. |
+
+**What is left.** Beside two liars, three honest trustees reboot, or are down or cut off for over 12 s, and **one of them had not taken the escrow.** The liars then deny the fifth word that rule 3 needs.
+`a_draw_that_one_of_three_rebooted_trustees_never_took_costs_no_ticket_when_liars_offer_it_stale` is expected to fail. It is this bug's first test, with reboots for its restarts.
+
+Nothing stored can close that. A trustee that rebooted before it took the escrow sees two members relay two shares, under a stamp that it cannot date. It sees just the same when two liars replay a lapsed escrow, and must then keep its share.
+A fix needs another rule for marking a draw that few holders are left to open, such as the pardon that old draws take.

@@ -5,6 +5,7 @@
 
 mod ages;
 mod agreement;
+mod boot;
 mod config;
 pub mod control;
 mod directory;

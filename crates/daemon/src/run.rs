@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
-use thistle_crypto::{Hash, hash};
 use thistle_node::{Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
@@ -19,7 +18,7 @@ use crate::named_seed::Introducer;
 use crate::seeds::Seeds;
 use crate::status::{Meter, Reporter};
 use crate::upkeep::Upkeep;
-use crate::{DaemonError, NodeDirectory, control, flag_day, metrics};
+use crate::{DaemonError, NodeDirectory, boot, control, flag_day, metrics};
 
 /// The longest that a signal can go unnoticed.
 const MOST_WAIT: Duration = Duration::from_secs(1);
@@ -74,13 +73,6 @@ impl Hooks for () {
     fn node(machine: &mut Node) -> &mut Node {
         machine
     }
-}
-
-/// Linux draws this at each boot, and shows it to the programs that it runs, in containers too.
-fn machine_secret() -> Option<Hash> {
-    const PATH: &str = "/proc/sys/kernel/random/boot_id";
-    let warn = |error: &_| tracing::warn!(%error, "cannot read {PATH}, so will never stand aside");
-    std::fs::read(PATH).inspect_err(warn).ok().map(|id| hash("thistle/machine-secret", &id))
 }
 
 /// A flag that SIGINT and SIGTERM set, in place of ending the process.
@@ -158,7 +150,8 @@ fn serve<H: Hooks>(
     setup.config.membership.departed = Some(directory.departed()?);
     setup.config.membership.providers = config.read_providers()?;
     setup.config.membership.own_provider = config.own_provider;
-    setup.config.machine_secret = machine_secret();
+    setup.config.machine_secret = boot::machine_secret();
+    setup.config.boot = setup.config.machine_secret.map(boot::of);
     setup.config.handed_over = directory.handed_over()?;
     hooks.configure(&mut setup.config);
     let node = Node::open(setup, hooks.wrap_store(store)?, driver.now())?;

@@ -37,6 +37,8 @@ pub struct Config {
     pub lone_entries: usize,
     /// What all nodes on this machine know, and no others. Without it the node never stands aside.
     pub machine_secret: Option<Hash>,
+    /// Without it, the node cannot tell how long ago anything in an earlier run was.
+    pub boot: Option<Boot>,
     /// The stage at which an earlier node on this seat finished leaving. While the seat is still
     /// there, no cell needs an earlier disk.
     pub handed_over: Option<Stage>,
@@ -56,9 +58,19 @@ impl Default for Config {
             lone_allowance: 512,
             lone_entries: 16 * 1024,
             machine_secret: None,
+            boot: None,
             handed_over: None,
         }
     }
+}
+
+/// A clock that runs on while the node's process is restarted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Boot {
+    /// Differs each time that this clock starts anew.
+    pub id: Hash,
+    /// What it showed at the node's time zero.
+    pub uptime: Duration,
 }
 
 /// Everything that a node starts with, besides its store.

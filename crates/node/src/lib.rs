@@ -50,7 +50,7 @@ mod status;
 mod strain;
 mod toll;
 
-pub use config::{Config, Setup};
+pub use config::{Boot, Config, Setup};
 pub use counters::Counters;
 pub use holdings::STANDBY_SLACK;
 pub use node::{Node, found};

@@ -16,7 +16,7 @@ use thistle_protocol::stalls::Stalls;
 use thistle_protocol::{Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, Time};
 use thistle_store::{Store, StoreError};
 
-use crate::dealer::Openings;
+use crate::dealer::{Openings, resume_escrows};
 use crate::duties::{Duties, save_handover};
 use crate::escrows::Escrows;
 use crate::inboxes::Inboxes;
@@ -94,7 +94,7 @@ impl Node {
         let mut membership = Membership::open(membership, records.store_mut(), now)?;
         membership.progress(now, records.progress());
         records.is_provisional = membership.is_provisional();
-        let shared = Shared {
+        let mut shared = Shared {
             now,
             key: secret.public(),
             outbox: Outbox::new(secret.public()),
@@ -108,7 +108,7 @@ impl Node {
             writes_in_flight: 0,
             has_run_before,
             reply_shares: Default::default(),
-            escrows: Escrows::new(Position::of(&secret.derive("thistle/node-run", &seed)).0),
+            escrows: Escrows::new(&secret, config.boot, seed),
             network,
             secret,
             payout,
@@ -117,6 +117,7 @@ impl Node {
             membership,
             rng,
         };
+        resume_escrows(&mut shared)?;
         let mut node = Self {
             spends: Spends::open(&shared)?,
             stalls: StallList::open(&shared)?,

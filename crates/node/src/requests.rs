@@ -8,6 +8,7 @@ use thistle_overlay::GroupId;
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{Record, Refusal, Reply, Request, Sender, ShortId, Time, position_of};
+use thistle_ticket::DrawRequest;
 
 use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
@@ -235,6 +236,10 @@ impl Requests {
         match request {
             // These rest on records at any address.
             Request::Scan { .. } | Request::Spends(_) => shared.reply(asker, GroupId::NONE, reply),
+            // An escrow is stored beside the records.
+            Request::Draw(request) if matches!(**request, DrawRequest::Entrust(..)) => {
+                shared.reply(asker, GroupId::NONE, reply)
+            }
             _ => shared.answer(asker, address, GroupId::NONE, reply),
         }
         Ok(None)

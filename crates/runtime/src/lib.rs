@@ -40,9 +40,14 @@ pub use waker::Waker;
 /// The time on the clock that all drivers of this process share. It runs on while the machine is suspended,
 /// so that nothing old passes for recent.
 pub fn now() -> Time {
-    static START: LazyLock<Duration> = LazyLock::new(since_boot);
-    let start = *START;
+    let start = uptime_at_start();
     Time::default() + since_boot().saturating_sub(start)
+}
+
+/// How long the machine had been up when [`now`] was zero.
+pub fn uptime_at_start() -> Duration {
+    static START: LazyLock<Duration> = LazyLock::new(since_boot);
+    *START
 }
 
 fn since_boot() -> Duration {

@@ -24,9 +24,9 @@ pub const STEP: Duration = Duration::from_secs(12);
 /// A moment by one member's own clock, which nobody else needs to agree with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
-    /// The run of its process. A restart begins another clock.
+    /// Names the clock. A reboot of its machine begins another.
     pub run: u64,
-    /// The time in that run.
+    /// What that clock showed.
     pub milliseconds: u64,
 }
 
@@ -153,7 +153,12 @@ impl Escrow {
         let age = self.stamp_of(&secret.public())?.age(now)?;
         let steps = 1 + shares.len().min(self.dealing.commitments.len().saturating_sub(1));
         let is_in_time = age < STEP * steps as u32;
-        is_in_time.then(|| self.dealing.open(secret, network, &subject(&self.salt)))?
+        is_in_time.then(|| self.share_of(secret, network))?
+    }
+
+    /// The same at any time, for a trustee that knows that `2f+1` have taken the escrow.
+    pub fn share_of(&self, secret: &SecretKey, network: NetworkId) -> Option<Share> {
+        self.dealing.open(secret, network, &subject(&self.salt))
     }
 
     /// The spend, if the true `shares` are enough.

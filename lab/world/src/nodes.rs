@@ -181,6 +181,7 @@ impl World {
         config.membership.departed = self.shelves.then(|| crate::shelf::on(disk.clone()));
         let machine = process.peer.machine().to_string();
         config.machine_secret = (self.machines > 0).then(|| hash("world/machine", &machine));
+        config.boot = Some(process.clock.boot(id.0));
         let setup = Setup {
             network: self.network.clone(),
             secret: secret.clone(),
@@ -201,6 +202,12 @@ impl World {
         node.set_plot(plot.clone());
         process.program = Some(Program::Node(Box::new(node)));
         self.wake_soon(id);
+    }
+
+    /// The same, with a new boot clock, so that a node cannot tell how long it was down.
+    pub fn reboot(&mut self, id: Id) {
+        self.processes[id.0].clock.reboot(self.now);
+        self.restart(id);
     }
 
     /// Restarts a node with its key and an empty disk.

@@ -5,9 +5,9 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use thistle_client::Reading;
 use thistle_money::Spend;
 use thistle_protocol::{Held, Message, Record, Reply, Request, replication};
-use thistle_ticket::DrawRequest;
 use thistle_ticket::escrow::{Escrow, STEP, Shares};
-use thistle_world::{Filter, Id, Verdict};
+use thistle_ticket::{DrawReply, DrawRequest};
+use thistle_world::{Filter, Id, Verdict, World};
 
 use crate::churn::{Exit, operator};
 use crate::operator::Operator;
@@ -126,15 +126,84 @@ fn liars_that_alone_got_a_draw_can_neither_keep_it_nor_block_its_replacement() {
 }
 
 #[test]
-fn a_trustee_that_has_restarted_takes_no_escrow_from_before() {
+fn a_trustee_that_has_rebooted_takes_no_escrow_from_before() {
     let mut operator = operator(4);
     let (liars, member) = (Liars::rob(&mut operator), operator.group()[2]);
-    operator.world.restart(member);
+    operator.world.reboot(member);
     for _ in 0..30 {
         operator.world.run_for(Duration::from_secs(2));
         liars.show(&mut operator, member, 2);
     }
     assert!(!is_saved(&mut operator));
+}
+
+#[test]
+fn a_restart_moves_no_deadline() {
+    let margin = Duration::from_millis(800);
+    for (delay, is_in_time) in [(STEP * 3 - margin, true), (STEP * 3 + margin, false)] {
+        let mut operator = operator(4);
+        let (liars, member) = (Liars::rob(&mut operator), operator.group()[2]);
+        operator.world.crash(member);
+        operator.world.run_for(STEP / 4);
+        operator.world.restart(member);
+        operator.world.run_for(delay - STEP / 4);
+        liars.show(&mut operator, member, 2);
+        operator.world.run_for(Duration::from_secs(60));
+        assert_eq!(is_saved(&mut operator), is_in_time);
+        assert!(is_in_time || !liars.have_an_honest_share());
+    }
+}
+
+/// The liars say that they took it too, which makes four.
+#[test]
+fn two_trustees_that_alone_took_an_escrow_and_return_late_give_liars_nothing() {
+    for start in [World::restart, World::reboot] {
+        let mut operator = operator(4);
+        let (liars, group) = (Liars::rob(&mut operator), operator.group());
+        let questions = Rc::new(RefCell::new(Vec::new()));
+        let (asked, other) = (questions.clone(), group[4]);
+        operator.world.filter(move |envelope| {
+            if let question @ Message::Request { id, .. } = &envelope.message
+                && entrusted(question).is_some()
+                && envelope.to == other
+            {
+                asked.borrow_mut().push((envelope.from, *id));
+            }
+            Verdict::Pass
+        });
+        for &member in &group[2..4] {
+            liars.show(&mut operator, member, 2);
+            operator.world.crash(member);
+        }
+        operator.world.run_for(STEP * 3);
+        group[2..4].iter().for_each(|member| start(&mut operator.world, *member));
+        operator.world.run_for(STEP);
+        assert!(!questions.borrow().is_empty());
+        for (member, id) in questions.take() {
+            let body = Reply::Draw(DrawReply::Taken.into());
+            let taken = Message::Reply { id, group: thistle_overlay::GroupId::NONE, body };
+            liars.ids.iter().for_each(|liar| operator.world.send(*liar, member, taken.clone()));
+            liars.show(&mut operator, member, 2);
+        }
+        operator.world.run_for(Duration::from_secs(60));
+        assert!(!is_saved(&mut operator) && !liars.have_an_honest_share());
+    }
+}
+
+#[test]
+fn a_trustee_says_that_it_has_taken_an_escrow_only_once_that_is_durable() {
+    let mut operator = operator(4);
+    let (liars, member) = (Liars::rob(&mut operator), operator.group()[2]);
+    operator.world.filter(|envelope| {
+        if let Message::Reply { body: Reply::Draw(reply), .. } = &envelope.message {
+            assert_ne!(**reply, DrawReply::Taken);
+        }
+        Verdict::Pass
+    });
+    operator.world.run_for(STEP);
+    operator.world.crash_before_commit(member);
+    liars.show(&mut operator, member, 2);
+    assert!(operator.world.node(member).is_none());
 }
 
 #[test]
@@ -265,9 +334,11 @@ fn nor_does_one_that_is_the_third_to_go_since_it_was_dealt() {
     retire_a_holder_as_the_draw_is_sent(2);
 }
 
-/// The joiner dies as it writes its draw, which only the liars get. Then so many trustees restart.
-fn leak_a_draw(restarts: usize) -> (Operator, Spend, Id) {
-    let mut operator = operator(4);
+/// The joiner dies as it writes its draw, which only the liars get. Then `strike` befalls the honest trustees.
+fn leak_a_draw(
+    mut operator: Operator,
+    strike: impl FnOnce(&mut World, &[Id]),
+) -> (Operator, Spend, Id) {
     let (draw, delay) = hold_back_a_draw(&mut operator);
     let holders = operator.group();
     let (liars, machine) = ([holders[0], holders[1]], operator.machine);
@@ -291,34 +362,107 @@ fn leak_a_draw(restarts: usize) -> (Operator, Spend, Id) {
         };
         if is_lost { Verdict::Drop } else { Verdict::Pass }
     });
-    holders[7 - restarts..].iter().for_each(|id| operator.world.restart(*id));
+    strike(&mut operator.world, &holders[2..]);
     operator.world.run_for(Duration::from_millis(5));
     operator.world.lift(delay);
     operator.world.run_for(Duration::from_secs(90));
     (operator, draw, liars[0])
 }
 
+/// Starts the last `count` of the trustees again.
+fn last(count: usize, start: fn(&mut World, Id)) -> impl FnOnce(&mut World, &[Id]) {
+    move |world, honest| honest[5 - count..].iter().for_each(|id| start(world, *id))
+}
+
+/// Four holders retire, and then a liar offers the draw. Gives whether that is the one that is opened.
+fn keeps_its_draw((mut operator, draw, liar): (Operator, Spend, Id)) -> bool {
+    operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
+    offer(&mut operator, liar, &draw, None);
+    operator.world.run_for(Duration::from_secs(20));
+    operator.assert_keeps_ticket().tx == draw.signed().unwrap().tx
+}
+
 #[test]
 fn three_honest_trustees_finish_a_draw_beside_two_liars_and_two_restarts() {
-    let (mut operator, draw, _) = leak_a_draw(2);
+    let (mut operator, draw, _) = leak_a_draw(operator(4), last(2, World::reboot));
     operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
     assert_eq!(operator.assert_keeps_ticket().tx, draw.signed().unwrap().tx);
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: restarts-lose-a-ticket
-fn a_draw_that_restarted_trustees_forgot_costs_no_ticket_when_liars_offer_it_stale() {
-    let (mut operator, stale, liar) = leak_a_draw(3);
+fn a_draw_whose_trustees_restart_costs_no_ticket_when_liars_offer_it_stale() {
+    for count in 3..=5 {
+        assert!(keeps_its_draw(leak_a_draw(operator(4), last(count, World::restart))));
+    }
+}
+
+/// The liars do not tell its joiner that they took the escrow, so all five others have when the draw is written.
+fn operator_of_five_honest_takers() -> Operator {
+    let mut operator = operator(4);
+    let liars = operator.group()[..2].to_vec();
+    operator.world.filter(move |envelope| match &envelope.message {
+        Message::Reply { body: Reply::Draw(reply), .. }
+            if **reply == DrawReply::Taken && liars.contains(&envelope.from) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    operator
+}
+
+#[test]
+fn nor_when_they_reboot_once_they_have_taken_its_escrow() {
+    for count in 3..=5 {
+        assert!(keeps_its_draw(leak_a_draw(
+            operator_of_five_honest_takers(),
+            last(count, World::reboot)
+        )));
+    }
+}
+
+#[test]
+fn nor_when_they_then_return_one_by_one_long_after_it_has_lapsed() {
+    for start in [World::restart, World::reboot] {
+        assert!(keeps_its_draw(leak_a_draw(operator_of_five_honest_takers(), |world, honest| {
+            honest[2..].iter().for_each(|id| world.crash(*id));
+            world.run_for(LONG);
+            for id in &honest[2..] {
+                world.run_for(STEP / 2);
+                start(world, *id);
+            }
+        })));
+    }
+}
+
+#[test]
+fn trustees_that_restart_between_their_stamp_and_the_escrow_still_finish_the_draw() {
+    let mut operator = operator(4);
+    let (liars, group) = (Liars::rob(&mut operator), operator.group());
+    group[4..].iter().for_each(|id| operator.world.restart(*id));
+    operator.world.run_for(STEP / 2);
+    liars.show(&mut operator, group[2], 0);
+    operator.world.run_for(Duration::from_secs(60));
+    assert!(is_saved(&mut operator));
+}
+
+/// Three honest trustees reboot, of which one has yet to take the escrow.
+fn strand_a_draw() -> (Operator, Spend, Id) {
+    let (mut operator, draw, liar) = leak_a_draw(operator(4), last(3, World::reboot));
     assert!(!is_saved(&mut operator));
-    operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
-    offer(&mut operator, liar, &stale, None);
-    operator.world.run_for(Duration::from_secs(20));
-    operator.assert_keeps_ticket();
+    (operator, draw, liar)
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: restarts-lose-a-ticket
+fn a_draw_that_one_of_three_rebooted_trustees_never_took_costs_no_ticket_when_liars_offer_it_stale()
+{
+    keeps_its_draw(strand_a_draw());
 }
 
 #[test]
 fn nor_when_they_burn_its_replacement_with_it() {
-    let (mut operator, stale, liar) = leak_a_draw(3);
+    let (mut operator, stale, liar) = strand_a_draw();
     operator.replace(operator.group()[3..].to_vec(), Exit::Retire);
     let (next, delay) = hold_back_a_draw(&mut operator);
     offer(&mut operator, liar, &next, Some(&stale));

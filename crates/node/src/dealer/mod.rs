@@ -13,6 +13,7 @@ use thistle_protocol::{Reply, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Member, payment};
 
 pub(crate) use self::openings::Openings;
+pub(crate) use self::trustee::resume_escrows;
 use crate::Result;
 use crate::shared::Shared;
 use crate::spends::Spends;

@@ -122,6 +122,9 @@ impl Openings {
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, reply: DrawReply) -> Result {
+        if reply == DrawReply::Taken {
+            trustee::hear_taken(shared, from.key, id);
+        }
         let draw = self.draws.iter_mut().find(|(_, draw)| draw.request_id == id);
         let Some((&address, draw)) = draw else { return Ok(()) };
         if draw.holders.contains(&from.key) {
