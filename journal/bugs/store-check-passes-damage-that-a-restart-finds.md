@@ -8,8 +8,9 @@
 
 **Fix.** The excuse is deleted. A listed file that is changed or gone is damage, and so is a wrong list. An unreadable one ends the node, as any failing disk does.
 
-**Test.** `the_check_of_an_open_store_finds_any_file_of_the_tree_changed_or_gone`.
+The check at first still left out the two journals, the head and the shelf of departed seats. It now reads those too. Memory holds all that the journals, the head and the list do, so damage there only forces a checkpoint, which writes them anew.
+Setting the store aside for it would have been worse than not looking, since the next checkpoint would have healed it. A table is [mended](unseen-bit-flips-freeze-a-cell.md) from its parity. A missing table, journal or head is damage.
 
-**Cost.** A flip that spoils no record now costs a copy of the store too.
+**Tests.** The two that begin `the_check_of_an_open_store`, and `damage_to_old_left_facts_that_nobody_reads_is_noticed_and_repaired`.
 
-**What is left.** The check does not read the two journals, the head or the shelf of departed seats.
+**Cost.** Each pass reads both journals, usually under 8 MiB. A node that has a shelf runs a second checking thread.

@@ -228,9 +228,20 @@ impl NodeDirectory {
 
     /// Its old left facts. Their directory is made when there first are any.
     pub fn departed(&self) -> Result<Departed, DaemonError> {
+        self.departed_with(|_| Ok(()))
+    }
+
+    /// The same, and shows their store to `opened` when that is opened.
+    pub(crate) fn departed_with(
+        &self,
+        opened: impl Fn(&DiskStore) -> Result<(), StoreError> + Send + Sync + 'static,
+    ) -> Result<Departed, DaemonError> {
         let path = self.departed_path();
-        let exists = files::exists(&path)?;
-        Ok(Departed::new(exists, move || Ok(Box::new(DiskStore::open_small(&path)?)))?)
+        Ok(Departed::new(files::exists(&path)?, move || {
+            let store = DiskStore::open_small(&path)?;
+            opened(&store)?;
+            Ok(Box::new(store))
+        })?)
     }
 
     /// Whether the node has founded or joined a network. It fails if only the store shows that,

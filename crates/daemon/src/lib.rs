@@ -22,6 +22,7 @@ mod moves;
 mod named_seed;
 mod providers;
 mod run;
+mod scrubs;
 mod seeds;
 mod status;
 mod upkeep;

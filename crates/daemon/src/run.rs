@@ -15,6 +15,7 @@ use crate::agreement::Agreement;
 use crate::gateway::NodeGateway;
 use crate::listener::Remote;
 use crate::named_seed::Introducer;
+use crate::scrubs::Scrubs;
 use crate::seeds::Seeds;
 use crate::status::{Meter, Reporter};
 use crate::upkeep::Upkeep;
@@ -130,7 +131,7 @@ fn serve<H: Hooks>(
     let started = Instant::now();
     directory.bind(network)?;
     let store = directory.open_store()?.heeding_turnover();
-    let scrub = store.scrub()?;
+    let mut scrubs = Scrubs::start(directory, &store)?;
     let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
@@ -147,7 +148,7 @@ fn serve<H: Hooks>(
     };
     let mut upkeep = Upkeep::new(directory);
     setup.config.membership.contacts = upkeep.contacts().to_vec();
-    setup.config.membership.departed = Some(directory.departed()?);
+    setup.config.membership.departed = Some(scrubs.departed.clone());
     setup.config.membership.providers = config.read_providers()?;
     setup.config.membership.own_provider = config.own_provider;
     setup.config.machine_secret = boot::machine_secret();
@@ -206,7 +207,7 @@ fn serve<H: Hooks>(
         }
         if driver.now() >= chores_due || seeds.is_resolving() {
             chores_due = driver.now() + MOST_WAIT;
-            scrub.check()?;
+            scrubs.check()?;
             upkeep.advance(node);
             seeds.advance(node);
             gateway.iter_mut().for_each(|it| it.follow_file(directory.path()));

@@ -55,12 +55,25 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
     entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Damages each file in each way that `variants` lists, and counts how often that was reported.
+/// Damages each file in each way that `variants` lists, and counts how often that was reported in a store
+/// with no parity, as earlier releases left it.
 fn damage_every_file(variants: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) -> usize {
-    let folder = store_of(6, 3);
+    let bare = store_of(6, 3);
+    fs::remove_dir_all(bare.path().join("parity")).unwrap();
+    let reported = damage_files_in(bare, "", &variants);
+    // With parity, only the loss of the whole file of records is.
+    assert!(damage_files_in(store_of(6, 3), "tree/tables", &variants) <= 1);
+    reported
+}
+
+fn damage_files_in(
+    folder: TempDir,
+    place: &str,
+    variants: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>,
+) -> usize {
     // The tree has all of the first journal, and reading 4 MiB at each opening would be slow.
     fs::write(folder.path().join("journal-0"), [0xee; 64]).unwrap();
-    let originals: Vec<_> = files_under(folder.path())
+    let originals: Vec<_> = files_under(&folder.path().join(place))
         .into_iter()
         .map(|path| (fs::read(&path).unwrap(), path))
         .collect();
@@ -297,31 +310,57 @@ fn a_file_that_cannot_be_looked_up_is_a_failing_disk_and_stays_where_it_is() {
     assert_eq!(count_records(folder.path()), Ok(6));
 }
 
-#[test]
-fn the_check_of_an_open_store_finds_any_file_of_the_tree_changed_or_gone() {
+/// Damages each file of an open store in turn. Gives those for which the check called the store damaged. For any
+/// other it must have mended the store.
+fn damage_under_a_check(damage: impl Fn(&Path)) -> Vec<PathBuf> {
     let in_order = |folder: &TempDir| {
         let mut files = files_under(&folder.path().join("tree"));
         files.sort();
+        files.extend(["head", "journal-1"].map(|name| folder.path().join(name)));
         files
     };
     let opened = || {
         let folder = store_of(6, 3);
         (DiskStore::open(&folder).unwrap(), folder)
     };
+    let mut reported = Vec::new();
     for index in 0..in_order(&opened().1).len() {
-        for is_deleted in [false, true] {
-            let (store, folder) = opened();
-            let file = in_order(&folder).remove(index);
-            let mut bytes = fs::read(&file).unwrap();
-            let place = bytes.len() - 2;
-            bytes[place] ^= 1;
-            if is_deleted { fs::remove_file(&file) } else { fs::write(&file, bytes) }.unwrap();
-            let scrub = store.scrub().unwrap();
-            let found = (0..3000).find_map(|_| {
-                std::thread::sleep(std::time::Duration::from_millis(10));
-                scrub.check().err()
-            });
-            assert!(matches!(found, Some(StoreError::Damaged(_))), "the check passes it: {file:?}");
+        let (mut store, folder) = opened();
+        let file = in_order(&folder).remove(index);
+        damage(&file);
+        let scrub = store.scrub().unwrap();
+        let found = (0..3000).find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            Some(scrub.check()).filter(|it| it.is_err() || scrub.take_mends() > 0)
+        });
+        if let Some(Err(StoreError::Damaged(_))) = found {
+            reported.push(file.strip_prefix(&folder).unwrap().into());
+            continue;
         }
+        assert_eq!(found, Some(Ok(())), "the check passes it: {file:?}");
+        assert_eq!(store.is_dirty(), scrub.awaits_sync());
+        store.sync().unwrap();
+        drop((scrub, store));
+        assert_eq!(count_records(folder.path()), Ok(6), "{file:?}");
     }
+    reported
+}
+
+#[test]
+fn the_check_of_an_open_store_mends_a_flip_in_any_file_that_a_restart_needs() {
+    let last_in_use = |bytes: &[u8]| bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    let near_the_end = |bytes: &[u8]| (bytes.len() - 2).min(last_in_use(bytes));
+    for place in [&(|_: &[u8]| 3_usize) as &dyn Fn(&[u8]) -> usize, &near_the_end] {
+        let reported = damage_under_a_check(|file| {
+            let bytes = fs::read(file).unwrap();
+            fs::write(file, flipped(&bytes, place(&bytes))).unwrap();
+        });
+        assert!(reported.is_empty(), "{reported:?}");
+    }
+}
+
+#[test]
+fn the_check_of_an_open_store_reports_or_replaces_any_such_file_that_is_gone() {
+    let reported = damage_under_a_check(|file| fs::remove_file(file).unwrap());
+    assert_eq!(reported, ["tree/tables/1", "head", "journal-1"].map(Path::new));
 }

@@ -15,16 +15,20 @@ use crate::StoreError;
 
 const READ_BYTES: usize = 256 << 10;
 
+pub fn may_be_damage(error: &lsm_tree::Error) -> bool {
+    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    let lsm_tree::Error::Io(error) = error else { return true };
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+}
+
 /// What `error` would mean if every read had given all that the disk holds.
 pub fn at_face_value(error: lsm_tree::Error) -> StoreError {
-    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    let is_damage = may_be_damage(&error);
     match error {
-        lsm_tree::Error::Io(error) => match error.kind() {
-            InvalidData | InvalidInput | NotFound | UnexpectedEof => {
-                StoreError::Damaged(format!("a file of records is missing or cut short ({error})"))
-            }
-            _ => error.into(),
-        },
+        lsm_tree::Error::Io(error) if is_damage => {
+            StoreError::Damaged(format!("a file of records is missing or cut short ({error})"))
+        }
+        lsm_tree::Error::Io(error) => error.into(),
         _ => StoreError::Damaged("a file of records fails its checksum".into()),
     }
 }
@@ -47,8 +51,12 @@ pub fn of<'a>(error: lsm_tree::Error, tables: impl IntoIterator<Item = &'a Table
 }
 
 /// Opens a tree whose tables lie in the folder `tables`. Their checksums are not known before that,
-/// so it is damaged if it fails twice, and all of them can be read in between.
-pub fn open<T>(tables: &Path, open: impl Fn() -> lsm_tree::Result<T>) -> Result<T, StoreError> {
+/// so it is damaged if it fails twice, and in between all of them can be read, and `mend` has run.
+pub fn open<T>(
+    tables: &Path,
+    mend: impl FnOnce() -> io::Result<()>,
+    open: impl Fn() -> lsm_tree::Result<T>,
+) -> Result<T, StoreError> {
     match open().map_err(at_face_value) {
         Err(StoreError::Damaged(_)) => {}
         opened => return opened,
@@ -56,6 +64,7 @@ pub fn open<T>(tables: &Path, open: impl Fn() -> lsm_tree::Result<T>) -> Result<
     for table in fs::read_dir(tables)? {
         checksum(&table?.path())?;
     }
+    mend()?;
     open().map_err(at_face_value)
 }
 

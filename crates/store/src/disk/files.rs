@@ -3,6 +3,9 @@
 //! The library locks its list while it writes a new one to disk, which takes several syncs. A read
 //! through the library would wait for that after every flush and merge.
 
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::{Bound, Range};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lsm_tree::table::filter::standard_bloom::Builder;
@@ -10,18 +13,18 @@ use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Table, UserK
 
 use super::diagnosis;
 use super::key::Key;
+use super::parity::{Name, Parity};
 use crate::StoreError;
 
 /// The tree's files at one moment. A file that a merge has replaced stays until no list names it.
-#[derive(Default)]
 pub struct Files {
     /// Newest first. The files of one run are in order, and do not overlap.
     runs: Vec<Vec<Table>>,
     pub unmerged_flushes: usize,
+    pub parity: Arc<Parity>,
 }
 
 /// The newest [`Files`].
-#[derive(Default)]
 pub struct Listing {
     files: Mutex<Arc<Files>>,
     /// Keeps one thread from putting an older list over another's.
@@ -33,6 +36,13 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Listing {
+    pub fn new(tree: &AnyTree, parity: Parity) -> Self {
+        Self {
+            files: Mutex::new(Files::of(tree, parity.into()).into()),
+            renewing: Mutex::default(),
+        }
+    }
+
     pub fn files(&self) -> Arc<Files> {
         lock(&self.files).clone()
     }
@@ -40,15 +50,77 @@ impl Listing {
     /// Must follow every change of `tree`.
     pub fn renew(&self, tree: &AnyTree) {
         let _renewing = lock(&self.renewing);
-        let version = tree.current_version();
-        let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
-        let files = Files { runs: runs.collect(), unmerged_flushes: version.l0().run_count() };
+        let files = Files::of(tree, self.files().parity.clone());
         // Dropping the old list deletes files, which readers must not wait for.
         let _old = std::mem::replace(&mut *lock(&self.files), Arc::new(files));
+    }
+
+    /// Deletes the parity of files that have been replaced.
+    pub fn prune_parity(&self) -> io::Result<()> {
+        // A file is listed before it gets its parity, so the list must be the later of the two.
+        let names = self.files().parity.names()?;
+        let files = self.files();
+        let listed = files.names();
+        names
+            .into_iter()
+            .filter(|it| !listed.contains(it))
+            .try_for_each(|it| files.parity.remove(it))
     }
 }
 
 impl Files {
+    fn of(tree: &AnyTree, parity: Arc<Parity>) -> Self {
+        let version = tree.current_version();
+        let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
+        Self { runs: runs.collect(), unmerged_flushes: version.l0().run_count(), parity }
+    }
+
+    pub fn names(&self) -> BTreeSet<Name> {
+        self.tables().map(Name::of).collect()
+    }
+
+    /// Succeeds if it is worth another try after `error`, which came of reading `tables`.
+    pub fn mend(&self, error: lsm_tree::Error, tables: &[&Table]) -> Result<(), StoreError> {
+        let mut is_mended = false;
+        if diagnosis::may_be_damage(&error) {
+            for table in tables {
+                is_mended |= self.parity.mend(Name::of(table))?;
+            }
+        }
+        if is_mended { Ok(()) } else { Err(diagnosis::of(error, tables.iter().copied())) }
+    }
+
+    /// Gives what `read` gets from `file`, which is mended if need be. It is told whether it tries again.
+    fn read<T>(
+        &self,
+        file: &Table,
+        mut read: impl FnMut(bool) -> lsm_tree::Result<T>,
+    ) -> Result<T, StoreError> {
+        read(false).or_else(|error| {
+            self.mend(error, &[file])?;
+            read(true).map_err(|error| diagnosis::of(error, [file]))
+        })
+    }
+
+    /// The writes in `range` of `file`. After a mend it goes on behind the last key that it gave.
+    fn range<'a>(
+        &'a self,
+        file: &'a Table,
+        range: Range<UserKey>,
+    ) -> impl Iterator<Item = Result<InternalValue, StoreError>> + 'a {
+        let mut left = (Bound::Included(range.start), Bound::Excluded(range.end));
+        let mut writes = file.range(left.clone());
+        std::iter::from_fn(move || {
+            let next = self.read(file, |is_retry| {
+                if is_retry {
+                    writes = file.range(left.clone());
+                }
+                writes.next().transpose()
+            });
+            Some(next.transpose()?.inspect(|it| left.0 = Bound::Excluded(it.key.user_key.clone())))
+        })
+    }
+
     pub fn tables(&self) -> impl Iterator<Item = &Table> {
         self.runs.iter().flatten()
     }
@@ -68,9 +140,7 @@ impl Files {
         let hash = Builder::get_hash(key);
         let files = self.reaching(key).filter_map(<[Table]>::first);
         for file in files.filter(|file| **file.metadata.key_range.min() <= *key) {
-            if let Some(found) =
-                file.get(key, SeqNo::MAX, hash).map_err(|it| diagnosis::of(it, [file]))?
-            {
+            if let Some(found) = self.read(file, |_| file.get(key, SeqNo::MAX, hash))? {
                 return Ok((!found.is_tombstone()).then(|| found.value.to_vec()));
             }
         }
@@ -84,10 +154,8 @@ impl Files {
         for files in self.reaching(first.bytes()) {
             let count = files.partition_point(|file| *file.metadata.key_range.min() < range.end);
             let range = range.clone();
-            let mut rest = files[..count].iter().flat_map(move |file| {
-                file.range(range.clone())
-                    .map(move |read| read.map_err(|it| diagnosis::of(it, [file])))
-            });
+            let mut rest =
+                files[..count].iter().flat_map(move |file| self.range(file, range.clone()));
             if let Some(head) = rest.next().transpose()? {
                 records.runs.push((head, Box::new(rest)));
             }

@@ -57,6 +57,13 @@ impl Contents {
     }
 }
 
+/// The salt and the last sync in the `bytes` of a head, if every copy is intact.
+pub fn if_sound(bytes: &[u8]) -> Option<(u64, u64)> {
+    let copy = |index| Contents::decode(bytes.get(index * SECTOR_BYTES..)?.get(..COPY_BYTES)?).ok();
+    let copies: Vec<_> = (0..COPIES).map(copy).collect::<Option<_>>()?;
+    Some((copies[0].salt, copies[0].synced))
+}
+
 impl Head {
     pub fn exists(directory: &Path) -> io::Result<bool> {
         directory.join(NAME).try_exists()

@@ -67,8 +67,17 @@ pub struct Recovered {
     pub beyond_gap: u64,
 }
 
-fn path(directory: &Path, index: usize) -> PathBuf {
+pub fn path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("journal-{index}"))
+}
+
+/// The unbroken run of frames at the start of `bytes` that follows sync number `after`.
+pub fn run(mut bytes: &[u8], salt: u64, after: u64) -> impl Iterator<Item = Sealed<'_>> {
+    (after + 1..).map_while(move |next| {
+        let frame = Sealed::parse(bytes, salt, |number| number == next)?;
+        bytes = &bytes[frame.bytes.len()..];
+        Some(frame)
+    })
 }
 
 impl Journal {
@@ -98,7 +107,7 @@ impl Journal {
         let mut bytes = vec![0; self.file_bytes as usize];
         self.file.read_exact_at(&mut bytes, 0)?;
         let (mut last, mut last_start, mut end) = (after, 0, 0);
-        while let Some(frame) = Sealed::parse(&bytes[end..], salt, |number| number == last + 1) {
+        for frame in run(&bytes, salt, after) {
             (last, last_start, end) = (frame.number, end, end + frame.bytes.len());
         }
         let later = |number: u64| number > last && number - last < MOST_FRAMES;

@@ -5,6 +5,7 @@
 //! | `head` | the format version, and the number of the last completed sync |
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
+//! | `parity/` | what mends a few bad pages in each of those files |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
 //! | `copied-at` | in a copy, how many syncs it had when it was made |
@@ -23,12 +24,14 @@ pub(crate) mod journal;
 mod key;
 pub mod origin;
 mod owner;
+mod parity;
 mod private;
 mod progress;
 mod recent;
 mod scan;
 mod scrub;
 mod strays;
+mod stripe;
 mod tree;
 mod trickle;
 mod writer;
@@ -36,6 +39,7 @@ mod writer;
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -89,6 +93,9 @@ pub struct DiskStore {
     /// The other journal's, until the tree has them.
     flushing: Arc<Recent>,
     tree: Tree,
+    /// A journal, the head or the list of files is damaged. Memory has all that they hold, and after a sync
+    /// with a checkpoint nothing rests on the damaged bytes.
+    needs_checkpoint: Arc<AtomicBool>,
     failure: Option<StoreError>,
     // Last, so that they outlive the tree's threads.
     _locks: [Lock; 2],
@@ -119,9 +126,9 @@ impl DiskStore {
         self
     }
 
-    /// Starts looking for damage in the records that nobody reads.
+    /// Starts looking for damage in what nobody reads, and mending it.
     pub fn scrub(&self) -> Result<Scrub, StoreError> {
-        Ok(self.tree.scrub()?)
+        Ok(self.tree.scrub(self.needs_checkpoint.clone())?)
     }
 
     /// Whether the folder `path` holds a store, or what is left of one. An empty mount point does not.
@@ -155,7 +162,7 @@ impl DiskStore {
         }
         let head = Head::open(path)?;
         let tree = Tree::open(path, cache_bytes)?;
-        let checkpoint = tree.checkpoint()?;
+        let checkpoint = Checkpoint::of(&tree.files())?;
         let mut store = Self {
             head,
             journals,
@@ -170,6 +177,7 @@ impl DiskStore {
             recent: Recent::default(),
             flushing: Arc::default(),
             tree,
+            needs_checkpoint: Arc::default(),
             failure: None,
             _locks: locks,
         };
@@ -252,7 +260,8 @@ impl DiskStore {
         let may_grow = is_in_background || (self.heeds_turnover && self.recent.has_turnover());
         let is_rushed = may_grow && (!has_flushed || self.turned_at.elapsed() < RUSH);
         let used_bytes = self.journals[self.active].used_bytes();
-        if used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
+        if self.needs_checkpoint.swap(false, Ordering::Relaxed)
+            || used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
             || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
         {
             // This waits for the flush before, so the other journal is free to be overwritten. The tree may
@@ -309,7 +318,9 @@ impl Store for DiskStore {
     }
 
     fn is_dirty(&self) -> bool {
-        self.recent.is_dirty() || self.progress.is_some() && !self.has_kept_progress
+        self.recent.is_dirty()
+            || self.needs_checkpoint.load(Ordering::Relaxed)
+            || self.progress.is_some() && !self.has_kept_progress
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {

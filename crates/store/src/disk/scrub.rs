@@ -1,19 +1,20 @@
-//! Reads the tree's files in the background, so that damage is found soon after it is done.
+//! Reads all that a restart would need in the background, so that damage is found and mended soon after it is done.
 //!
-//! Otherwise it would gather in cold records, until one scan met it in all their copies at once.
+//! Otherwise it would gather unseen, until one scan or power cut met it in all the copies of a cell at once.
 
 use std::path::{Path, PathBuf};
-use std::sync::Weak;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 use std::{fs, io};
 
 use lsm_tree::Table;
 
-use super::diagnosis;
-use super::files::Listing;
-use super::tree::check_manifest;
+use super::files::{Files, Listing};
+use super::parity::{Name, Parity};
+use super::{diagnosis, head, journal, tree};
 use crate::StoreError;
 
 const BYTES_PER_S: f64 = (1 << 20) as f64;
@@ -22,55 +23,121 @@ const REST_BETWEEN_PASSES: Duration = Duration::from_secs(600);
 /// Checks a store's files until it or the store is dropped.
 pub struct Scrub {
     damage: Receiver<StoreError>,
+    parity: Arc<Parity>,
+    needs_checkpoint: Arc<AtomicBool>,
     _stop: Sender<()>,
 }
 
+struct Checker {
+    store: PathBuf,
+    listing: Weak<Listing>,
+    parity: Arc<Parity>,
+    needs_checkpoint: Arc<AtomicBool>,
+}
+
 impl Scrub {
-    pub(super) fn start(tree: PathBuf, listing: Weak<Listing>) -> io::Result<Self> {
+    pub(super) fn start(
+        store: PathBuf,
+        listing: &Arc<Listing>,
+        needs_checkpoint: Arc<AtomicBool>,
+    ) -> io::Result<Self> {
         let ((stop, stopped), (report, damage)) = (channel(), channel());
+        let parity = listing.files().parity.clone();
+        let checker = Checker {
+            store,
+            listing: Arc::downgrade(listing),
+            parity: parity.clone(),
+            needs_checkpoint: needs_checkpoint.clone(),
+        };
         // A store that was renamed as a whole has lost nothing.
         let work = move || {
-            find_damage(&tree, &listing, &stopped)
-                .filter(|_| tree.exists())
-                .map(|error| report.send(error))
+            let damage = checker.find_damage(&stopped);
+            damage.filter(|_| checker.store.join(tree::NAME).exists()).map(|it| report.send(it))
         };
         thread::Builder::new().name("scrub".into()).spawn(work)?;
-        Ok(Self { damage, _stop: stop })
+        Ok(Self { damage, parity, needs_checkpoint, _stop: stop })
     }
 
-    /// Fails with [`StoreError::Damaged`] when a file is not as it was written, and otherwise if the disk fails.
+    /// Fails with [`StoreError::Damaged`] when a file is beyond mending, and otherwise if the disk fails.
     pub fn check(&self) -> Result<(), StoreError> {
         self.damage.try_recv().map_or(Ok(()), Err)
     }
-}
 
-fn find_damage(tree: &Path, listing: &Weak<Listing>, stopped: &Receiver<()>) -> Option<StoreError> {
-    let rest = |time| (stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(());
-    loop {
-        // A merge may replace the list of files meanwhile.
-        let version = || fs::read(tree.join("current")).ok();
-        let (before, checked) = (version(), check_manifest(tree));
-        if checked.is_err() && version() == before {
-            return checked.err();
-        }
-        // Holding all the tables would keep those that merges replace on the disk.
-        for id in Vec::from_iter(listing.upgrade()?.files().tables().map(Table::id)) {
-            let table = listing.upgrade()?.files().tables().find(|it| it.id() == id).cloned();
-            match table.map_or(Ok(0), check_table) {
-                Ok(bytes) => rest(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S))?,
-                Err(error) => return Some(error),
-            }
-        }
-        rest(REST_BETWEEN_PASSES)?;
+    /// Whether it has found damage that the store's next sync mends. The store counts as dirty until then.
+    pub fn awaits_sync(&self) -> bool {
+        self.needs_checkpoint.load(Ordering::Relaxed)
+    }
+
+    /// How many times the store has set about mending a file since this was last asked.
+    pub fn take_mends(&self) -> usize {
+        self.parity.take_mends()
     }
 }
 
-/// Gives its size.
-fn check_table(table: Table) -> Result<u64, StoreError> {
-    match diagnosis::is_whole(&table)? {
-        true => Ok(table.metadata.file_size),
-        false => {
-            Err(StoreError::Damaged("a file of records is missing or fails its checksum".into()))
+impl Checker {
+    fn find_damage(&self, stopped: &Receiver<()>) -> Option<StoreError> {
+        let rest =
+            |time| (stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)).then_some(());
+        let files = || Some(self.listing.upgrade()?.files());
+        loop {
+            // These files change as they are read, so one failure may mean nothing.
+            let mut is_sound = Ok(false);
+            for _ in 0..3 {
+                if is_sound == Ok(false) {
+                    is_sound = self.would_open(files()?.as_ref());
+                }
+            }
+            match is_sound {
+                Ok(true) => {}
+                Ok(false) => {
+                    self.needs_checkpoint.store(true, Ordering::Relaxed);
+                    self.parity.count_mend();
+                }
+                Err(error) => return Some(error),
+            }
+            // Holding all the tables would keep those that merges replace on the disk.
+            let ids = Vec::from_iter(files()?.tables().map(Table::id));
+            for id in ids {
+                let table = files()?.tables().find(|it| it.id() == id).cloned();
+                match table.map_or(Ok(0), |table| self.check_table(table)) {
+                    Ok(bytes) => rest(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S))?,
+                    Err(error) => return Some(error),
+                }
+            }
+            rest(REST_BETWEEN_PASSES)?;
         }
+    }
+
+    /// Whether the head and the list of files are sound, and the journals hold each sync that `files` lack.
+    fn would_open(&self, files: &Files) -> Result<bool, StoreError> {
+        let read =
+            |path: &Path| fs::read(path).map_err(|error| diagnosis::at_face_value(error.into()));
+        // The head comes first, since it is never ahead of the journals.
+        let Some((salt, synced)) = head::if_sound(&read(&self.store.join(head::NAME))?) else {
+            return Ok(false);
+        };
+        let checkpoint = tree::Checkpoint::of(files)?;
+        let (first, mut last) = (usize::from(checkpoint.second_journal), checkpoint.synced);
+        for index in [first, 1 - first] {
+            let bytes = read(&journal::path(&self.store, index))?;
+            last += journal::run(&bytes, salt, last).count() as u64;
+        }
+        match tree::read_manifest(&self.store.join(tree::NAME)) {
+            Err(StoreError::Damaged(_)) => Ok(false),
+            read => read.map(|_| last >= synced),
+        }
+    }
+
+    /// Gives its size.
+    fn check_table(&self, table: Table) -> Result<u64, StoreError> {
+        let name = Name::of(&table);
+        if !(diagnosis::is_whole(&table)?
+            || self.parity.mend(name)? && diagnosis::is_whole(&table)?)
+        {
+            let reason = "a file of records is missing or fails its checksum";
+            return Err(StoreError::Damaged(reason.into()));
+        }
+        self.parity.protect(name)?;
+        Ok(table.metadata.file_size)
     }
 }

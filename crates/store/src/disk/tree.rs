@@ -21,11 +21,12 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::diagnosis::{self, at_face_value};
 use super::files::{Files, Listing};
 use super::key::{self, Key};
+use super::parity::{Name, Parity};
 use super::recent::Recent;
 use super::scrub::Scrub;
 use super::trickle::Folder;
-use super::{private, strays};
-use crate::{StoreError, Table, decode};
+use super::{contents, private, strays};
+use crate::{StoreError, Table, decode, encode};
 
 pub const NAME: &str = "tree";
 const BLOCK_BYTES: u32 = 8 << 10;
@@ -49,10 +50,17 @@ pub struct Checkpoint {
     pub second_journal: bool,
 }
 
+impl Checkpoint {
+    pub fn of(files: &Files) -> Result<Self, StoreError> {
+        files.get(&key::CHECKPOINT)?.map_or(Ok(Self::default()), |bytes| decode(Table(0), &bytes))
+    }
+}
+
 type Worker = Option<JoinHandle<Result<(), StoreError>>>;
 
 pub struct Tree {
-    path: PathBuf,
+    /// The store's.
+    directory: PathBuf,
     tree: AnyTree,
     /// Numbers the flushes, so that a merge knows which of two values is newer.
     writes: SequenceNumberCounter,
@@ -72,25 +80,39 @@ impl Tree {
     }
 
     pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
-        check_manifest(&directory.join(NAME))?;
+        let manifest = read_manifest(&directory.join(NAME))?;
         private::close(&directory.join(NAME))?;
+        let tables = directory.join(NAME).join("tables");
+        let parity = Parity::new(directory, tables.clone());
+        let protected = parity.names()?;
+        let mend = |name: &Name| match lists(&manifest, *name) {
+            true => parity.mend(*name).map(drop),
+            false => Ok(()),
+        };
+        // These would be moved away with the strays.
+        for name in &protected {
+            let table = parity.table_path(*name);
+            if table.is_file() && contents::are_spoilt(&table)? {
+                mend(name)?;
+            }
+        }
         strays::remove(directory, &directory.join(NAME))?;
         // The last process may have died before its newest list of files was durable.
         fs::File::open(directory.join(NAME))?.sync_all()?;
         let writes = SequenceNumberCounter::default();
-        let tables = directory.join(NAME).join("tables");
         let folder = Folder::new(tables.clone());
-        let tree = diagnosis::open(&tables, || {
+        let mend_all = || protected.iter().try_for_each(mend);
+        let tree = diagnosis::open(&tables, mend_all, || {
             config(directory, &writes)
                 .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
                 .with_compaction_filter_factory(Some(Arc::new(folder.clone())))
                 .open()
         })?;
         writes.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        let listing = Arc::<Listing>::default();
-        listing.renew(&tree);
+        let listing = Arc::new(Listing::new(&tree, parity));
+        listing.prune_parity()?;
         Ok(Self {
-            path: directory.join(NAME),
+            directory: directory.into(),
             tree,
             writes,
             listing,
@@ -101,17 +123,12 @@ impl Tree {
         })
     }
 
-    pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
-        let bytes = self.files().get(&key::CHECKPOINT)?;
-        bytes.map_or(Ok(Checkpoint::default()), |bytes| decode(Table(0), &bytes))
-    }
-
     pub fn files(&self) -> Arc<Files> {
         self.listing.files()
     }
 
-    pub fn scrub(&self) -> io::Result<Scrub> {
-        Scrub::start(self.path.clone(), Arc::downgrade(&self.listing))
+    pub fn scrub(&self, needs_checkpoint: Arc<AtomicBool>) -> io::Result<Scrub> {
+        Scrub::start(self.directory.clone(), &self.listing, needs_checkpoint)
     }
 
     pub fn import(
@@ -164,11 +181,13 @@ impl Tree {
                 Ok(entry)
             });
             let flushed = tree.flush_to_tables(entries).and_then(|written| {
-                tree.register_tables(&written.unwrap_or_default().0, None, None, &[], NEWEST)
+                let tables = written.unwrap_or_default().0;
+                tree.register_tables(&tables, None, None, &[], NEWEST).map(|()| tables)
             });
-            flushed.map_err(|error| listing.files().diagnose(error))?;
+            let tables = flushed.map_err(|error| listing.files().diagnose(error))?;
             listing.renew(&tree);
-            Ok(())
+            let parity = listing.files().parity.clone();
+            Ok(tables.iter().try_for_each(|table| parity.protect(Name::of(table)))?)
         })?;
         if self.merger.is_none() {
             let (tree, listing, stop) =
@@ -223,23 +242,45 @@ fn config(directory: &Path, writes: &SequenceNumberCounter) -> Config {
 
 /// The library stores a checksum of its list of files but never reads it, and starts an empty tree
 /// if the list is gone.
-pub fn check_manifest(tree: &Path) -> Result<(), StoreError> {
+pub fn read_manifest(tree: &Path) -> Result<Vec<u8>, StoreError> {
     let read = |name: &str| fs::read(tree.join(name)).map_err(|error| at_face_value(error.into()));
     let intact = match borsh::from_slice::<(u64, u128, u8)>(&read("current")?) {
-        Ok((version, checksum, _)) => xxh3_128(&read(&format!("v{version}"))?) == checksum,
-        Err(_) => false,
+        Ok((version, checksum, _)) => {
+            Some(read(&format!("v{version}"))?).filter(|list| xxh3_128(list) == checksum)
+        }
+        Err(_) => None,
     };
-    intact.then_some(()).ok_or(StoreError::Damaged("its list of files fails its checksum".into()))
+    intact.ok_or(StoreError::Damaged("its list of files fails its checksum".into()))
+}
+
+/// Whether the list has an entry with this number, the kind of its checksum, and that checksum. The library
+/// shows its entries only once every table has opened.
+fn lists(manifest: &[u8], name: Name) -> bool {
+    let entry = encode(&(name.number, 0_u8, name.checksum));
+    manifest.windows(entry.len()).any(|window| window == entry)
 }
 
 /// Does one step of merging, and says whether the tree changed.
 fn merge_once(tree: &AnyTree, listing: &Listing) -> Result<bool, StoreError> {
     let strategy =
         Leveled::default().with_l0_threshold(FLUSHES_PER_MERGE).with_table_target_size(FILE_BYTES);
-    let before = tree.current_version().id();
-    tree.compact(Arc::new(strategy), NEWEST).map_err(|error| listing.files().diagnose(error))?;
+    let merge = || tree.compact(Arc::new(strategy.clone()), NEWEST);
+    let (version, earlier) = (tree.current_version().id(), listing.files().names());
+    if let Err(error) = merge() {
+        // It may have read a flush that is not listed yet.
+        listing.renew(tree);
+        let files = listing.files();
+        files.mend(error, &Vec::from_iter(files.tables()))?;
+        merge().map_err(|error| files.diagnose(error))?;
+    }
     listing.renew(tree);
-    Ok(tree.current_version().id() != before)
+    let has_changed = tree.current_version().id() != version;
+    if has_changed {
+        let files = listing.files();
+        files.names().difference(&earlier).try_for_each(|name| files.parity.protect(*name))?;
+        listing.prune_parity()?;
+    }
+    Ok(has_changed)
 }
 
 fn spawn(work: impl FnOnce() -> Result<(), StoreError> + Send + 'static) -> io::Result<Worker> {

@@ -251,15 +251,45 @@ fn a_flipped_bit_in_the_journal_is_noticed_at_start_and_repaired() {
     trial.assert_it_recovers(1);
 }
 
-#[test]
-fn a_flipped_bit_in_an_old_record_is_noticed_when_read_and_repaired() {
+fn damage_an_old_record(change: impl Fn(&mut Vec<u8>, usize)) -> Trial {
     let mut trial = Trial::start();
     // The store starts a second file of records only when the first is complete.
     let tables = trial.victim.store_path().join("tree/tables");
     trial.load_until(|_| fs::read_dir(&tables).unwrap().count() >= 2);
     trial.nodes[VICTIM].kill();
-    trial.damage(VICTIM, trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
-    trial.assert_it_recovers(1);
+    trial.damage(VICTIM, trial.signed_spend(0), change);
+    trial
+}
+
+#[test]
+fn a_flipped_bit_in_an_old_record_is_noticed_when_read_and_repaired() {
+    damage_an_old_record(|bytes, offset| bytes[offset] ^= 1).assert_it_recovers(0);
+}
+
+#[test]
+fn old_records_that_are_beyond_mending_are_noticed_and_copied_again() {
+    let spoil = |bytes: &mut Vec<u8>, offset: usize| {
+        let around = bytes.iter_mut().skip(offset.saturating_sub(32 << 10)).take(64 << 10);
+        around.for_each(|byte| *byte ^= 1);
+    };
+    damage_an_old_record(spoil).assert_it_recovers(1);
+}
+
+#[test]
+fn damage_to_old_left_facts_that_nobody_reads_is_noticed_and_repaired() {
+    let mut trial = Trial::start();
+    trial.wave(|| ());
+    trial.nodes[VICTIM].kill();
+    let (shelf, rows) = (trial.victim.departed_path(), [(vec![0], vec![7; 200])].into_iter());
+    DiskStore::open(&shelf).unwrap().import(Table(200), rows).unwrap();
+    let file = fs::read_dir(shelf.join("tree/tables")).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(file, bytes).unwrap();
+    fs::remove_dir_all(shelf.join("parity")).unwrap();
+    trial.nodes[VICTIM] = launch(&trial.folder, VICTIM);
+    wait_until("the flip is found", || trial.nodes[VICTIM].log().contains("the store is damaged"));
+    wait_until("the victim has every record", || trial.victim_has_everything());
 }
 
 #[test]
@@ -273,23 +303,44 @@ fn a_flipped_bit_that_nobody_reads_is_noticed_and_repaired() {
     DiskStore::open(trial.victim.store_path()).unwrap().import(Table(200), rows).unwrap();
     trial.damage(VICTIM, &cold, |bytes, offset| bytes[offset] ^= 1);
     trial.nodes[VICTIM] = launch(&trial.folder, VICTIM);
-    wait_until("the flip is found", || trial.nodes[VICTIM].log().contains("the store is damaged"));
+    wait_until("the flip is found", || trial.nodes[VICTIM].log().contains("was mended"));
     wait_until("the victim has every record", || trial.victim_has_everything());
 }
 
 #[test]
-#[should_panic(expected = "the cell is frozen")] // Known bug: unseen-bit-flips-freeze-a-cell
 fn bits_that_flip_at_once_in_different_records_of_three_stores_freeze_nothing() {
     let mut trial = Trial::start();
     for index in 0..3 {
         let tables = trial.folder.path(format!("n{index}/store/tree/tables"));
         trial.load_until(|_| fs::read_dir(&tables).unwrap().count() >= 2);
     }
+    flip_a_bit_in_three_stores(trial);
+}
+
+#[test]
+#[should_panic(expected = "the cell is frozen")] // Known bug: unseen-bit-flips-freeze-a-cell
+fn nor_do_bits_that_flip_in_the_journals_of_three_stopped_nodes() {
+    let mut trial = Trial::start();
+    (0..2).for_each(|_| trial.wave(|| ()));
+    wait_until("three journals have their spends", || {
+        (0..3).all(|index| {
+            let bytes = fs::read(trial.folder.path(format!("n{index}/store/journal-0"))).unwrap();
+            bytes.windows(64).any(|window| window == trial.saved[index].signature.0)
+        })
+    });
+    // A node gives its status between syncs, so those frames are no longer under way.
+    (0..3).for_each(|index| trial.folder.wait_until_sealed(&format!("n{index}")));
+    flip_a_bit_in_three_stores(trial);
+}
+
+fn flip_a_bit_in_three_stores(mut trial: Trial) {
     trial.nodes.iter_mut().for_each(Process::kill);
     for index in 0..3 {
         trial.damage(index, &trial.saved[index], |bytes, offset| bytes[offset] ^= 1);
         trial.nodes[index] = launch(&trial.folder, index);
-        wait_until("the flip is found", || trial.nodes[index].log().contains("is damaged"));
+        wait_until("the flip is found", || {
+            ["is damaged", "was mended"].iter().any(|it| trial.nodes[index].log().contains(it))
+        });
     }
     (3..NODES).for_each(|index| trial.nodes[index] = launch(&trial.folder, index));
     wait_until("a damaged node serves", || {

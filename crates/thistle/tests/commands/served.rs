@@ -118,6 +118,7 @@ fn a_server_that_meets_damage_in_its_books_gives_advice_that_works() {
     let events = (1..=1000_u64).map(|number| (number.to_be_bytes().to_vec(), vec![7; 64]));
     let books = folder.path("alice/shop/books");
     DiskStore::open(&books).unwrap().import(Table(2), events).unwrap();
+    fs::remove_dir_all(books.join("parity")).unwrap();
     let file = fs::read_dir(books.join("tree/tables")).unwrap().next().unwrap().unwrap().path();
     let mut bytes = fs::read(&file).unwrap();
     bytes[100] ^= 1;
