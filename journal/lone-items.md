@@ -25,6 +25,7 @@ They are in `crates/node/src/replication/intake.rs`. An item is stored if one of
 2. It is bounded by what is here: more of a spend that is held or has a case, or the first rival of one.
 3. Its source has allowance left. A mark of the spend refunds the charge, and otherwise it lapses after a day.
 4. A seal has needed it for a second.
+5. It comes with its witness, and its parents pass as those of any write.
 
 Otherwise only its entry is kept, and the link moves on. A cell seals if its reports are closed, and for each lone item
 are still closed without that item's listers. A neighbour with 16,384 lone entries is *crowded*. Its log is still read,
@@ -46,6 +47,7 @@ nothing in this view. So they are waived. At the next change of view, or restart
 
 **Halves of a conflict meet.** Rule 2 needs no allowance, and a crowded log is read on. What a neighbour has seen pass
 and what it only relays have separate allowances, in its log and in its offers. A liar can use up only an honest node's second kind.
+A payer [can use up the first](bugs/acknowledged-half-leaves-with-a-retiring-node.md), but rule 5 needs neither.
 In the log a burn of two unmarked halves looks relayed, so the member that saw their parents pass offers it as a stray.
 An offer may now be seen and not stored, so a stray waits for 5 members, like a showing, and not for 3.
 
@@ -65,6 +67,7 @@ behind them. So such a link is saved under another key, which that release takes
 - Up to 16,384 rows of about 300 bytes for each neighbour, on disk and in memory.
 - After a flood, a seal that hears only 5 members may pause for 1 s more.
 - A half of a conflict whose parents passed at no honest node, and that a liar showed to at most two, may not reach the rest.
+  Nor may one that at most two have marked, if their allowances are used up and they lose its witness before it is copied.
 - [A crowded honest member](bugs/a-seal-that-needs-a-crowded-member-takes-junk.md) is copied during the pause, and not before it.
   That is why [notes and slots](bugs/one-liar-fills-an-inbox-with-no-toll.md) count as lone only at a very high toll.
 

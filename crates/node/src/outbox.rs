@@ -105,6 +105,11 @@ impl Outbox {
         queue.push_back((to, message));
     }
 
+    /// Has this node take `message` as if `from` had sent it.
+    pub fn loop_back(&mut self, from: Peer, message: Message) {
+        self.looped.push_back((from, message));
+    }
+
     /// Sends a signed acknowledgement once this turn's writes are durable.
     pub fn acknowledge(&mut self, asker: Asker, pledge: Pledge) {
         self.unsigned.push((asker, Unsigned::Acknowledged(pledge)));

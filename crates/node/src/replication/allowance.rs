@@ -22,9 +22,12 @@ pub(super) fn units(item: &impl BorshSerialize) -> usize {
     borsh::object_length(item).unwrap_or(0).div_ceil(1024)
 }
 
-/// The spend whose mark bears `record` out. For a settle that is its parent, which can have no other.
-pub(super) fn signed_spend(record: &Record) -> SpendName {
-    (record.held.key().address(), ShortId::of(record.tx))
+/// The spend whose mark bears `record` out. For a settle that is its parent, if that is held, since it can
+/// have no other. The whole id must match: a settle's is not checked, so any number share a short one.
+pub(super) fn signed_spend(shared: &Shared, record: &Record) -> Result<SpendName> {
+    let key = record.held.key().address();
+    let is_held = shared.records.spend_version(&key)?.is_some_and(|own| own.tx == record.tx);
+    Ok((if is_held { key } else { record.address() }, ShortId::of(record.tx)))
 }
 
 /// Names an allowance.

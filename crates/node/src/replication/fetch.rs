@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
-use thistle_overlay::Group;
+use thistle_overlay::{Group, GroupId};
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion, Version};
-use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
+use thistle_protocol::{Held, Mark, Message, Record, Request, ShortId, Time, position_of};
 
 use super::allowance::{signed_spend, units};
 use super::costs::{ITEM_COST, SMALL_QUERY};
@@ -237,10 +237,11 @@ impl Fetch {
                 let entry = Entry { key: *key, version: Version::Spend(*claim) };
                 let holders = self.heard(index).holders();
                 let Some(grounds) = common.intake.grounds(shared, source, &entry, holders)? else {
+                    take_as_write(shared, &source, record);
                     lone.push(entry);
                     continue;
                 };
-                let (spend, units) = (signed_spend(&record), units(&record));
+                let (spend, units) = (signed_spend(shared, &record)?, units(&record));
                 common.doubts.weigh(shared, address, group, record, &testimony)?;
                 common.intake.charge(shared, source, grounds, Some(spend), units)?;
             } else if claim.is_marked() && !self.to_fetch.contains(key) {
@@ -256,11 +257,23 @@ impl Fetch {
                 lone.push(entry);
                 continue;
             };
-            let (spend, units) = (signed_spend(&record), units(&record));
+            let (spend, units) = (signed_spend(shared, &record)?, units(&record));
             shared.records.merge_spend(&address, record, None)?;
             common.intake.charge(shared, source, grounds, Some(spend), units)?;
         }
         self.entries.retain(|entry| unsent.contains(&entry.key));
         Ok(self.entries)
+    }
+}
+
+/// A lone spend with its witness needs no allowance: it gets a record if its parents pass, as if `source`
+/// had written it.
+fn take_as_write(shared: &mut Shared, source: &PublicKey, record: Record) {
+    if shared.is_member(&record.address())
+        && let Held::Whole(spend) = record.held
+        && let Some(from) = shared.roster().get(source).map(|seat| seat.peer())
+    {
+        let write = Message::request(shared.request_id(), GroupId::NONE, Request::write(spend));
+        shared.outbox.loop_back(from, write);
     }
 }

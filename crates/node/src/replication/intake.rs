@@ -158,7 +158,9 @@ impl Intake {
         };
         if !is_ahead && spend_of(entry).is_some() {
             let is_marked = entry.version.spend().is_some_and(|spend| spend.is_marked());
-            let account = Account::of(shared, peer, &address, is_marked);
+            // Beside a burn a mark is never borne out, and any payer can leave such marks.
+            let is_new = shared.records.spend_version(&address)?.is_none();
+            let account = Account::of(shared, peer, &address, is_marked && is_new);
             if self.allowances.have_room(shared, account)? {
                 return Ok(Some(Grounds::Allowed(account)));
             }

@@ -186,6 +186,7 @@ impl Link {
         self.waiting.retain(|scan| !is_spoilt(*scan));
         let spoilt = self.page_copies.extract_if(.., |it| it.scan().is_some_and(is_spoilt));
         spoilt.for_each(|page_copy| page_copy.abandon(common));
+        common.chunk_copies.forget(&self.peer);
         self.plan_scans(common);
     }
 
@@ -267,6 +268,9 @@ impl Link {
         overflow: Option<Cell>,
     ) {
         common.has_grown |= self.coverage.cursor.replace(cursor) != Some(cursor);
+        if overflow.is_some() {
+            common.chunk_copies.forget(&self.peer);
+        }
         let is_planned = |scan: &Scan| {
             self.waiting.iter().any(|other| other.is_of_overflow() && other.cell.covers(scan.cell))
         };

@@ -208,7 +208,7 @@ pub(super) fn keep(
             allowances.charge(
                 shared,
                 account(shared, &key),
-                signed_spend(&record),
+                signed_spend(shared, &record)?,
                 units(&record),
             )?;
         }

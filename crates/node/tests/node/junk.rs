@@ -215,9 +215,11 @@ fn flood(scene: &mut Scene, liar: Id, each: u32) -> Items {
 }
 
 /// Has `marker` alone mark the spends of some genesis coins, and returns their addresses.
-fn lone_marks(scene: &mut Scene, marker: Id, coins: Range<u32>) -> Vec<Address> {
+fn lone_marks(scene: &mut Scene, marker: Id, coins: impl Iterator<Item = u32>) -> Vec<Address> {
     let spends = Vec::from_iter(coins.map(|it| scene.world.purse(it).pay(100 + u64::from(it)).0));
     spends.iter().for_each(|spend| drop(scene.offer(marker, spend)));
+    // It forgets their witnesses, by which the others would mark them too.
+    scene.world.restart(marker);
     spends.iter().map(|spend| spend.address()).collect()
 }
 
@@ -360,7 +362,7 @@ fn nor_does_it_crowd_out_a_mark_or_a_burn_that_one_member_has() {
     });
     list_to_each(&mut scene, nodes[0], [(relay, &marked_settles(0..100))].into());
     let marked = lone_marks(&mut scene, relay, 1..2)[0];
-    scene.await_records(&nodes[2..3], marked, Record::is_marked);
+    scene.await_records(&nodes[2..3], marked, |_| true);
 
     let coin = scene.paid(100);
     for half in [101, 102].map(|name| Request::write(Box::new(coin.pay(name).0))) {
@@ -423,4 +425,62 @@ fn a_seal_takes_no_junk_beside_an_honest_member_with_more_lone_marks_than_are_re
     list(&mut scene, &junk);
     reseal(&mut scene, &nodes[2..], &lone);
     assert_eq!(most_held(&scene, &junk), 0, "junk came in");
+}
+
+#[test]
+fn settles_whose_ids_begin_like_that_of_a_saved_spend_use_up_the_allowance() {
+    let mut scene = Scene::of(tight(7, 8, 1000));
+    let spend = scene.world.purse(0).pay(100).0;
+    scene.write(&spend).unwrap();
+    let twin = |number: u128| {
+        let mut twin = lock(&spend);
+        twin.tx.0.0[16..].copy_from_slice(&number.to_be_bytes());
+        filed(Record::of_settle(twin))
+    };
+    let twins = Items::from_iter((0..100).map(twin));
+    list(&mut scene, &twins);
+    assert_eq!(most_held(&scene, &twins), 8);
+}
+
+#[test]
+fn a_spend_that_one_member_took_reaches_all_with_no_allowance_left() {
+    let mut scene = Scene::of(tight(7, 0, 1000));
+    let (nodes, spend) = (scene.world.nodes(), scene.paid(100).pay(101).0);
+    scene.offer(nodes[0], &spend);
+    scene.await_records(&nodes, spend.address(), Record::is_marked);
+}
+
+#[test]
+fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_in_chunks() {
+    let mut scene = Scene::of(tight(7, 0, 1));
+    let (nodes, network) = (scene.world.nodes(), scene.world.network().id());
+    let (marker, reader) = (nodes[0], nodes[1]);
+    let old = Vec::from_iter((0..3000).map(made_up).map(Record::of_settle));
+    for node in &nodes {
+        scene.world.crash(*node);
+        let mut disk = scene.world.disk(*node);
+        old.iter().for_each(|it| thistle_world::plant(&mut disk, network, it.clone()));
+        disk.sync().unwrap();
+        scene.world.restart(*node);
+    }
+    scene.world.settle();
+    scene.world.wipe(reader);
+    scene.world.run_for(3 * SOON);
+    let compared = Rc::new(RefCell::new(Vec::new()));
+    let seen = compared.clone();
+    scene.world.filter(move |envelope| {
+        if let Message::Replication(Replication::Answer { body, .. }) = &envelope.message
+            && let Answer::Range { entries, .. } = body
+            && (envelope.from, envelope.to) == (marker, reader)
+        {
+            seen.borrow_mut().extend(entries.iter().map(|entry| entry.key.address));
+        }
+        Verdict::Pass
+    });
+    // The first page of a cell is not copied in chunks.
+    let mut coins = Vec::from_iter(0..64);
+    coins.sort_by_key(|coin| scene.world.purse(*coin).key().address());
+    let lone = lone_marks(&mut scene, marker, coins.into_iter().skip(62));
+    scene.world.run_for(SOON);
+    assert!(lone.iter().any(|address| compared.borrow().contains(address)), "it was skipped");
 }

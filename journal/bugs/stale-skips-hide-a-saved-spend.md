@@ -1,0 +1,12 @@
+# Stale skips hide a saved spend
+
+**Fixed before any release. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
+
+**How it showed.** The tester read that a cell could seal without a saved spend, if the node had copied chunks within the last two minutes. A liar can start such a copy.
+
+**Cause.** A scan skips the ranges in which its neighbour has named a chunk, which is sound only while that neighbour's log is followed without a gap.
+An overflow and a waiver each drop entries and rely on a later scan. That scan skipped their range, so the neighbour counted as copied.
+
+**Fix.** Both forget that neighbour's skips, as falling off its log already did. Those ranges are then compared again.
+
+**Test.** `an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_in_chunks`, in `crates/node/tests/node/junk.rs`.
