@@ -1,6 +1,6 @@
 # An acknowledged half leaves with a retiring node
 
-**Fixed before any release. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
+**Fixed as found, and open if the witness is lost. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
 
 **How it showed.** A payer burnt 30 coins, with a wide third spend of each at one member alone. A spend that only this member then took reached no other. The member retired, and the spend's rival never burnt.
 
@@ -10,4 +10,4 @@
 
 **What it leaves.** A payer can still use the allowance up, with marks whose witnesses are gone. A half is then lost if its only holder also loses the witness, by a restart or 1,000 later writes, before any neighbour has read its log. That half was never saved.
 
-**Test.** `a_spend_that_one_member_took_reaches_all_with_no_allowance_left`, in `crates/node/tests/node/junk.rs`.
+**Test.** `a_spend_that_one_member_took_reaches_all_with_no_allowance_left`, in `crates/node/tests/node/junk.rs`. `so_does_one_whose_witness_that_member_has_lost` is expected to fail.

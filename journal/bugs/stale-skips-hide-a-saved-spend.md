@@ -2,7 +2,7 @@
 
 **Fixed before any release. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
 
-**How it showed.** The tester read that a cell could seal without a saved spend, if the node had copied chunks within the last two minutes. A liar can start such a copy.
+**How it showed.** On 8 real nodes, two liars crowded an honest member and had another copy in chunks. That one then sealed without a saved spend. The spend read as absent, its rival was saved, and an output of each was spent.
 
 **Cause.** A scan skips the ranges in which its neighbour has named a chunk, which is sound only while that neighbour's log is followed without a gap.
 An overflow and a waiver each drop entries and rely on a later scan. That scan skipped their range, so the neighbour counted as copied.

@@ -451,6 +451,16 @@ fn a_spend_that_one_member_took_reaches_all_with_no_allowance_left() {
 }
 
 #[test]
+#[should_panic(expected = "reached no other")] // Known bug: acknowledged-half-leaves-with-a-retiring-node
+fn so_does_one_whose_witness_that_member_has_lost() {
+    let mut scene = Scene::of(tight(7, 0, 1000));
+    let nodes = scene.world.nodes();
+    let address = lone_marks(&mut scene, nodes[0], 0..1)[0];
+    let has_spread = scene.world.run_until(6 * SOON, |it| record(it, nodes[1], address).is_some());
+    assert!(has_spread, "it reached no other");
+}
+
+#[test]
 fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_in_chunks() {
     let mut scene = Scene::of(tight(7, 0, 1));
     let (nodes, network) = (scene.world.nodes(), scene.world.network().id());
