@@ -228,3 +228,39 @@ fn a_store_on_a_missing_disk_stops_neither_the_unit_nor_an_upgrade_that_knows_no
     wait_until("it is tried", || launches(&folder, "a") > 0);
     assert_eq!(upgrade(&folder).0, json!({"restarted": ["n0"], "passed_over": ["a"]}));
 }
+
+#[test]
+#[should_panic(expected = "it is kept down")] // Known bug: x
+fn a_node_that_has_left_keeps_down_no_successor_that_has_lost_its_store() {
+    let folder = machine(2);
+    crate::stores::copy(&folder, "n0", "nodes/next");
+    thistle_daemon::NodeDirectory::open(folder.path("nodes/next")).unwrap().note_moved().unwrap();
+    fs::remove_dir_all(folder.path("nodes/next/store")).unwrap();
+    folder.write("n0/left", "");
+    let _run = supervise(&folder, "--log info");
+    wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
+    assert!(launches(&folder, "next") > 0, "it is kept down");
+}
+
+#[test]
+#[should_panic(expected = "systemd ignores")] // Known bug: x
+fn the_unit_names_a_missing_disk_by_a_plain_path() {
+    let folder = machine(0);
+    symlink("../disk/n0", folder.path("nodes/n0")).unwrap();
+    let plain = folder.path("n0").canonicalize().unwrap().with_file_name("disk").join("n0");
+    assert!(folder.run("nodes service").contains(plain.to_str().unwrap()), "systemd ignores it");
+}
+
+#[test]
+#[should_panic(expected = "it costs another")] // Known bug: x
+fn no_repeat_for_all_passes_over_an_idle_node_that_has_this_program() {
+    let (folder, elsewhere) = (machine(1), machine(0));
+    let mut others = start_all(&folder, 7);
+    others.remove(0);
+    symlink(elsewhere.path("n0"), folder.path("nodes/a")).unwrap();
+    let _run = supervise(&folder, "--log info");
+    await_answer(&folder, "nodes/a");
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    installed(&folder, "nodes upgrade --all --timeout 10").output().unwrap();
+    assert_eq!(launches(&folder, "n0"), 1, "it costs another node");
+}

@@ -3,10 +3,22 @@
 use serde_json::json;
 use thistle_history::FaultKind;
 
+use crate::browser::Browser;
 use crate::market::{Market, address};
 use crate::page::send;
 use crate::page_outcomes::till;
 use crate::proxy::Sends;
+
+fn leave_eight_waiting(market: &Market, browser: &Browser) {
+    market.strike_three(FaultKind::Pause);
+    for amount in 1..=8 {
+        let (api, to) = (market.shop.full.clone(), address(&market.customer));
+        let order =
+            json!({ "id": amount.to_string(), "to": to, "amount": amount, "check_first": true });
+        std::thread::spawn(move || api.post("/v1/payments", &order).is_ok());
+    }
+    market.wait_until("all wait", || browser.count("#orders button") == 8);
+}
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
@@ -132,14 +144,7 @@ fn a_kept_cancel_wins_against_a_restart_on_a_working_network() {
 fn more_cancels_than_a_browser_has_connections_all_arrive_before_any_is_answered() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
-    market.strike_three(FaultKind::Pause);
-    for amount in 1..=8 {
-        let (api, to) = (market.shop.full.clone(), address(&market.customer));
-        let order =
-            json!({ "id": amount.to_string(), "to": to, "amount": amount, "check_first": true });
-        std::thread::spawn(move || api.post("/v1/payments", &order).is_ok());
-    }
-    market.wait_until("all wait", || browser.count("#orders button") == 8);
+    leave_eight_waiting(&market, &browser);
     browser.evaluate(
         "void (window.fetch = ((real) => (url, options) => real(url, options).then((answer) =>
             (window.isAnswered ||= url.includes('cancel'), answer)))(window.fetch.bind(window)))",
@@ -178,4 +183,24 @@ fn a_cancel_that_meets_silence_is_repeated_while_its_request_is_still_open() {
     assert_eq!(browser.evaluate("wasGivenUp"), false, "it waits for the lost one");
     market.strike_three(FaultKind::Resume);
     browser.await_text("#refused", "cancelled");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "behind repeats")] // Known bug: x
+fn in_silence_no_cancel_waits_behind_repeats_and_the_page_warns() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    leave_eight_waiting(&market, &browser);
+    browser.evaluate(
+        "void (window.asked = new Set(), window.fetch = (url) => new Promise(() => url.includes('cancel') && asked.add(url)))",
+    );
+    for count in 1..=5 {
+        let asked = browser.evaluate(&format!(
+            "(document.querySelectorAll('#orders button')[{count}].click(), asked.size)"
+        ));
+        assert_eq!(asked, count, "it waits behind repeats");
+        std::thread::sleep(std::time::Duration::from_millis(600));
+    }
+    browser.await_text("#order-result", "Keep this page open");
 }

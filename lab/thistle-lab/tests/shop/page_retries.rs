@@ -102,3 +102,22 @@ fn a_wallet_that_is_behind_sends_no_second_try() {
     market.await_balance(&market.shop, 50_000_000);
     assert!(!asks_at_retry(&market, &browser));
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "paid twice")] // Known bug: x
+fn a_copy_that_lists_receipts_later_hides_no_equal_payment() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    lose_three_tokens(&market, &browser, &proxy);
+    pay_elsewhere(&market, "twin", 3);
+    browser.await_text("#history", "Sent −3");
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            if (!url.includes('history?')) return real(url, options);
+            const page = await (await real(url, options)).json();
+            return Response.json({ ...page, events: page.events.reverse() });
+        })(window.fetch.bind(window)))",
+    );
+    assert!(asks_at_retry(&market, &browser), "it is paid twice");
+}
