@@ -6,8 +6,8 @@
 
 **Cause.** [The earlier fix](try-again-pays-twice.md) told earlier payments from later ones by their dates, which come from each paying copy's clock.
 
-**Fix.** An attempt names the newest event that came before it. A retry reads the history back to that event, and uses no date.
+**Fix.** An attempt names [the newest payment](try-again-pays-twice-at-a-standby.md) that was sent before it. A retry reads the history back to that event, and uses no date.
 
 **Test.** `page_retries::a_payment_with_a_later_date_hides_no_equal_one`.
 
-**Cost.** None. A first send reads one event in place of 100.
+**Cost.** A first send reads 1,000 events in place of 100.

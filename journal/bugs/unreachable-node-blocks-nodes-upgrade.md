@@ -6,7 +6,7 @@
 
 **Cause.** [The earlier fix](dead-disk-blocks-nodes-upgrade.md) passed over only nodes that were missing or kept exiting.
 
-**Fix.** A node that is starting or joining, or hears nobody, while others of its machine work comes last, gets 15 s, and is passed over. One that has the new program counts so only if another works on that, so a bad program still costs one node.
+**Fix.** A node that is starting or joining, or hears nobody, while others of its machine work comes last, gets 15 s, and is passed over. One that has the new program never counts so, so a bad program still costs one node.
 
 **Test.** `an_upgrade_passes_over_a_node_that_reached_nobody_before_it`.
 

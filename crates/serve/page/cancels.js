@@ -13,6 +13,7 @@ const RETRY_MS = 300;
 const SILENCE_MS = 1000;
 // In an outage each request stays open. A browser has 6 connections to a server, and the lists and Send need theirs.
 const MOST_OPEN = 4;
+const KEEP_OPEN = "Keep this page open: it goes on trying.";
 
 /** @type {Map<string, Cancel>} */
 const kept = new Map();
@@ -63,11 +64,15 @@ function end(request) {
   request.abort();
 }
 
-/** Ends the requests that are old, or whose cancels the wallet is known to have. */
-function makeRoom() {
-  for (const [request, { asked, sinceMs }] of open) {
-    if (kept.get(asked.id) !== asked || performance.now() - sinceMs > MOST_OPEN * SILENCE_MS) end(request);
-  }
+/**
+ * Ends a request whose cancel the wallet is known to have, or else the oldest, if that has had its time.
+ * @param {Cancel} next
+ */
+function makeRoom(next) {
+  const all = [...open];
+  const timeMs = all.some(([, { asked }]) => asked === next) ? MOST_OPEN * SILENCE_MS : RETRY_MS;
+  const spent = all.find(([, { asked }]) => kept.get(asked.id) !== asked) ?? all.find(([, { sinceMs }]) => performance.now() - sinceMs >= timeMs);
+  if (spent) end(spent[0]);
 }
 
 /** @param {Cancel} asked */
@@ -85,7 +90,7 @@ async function ask(asked) {
     if (outcome.paid) markLateCancel(id);
     listeners.forEach((listener) => listener(id, outcome.paid));
   } else if (kept.get(id) === asked && outcome.code !== "outcome_unknown") {
-    warn(id, `The cancellation has not reached the wallet, so ${nameOf(asked)} may still be sent. Keep this page open: it goes on trying.`);
+    warn(id, `The cancellation has not reached the wallet, so ${nameOf(asked)} may still be sent. ${KEEP_OPEN}`);
   } else if (warnings.has(id)) {
     sayUnconfirmed(asked);
   }
@@ -95,9 +100,11 @@ async function ask(asked) {
 async function deliver(asked) {
   kept.set(asked.id, asked);
   save();
-  warn(asked.id, `Cancelling ${nameOf(asked)}…`);
+  const [begun, doubt] = [`Cancelling ${nameOf(asked)}…`, `The wallet has not answered, so ${nameOf(asked)} may still be sent. ${KEEP_OPEN}`];
+  warn(asked.id, begun);
+  setTimeout(() => warnings.get(asked.id) === begun && warn(asked.id, doubt), MOST_OPEN * SILENCE_MS);
   while (kept.get(asked.id) === asked) {
-    if (open.size >= MOST_OPEN) makeRoom();
+    if (open.size >= MOST_OPEN) makeRoom(asked);
     if (open.size < MOST_OPEN) await Promise.race([ask(asked), pause(SILENCE_MS)]);
     await pause(RETRY_MS);
   }

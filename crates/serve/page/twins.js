@@ -13,10 +13,14 @@ export const areTwins = (one, other) => (one.to ?? other.to) === other.to && one
 /** @param {import("./api.js").WalletEvent} event */
 const nameOf = ({ type, key }) => `${type}/${key}`;
 
-/** Names the newest event. Dates would not do, since each copy of the wallet has its own clock. */
+/**
+ * Names the newest payment that was sent, or else an event long past. All copies of a wallet list those
+ * payments in one order, but each has its own dates, and its own places for receipts.
+ */
 export async function lastEvent() {
-  const { events } = await get("history", { limit: 1 });
-  return events.map(nameOf).at(0);
+  const { events, next } = await get("history", { limit: 1000 });
+  const event = events.find(({ type }) => type === "sent") ?? (next === null ? undefined : events.at(-1));
+  return event && nameOf(event);
 }
 
 /**

@@ -73,8 +73,7 @@ fn linked_folders(directory: &Path) -> Result<BTreeSet<PathBuf>> {
         let path = entry?.path();
         if path.is_symlink() && !path.ends_with(GENESIS_FILE) {
             // A link that leads nowhere is taken for one to a disk that is missing.
-            let end =
-                path.canonicalize().or_else(|_| path.read_link().map(|end| directory.join(end)));
+            let end = path.read_link().map(|end| resolved(&directory.join(end)));
             let mut end = end.with_context(|| format!("cannot follow {}", path.display()))?;
             if end.is_file() {
                 end.pop();
@@ -83,6 +82,12 @@ fn linked_folders(directory: &Path) -> Result<BTreeSet<PathBuf>> {
         }
     }
     Ok(folders)
+}
+
+/// As much of `path` as exists is made canonical, since systemd takes no `..`.
+fn resolved(path: &Path) -> PathBuf {
+    let by_parent = || Some(resolved(path.parent()?).join(path.file_name()?));
+    path.canonicalize().ok().or_else(by_parent).unwrap_or_else(|| path.into())
 }
 
 fn unit(

@@ -230,7 +230,6 @@ fn a_store_on_a_missing_disk_stops_neither_the_unit_nor_an_upgrade_that_knows_no
 }
 
 #[test]
-#[should_panic(expected = "it is kept down")] // Known bug: x
 fn a_node_that_has_left_keeps_down_no_successor_that_has_lost_its_store() {
     let folder = machine(2);
     crate::stores::copy(&folder, "n0", "nodes/next");
@@ -243,7 +242,6 @@ fn a_node_that_has_left_keeps_down_no_successor_that_has_lost_its_store() {
 }
 
 #[test]
-#[should_panic(expected = "systemd ignores")] // Known bug: x
 fn the_unit_names_a_missing_disk_by_a_plain_path() {
     let folder = machine(0);
     symlink("../disk/n0", folder.path("nodes/n0")).unwrap();
@@ -252,7 +250,6 @@ fn the_unit_names_a_missing_disk_by_a_plain_path() {
 }
 
 #[test]
-#[should_panic(expected = "it costs another")] // Known bug: x
 fn no_repeat_for_all_passes_over_an_idle_node_that_has_this_program() {
     let (folder, elsewhere) = (machine(1), machine(0));
     let mut others = start_all(&folder, 7);

@@ -187,7 +187,6 @@ fn a_cancel_that_meets_silence_is_repeated_while_its_request_is_still_open() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "behind repeats")] // Known bug: x
 fn in_silence_no_cancel_waits_behind_repeats_and_the_page_warns() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);

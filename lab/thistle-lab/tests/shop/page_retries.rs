@@ -105,7 +105,6 @@ fn a_wallet_that_is_behind_sends_no_second_try() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "paid twice")] // Known bug: x
 fn a_copy_that_lists_receipts_later_hides_no_equal_payment() {
     let market = Market::open(None);
     let (browser, proxy) = till(&market);

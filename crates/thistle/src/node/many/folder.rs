@@ -7,6 +7,7 @@
 //! | `run.json` | what `run` has started |
 //! | `restart` | the name of the node that `run` is to restart |
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
@@ -15,8 +16,9 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use thistle_daemon::{DaemonError, NodeDirectory, Origin};
+use thistle_daemon::{DaemonError, Lease, NodeDirectory, Origin};
 use thistle_program::files::{Readers, replace};
+use thistle_store::DiskStore;
 
 /// Each is a process with a port, and takes `run` a thread and two open files.
 pub const MOST_NODES: u16 = 1000;
@@ -64,7 +66,7 @@ impl Build {
 }
 
 /// A directory's claim to its key, the best first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     Original,
     Unmarked,
@@ -77,6 +79,9 @@ impl Claim {
         match (NodeDirectory::open(node), NodeDirectory::store_origin_at(node)) {
             (Err(DaemonError::Retired(_) | DaemonError::Left(_)), _) => Self::Gone,
             (_, Ok(Origin::Original)) => Self::Original,
+            (Ok(node), _) if !DiskStore::exists(&node.store_path()).unwrap_or(true) => {
+                Self::Unmarked
+            }
             (_, Ok(Origin::Copy)) => Self::Copy,
             _ => Self::Unmarked,
         }
@@ -98,11 +103,15 @@ impl Folder {
         let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let entries = entries.with_context(|| format!("cannot list the nodes in {shown}"))?;
         let (mut names, found) = (Vec::new(), self.read_run().unwrap_or_default().found);
+        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
         for entry in entries {
             let path = entry.path();
             let was_found = entry.file_name().to_str().is_some_and(|name| found.contains(name));
-            let is_unmounted =
-                if path.exists() { was_found && is_empty(&path) } else { path.is_symlink() };
+            let is_unmounted = if path.exists() {
+                was_found && is_empty(&path) && device(&path) == device(&self.0)
+            } else {
+                path.is_symlink()
+            };
             if is_unmounted || path.is_dir() && NodeDirectory::is_at(&path).unwrap_or(true) {
                 let name = entry.file_name().into_string().ok();
                 names.push(name.with_context(|| format!("rename {path:?}, which is not text"))?);
@@ -119,11 +128,15 @@ impl Folder {
     pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
         let rank = |(index, name): (usize, &String)| {
             let node = self.node(name);
-            Some((Claim::of(&node), index, NodeDirectory::key_at(&node)?))
+            let tenancy = Lease::read(&node).ok().flatten().and_then(|lease| lease.tenancy);
+            // A node that has gone is nothing to a later tenant of its seat.
+            let claim = Claim::of(&node);
+            let later = Reverse(tenancy.filter(|_| claim >= Claim::Gone));
+            Some(((claim.min(Claim::Gone), later, claim), index, NodeDirectory::key_at(&node)?))
         };
         let nodes = BTreeSet::from_iter(names.iter().enumerate().filter_map(rank));
         let mut holders = BTreeMap::new();
-        let with_holder = |(claim, index, key)| {
+        let with_holder = |((.., claim), index, key): ((_, _, Claim), _, _)| {
             let holder: usize = *holders.entry(key).or_insert(index);
             let is_copy = holder != index && claim != Claim::Gone;
             is_copy.then(|| (names[index].clone(), names[holder].clone()))

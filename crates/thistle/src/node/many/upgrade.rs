@@ -108,10 +108,9 @@ fn idle_nodes(folder: &Folder, run: &Run, build: Build) -> Vec<String> {
     let that_are =
         |idle| names.iter().zip(&states).filter(move |it| *it.1 == Some(idle)).map(|it| it.0);
     let has_program = |name: &String| run.nodes[name].program == Some(build);
-    let is_proven = that_are(false).any(has_program);
     // Where none works, the trouble is the machine's, and a bad program would go unnoticed.
     let has_work = that_are(false).next().is_some();
-    that_are(true).filter(|name| is_proven || has_work && !has_program(name)).cloned().collect()
+    that_are(true).filter(|name| has_work && !has_program(name)).cloned().collect()
 }
 
 enum Outcome {
