@@ -72,9 +72,10 @@ None was traced to the product.
 | `savers-stalls-liars` | Audits gave up a zone early in a stall, and said `incomplete`. The same zone had reopened 19 s before, and a list is checked every 20 s. | **The rule is looser:** it allows that. Another tester accepted the change. |
 | `upgrade-stall`, from 0.1.0 and 0.2.0 | A view key showed old uncollected payments as `pending`, as the manual says, and the driver waited for that to end. | The shop's seed syncs once. |
 | `town` | A complete balance was too low by one order, which its server was proposing and which then lost its id to another copy. The manual promises only that it is not too high. | **The rule is looser:** it allowed for orders under way at that server. That hid [a bug](bugs/complete-balance-lacks-a-payment-never-made.md), and has been undone. |
-| `copies-two-homes` | The driver found no victims to aim at among the devnet's random positions, and raised an error before any fault. That also cancels the runs that have not begun. | Nothing. It and those were started again. |
-| `inside-slow` | Its rollbacks found no node that the premise allowed, so it failed `coverage`. | Nothing. |
-| `liars`, `split` | Three keys were "never read back": no read began after their certificates were recorded. Each had read burnt twice or more, and its settle as saved. | Nothing, so this can recur. The lab should read such a key once more. |
+| `copies-two-homes` | The driver found no victims to aim at among the devnet's random positions, and raised an error before any fault. That also cancels the runs that have not begun. | It now makes another devnet. |
+| `inside-slow` | Its rollbacks found no node that the premise allowed, so it failed `coverage`. | A rollback that strikes nobody is now tried again after each later step. |
+| `liars`, `split` | Three keys were "never read back": no read began after their certificates were recorded. Each had read burnt twice or more, and its settle as saved. | The lab now also reads back each key that its last syncs settle. That cause was found by reading. |
+| `long-split` | Two keys "never read burnt", though their settles did 10 s after the healing. The lab's last read gave up 6 s after it, since its minute had begun during the partition. | That minute now counts from the healing. |
 
 ## Not checked
 

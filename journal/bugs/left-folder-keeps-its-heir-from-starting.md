@@ -6,7 +6,7 @@
 
 **Cause.** A regression of [an earlier fix](backup-starts-once-its-node-has-left.md), which took any copied or missing store for a backup.
 
-**Fix.** A node that has gone holds its key only against stores that exist, and never against a later tenant.
+**Fix.** A node that has gone never holds its key against a later tenant.
 
 **Test.** `a_node_that_has_left_keeps_down_no_successor_that_has_lost_its_store`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A regression of [an earlier fix](unmounted-node-vanishes-from-list-and-metrics.md), which took every such empty directory for a lost mount.
 
-**Fix.** One that is on another device than its folder has not lost its mount.
+**Fix.** One that is itself a mount has not lost it. Comparing devices was tried first, and missed a bind mount.
 
 **Test.** Only the tester's script, since ours mount nothing.
 

@@ -10,4 +10,4 @@
 
 **Test.** `page_retries::a_wallet_that_is_behind_sends_no_second_try`.
 
-**Cost.** One more request. During an outage a lost attempt can be cancelled, but not repeated.
+**Cost.** One more request. During an outage a lost attempt is repeated only [on request](try-again-never-sends-beside-a-stall.md).

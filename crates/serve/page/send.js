@@ -54,6 +54,8 @@ let twinIds = [];
 let isGivenUpForTwin = false;
 /** The request in the form, if it has been said to be paid already. */
 let paidId = "";
+/** Why the attempt did not get through, if that is known. */
+let obstacle = "";
 
 function showControls() {
   const isOpen = Boolean(attempt) && !isHandedOver;
@@ -77,8 +79,8 @@ function clearForm() {
 }
 
 function stopAsking() {
-  [twinIds, paidId] = [[], ""];
-  element("twice").hidden = true;
+  [twinIds, paidId, obstacle] = [[], "", ""];
+  Object.assign(element("twice"), { textContent: "Pay it a second time", hidden: true });
 }
 
 /** @param {Attempt} open */
@@ -221,7 +223,11 @@ async function repeatedAttempt(open, isMeantTwice) {
     const { complete } = await get("balance");
     const ids = await findTwins(terms, open.since);
     twinIds = ids.includes(open.id) ? [] : ids.filter((id) => !open.besideIds?.includes(id));
-    if (!twinIds.length && !complete && !ids.includes(open.id)) throw new Error(BEHIND);
+    if (!twinIds.length && !complete && !ids.includes(open.id)) {
+      say("send-result", (obstacle = BEHIND));
+      Object.assign(element("twice"), { textContent: "Send it anyway", hidden: false });
+      return null;
+    }
     if (!twinIds.length) return open;
     askAboutTwin(await get("payments", { limit: 1000 }));
     return null;
@@ -252,6 +258,7 @@ async function send(isMeantTwice) {
       [paidId, element("twice").hidden] = [current.id, false];
     } else if (code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(code)) conclude(message, "error");
+    else if (code === "internal") say("send-result", `${(obstacle = message)} ${UNKNOWN}`);
     else if (code !== "over_limit") say("send-result", UNKNOWN);
     // A limit turns away one request, and says nothing of an earlier one.
     else if (isFirst) conclude(OVER_LIMIT, "error");
@@ -312,7 +319,7 @@ export async function followAttempt(lists) {
     else if (found.code === "not_found" || (isHandedOver && count === orders.length)) {
       // A wallet loses its orders with its store.
       if (isHandedOver) reopen(asked);
-      if (found.code === "not_found" && !twinIds.length) say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
+      if (found.code === "not_found" && !twinIds.length) say("send-result", `The wallet has not got this payment. ${obstacle || "Trying again cannot pay twice."}`);
     }
   }
   showControls();

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use thistle_daemon::control;
+use thistle_daemon::{Keyring, Lease, NodeDirectory, control};
 
 use crate::many::{install, installed, supervise, upgrade};
 use crate::operator::{configure, found, http, start, start_all};
@@ -233,12 +233,22 @@ fn a_store_on_a_missing_disk_stops_neither_the_unit_nor_an_upgrade_that_knows_no
 fn a_node_that_has_left_keeps_down_no_successor_that_has_lost_its_store() {
     let folder = machine(2);
     crate::stores::copy(&folder, "n0", "nodes/next");
-    thistle_daemon::NodeDirectory::open(folder.path("nodes/next")).unwrap().note_moved().unwrap();
+    crate::stores::copy(&folder, "n0", "nodes/bak");
+    let open = |name| NodeDirectory::open(folder.path("nodes").join(name)).unwrap();
+    for (name, tenancy) in [("n0", 1), ("bak", 1), ("next", 2)] {
+        Lease::write(&open(name), &Keyring::beside(&folder.path("launch")).unwrap(), Some(tenancy))
+            .unwrap();
+    }
+    open("next").note_moved().unwrap();
+    fs::remove_dir_all(folder.path("nodes/bak/store")).unwrap();
     fs::remove_dir_all(folder.path("nodes/next/store")).unwrap();
     folder.write("n0/left", "");
+    fs::rename(folder.path("nodes/next"), folder.path("next")).unwrap();
     let _run = supervise(&folder, "--log info");
     wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
-    assert!(launches(&folder, "next") > 0, "it is kept down");
+    assert_eq!(launches(&folder, "bak"), 0, "a backup without a store runs");
+    fs::rename(folder.path("next"), folder.path("nodes/next")).unwrap();
+    wait_until("the successor is started", || launches(&folder, "next") > 0);
 }
 
 #[test]

@@ -165,7 +165,7 @@ async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time
             && !game.is_ending.load(Ordering::SeqCst)
         {
             from = client.now();
-        } else if client.now() - from > limit {
+        } else if game.healed().is_some_and(|healed| client.now() - from.max(healed) > limit) {
             return;
         }
         client.sleep(BURN_PAUSE).await;

@@ -98,6 +98,7 @@ fn a_wallet_that_is_behind_sends_no_second_try() {
         assert_eq!(proxy.sends(), sends, "it is sent blind");
         browser.text("#send-result").contains("not up to date")
     });
+    assert_eq!(browser.text("#twice"), "Send it anyway");
     market.strike_three(FaultKind::Resume);
     market.await_balance(&market.shop, 50_000_000);
     assert!(!asks_at_retry(&market, &browser));
@@ -119,4 +120,18 @@ fn a_copy_that_lists_receipts_later_hides_no_equal_payment() {
         })(window.fetch.bind(window)))",
     );
     assert!(asks_at_retry(&market, &browser), "it is paid twice");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn the_form_goes_on_naming_a_full_disk() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => url.endsWith('payments')
+            ? Response.json({ code: 'internal', message: 'the disk is full' }, { status: 500 })
+            : real(url, options))(window.fetch.bind(window)))",
+    );
+    send(&browser, &market.customer, "3");
+    browser.await_text("#send-result", "has not got this payment. The disk is full.");
 }

@@ -18,7 +18,6 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use thistle_daemon::{DaemonError, Lease, NodeDirectory, Origin};
 use thistle_program::files::{Readers, replace};
-use thistle_store::DiskStore;
 
 /// Each is a process with a port, and takes `run` a thread and two open files.
 pub const MOST_NODES: u16 = 1000;
@@ -69,8 +68,10 @@ impl Build {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     Original,
-    Unmarked,
+    /// It has neither a mark nor a lease, as while its join is under way.
+    New,
     Gone,
+    Unmarked,
     Copy,
 }
 
@@ -79,10 +80,8 @@ impl Claim {
         match (NodeDirectory::open(node), NodeDirectory::store_origin_at(node)) {
             (Err(DaemonError::Retired(_) | DaemonError::Left(_)), _) => Self::Gone,
             (_, Ok(Origin::Original)) => Self::Original,
-            (Ok(node), _) if !DiskStore::exists(&node.store_path()).unwrap_or(true) => {
-                Self::Unmarked
-            }
             (_, Ok(Origin::Copy)) => Self::Copy,
+            _ if matches!(Lease::read(node), Ok(None)) => Self::New,
             _ => Self::Unmarked,
         }
     }
@@ -103,12 +102,11 @@ impl Folder {
         let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let entries = entries.with_context(|| format!("cannot list the nodes in {shown}"))?;
         let (mut names, found) = (Vec::new(), self.read_run().unwrap_or_default().found);
-        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
         for entry in entries {
             let path = entry.path();
             let was_found = entry.file_name().to_str().is_some_and(|name| found.contains(name));
             let is_unmounted = if path.exists() {
-                was_found && is_empty(&path) && device(&path) == device(&self.0)
+                was_found && is_empty(&path) && !is_mounted(&path)
             } else {
                 path.is_symlink()
             };
@@ -124,7 +122,7 @@ impl Folder {
     }
 
     /// Those of `names` that are copies of another, each with the one that holds their key. A node that has
-    /// gone holds it only against copied stores, since a new node may have its seat.
+    /// gone holds it against its backups.
     pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
         let rank = |(index, name): (usize, &String)| {
             let node = self.node(name);
@@ -199,6 +197,19 @@ impl Folder {
     pub fn write_run(&self, run: &Run) -> Result<()> {
         Ok(replace(&self.0.join(RUN_FILE), &serde_json::to_vec(run)?, Readers::Anyone)?)
     }
+}
+
+#[cfg(target_os = "linux")]
+fn is_mounted(folder: &Path) -> bool {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_mounted(folder: &Path) -> bool {
+    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+    device(folder) != device(&folder.join(".."))
 }
 
 /// Of the folder's nodes, such a one has lost its mount.
