@@ -42,7 +42,7 @@ impl Books {
     /// A small step is not worth a write to the disk.
     pub fn set_listed_at(&mut self, unix_ms: u64) {
         let last = self.store.load::<u64>(HEAD, LISTED_AT);
-        if !matches!(last, Ok(Some(last)) if last.abs_diff(unix_ms) < POSTING_MS) {
+        if !matches!(last, Ok(last) if last.unwrap_or(0).abs_diff(unix_ms) < POSTING_MS) {
             self.store.save(HEAD, LISTED_AT, &unix_ms);
         }
     }

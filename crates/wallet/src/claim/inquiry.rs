@@ -27,7 +27,7 @@ enum Settles {
     Burnt,
     /// The same by a majority's word, but some member may have a mark.
     Marked,
-    /// Every member has answered, and too few have a mark for it to spread.
+    /// Every member has answered, and too few have a mark for it to spread. Or that answer is overdue.
     ContestedAndBurnt,
     Stalled,
     Unanswered,
@@ -125,6 +125,7 @@ impl Inquiry<'_> {
             Some(Err(Unsettled::Contested { is_burnt: true })) => {
                 match Box::pin(client.call_roll(lock)).await {
                     Ok(Roll::Denied | Roll::Stranded) => Settles::ContestedAndBurnt,
+                    _ if self.is_overdue() == Ok(true) => Settles::ContestedAndBurnt,
                     _ => Settles::Unanswered,
                 }
             }
@@ -134,6 +135,11 @@ impl Inquiry<'_> {
             }
             _ => Settles::Stalled,
         }
+    }
+
+    fn is_overdue(&self) -> Result<bool, WalletError> {
+        let now_unix_ms = self.wallet.unix_ms();
+        self.wallet.write(|books| books.is_overdue(&self.claim.id(), now_unix_ms))
     }
 
     /// An earlier release may have collected the payment with no settle, so that is asked first.

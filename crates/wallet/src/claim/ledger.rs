@@ -23,6 +23,10 @@ const UNPARKED: &[u8] = b"unparked";
 /// While so many claims are parked, further notes [stay in their inboxes](super::overflow).
 const MAX_PARKED: u64 = 256;
 
+/// How long a note under a burn keeps a balance incomplete, while a majority answers and decides nothing. Marks
+/// spread and dead members are evicted far sooner, but liars could keep it so for good.
+const UNDECIDED_FOR_MS: u64 = 300_000;
+
 /// Set from an upgrade until every note in the inboxes has had an answer.
 const FIRST_LISTING: &[u8] = b"first-listing";
 
@@ -54,6 +58,18 @@ impl Books {
 
     pub(super) fn are_full(&self) -> Result<bool, StoreError> {
         Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED)
+    }
+
+    /// Whether [that time](UNDECIDED_FOR_MS) is up. It runs from the first call at which the claim is parked.
+    pub(super) fn is_overdue(&mut self, id: &Hash, now_unix_ms: u64) -> Result<bool, StoreError> {
+        if self.store.get(PARKED, &id.0)?.is_none() {
+            return self.are_full();
+        }
+        let since = self.store.load::<u64>(HEAD, &undecided_since(id))?;
+        if since.is_none_or(|it| it > now_unix_ms) {
+            self.store.save(HEAD, &undecided_since(id), &now_unix_ms);
+        }
+        Ok(since.is_some_and(|it| now_unix_ms.saturating_sub(it) >= UNDECIDED_FOR_MS))
     }
 
     pub(super) fn hide_unparked_claims(&mut self) {
@@ -104,6 +120,7 @@ impl Books {
         for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED] {
             self.store.delete(table, &id.0);
         }
+        self.store.delete(HEAD, &undecided_since(id));
         Ok(claim)
     }
 
@@ -163,9 +180,7 @@ impl Books {
         }
         // Most claims end at once. A deletion for each would pile up in the table that every look scans.
         if self.store.get(PARKED, &id.0)?.is_some() {
-            [PARKED, PARKED_SINCE, CONTESTED]
-                .into_iter()
-                .for_each(|it| self.store.delete(it, &id.0));
+            self.drop_claim(&id)?;
         }
         Ok(None)
     }
@@ -210,6 +225,10 @@ impl Books {
         }
         Ok(())
     }
+}
+
+fn undecided_since(id: &Hash) -> Vec<u8> {
+    [&b"undecided-since"[..], &id.0].concat()
 }
 
 fn waiting(claim: &Claim, since_unix_ms: u64) -> Chore {

@@ -41,7 +41,7 @@ pub(crate) enum Finding {
     Marked,
     /// Some group did not answer, or too few of it deny the settle.
     Unknown,
-    /// It is not final, but may yet be. Under a burn, that rests on every member's answer, and not on denials.
+    /// It is not final, but may yet be. Under a burn, fewer than a majority may deny it.
     Contested {
         /// A key that pays it has signed twice.
         is_burnt: bool,

@@ -175,6 +175,18 @@ fn a_lone_mark_on_a_settle_leaves_a_wallet_complete_whenever_all_members_answer(
     serve_and_look(&mut town, &restored);
 }
 
+#[test]
+fn so_it_does_in_the_end_beside_two_liars_that_never_answer() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (shop, _, hush, _) = burn_under_a_settle(&mut town, 1);
+    town.world.lift(hush);
+    silence_two_members(&mut town);
+    assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
+    let shop = visit(&mut town, &shop, 1);
+    assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(0), 1), "it is never complete");
+    serve_and_look(&mut town, &shop);
+}
+
 /// The members abstain for good, since the one that is gone may have been a third marker.
 #[test]
 fn so_do_two_lone_marks_beside_a_member_that_is_lost_for_good() {

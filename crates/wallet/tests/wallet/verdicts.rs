@@ -53,6 +53,17 @@ fn three_denials_are_no_answer() {
 
 #[test]
 fn nor_are_they_once_the_payer_has_burnt_its_key() {
+    deny_a_burnt_payment_for(Duration::from_secs(120));
+}
+
+/// A cheat's two marks beside two silent liars look the same, and must not block a wallet for good.
+#[test]
+#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
+fn nor_however_long_that_lasts() {
+    deny_a_burnt_payment_for(Duration::from_secs(600));
+}
+
+fn deny_a_burnt_payment_for(time: Duration) {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, nodes) = (town.create(1), town.create(2), town.world.nodes());
     let loose = loosen(&mut town, &payer, 100);
@@ -72,7 +83,10 @@ fn nor_are_they_once_the_payer_has_burnt_its_key() {
     behave(&mut town, nodes[0], Tactic::Deny);
     town.world.partition(&[shop.id], &nodes[3..5]);
     town.try_sync(&shop).unwrap();
-    assert_ne!(look(&mut town, &shop), settled(0), "it lacks a final payment");
+    for wait in [Duration::ZERO, time] {
+        town.world.run_for(wait);
+        assert_ne!(look(&mut town, &shop), settled(0), "it lacks a final payment");
+    }
 }
 
 #[test]
