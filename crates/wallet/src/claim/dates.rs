@@ -48,7 +48,8 @@ impl Books {
     }
 
     pub(super) fn date_of_listed(&self, paid: &Received, now_ms: u64) -> Result<u64, StoreError> {
-        let listed_ms = self.store.load(HEAD, LISTED_AT)?.unwrap_or(0).min(now_ms);
+        // A store that is just upgraded or restored cannot tell how long the wallet was away.
+        let listed_ms = self.store.load(HEAD, LISTED_AT)?.unwrap_or(now_ms).min(now_ms);
         let away = listed_ms.saturating_sub(POSTING_MS)..=now_ms;
         Ok(paid.unix_ms.filter(|it| away.contains(it)).map_or(now_ms, |it| it.max(listed_ms)))
     }

@@ -123,9 +123,8 @@ impl Inquiry<'_> {
                 _ => Settles::Marked,
             },
             Some(Err(Unsettled::Contested { is_burnt: true })) => {
-                match Box::pin(client.call_roll(lock)).await {
-                    Ok(Roll::Denied | Roll::Stranded) => Settles::ContestedAndBurnt,
-                    _ if self.is_overdue() == Ok(true) => Settles::ContestedAndBurnt,
+                match Box::pin(self.is_stranded(lock)).await {
+                    Ok(true) => Settles::ContestedAndBurnt,
                     _ => Settles::Unanswered,
                 }
             }
@@ -137,9 +136,15 @@ impl Inquiry<'_> {
         }
     }
 
-    fn is_overdue(&self) -> Result<bool, WalletError> {
-        let now_unix_ms = self.wallet.unix_ms();
-        self.wallet.write(|books| books.is_overdue(&self.claim.id(), now_unix_ms))
+    /// Whether a majority's mixed answer under a burn is all that there is to learn.
+    async fn is_stranded(&self, lock: Lock) -> Result<bool, WalletError> {
+        let (wallet, id) = (self.wallet, self.claim.id());
+        if wallet.read(|books| books.is_overdue(&id, wallet.unix_ms()))?
+            || wallet.client().call_roll(lock).await? != Roll::Open
+        {
+            return Ok(true);
+        }
+        wallet.write(|books| books.await_decision(&id, wallet.unix_ms())).map(|()| false)
     }
 
     /// An earlier release may have collected the payment with no settle, so that is asked first.

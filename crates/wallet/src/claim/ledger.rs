@@ -60,15 +60,21 @@ impl Books {
         Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED)
     }
 
-    /// Whether [that time](UNDECIDED_FOR_MS) is up. It runs from the first call at which the claim is parked.
-    pub(super) fn is_overdue(&mut self, id: &Hash, now_unix_ms: u64) -> Result<bool, StoreError> {
+    /// Starts [that time](UNDECIDED_FOR_MS) for a parked claim, once.
+    pub(super) fn await_decision(&mut self, id: &Hash, now_unix_ms: u64) -> Result<(), StoreError> {
+        let since = self.store.load::<u64>(HEAD, &undecided_since(id))?;
+        if since.is_none_or(|it| it > now_unix_ms) && self.store.get(PARKED, &id.0)?.is_some() {
+            self.store.save(HEAD, &undecided_since(id), &now_unix_ms);
+        }
+        Ok(())
+    }
+
+    /// Whether it is up. Full books cannot time a claim that they lack.
+    pub(super) fn is_overdue(&self, id: &Hash, now_unix_ms: u64) -> Result<bool, StoreError> {
         if self.store.get(PARKED, &id.0)?.is_none() {
             return self.are_full();
         }
         let since = self.store.load::<u64>(HEAD, &undecided_since(id))?;
-        if since.is_none_or(|it| it > now_unix_ms) {
-            self.store.save(HEAD, &undecided_since(id), &now_unix_ms);
-        }
         Ok(since.is_some_and(|it| now_unix_ms.saturating_sub(it) >= UNDECIDED_FOR_MS))
     }
 

@@ -41,6 +41,7 @@ fn a_payment_that_came_while_its_wallet_was_closed_has_the_day_that_it_came() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let config = Config { clock: Clock::Wall(|| WALL_MS.get()), ..Config::default() };
     let disk = town.create(1).disk.snapshot();
+    WALL_MS.set(99 * DAY_MS);
     let payer = town.open_with(1, disk, config.clone());
     let shop = town.open_with(2, MemoryStore::new(), config);
     WALL_MS.set(100 * DAY_MS);
@@ -87,6 +88,16 @@ fn such_payments_are_listed_in_the_order_that_they_came() {
 fn no_payer_dates_a_payment_outside_the_time_that_its_wallet_was_closed() {
     assert_eq!(history_after(&[89, 104], SYNC, false), [(1, 103), (2, 103)]);
     assert_eq!(history_after(&[95], Town::go_online, true), [(1, 103)]);
+}
+
+#[test]
+fn nor_at_a_copy_that_does_not_know_that_time() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, plain(&shop, 1)).unwrap();
+    let restored = crate::junk::open_on(&mut town, 2, 400, MemoryStore::new());
+    town.sync(&restored);
+    assert_eq!(restored.history()[0].unix_ms / DAY_MS, 400);
 }
 
 #[test]

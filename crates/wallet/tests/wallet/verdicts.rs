@@ -85,6 +85,7 @@ fn deny_a_burnt_payment_for(time: Duration) {
     town.try_sync(&shop).unwrap();
     for wait in [Duration::ZERO, time] {
         town.world.run_for(wait);
+        town.try_sync(&shop).unwrap();
         assert_ne!(look(&mut town, &shop), settled(0), "it lacks a final payment");
     }
 }
