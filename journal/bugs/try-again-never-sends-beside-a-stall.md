@@ -11,3 +11,5 @@
 **Test.** `a_wallet_that_is_behind_sends_no_second_try` was extended with the fix.
 
 **Cost.** None.
+
+The tester's script presses only "Try again", so it still fails. Its account had named that offer as a fix.

@@ -220,7 +220,8 @@ async function repeatedAttempt(open, isMeantTwice) {
   if (isMeantTwice) return open;
   try {
     const terms = termsOf(await get("request", { text: open.to }), toUnits(open.amount), open.memo);
-    const { complete } = await get("balance");
+    // The status also waits until the history has all that the wallet knows.
+    const complete = (await get("balance")).complete && (await get("status")).complete;
     const ids = await findTwins(terms, open.since);
     twinIds = ids.includes(open.id) ? [] : ids.filter((id) => !open.besideIds?.includes(id));
     if (!twinIds.length && !complete && !ids.includes(open.id)) {
@@ -258,7 +259,7 @@ async function send(isMeantTwice) {
       [paidId, element("twice").hidden] = [current.id, false];
     } else if (code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(code)) conclude(message, "error");
-    else if (code === "internal") say("send-result", `${(obstacle = message)} ${UNKNOWN}`);
+    else if (code === "unavailable") say("send-result", `${(obstacle = message)} ${UNKNOWN}`);
     else if (code !== "over_limit") say("send-result", UNKNOWN);
     // A limit turns away one request, and says nothing of an earlier one.
     else if (isFirst) conclude(OVER_LIMIT, "error");

@@ -129,9 +129,25 @@ fn the_form_goes_on_naming_a_full_disk() {
     let (browser, _proxy) = till(&market);
     browser.evaluate(
         "void (window.fetch = ((real) => async (url, options) => url.endsWith('payments')
-            ? Response.json({ code: 'internal', message: 'the disk is full' }, { status: 500 })
+            ? Response.json({ code: 'unavailable', message: 'the disk is full' }, { status: 503 })
             : real(url, options))(window.fetch.bind(window)))",
     );
     send(&browser, &market.customer, "3");
     browser.await_text("#send-result", "has not got this payment. The disk is full.");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn books_that_are_behind_their_wallet_allow_no_second_try_unasked() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    lose_three_tokens(&market, &browser, &proxy);
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => url.includes('status?')
+            ? Response.json({ ...(await (await real(url, options)).json()), complete: false })
+            : real(url, options))(window.fetch.bind(window)))",
+    );
+    assert!(asks_at_retry(&market, &browser));
+    browser.click("#twice");
+    browser.await_text("#send-result", "Sent 3 tokens");
 }
