@@ -222,16 +222,31 @@ fn a_monthly_request_that_was_sent_early_is_not_paid_by_its_row() {
     assert_eq!(folder.synced_balance("bob"), 10 * TOKEN, "it paid again");
 }
 
-#[test]
-#[should_panic(expected = "it paid again")] // Known bug: sync-pays-a-row-whose-request-was-sent
-fn a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent() {
+/// Has another copy send a waiting row's request, with these options, and then syncs the first.
+fn send_a_waiting_row(options: &str) -> Scene {
     let scene = scene();
     let folder = &scene.folder;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
     let request = save_rent(folder, 1);
     leave_waiting(folder, "pay.csv --id march");
-    folder.output(&format!("wallet --dir office send {request}"));
+    folder.output(&format!("wallet --dir office send {request}{options}"));
     assert!(folder.synced_balance("bob") <= 5 * TOKEN, "the row did not wait");
     folder.output("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 5 * TOKEN, "it paid again");
+    scene
+}
+
+#[test]
+#[should_panic(expected = "it paid again")] // Known bug: sync-pays-a-row-whose-request-was-sent
+fn a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent() {
+    send_a_waiting_row("");
+}
+
+#[test]
+#[should_panic(expected = "it paid again")] // Known bug: sync-pays-a-row-whose-request-was-sent
+fn a_waiting_row_whose_request_was_sent_under_any_id_is_paid_only_with_leave() {
+    let Scene { folder, .. } = &send_a_waiting_row(" --id urgent");
+    folder.refuses(&format!("{PAYOUT} pay.csv --id march"), "--ignore-unfinished");
+    folder.run(&format!("{PAYOUT} pay.csv --id march --again"));
+    assert_eq!(folder.synced_balance("bob"), 10 * TOKEN);
 }
