@@ -70,7 +70,7 @@ impl Recipient {
         self.line(network).map(drop)
     }
 
-    fn line(&self, network: NetworkId) -> Result<Line, InvalidPayment> {
+    pub(crate) fn line(&self, network: NetworkId) -> Result<Line, InvalidPayment> {
         if self.amount == Amount::ZERO {
             return Err(InvalidPayment::ZeroAmount);
         }

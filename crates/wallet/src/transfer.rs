@@ -243,6 +243,9 @@ impl Wallet {
         if author != Author::ThisRun {
             self.give_way_to(&built.plan.orders)?;
         }
+        if !self.is_watch_only() {
+            self.stop_batches_repeating(&built.plan.orders, author == Author::ThisRun)?;
+        }
         self.track(built, author)
     }
 

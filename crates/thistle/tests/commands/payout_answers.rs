@@ -212,7 +212,6 @@ fn a_monthly_request_is_on_no_more_rows_than_before() {
 }
 
 #[test]
-#[should_panic(expected = "it paid again")] // Known bug: request-on-two-rows-passes-next-month
 fn a_monthly_request_that_was_sent_early_is_not_paid_by_its_row() {
     let Scene { folder, .. } = &Scene::new();
     let request = save_rent(folder, 1);
@@ -220,6 +219,37 @@ fn a_monthly_request_that_was_sent_early_is_not_paid_by_its_row() {
     folder.run(&format!("wallet --dir alice send {request} --id rent-april"));
     folder.output(&format!("{PAYOUT} pay.csv --id 2027-04"));
     assert_eq!(folder.synced_balance("bob"), 10 * TOKEN, "it paid again");
+}
+
+#[test]
+fn a_send_stands_for_one_month_only_also_after_a_restore() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let request = save_rent(folder, 1);
+    folder.run(&format!("{PAYOUT} pay.csv --id 2027-03"));
+    folder.run(&format!("wallet --dir alice send {request} --id rent-april"));
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    folder.refuses("wallet --dir office payout pay.csv --id 2027-04", "a payment of its own");
+    folder.write("rest.csv", &format!("address,amount\n{bob},1\n"));
+    folder.run(&format!("{PAYOUT} rest.csv --id 2027-04"));
+    folder.run("wallet --dir office payout pay.csv --id 2027-05");
+    assert_eq!(folder.synced_balance("bob"), 16 * TOKEN);
+}
+
+#[test]
+fn rows_are_one_request_by_its_serial_and_not_by_their_memos() {
+    let Scene { folder, .. } = &Scene::new();
+    let [a, b, sent] = [(); 3].map(|()| folder.run("wallet --dir bob address --amount 5"));
+    let pay = |first: &str, second: &str| {
+        let rows = format!("{},5,one\n{},5,two\n", first.trim(), second.trim());
+        folder.write("pay.csv", &format!("address,amount,memo\n{rows}"));
+        format!("{PAYOUT} pay.csv --id 2027-03")
+    };
+    folder.run(&format!("wallet --dir alice send {} --id urgent", sent.trim()));
+    folder.refuses(&pay(&a, &a), "row 3: its request is on row 2 too");
+    folder.refuses(&pay(&a, &sent), "row 3: its request has a payment of its own");
+    folder.run(&pay(&a, &b));
+    assert_eq!(folder.synced_balance("bob"), 15 * TOKEN);
 }
 
 /// Has another copy send a waiting row's request, with these options, and then syncs the first.
@@ -237,13 +267,11 @@ fn send_a_waiting_row(options: &str) -> Scene {
 }
 
 #[test]
-#[should_panic(expected = "it paid again")] // Known bug: sync-pays-a-row-whose-request-was-sent
 fn a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent() {
     send_a_waiting_row("");
 }
 
 #[test]
-#[should_panic(expected = "it paid again")] // Known bug: sync-pays-a-row-whose-request-was-sent
 fn a_waiting_row_whose_request_was_sent_under_any_id_is_paid_only_with_leave() {
     let Scene { folder, .. } = &send_a_waiting_row(" --id urgent");
     folder.refuses(&format!("{PAYOUT} pay.csv --id march"), "--ignore-unfinished");

@@ -46,7 +46,7 @@ pub(super) fn is_of_request(id: &str, recipients: &[Recipient]) -> bool {
 }
 
 /// The same for a line of the order with this `id`. One under a request's id is for no other.
-fn requests_met(id: Option<&str>, line: &Line, network: NetworkId) -> Vec<String> {
+pub(crate) fn requests_met(id: Option<&str>, line: &Line, network: NetworkId) -> Vec<String> {
     let Destination::Wallet(keys) = line.to else { return Vec::new() };
     let named = id.and_then(PaymentUri::split_id).map(|(plain_id, _)| plain_id);
     let met = requests_for(keys.address(network), line.amount, &line.memo);
@@ -92,7 +92,7 @@ impl<'a> Request<'a> {
 }
 
 impl Books {
-    fn request_serial(&self, id: Option<&str>) -> Result<Option<u32>, StoreError> {
+    pub(crate) fn request_serial(&self, id: Option<&str>) -> Result<Option<u32>, StoreError> {
         let Some(id) = id else { return Ok(None) };
         Ok(match PaymentUri::split_id(id) {
             Some((_, tag)) => tag.and_then(|it| it.serial()),

@@ -12,6 +12,7 @@ use super::plan::{File, Plan, total};
 use super::register::{Knowledge, Record};
 use super::rows::{Booking, Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
+use super::sent::Request;
 use crate::log::{self, Interest};
 use crate::sync::STALL;
 use crate::{OpenOrder, StopsHeard, Wallet, WalletError};
@@ -141,7 +142,8 @@ impl<'a> Payout<'a> {
     /// Tells the run which lines are requests with an amount, each with its [id](crate::PaymentUri::payment_id).
     #[must_use]
     pub fn with_requests(mut self, requests: impl IntoIterator<Item = (u64, String)>) -> Self {
-        self.file.requests.extend(requests);
+        let parse = |(line, id): (u64, String)| Some((line, Request::with_id(&id)?));
+        self.file.requests.extend(requests.into_iter().filter_map(parse));
         self
     }
 
@@ -174,7 +176,13 @@ impl<'a> Payout<'a> {
         }
         // The refresh may yet explain those.
         let past = Past { lost_plans: 0, ..self.past()? };
-        self.check(&Plan::new(&self.file, &past), &past).map(drop)
+        let plan = Plan::new(&self.file, &past);
+        let checked = self.check(&plan, &past);
+        if let Err(PayoutError::Refused(Objection::PaidRequests { .. })) = checked {
+            // The next run follows only the refusals that were decided before it.
+            try_join_all(plan.unpaid().map(|it| self.wallet.await_cancel(&it.booking.id))).await?;
+        }
+        checked.map(drop)
     }
 
     /// The batches of other files that release 0.2.0 left waiting here.
@@ -214,6 +222,9 @@ impl<'a> Payout<'a> {
             let needed = wallet.needed_for(&plan);
             if let Some(lack) = wallet.lack_for(&plan, &rivals, needed)? {
                 return Err(refuse(lack));
+            }
+            if !self.file.requests.is_empty() {
+                wallet.write(|books| books.note_carriers(&self.file, &plan))?;
             }
             let seen = wallet.read(|books| books.seen_by(&plan.payout))?;
             let at_hand = wallet.await_change(needed).await?;
@@ -265,7 +276,7 @@ impl<'a> Payout<'a> {
 
     /// What this copy knows now.
     pub(super) fn past(&self) -> Result<Past, WalletError> {
-        let (network, sent) = (self.wallet.0.keys.network, self.wallet.sent_requests(&self.file)?);
+        let (network, sent) = (self.wallet.0.keys.network, self.wallet.sent(&self.file)?);
         self.wallet.read(|books| {
             let mut past = Past { sent, ..Past::load(books, network, self.id)? };
             for (id, is_silent) in &self.consulted {

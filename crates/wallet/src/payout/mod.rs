@@ -7,6 +7,7 @@
 //! rows      rows, names and batches' ids
 //! register  the fold: bookings, takeovers, cancels and reports
 //! unbooked  what releases up to 0.2.0 paid, which booked nothing
+//! sent      the single payments of rows' requests
 //! past      all that, as the rules need it
 //! plan      gives each row the id that pays it
 //! rules     refuses what may be a second payment (edits, repeats, takeover, requests, others, months)
@@ -41,6 +42,7 @@ mod requests;
 mod results;
 mod rows;
 mod rules;
+mod sent;
 mod takeover;
 #[cfg(test)]
 mod tests;

@@ -124,11 +124,17 @@ pub enum Objection {
     )]
     MayCorrect { rows: Problems, doubt: Doubt },
     #[error(
-        "{} of its rows would pay a request a second time:\n{rows}\nLeave them out. To pay them once \
-         more, add --again",
-        .rows.len()
+        "{} of its rows would pay a request a second time:\n{rows}\n{}. To pay them once more, add \
+         --again",
+        .rows.len(),
+        if *.are_booked {
+            "To leave them out, `cancel` the payout, put the other rows that --dry-run does not show as \
+             paid in a file of their own, and pay it with a new --id and --ignore-unfinished"
+        } else {
+            "Leave them out"
+        }
     )]
-    PaidRequests { rows: Problems },
+    PaidRequests { rows: Problems, are_booked: bool },
     #[error(
         "a payout of Thistle 0.2.0 or earlier is unfinished, and {rows} of its rows wait in this folder, \
          as `history` shows. If they are still owed, finish that one first, with its file and its --id. \

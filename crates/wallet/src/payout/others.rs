@@ -79,15 +79,29 @@ impl<'a> Others<'a> {
     /// those that are named for an earlier month. If the name is a slip, its month is paid early, and that month's own run finds it paid.
     pub fn followed_by(&self, name: &Name) -> HashSet<&'a Name> {
         let Some(month) = month_of(name) else { return HashSet::new() };
-        let names: Vec<_> = month.before().into_iter().map(Name::Given).collect();
-        let Some(last) = self.all.iter().find(|it| names.contains(it.name)) else {
-            return HashSet::new();
-        };
+        let Some(last) = self.before(&month) else { return HashSet::new() };
         let is_followed = |it: &&Other| match it.began < last.began {
             true => !self.may_be_for(it, &month),
             false => it.month.as_ref().is_some_and(|theirs| theirs.precedes(&month)),
         };
         self.all.iter().filter(is_followed).map(|it| it.name).collect()
+    }
+
+    fn before(&self, month: &Month) -> Option<&Other<'a>> {
+        let names: Vec<_> = month.before().into_iter().map(Name::Given).collect();
+        self.all.iter().find(|it| names.contains(it.name))
+    }
+
+    /// Those of the `followed` that come just before a payout of this name, or before another of its month.
+    pub fn last_months(
+        &self,
+        name: &Name,
+        followed: &HashSet<&Name>,
+    ) -> impl Iterator<Item = &Other<'a>> {
+        let peers = self.all.iter().filter(move |it| !it.is_of_another_month(name));
+        let months = peers.map(|it| it.name).chain([name]).filter_map(month_of);
+        let last = Vec::from_iter(months.filter_map(|it| self.before(&it)));
+        last.into_iter().filter(move |it| followed.contains(it.name))
     }
 
     /// Whether its name says that it has paid for this month, or a later one.

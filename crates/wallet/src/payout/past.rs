@@ -8,7 +8,8 @@ use thistle_store::StoreError;
 use super::months::Month;
 use super::plan::Batch;
 use super::register::{IN_THE_LOG, Knowledge};
-use super::rows::{Booking, Mark, Name};
+use super::rows::{Booking, Name};
+use super::sent::Sent;
 use crate::books::Books;
 use crate::migrate::OldDoubts;
 use crate::order::Life;
@@ -37,8 +38,7 @@ pub struct Past {
     /// Ids that an earlier release may have paid, in a slot that does not answer.
     pub silent: HashSet<String>,
     pub cancelled: HashSet<Name>,
-    /// The file's rows whose requests a single payment has paid, or is paying.
-    pub sent: HashSet<Mark>,
+    pub sent: Sent,
     /// How many pages of an earlier release are unread, and not waived.
     pub gaps: usize,
     /// How many of its transactions paid nobody knows whom, and are not waived.

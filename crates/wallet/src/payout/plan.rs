@@ -8,6 +8,7 @@ use thistle_money::Amount;
 use super::past::Past;
 use super::register::Book;
 use super::rows::{Booking, Digest, MAX_NAME_BYTES, Mark, Name, ROWS_PER_BATCH, Row};
+use super::sent::Request;
 use crate::Payment;
 
 /// A longer file is booked in several entries.
@@ -25,8 +26,8 @@ pub struct File<'a> {
     pub rows_per_batch: usize,
     /// The lines whose payment requests have expired.
     pub expired: HashSet<u64>,
-    /// The lines that are requests with an amount, each with the id that would pay it by itself.
-    pub requests: HashMap<u64, String>,
+    /// The lines that are requests with an amount.
+    pub requests: HashMap<u64, Request>,
     name: Name,
 }
 

@@ -1,54 +1,35 @@
 //! Rows that are payment requests with an amount. Each asks to be paid once, by a row or by itself.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::objection::{Objection, Problems};
-use super::others::Others;
+use super::others::{Other, Others};
 use super::past::Past;
-use super::plan::{Batch, File, Plan};
-use super::rows::{Digest, Mark, Name};
-use crate::history::Cause;
-use crate::{Payee, Wallet, WalletError};
+use super::plan::{File, Plan};
+use super::rows::{Mark, Name, Row};
+use super::sent::Request;
+use crate::PaymentUri;
 
-impl Wallet {
-    /// The file's requests that a payment outside any payout has paid, or is paying, under any id.
-    pub(super) fn sent_requests(&self, file: &File) -> Result<HashSet<Mark>, WalletError> {
-        let (mut sent, mut asked, mut by_id) = (HashSet::new(), HashSet::new(), HashMap::new());
-        for (mark, row) in &file.rows {
-            if let Some(id) = file.requests.get(&row.line) {
-                asked.insert(*mark);
-                by_id.insert(id, *mark);
-                sent.extend(self.read(|books| books.has_batch_paid(id))?.then_some(*mark));
-            }
-        }
-        if asked.is_empty() {
-            return Ok(sent);
-        }
-        let waiting = [self.orders()?, self.unnamed_orders()?].concat();
-        for order in waiting.iter().filter(|it| Digest::in_id(&it.id).is_none()) {
-            sent.extend(by_id.get(&order.id));
-            for recipient in &order.recipients {
-                if let Payee::Address(to) = recipient.payee {
-                    sent.extend(asked.get(&Mark::of((to, recipient.amount, &recipient.memo))));
-                }
-            }
-        }
-        self.write(|books| {
-            books.visit_postings(books.totals.last_sequence, |_, posting| {
-                if let Cause::Sent { to: Some((keys, _)), id, .. } = posting.cause
-                    && id.as_deref().and_then(Digest::in_id).is_none()
-                {
-                    let to = keys.address(self.0.keys.network);
-                    sent.extend(asked.get(&Mark::of((to, posting.output.amount, &posting.memo))));
-                }
-                Ok(())
-            })
-        })?;
-        Ok(sent)
-    }
+/// A payee, an amount, and a memo unless the request leaves that to its payer.
+type Terms = ([u8; 12], u64, Option<[u8; 4]>);
+
+fn terms_of(request: &Request, mark: Mark, row: &Row) -> Terms {
+    let (address, amount) = (row.address, Some(row.amount));
+    let bare = PaymentUri { address, amount, memo: String::new(), expires: None, tag: None };
+    let has_memo = bare.payment_id().as_ref() != Some(&request.plain_id);
+    (mark.payee, mark.units, has_memo.then_some(mark.memo))
 }
 
-/// A request that a `followed` payout has had too is one for every month, on as many rows as it had there.
+/// What earlier months have paid for a request.
+#[derive(Default)]
+struct Habit {
+    most_rows: usize,
+    /// The place of its last row in the history.
+    last_paid: u64,
+}
+
+/// A request that a `followed` payout has had too is one for every month: on as many rows as it had there,
+/// and whatever was sent for those months.
 pub fn check(
     file: &File,
     plan: &Plan,
@@ -56,30 +37,65 @@ pub fn check(
     others: &Others,
     followed: &HashSet<&Name>,
 ) -> Result<(), Objection> {
+    let asked = file.rows.iter().filter_map(|(mark, row)| {
+        let request = file.requests.get(&row.line)?;
+        Some((row.line, (request, terms_of(request, *mark, row))))
+    });
+    let asked: BTreeMap<_, _> = asked.collect();
+    let months = others.all.iter().filter(|it| followed.contains(it.name));
+    let habits = habits(&asked.values().map(|(_, terms)| *terms).collect(), months, past);
+    let last_month = others.last_months(&plan.payout, followed).flat_map(|it| &it.bookings);
+    let last_month = last_month.filter_map(|it| past.sent.batches.get(&it.id)).min();
+
+    // A request with no serial may be any that has its terms.
+    let vague = file.requests.values().filter(|it| it.serial.is_none());
+    let vague: HashSet<_> = vague.map(|it| &it.plain_id).collect();
+    let name =
+        |it: &Request| (it.plain_id.clone(), it.serial.filter(|_| !vague.contains(&it.plain_id)));
     let mut lines = HashMap::<_, Vec<_>>::new();
-    for (mark, row) in file.rows.iter().filter(|(_, row)| file.requests.contains_key(&row.line)) {
-        lines.entry(*mark).or_default().push(row.line);
+    asked.iter().for_each(|(line, (it, _))| lines.entry(name(it)).or_default().push(*line));
+
+    let (mut problems, mut are_booked) = (Vec::new(), false);
+    for batch in plan.unpaid() {
+        for (_, Row { line, .. }) in batch.present() {
+            let Some((request, terms)) = asked.get(line) else { continue };
+            let (habit, lines) = (habits.get(terms), &lines[&name(request)]);
+            let excused =
+                habit.map(|it| it.last_paid).map(|it| last_month.map_or(it, |at| it.max(*at)));
+            let first_repeat = lines.get(habit.map_or(1, |it| it.most_rows));
+            if past.sent.requests.get(request).copied() > excused {
+                are_booked |= batch.place.is_some();
+                let problem = "its request has a payment of its own, as `history` shows";
+                problems.push((*line, problem.to_owned()));
+            } else if batch.place.is_none() && first_repeat.is_some_and(|first| line >= first) {
+                problems.push((*line, format!("its request is on row {} too", lines[0])));
+            }
+        }
     }
-    lines.values_mut().for_each(|it| it.sort_unstable());
-    let mut monthly = HashMap::<_, usize>::new();
-    for other in others.all.iter().filter(|it| followed.contains(it.name)) {
+    Problems::of(problems).refuse(|rows| Objection::PaidRequests { rows, are_booked })
+}
+
+fn habits<'a>(
+    asked: &HashSet<Terms>,
+    months: impl Iterator<Item = &'a Other<'a>>,
+    past: &Past,
+) -> HashMap<Terms, Habit> {
+    let mut habits = HashMap::<_, Habit>::new();
+    for month in months.filter(|_| !asked.is_empty()) {
         let mut counts = HashMap::<_, usize>::new();
-        for mark in other.rows(|id| past.paid.contains(id)).filter(|it| lines.contains_key(it)) {
-            let (count, most) = (counts.entry(mark).or_default(), monthly.entry(mark).or_default());
-            *count += 1;
-            *most = (*most).max(*count);
+        for batch in month.bookings.iter().filter(|it| past.paid.contains(&it.id)) {
+            let place = past.sent.batches.get(&batch.id).copied().unwrap_or_default();
+            let marks = batch.rows.iter().map(|(mark, _)| mark);
+            let met =
+                marks.flat_map(|it| [Some(it.memo), None].map(|memo| (it.payee, it.units, memo)));
+            for terms in met.filter(|it| asked.contains(it)) {
+                let (count, habit) =
+                    (counts.entry(terms).or_default(), habits.entry(terms).or_default());
+                *count += 1;
+                habit.most_rows = habit.most_rows.max(*count);
+                habit.last_paid = habit.last_paid.max(place);
+            }
         }
     }
-    let problem = |batch: &Batch, mark, line| {
-        let lines = lines.get(&mark).filter(|_| file.requests.contains_key(&line))?;
-        if past.sent.contains(&mark) && !monthly.contains_key(&mark) {
-            return Some((line, "its request has a payment of its own, as `history` shows".into()));
-        }
-        let first_repeat = *lines.get(monthly.get(&mark).copied().unwrap_or(1))?;
-        let is_repeat = line >= first_repeat && batch.place.is_none();
-        is_repeat.then(|| (line, format!("its request is on row {} too", lines[0])))
-    };
-    let rows = plan.unpaid().flat_map(|batch| batch.present().map(move |row| (batch, row)));
-    Problems::of(rows.filter_map(|(batch, (mark, row))| problem(batch, mark, row.line)))
-        .refuse(|rows| Objection::PaidRequests { rows })
+    habits
 }

@@ -1,0 +1,185 @@
+//! The payments outside any payout that pay rows' requests: those before a run's check, and those after it.
+
+use std::collections::{BTreeSet, HashMap};
+
+use thistle_money::NetworkId;
+use thistle_store::{StoreError, StoreExt, Table};
+
+use super::plan::{File, Plan};
+use super::rows::Digest;
+use crate::books::Books;
+use crate::history::{Cause, Posting};
+use crate::order::requests_met;
+use crate::payment::{Destination, Line, Order};
+use crate::{PaymentUri, Wallet, WalletError};
+
+/// A request's plain id to the [`Carriers`] that this copy's runs have checked.
+const CARRIERS: Table = Table(89);
+
+/// The batches that have a request, each with the serial that it has there.
+type Carriers = BTreeSet<(String, Option<u32>)>;
+
+/// A payment request with an amount.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    pub plain_id: String,
+    pub serial: Option<u32>,
+}
+
+impl Request {
+    pub fn with_id(id: &str) -> Option<Self> {
+        let (plain_id, tag) = PaymentUri::split_id(id)?;
+        Some(Self { plain_id: plain_id.to_owned(), serial: tag.and_then(|it| it.serial()) })
+    }
+
+    /// Whether it may be the request with its terms and this serial.
+    fn may_have(&self, serial: Option<u32>) -> bool {
+        self.serial.zip(serial).is_none_or(|(own, other)| own == other)
+    }
+}
+
+/// Places in the history, from 1. It is empty for a file with no request.
+#[derive(Default)]
+pub struct Sent {
+    /// The last single payment of each of the file's requests. One that is under way comes after all.
+    pub requests: HashMap<Request, u64>,
+    /// Each batch that has paid.
+    pub batches: HashMap<String, u64>,
+}
+
+fn is_batch(id: Option<&str>) -> bool {
+    id.and_then(Digest::in_id).is_some()
+}
+
+impl Books {
+    /// The requests that these lines pay, unless they are a batch's.
+    fn requests_sent_by(
+        &self,
+        id: Option<&str>,
+        lines: &[Line],
+        network: NetworkId,
+    ) -> Result<Vec<Request>, StoreError> {
+        if is_batch(id) {
+            return Ok(Vec::new());
+        }
+        let serial = self.request_serial(id)?;
+        let met = lines.iter().flat_map(|line| requests_met(id, line, network));
+        Ok(met.map(|plain_id| Request { plain_id, serial }).collect())
+    }
+
+    fn carriers(&self, request: &Request) -> Result<Option<Carriers>, StoreError> {
+        self.store.load(CARRIERS, request.plain_id.as_bytes())
+    }
+
+    /// Release 0.5.0 did not note which rows are requests, so any waiting row with the terms counts.
+    fn likely_carriers(
+        &self,
+        plain_id: &String,
+        network: NetworkId,
+    ) -> Result<Carriers, StoreError> {
+        let orders = self.placed_orders()?.into_iter().map(|it| it.order);
+        let is_row = |line| requests_met(None, line, network).contains(plain_id);
+        let batches = Vec::from_iter(orders.filter(|it| is_batch(it.id.as_deref())));
+        let met = batches.iter().filter(|it| it.lines.iter().any(is_row));
+        Ok(met.filter_map(|it| Some((it.id.clone()?, None))).collect())
+    }
+
+    fn may_batch_pay(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.payout_of(id)?.is_some() && !self.is_taken(id)? && !self.is_taken_over(id)?)
+    }
+
+    /// Belongs in the same turn as the plan's check, so that no payment is missed by both.
+    pub(super) fn note_carriers(&mut self, file: &File, plan: &Plan) -> Result<(), StoreError> {
+        for batch in plan.unpaid().filter(|it| it.place.is_some()) {
+            for request in batch.present().filter_map(|(_, row)| file.requests.get(&row.line)) {
+                let mut carriers = Carriers::from([(batch.booking.id.clone(), request.serial)]);
+                for known in self.carriers(request)?.unwrap_or_default() {
+                    carriers.extend(self.may_batch_pay(&known.0)?.then_some(known));
+                }
+                self.store.save(CARRIERS, request.plain_id.as_bytes(), &carriers);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Wallet {
+    /// What has paid the file's requests, or is paying them, under any id.
+    pub(super) fn sent(&self, file: &File) -> Result<Sent, WalletError> {
+        let (network, mut sent) = (self.0.keys.network, Sent::default());
+        if file.requests.is_empty() {
+            return Ok(sent);
+        }
+        let mut serials = HashMap::<_, BTreeSet<_>>::new();
+        for request in file.requests.values() {
+            serials.entry(&request.plain_id).or_default().insert(request.serial);
+        }
+        let mut enter = |paid: Request, place| {
+            let asked = serials.get(&paid.plain_id).into_iter().flatten();
+            for &serial in asked.filter(|it| paid.may_have(**it)) {
+                sent.requests.insert(Request { serial, ..paid.clone() }, place);
+            }
+        };
+        let waiting = [self.orders()?, self.unnamed_orders()?].concat();
+        self.write(|books| {
+            // An earlier release may have lost whom an id has paid.
+            for request in file.requests.values().filter(|it| it.serial.is_none()) {
+                if books.has_batch_paid(&request.plain_id)? {
+                    enter(request.clone(), 0);
+                }
+            }
+            let mut place = 0;
+            books.visit_postings(books.totals.last_sequence, |books, posting| {
+                place += 1;
+                let Posting { output, memo, cause: Cause::Sent { to, id, .. }, .. } = posting
+                else {
+                    return Ok(());
+                };
+                if is_batch(id.as_deref()) {
+                    sent.batches.extend(id.map(|id| (id, place)));
+                } else if let Some((keys, _)) = to {
+                    let line = Line { to: Destination::Wallet(keys), amount: output.amount, memo };
+                    let paid = books.requests_sent_by(id.as_deref(), &[line], network)?;
+                    paid.into_iter().for_each(|it| enter(it, place));
+                }
+                Ok(())
+            })?;
+            for order in &waiting {
+                let lines = Vec::from_iter(order.recipients.iter().flat_map(|it| it.line(network)));
+                let paid = books.requests_sent_by(Some(&order.id), &lines, network)?;
+                paid.into_iter().for_each(|it| enter(it, u64::MAX));
+            }
+            Ok(())
+        })?;
+        Ok(sent)
+    }
+
+    /// Refuses the batches that this copy has set out to pay, if these decided `orders` pay a request of theirs.
+    /// A batch wakes with no check, but only a run asks past a refusal.
+    pub(crate) fn stop_batches_repeating(
+        &self,
+        orders: &[Order],
+        are_own: bool,
+    ) -> Result<(), WalletError> {
+        let (network, mut batches) = (self.0.keys.network, BTreeSet::new());
+        self.read(|books| {
+            for Order { id, lines } in orders {
+                let is_named = id.as_deref().is_some_and(PaymentUri::is_payment_id);
+                for paid in books.requests_sent_by(id.as_deref(), lines, network)? {
+                    let carriers = match books.carriers(&paid)? {
+                        // An own order under a request's id has waited for such rows.
+                        None if is_named && !are_own => {
+                            books.likely_carriers(&paid.plain_id, network)?
+                        }
+                        noted => noted.unwrap_or_default(),
+                    };
+                    for (batch, _) in carriers.into_iter().filter(|it| paid.may_have(it.1)) {
+                        batches.extend(books.may_batch_pay(&batch)?.then_some(batch));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        batches.into_iter().try_for_each(|id| self.begin_refusal(id))
+    }
+}
