@@ -149,13 +149,31 @@ fn next_months_payout_may_end_this_ones_with_any_rows() {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")] // Known bug: takeover-swaps-a-paid-row-for-a-dropped-one
 fn a_row_that_was_shown_as_paid_cannot_be_corrected_in_the_place_of_an_unpaid_one() {
+    for person in 1..=3 {
+        for (units, memo) in [(5, "Ann"), (7, "Ann"), (5, "Anne"), (7, "Anne"), (7, "")] {
+            let swapped = [(0, (person, units, memo))];
+            owing_bob(6).finish("2027-03-fix", &swapped, IGNORE).unwrap_err();
+        }
+    }
+    for corrected in [(3, 6, "Bob"), (2, 5, "Bob"), (2, 6, "Rob"), (3, 6, "deposit 7")] {
+        owing_bob(6).finish("2027-03-fix", &[(1, corrected)], IGNORE).unwrap();
+    }
+}
+
+/// Ann has had her 5 units.
+fn owing_bob(units: u64) -> Treasury {
     let mut treasury = Treasury::default();
-    let sheet = [(0, (1, 5, "Ann")), (1, (2, 6, "Bob"))];
+    let sheet = [(0, (1, 5, "Ann")), (1, (2, units, "Bob"))];
     treasury.finish("2027-03", &sheet[..1], PLAIN).unwrap();
     treasury.book("2027-03", &sheet, PLAIN).unwrap();
-    treasury.finish("2027-03-fix", &[(0, (2, 7, "Ann"))], IGNORE).unwrap_err();
+    treasury
+}
+
+#[test]
+#[should_panic(expected = "paid twice")] // Known bug: takeover-swaps-a-paid-row-for-a-dropped-one
+fn nor_if_it_then_reads_as_the_unpaid_rows_new_request() {
+    owing_bob(5).finish("2027-03-fix", &[(0, (3, 5, "deposit 7"))], IGNORE).unwrap_err();
 }
 
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.

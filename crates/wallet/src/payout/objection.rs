@@ -194,6 +194,11 @@ pub enum Doubt {
     #[error("The same row with another address was paid. Leave out the rows that are paid")]
     Moved,
     #[error(
+        "Beside rows that are paid, a row may change its amount, or its address and memo, but not both. \
+         Leave these rows out, and pay those that are still owed from a file of their own"
+    )]
+    Rewritten,
+    #[error(
         "--ignore-unfinished would not end {0}, which is unfinished: no row shares an address, an \
          amount or a memo with its unpaid ones. If these rows replace it, first `cancel` its --id. Then \
          pay them without the option"

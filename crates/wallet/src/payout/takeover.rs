@@ -1,7 +1,8 @@
 //! What a takeover may pay. Nothing shows which row a changed one was, so rows are counted, and not matched.
 //!
 //! Copies of the rows that it closes are always safe. A changed row is safe if every row of the file
-//! replaces a closed one, and its user has been shown all that are paid.
+//! replaces a closed one, and its user has been shown all that are paid. Since a paid row could still be put
+//! in the place of a closed one, a row beside paid ones may change its amount or its recipient, but not both.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -56,17 +57,49 @@ impl<'a> Takeover<'a> {
         let changed = changed.filter(|(mark, _)| doubt.is_some() || is_moved(*mark));
         let problem = "it is no copy of an unpaid row that would be closed";
         Problems::of(changed.map(|(_, row)| (row.line, problem.to_owned())))
-            .refuse(|rows| Objection::MayCorrect { rows, doubt: doubt.unwrap_or(Doubt::Moved) })
+            .refuse(|rows| Objection::MayCorrect { rows, doubt: doubt.unwrap_or(Doubt::Moved) })?;
+        let problem = "no unpaid row that it could correct has its amount, or its address and memo";
+        Problems::of(self.rewritten_lines(followed).into_iter().map(|it| (it, problem.to_owned())))
+            .refuse(|rows| Objection::MayCorrect { rows, doubt: Doubt::Rewritten })
+    }
+
+    /// The paid rows of the payouts that it ends.
+    fn paid(&self, followed: &HashSet<&Name>) -> impl Iterator<Item = Mark> {
+        let present = self.others.all.iter().filter(|it| !followed.contains(it.name));
+        let ended = present.filter(|it| it.has(|id| self.past.is_ended(id, self.rivals)));
+        ended.flat_map(|it| it.rows(|id| self.past.paid.contains(id)))
+    }
+
+    /// Beside paid rows: the lines that are left over once each closed row has crossed off one with its
+    /// amount, or with its address and memo.
+    fn rewritten_lines(&self, followed: &HashSet<&Name>) -> Vec<u64> {
+        type Kept = fn(Mark) -> Mark;
+        const ALL: Kept = |it| it;
+        const AMOUNT: Kept = |it| Mark { payee: [0; 12], memo: [0; 4], ..it };
+        const RECIPIENT: Kept = |it| Mark { units: 0, ..it };
+        if !self.replaces_rows() || self.paid(followed).next().is_none() {
+            return Vec::new();
+        }
+        let left_by = |passes: [Kept; 3]| {
+            let (mut rows, mut closed) = (Vec::from_iter(self.new.rows()), self.replaced.clone());
+            rows.sort_by_key(|(_, row)| row.line);
+            for kept in passes {
+                let mut ours = Tally::of(rows.iter().map(|(mark, _)| kept(*mark)));
+                let mut theirs = Tally::of(closed.iter().copied().map(kept));
+                rows.retain(|(mark, _)| !theirs.take(&kept(*mark)));
+                closed.retain(|mark| !ours.take(&kept(*mark)));
+            }
+            Vec::from_iter(rows.into_iter().map(|(_, row)| row.line))
+        };
+        let [one, other] = [[ALL, AMOUNT, RECIPIENT], [ALL, RECIPIENT, AMOUNT]].map(left_by);
+        std::cmp::min_by_key(one, other, Vec::len)
     }
 
     /// Says whether a row differs from a paid one only in its address, and is less like every closed one.
     /// The counts miss that if its user has also dropped a row.
     fn moved_rows(&self, followed: &HashSet<&Name>) -> impl Fn(Mark) -> bool + use<> {
-        let (past, terms) = (self.past, |it: &Mark| (it.units, it.memo));
-        let present = self.others.all.iter().filter(|it| !followed.contains(it.name));
-        let ended = present.filter(|it| it.has(|id| past.is_ended(id, self.rivals)));
-        let paid = ended.flat_map(|it| it.rows(|id| past.paid.contains(id)));
-        let mut paid: HashSet<_> = paid.map(|it| terms(&it)).collect();
+        let terms = |it: &Mark| (it.units, it.memo);
+        let mut paid: HashSet<_> = self.paid(followed).map(|it| terms(&it)).collect();
         self.replaced.iter().for_each(|it| _ = paid.remove(&terms(it)));
         let debts: HashSet<_> = self.replaced.iter().map(|it| (it.payee, it.memo)).collect();
         move |it| paid.contains(&terms(&it)) && !debts.contains(&(it.payee, it.memo))
