@@ -64,9 +64,15 @@ impl DecimalMark {
     }
 }
 
-/// Whether a sheet of whole amounts, with points between thousands, would have this one: `200` or `1.500`.
-pub fn suggests_thousands(text: &str) -> bool {
-    text.len() <= 3 || (text.contains('.') && text.ends_with('0'))
+/// Whether these amounts show that their writer separates no thousands, by one like `2000` and none like `1.500`.
+pub fn are_ungrouped<'a>(mut amounts: impl Iterator<Item = &'a str> + Clone) -> bool {
+    !amounts.clone().any(is_padded)
+        && amounts.any(|text| text.len() > 3 && text.bytes().all(|it| it.is_ascii_digit()))
+}
+
+/// Whether it ends in a zero that no decimal fraction needs.
+pub fn is_padded(text: &str) -> bool {
+    text.contains('.') && text.ends_with('0')
 }
 
 /// How the amounts of one file are read.
@@ -103,8 +109,17 @@ impl Convention {
         marks.into_iter().any(|mark| is_possible(mark) && mark.plain(text).is_some())
     }
 
+    /// Like [`Convention::read`], but of two readings it takes the one that the row's request has `asked` for.
+    pub fn read_beside(&self, text: &str, asked: Option<Amount>) -> Result<Amount, String> {
+        self.read(text).or_else(|problem| {
+            let marks = [DecimalMark::Point, DecimalMark::Comma].into_iter();
+            let mut readings = marks.filter_map(|mark| mark.plain(text)?.parse().ok());
+            readings.find(|it| Some(*it) == asked).ok_or(problem)
+        })
+    }
+
     /// The amount in a cell, or what is wrong with it.
-    pub fn read(&self, text: &str) -> Result<Amount, String> {
+    fn read(&self, text: &str) -> Result<Amount, String> {
         let mark = self.mark.unwrap_or(DecimalMark::Point);
         let plain = match (mark.plain(text), mark.other().plain(text)) {
             (Some(ours), Some(theirs)) if ours != theirs && !self.settles(text) => {

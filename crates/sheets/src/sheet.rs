@@ -11,7 +11,7 @@ use thistle_wallet::{Payee, Recipient};
 
 use crate::cells::may_be_escaped;
 use crate::form;
-use crate::numbers::{Convention, DecimalMark, suggests_thousands};
+use crate::numbers::{Convention, DecimalMark, are_ungrouped, is_padded};
 use crate::widths::{Columns, OddWidths};
 
 /// Titles and notes may stand above the header, but not without end.
@@ -186,8 +186,9 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
     let others = other_columns(&layout, &records)?;
 
     let amounts = records.iter().map(|(_, record)| cell(record, layout.amount));
-    // Where commas separate cells, a point is what programs use for decimals.
-    let is_usual = layout.delimiter == b',' && !amounts.clone().any(suggests_thousands);
+    let are_results = RESULT_COLUMNS.iter().all(|name| layout.header.iter().any(|it| it == *name))
+        && !amounts.clone().any(is_padded);
+    let is_usual = layout.delimiter == b',' && (are_results || are_ungrouped(amounts.clone()));
     let usual = is_usual.then_some(DecimalMark::Point);
     let convention = Convention::of(mark, amounts, usual);
     let read = |(line, record): &(u64, _)| {
@@ -355,7 +356,7 @@ fn read_row(
     layout.odd_widths.check(record)?;
     let request = PaymentUri::parse(cell(record, layout.address), network);
     let request = request.map_err(|error| error.to_string())?;
-    let amount = convention.read(cell(record, layout.amount))?;
+    let amount = convention.read_beside(cell(record, layout.amount), request.amount)?;
     let memo = layout.memo.map_or("", |column| cell(record, column));
     if memo.contains(char::REPLACEMENT_CHARACTER) {
         return Err("the memo is not UTF-8; save the file as \"CSV UTF-8\"".into());
@@ -616,9 +617,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: three-decimals-may-be-thousands
     fn a_file_whose_every_point_may_separate_thousands_is_refused() {
         assert_refused("address,amount\n@,1.234\n@,12.345\n", "row 2: the amount");
+        assert_refused("address,amount,status\n@,1.125,due\n", "--decimal");
+        assert_refused("row,address,amount,memo,status,key\n2,@,1.500,,unpaid,\n", "--decimal");
+    }
+
+    #[test]
+    fn three_decimals_are_read_in_results_and_beside_a_request_for_them() {
+        for text in [
+            "row,address,amount,memo,status,key\n2,@,1.125,,unpaid,\n",
+            "row,address,amount,memo,status,key\n2,@,1.125,,unpaid,\n3,@,200,,unpaid,\n",
+            "address,amount\nthistle:@?amount=1.125,1.125\n",
+            "address;amount\nthistle:@?amount=1.125;1,125\n",
+        ] {
+            assert_eq!(rows(fill(text).as_bytes()).unwrap()[0], (2, 1_125_000), "{text:?}");
+        }
     }
 
     #[test]
@@ -637,7 +651,7 @@ mod tests {
         for amounts in ["@,1.500\n@,200", "@,1.234\n@,200", "@,1.500\n@,2.000", "@,1.500"] {
             assert_refused(&format!("address,amount\n{amounts}\n"), "row 2: the amount");
         }
-        for amounts in ["@,1.125", "@,1.125\n@,200\n@,2.5", "@,1.125\n@,2000"] {
+        for amounts in ["@,1.1250", "@,1.125\n@,200\n@,2.5", "@,1.125\n@,2000"] {
             let text = fill(&format!("address,amount\n{amounts}\n"));
             assert_eq!(rows(text.as_bytes()).unwrap()[0], (2, 1_125_000), "{amounts}");
         }
