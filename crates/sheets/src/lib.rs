@@ -4,6 +4,7 @@
 mod cells;
 mod form;
 pub mod history;
+mod memos;
 mod numbers;
 mod results;
 mod sheet;

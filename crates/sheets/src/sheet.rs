@@ -11,6 +11,7 @@ use thistle_wallet::{Payee, Recipient};
 
 use crate::cells::may_be_escaped;
 use crate::form;
+use crate::memos::Memos;
 use crate::numbers::{Convention, DecimalMark, are_ungrouped, is_padded};
 use crate::widths::{Columns, OddWidths};
 
@@ -174,14 +175,15 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
     }
     let mut records: Vec<_> = records.collect();
     ensure_well_formed(&text, &layout, &records)?;
+    records.retain(|(_, record)| !is_blank(record));
+    let Layout { address, amount, memo, .. } = layout;
+    let columns = Columns { count: layout.header.len(), address, amount, memo };
+    let memos = Memos::of(&records, columns, layout.delimiter.into());
     let (line, header) = records.remove(0);
     ensure_title(line, &header)?;
-    records.retain(|(_, record)| !is_blank(record));
     ensure!(!records.is_empty(), "it has a header but no payments");
 
     layout.narrowest = records.iter().map(|(_, it)| it.len()).fold(layout.narrowest, usize::min);
-    let Layout { address, amount, memo, .. } = layout;
-    let columns = Columns { count: layout.header.len(), address, amount, memo };
     layout.odd_widths = OddWidths::of(&records, columns);
     let others = other_columns(&layout, &records)?;
 
@@ -192,7 +194,8 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
     let usual = is_usual.then_some(DecimalMark::Point);
     let convention = Convention::of(mark, amounts, usual);
     let read = |(line, record): &(u64, _)| {
-        (*line, read_row(*line, record, &layout, &others, &convention, network))
+        let row = read_row(*line, record, &layout, &others, &convention, network);
+        (*line, row.and_then(|row| memos.check(record, source_of(record, &text)).map(|()| row)))
     };
     let rows = records.par_iter().map(read).collect();
     let name = |column: usize| match cell(&layout.header, column) {
@@ -208,7 +211,7 @@ fn is_blank(record: &StringRecord) -> bool {
 
 /// Refuses what the reader would make sense of by guessing. `records` begin with the header.
 fn ensure_well_formed(text: &str, layout: &Layout, records: &[(u64, StringRecord)]) -> Result<()> {
-    let source = |record| from_start_of(record, text).trim_start_matches('\n');
+    let source = |record| source_of(record, text);
     let rows = || records[1..].iter().map(|(_, record)| record).filter(|it| !is_blank(it));
     let is_numbered = rows().all(|row| form::begins_with_number_sign(source(row)));
     let check = |index: usize, record| {
@@ -298,6 +301,11 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord
 /// `text` from where `record` was looked for, which is before the empty lines that the reader skips.
 fn from_start_of<'a>(record: &StringRecord, text: &'a str) -> &'a str {
     &text[record.position().expect("a reader gives positions").byte() as usize..]
+}
+
+/// `text` from the first character of `record`.
+fn source_of<'a>(record: &StringRecord, text: &'a str) -> &'a str {
+    from_start_of(record, text).trim_start_matches('\n')
 }
 
 fn cell(record: &StringRecord, column: usize) -> &str {
@@ -597,6 +605,37 @@ mod tests {
         assert_refused(&file(stray.repeat(30) + good), "row 32: it has 4 cells, and row 2 has 5");
         let cut = "address,amount,memo,note\n@,1.5,Invoice 16,\n@,2.5,Invoices 17, 18,\n";
         assert_refused(cut, "row 3: it has 5 cells");
+    }
+
+    #[test]
+    fn a_memo_that_may_go_on_in_a_named_column_is_refused() {
+        for delimiter in [",", ";", "\t", "|"] {
+            let file =
+                |rows: &str| format!("address,amount,memo,note\n{rows}\n").replace(',', delimiter);
+            for rows in [
+                "@,2.5,Invoices 17, 18",
+                "@,2.5,Invoices 17, 18,",
+                "@,2.5,Invoices 17,18,",
+                "@,2.5,Invoices 17,18\n@,1.5,Invoice 16",
+                "@,2.5,Invoices 17, 18\n@,1.5,Invoice 16,late",
+                "@,2.5,March, 2027,\n@,1.5,March, 2027,",
+            ] {
+                assert_refused(&file(rows), "row 2: the memo may be");
+            }
+            let blocks = "@,2.5,\"two\nlines\",\n".to_owned()
+                + &"@,2.5,March,new\n".repeat(14)
+                + "@,2.5,March";
+            for text in [
+                "@,2.5,March,new\n@,1.5,March,",
+                "@,2.5,March,new,\n@,1.5,March,,",
+                "@, 2.5, March, new",
+                "@,2.5,\"Invoice 17\", 18\n@,1.5,Invoice 16",
+                "@,2.5,,new\n@,1.5",
+                &blocks,
+            ] {
+                rows(fill(&file(text)).as_bytes()).expect(text);
+            }
+        }
     }
 
     #[test]
