@@ -51,7 +51,9 @@ impl Wallet {
     pub(crate) fn hear_uncounted_stops(&self) -> Result<(), WalletError> {
         let has_folded = self.read(|books| Ok(books.cursor.entries() > 0))?;
         if has_folded && self.stops_heard()? < StopsHeard::UNCOUNTED {
-            self.write(Books::hear_stop)?;
+            // It needs no sync of its own, since the next run would count it anew.
+            let heard = self.0.books.borrow_mut().hear_stop();
+            self.stop_on_error(heard)?;
         }
         Ok(())
     }
