@@ -147,6 +147,9 @@ impl Handle {
                 return Err(SendError::Invalid(InvalidPayment::Id).into());
             }
             let Some(found) = client.timeout(patience, wallet.cancel_by_name(&id)).await else {
+                if let Some(batch) = wallet.committed_batches(&id)?.first() {
+                    return Err(Error::Unfinished(Some(batch.waiting)));
+                }
                 return Err(unfinished(&wallet, &id).await?);
             };
             match found.map_err(unstopped)? {

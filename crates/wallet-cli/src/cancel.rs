@@ -133,6 +133,16 @@ fn cancel_in_time(session: &mut Session, id: &str, patience: &Patience) -> Resul
     {
         bail!("the payment with the id {id:?} can no longer be stopped. It is {}", order.waiting);
     }
+    if answer.is_none()
+        && let batches @ [first, ..] = &wallet.committed_batches(id)?[..]
+    {
+        bail!(
+            "the payout with --id {id:?} is cancelled, but {} of its batches can no longer be stopped: the \
+             first is {}. `payout --dry-run` lists the rows",
+            batches.len(),
+            first.waiting
+        );
+    }
     Ok(answer.context(
         "too few nodes answered in time, so a payment with this id may or may not go through; run \
          the same command again",

@@ -17,7 +17,7 @@ use crate::books::Books;
 use crate::order::{Stop, cancel_of, is_derived};
 use crate::payment::Order;
 use crate::search::Search;
-use crate::{OpenOrder, Payment, Wallet, WalletError, log};
+use crate::{OpenOrder, OrderState, Payment, Wallet, WalletError, log};
 
 /// Name to [`Stored`], for cancels that have yet to end.
 const NAME_CANCELS: Table = Table(54);
@@ -126,6 +126,21 @@ impl Wallet {
             Some(stored) => Ok(!books.has_counted(&stored.nonce)?),
             None => Ok(false),
         })
+    }
+
+    /// The batches under way that a logged cancel of this name came too late for.
+    pub fn committed_batches(&self, name: &str) -> Result<Vec<OpenOrder>, WalletError> {
+        let standing = self.read(|books| books.standing(&Name::Given(name.to_owned())))?;
+        let mut committed = Vec::new();
+        for (id, _) in standing.batches.iter().filter(|_| standing.is_stopped) {
+            if self.is_id_taken(id)?
+                && !self.is_cancelling_name(name)?
+                && let OrderState::UnderWay(order) = self.order(id)?
+            {
+                committed.push(order);
+            }
+        }
+        Ok(committed)
     }
 
     /// Has `observer` told the name and the nonce of each such cancel as it is stored, and the name alone as it ends.

@@ -183,7 +183,7 @@ pub enum Doubt {
     Silent(Name),
     #[error(
         "Some rows of {0} are paid, and no run has shown them so. To correct it, `cancel` it, list \
-         it anew with --dry-run, and keep just the rows that are not paid"
+         it anew with --dry-run, and keep just the rows that are neither paid nor committed"
     )]
     Unreported(Name),
     #[error(

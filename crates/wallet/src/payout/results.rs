@@ -33,6 +33,8 @@ pub enum Status {
     Uncollected,
     /// The payment is final.
     Collected,
+    /// Not yet paid, but a cancel came too late for it. Only a dry run says so.
+    Committed,
 }
 
 impl Status {
@@ -45,12 +47,13 @@ impl Status {
             Self::AlreadyPaid => "already_paid",
             Self::Uncollected => "uncollected",
             Self::Collected => "collected",
+            Self::Committed => "committed",
         }
     }
 
     /// Whether the money is saved, and its recipient can find it.
     pub fn is_paid(self) -> bool {
-        !matches!(self, Self::Unpaid | Self::Unknown)
+        !matches!(self, Self::Unpaid | Self::Unknown | Self::Committed)
     }
 }
 
@@ -70,7 +73,7 @@ pub struct RowResult {
 pub struct Results {
     /// In the order of their lines.
     pub rows: Vec<RowResult>,
-    /// The batches whose rows are all paid.
+    /// The batches whose rows are all paid or committed.
     paid: Vec<String>,
     /// How many rows are saved, and unknown only because their recipients have not been told.
     pub(super) untold: usize,
@@ -119,10 +122,40 @@ impl<'a> Payout<'a> {
             Some(_) => past.is_open(&it.booking.id),
             None => is_unlogged,
         };
-        let results = self.results(&plan, &past, is_in_doubt, |_| false)?;
+        let mut results = self.results(&plan, &past, is_in_doubt, |_| false)?;
+        self.show_committed(&plan, &past, &mut results)?;
         let needed = total(plan.unpaid().filter(|it| !self.waiting.contains(&it.booking.id)));
         let lack = self.wallet.lack_for(&plan, &rivals, needed)?;
         Ok(Rehearsal { results, takes_over: TakenOver::list(&past, &rivals), lack, obstacle })
+    }
+
+    /// A batch may wait for a stalled cell for ever. The others can be corrected once it is told from them.
+    fn show_committed(
+        &self,
+        plan: &Plan,
+        past: &Past,
+        results: &mut Results,
+    ) -> Result<(), WalletError> {
+        let mut lines = HashSet::new();
+        for batch in plan.batches.iter().filter(|it| it.is_paid && it.is_whole()) {
+            let id = &batch.booking.id;
+            let is_due = past.is_cancelled(&plan.payout) || !past.unreported.contains(id);
+            if let Some(transfer) = self.wallet.transfer_of(id)?.filter(|_| is_due)
+                && let Ok(ours) = Order::new(&batch.payment(), self.wallet.0.keys.network)
+                && transfer
+                    .built
+                    .plan
+                    .orders
+                    .iter()
+                    .any(|it| it.id == ours.id && it.digest() == ours.digest())
+            {
+                lines.extend(batch.present().map(|(_, row)| row.line));
+                results.paid.push(id.clone());
+            }
+        }
+        let rows = results.rows.iter_mut().filter(|row| row.status == Status::Unknown);
+        rows.filter(|row| lines.contains(&row.line)).for_each(|row| row.status = Status::Committed);
+        Ok(())
     }
 
     /// Which rows are paid, and which of those are collected. It begins no payment. A

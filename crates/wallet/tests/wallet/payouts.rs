@@ -105,6 +105,35 @@ pub fn leave_wages_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
     town.crash(copy);
 }
 
+#[test]
+fn a_batch_that_cannot_be_saved_blocks_no_correction_of_the_others() {
+    let (mut town, [copy, _, shop]) = scene(1, 7);
+    let [wrong, right] = [3, 4].map(|name| address_of(&seed(name), town.world.network().id()));
+    let (ann, bob) =
+        ((shop.wallet.address(), 30, "Ann".to_owned()), |to| (to, 20, "Bob".to_owned()));
+    let (all, fix) = (rows([ann, bob(wrong)]), rows([bob(right)]));
+    town.sync(&copy);
+    drop_requests(&mut town, &copy, |it| matches!(it, Request::Write { .. }));
+    let client = town.world.client(copy.id);
+    town.ask(&copy, async move |wallet| {
+        let start =
+            |rows, id, leave| Payout::new(&wallet, rows, Some(id), leave, StopsHeard(0)).unwrap();
+        let mut first = start(&all[..1], "march", Leave::default());
+        let booked = first.book().await.unwrap();
+        first.pay(&booked, || 5 * SECOND, |_| ()).await.unwrap().1.expect("it was paid");
+        let mut whole = start(&all, "march", Leave::default());
+        whole.book().await.unwrap();
+        assert_eq!(client.timeout(20 * SECOND, wallet.cancel_by_name("march")).await, None);
+        assert_eq!(wallet.committed_batches("march").unwrap().len(), 1);
+        assert!(start(&fix, "march-fix", TAKE_OVER).book().await.is_err(), "nothing was listed");
+        let listed = whole.rehearse().unwrap().results;
+        whole.note_reported(&listed).unwrap();
+        start(&fix, "march-fix", TAKE_OVER).book().await.expect("it stays refused");
+        let statuses = Vec::from_iter(listed.rows.iter().map(|it| it.status));
+        assert_eq!(statuses, [Status::Committed, Status::Unknown]);
+    });
+}
+
 fn time_out_a_cancel_of_wages(town: &mut Town, copy: &Holder) {
     town.world.isolate(copy.id);
     let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
