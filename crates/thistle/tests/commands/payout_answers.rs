@@ -252,14 +252,14 @@ fn rows_are_one_request_by_its_serial_and_not_by_their_memos() {
     assert_eq!(folder.synced_balance("bob"), 15 * TOKEN);
 }
 
-/// Has another copy send a waiting row's request, with these options, and then syncs the first.
-fn send_a_waiting_row(options: &str) -> Scene {
+/// Has a copy send a waiting row's request, with these options, and then syncs the first.
+fn send_a_waiting_row(copy: &str, options: &str) -> Scene {
     let scene = scene();
     let folder = &scene.folder;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
     let request = save_rent(folder, 1);
     leave_waiting(folder, "pay.csv --id march");
-    folder.output(&format!("wallet --dir office send {request}{options}"));
+    folder.output(&format!("wallet --dir {copy} send {request}{options}"));
     assert!(folder.synced_balance("bob") <= 5 * TOKEN, "the row did not wait");
     folder.output("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 5 * TOKEN, "it paid again");
@@ -268,12 +268,19 @@ fn send_a_waiting_row(options: &str) -> Scene {
 
 #[test]
 fn a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent() {
-    send_a_waiting_row("");
+    send_a_waiting_row("office", "");
+}
+
+#[test]
+fn a_send_does_not_wake_the_row_that_has_its_request() {
+    for options in ["", " --id urgent"] {
+        send_a_waiting_row("alice", options);
+    }
 }
 
 #[test]
 fn a_waiting_row_whose_request_was_sent_under_any_id_is_paid_only_with_leave() {
-    let Scene { folder, .. } = &send_a_waiting_row(" --id urgent");
+    let Scene { folder, .. } = &send_a_waiting_row("office", " --id urgent");
     folder.refuses(&format!("{PAYOUT} pay.csv --id march"), "--ignore-unfinished");
     folder.run(&format!("{PAYOUT} pay.csv --id march --again"));
     assert_eq!(folder.synced_balance("bob"), 10 * TOKEN);

@@ -376,6 +376,7 @@ impl Wallet {
             self.write(|books| books.set_remark(id, Some(remark)))?;
             self.write(|books| books.place(&placed))?;
         }
+        self.stop_batches_for(&placed.order)?;
         Ok(Machine::start(self, placed))
     }
 

@@ -154,7 +154,16 @@ impl Wallet {
         Ok(sent)
     }
 
-    /// Refuses the batches that this copy has set out to pay, if these decided `orders` pay a request of theirs.
+    /// A new order wakes the waiting batches, which could be decided together with it. One under a request's
+    /// id waits for them instead.
+    pub(crate) fn stop_batches_for(&self, order: &Order) -> Result<(), WalletError> {
+        if order.id.as_deref().is_some_and(PaymentUri::is_payment_id) {
+            return Ok(());
+        }
+        self.stop_batches_repeating(std::slice::from_ref(order), true)
+    }
+
+    /// Refuses the batches that this copy has set out to pay, if these `orders` pay a request of theirs.
     /// A batch wakes with no check, but only a run asks past a refusal.
     pub(crate) fn stop_batches_repeating(
         &self,

@@ -50,6 +50,7 @@ mod stalls;
 mod storm;
 mod telling;
 mod town;
+mod treasurers;
 mod troubling_notes;
 mod turns;
 mod undecided;
