@@ -9,9 +9,10 @@ A separator in a memo just after the amount cut that memo.
 
 **Fix.** `widths.rs` refuses each width but the commonest, and names a row of another width to compare with. A row that is wider than the header and than
 another row is refused if text follows its memo.
+`memos.rs` refuses an unquoted memo whose next cell has text, if that begins with a space, or if the rows' widths are not a spreadsheet's.
 
-**Test.** `a_refusal_names_the_row_with_the_stray_separator` in `crates/sheets/src/sheet.rs`.
+**Tests.** `a_refusal_names_the_row_with_the_stray_separator` and `a_memo_that_may_go_on_in_a_named_column_is_refused` in `crates/sheets/src/sheet.rs`.
 
-**Cost.** Two passes over the rows.
+**Cost.** A few passes over the rows. A typed file with uneven rows must quote each memo that a note follows.
 
-**What is left.** A memo just after the amount is still cut if its rest lands in a named column, and its row is no wider than the header, or than any other row.
+**No sign at all.** `Invoices 17,18` in a file whose rows all have the header's width is, byte for byte, a spreadsheet's memo and note. It is read as those.

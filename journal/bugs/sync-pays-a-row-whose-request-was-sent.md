@@ -1,11 +1,20 @@
 # sync-pays-a-row-whose-request-was-sent
 
-**Open.** **Found by** an independent tester (a model) of the fixes to payouts.
+**Found by** an independent tester (a model) of the fixes to payouts.
 
-**How it shows.** A payout is killed with batches waiting. Another copy pays one of its requests by `send`. A `sync` at the first copy then pays the row too.
+**How it showed.** A payout was killed with batches waiting. Another copy paid one of its requests by `send`. A `sync` at the first copy then paid the row too.
 
-**Cause.** Requests are checked only in a payout's run. A batch that wakes is not checked, and `send` sees its own folder's orders but not the log's bookings.
+**Cause.** Requests were checked only in a payout's run, and a batch wakes without one.
 
-**Not tried.** `send` could refuse a request that an open booking has, which needs a read of the log first. Or a waking batch could be refused, which stops its other rows too.
+**Fix.** In the same turn as its check, a run notes which batch has which request (`payout/sent.rs`). A copy learns of a payment only by folding it or by being asked for it.
+At either moment it refuses the batches that have that request. Only a run asks past a refusal, and a run checks.
+For batches that 0.5.0 left waiting nothing is noted, so only a payment under the request's own id stops them.
 
-**Test.** `a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent` in `crates/thistle/tests/commands/payout_answers.rs`, which is expected to fail.
+**Not chosen.** `send` could refuse a request that an open booking has. But an id of the user's own must pay, and the row would then pay too.
+
+**An attempt that failed.** Refusing only at the fold. The seeded load showed that `send --id` in the payout's own folder wakes the batch, and is decided together with it.
+
+**Tests.** `a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent` and the two after it in `crates/thistle/tests/commands/payout_answers.rs`.
+`each_debt_is_paid_once_whatever_is_edited_sent_or_killed` in `crates/wallet/tests/wallet/treasurers.rs`.
+
+**Cost.** The batch's other rows, up to 499, wait for a takeover. About 100 bytes of store for each request in a payout, and four local look-ups for each payment. No round trip.
