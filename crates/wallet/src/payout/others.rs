@@ -92,7 +92,7 @@ impl<'a> Others<'a> {
         self.all.iter().find(|it| names.contains(it.name))
     }
 
-    /// Those of the `followed` that come just before a payout of this name, or before another of its month.
+    /// Those of the `followed` that are for the month before that of this name.
     pub fn last_months(
         &self,
         name: &Name,
@@ -101,7 +101,11 @@ impl<'a> Others<'a> {
         let peers = self.all.iter().filter(move |it| !it.is_of_another_month(name));
         let months = peers.map(|it| it.name).chain([name]).filter_map(month_of);
         let last = Vec::from_iter(months.filter_map(|it| self.before(&it)));
-        last.into_iter().filter(move |it| followed.contains(it.name))
+        self.all.iter().filter(move |it| {
+            let is_of =
+                |last: &&Other| it.began >= last.began && !it.is_of_another_month(last.name);
+            followed.contains(it.name) && last.iter().any(is_of)
+        })
     }
 
     /// Whether its name says that it has paid for this month, or a later one.

@@ -13,6 +13,8 @@ use crate::payouts::{open, rows, scene};
 use crate::town::{Town, recipient, seed, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// So many debts come back every month.
+const STANDING: usize = 3;
 
 /// How a debt is written at present.
 #[derive(Clone, Debug)]
@@ -97,7 +99,13 @@ impl Office {
     fn new_debt(&mut self) -> Debt {
         let number = self.truth.len();
         let (address, memo) = (self.new_address(number), format!("bill {number}"));
-        Debt { number, address, units: 1 + self.draw(3), memo, is_request: self.draw(4) > 0 }
+        Debt {
+            number,
+            address,
+            units: 1 + self.draw(3),
+            memo,
+            is_request: number > 0 && self.draw(8) > 0,
+        }
     }
 
     /// Nobody corrects what they have sent.
@@ -165,8 +173,8 @@ impl Office {
                 .with_run(&wallet, async |mut run| run.status(|| PATIENCE).await.unwrap().results)
                 .await
         };
-        // A request's own id pays only in its first month.
-        if !self.sheet.id.starts_with("2027-01") || self.draw(2) == 0 {
+        // A request's own id pays only once, and not every month.
+        if debt.number < STANDING || self.draw(2) == 0 {
             if is_begun && self.command(look).rows[row].status != Status::Unpaid {
                 return;
             }
@@ -276,7 +284,10 @@ fn each_debt_is_paid_once_whatever_is_edited_sent_or_killed() {
         let (sheet, truth, draws) = (Sheet::default(), HashMap::new(), (world_seed, 0));
         let mut office =
             Office { town, folders, draws, sheet, truth, sends: HashSet::new(), takeovers: 0 };
-        let (standing, mut owed) = ([(); 3].map(|()| office.new_debt()), Vec::new());
+        let (standing, mut owed) = ([(); STANDING].map(|()| office.new_debt()), Vec::new());
+        let first = Sheet { id: "2026-12".into(), debts: standing.to_vec(), ..Sheet::default() };
+        assert!(office.run(first, false));
+        owed.extend(0..STANDING);
         for month in 1..=3 {
             owed.extend(office.live_through(month, &standing));
             owed.sort_unstable();
