@@ -12,4 +12,4 @@ Excusing none would demand `--again` every month, which turns off the other chec
 **Tests.** `a_monthly_request_is_on_no_more_rows_than_before`, `a_monthly_request_that_was_sent_early_is_not_paid_by_its_row` and
 `a_send_stands_for_one_month_only_also_after_a_restore` in `crates/thistle/tests/commands/payout_answers.rs`.
 
-**Cost.** None: the history was read before too.
+**Cost.** A request that was sent while last month was being paid, and has had no row since, needs `--again` once.

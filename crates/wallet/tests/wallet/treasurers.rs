@@ -215,8 +215,9 @@ impl Office {
 
     /// Returns the debts that the month has had.
     fn live_through(&mut self, month: u32, standing: &[Debt]) -> Vec<usize> {
-        // It may have to end a month whose unpaid rows were all sent.
-        let leave = Leave { again: false, ignore_unfinished: month > 1 };
+        // It may have to end a month whose unpaid rows were all sent. And nothing shows which month a send was for.
+        let again = self.sends.iter().any(|debt| *debt < STANDING);
+        let leave = Leave { again, ignore_unfinished: true };
         self.sheet = Sheet {
             id: format!("2027-0{month}"),
             debts: standing.to_vec(),
