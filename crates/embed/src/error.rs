@@ -83,6 +83,14 @@ pub enum Error {
         /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it was cancelled.
         refusal: Option<String>,
     },
+    /// A dry run has found that a payout with paid rows cannot go on. A takeover is made from its report.
+    #[error("this payout cannot go on: {}", for_programs(.objection))]
+    PayoutBlocked {
+        /// Why, and what to do.
+        objection: Box<Objection>,
+        /// What is known of each row.
+        report: Box<Report>,
+    },
     /// A payout has ended with some rows not known to be paid.
     #[error("{} of {} rows are known to be paid, and {}", .report.rows - .report.unpaid, .report.rows, for_programs(.cause))]
     PayoutUnfinished {

@@ -122,11 +122,14 @@ impl Handle {
             }
             let rehearsal = run.rehearse()?;
             let report = payout.sheet().rehearsal(&rehearsal, wallet.balance().spendable);
-            if let Some(it) = rehearsal.obstacle.or(rehearsal.lack) {
-                return Err(Error::PayoutRefused { objection: it.into(), refusal: None });
-            }
             run.note_reported(&rehearsal.results)?;
-            Ok(report)
+            match rehearsal.obstacle.or(rehearsal.lack).map(Box::new) {
+                None => Ok(report),
+                Some(objection) if rehearsal.results.has_spent() => {
+                    Err(Error::PayoutBlocked { objection, report: report.into() })
+                }
+                Some(objection) => Err(Error::PayoutRefused { objection, refusal: None }),
+            }
         })
     }
 

@@ -154,6 +154,9 @@ fn answer(report: impl serde::Serialize) -> Response {
 fn failure(error: Error, mode: Mode) -> Failure {
     let (code, refusal) = match (&error, mode) {
         (Error::PayoutRefused { objection, refusal }, _) => (code_of(objection), refusal.clone()),
+        (Error::PayoutBlocked { objection, report }, _) => {
+            return code_of(objection).because(&error).listing(report.results.clone());
+        }
         (Error::PayoutUnfinished { cause, refusal, .. }, _) => match **cause {
             PayoutFailure::Batch(SendError::Insufficient { .. } | SendError::Frozen { .. }) => {
                 (Code::PayoutUnfunded, refusal.clone())

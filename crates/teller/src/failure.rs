@@ -1,7 +1,7 @@
 //! Errors as the API reports them: a code for programs and a message for people.
 
 use serde::Serialize;
-use thistle_embed::Error;
+use thistle_embed::{Error, RowResult};
 use thistle_wallet::WalletError;
 
 /// What went wrong, for programs.
@@ -53,12 +53,15 @@ pub struct Failure {
     /// What a request must name to ask for a refused payment again.
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<String>,
+    /// The rows of a dry run.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    results: Vec<RowResult>,
 }
 
 impl Code {
     /// A failure of this kind, with words for people.
     pub fn because(self, message: impl ToString) -> Failure {
-        Failure { code: self, message: message.to_string(), refusal: None }
+        Failure { code: self, message: message.to_string(), refusal: None, results: Vec::new() }
     }
 }
 
@@ -91,6 +94,11 @@ impl Failure {
             self.message += ". For that, give this `refusal` as `after_refusal`";
         }
         Self { refusal, ..self }
+    }
+
+    /// Adds the rows of a payout that cannot go on.
+    pub fn listing(self, results: Vec<RowResult>) -> Self {
+        Self { results, ..self }
     }
 
     /// The wallet did not take the request.

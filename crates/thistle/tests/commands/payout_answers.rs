@@ -180,7 +180,6 @@ fn a_dry_run_lists_the_paid_rows_beside_an_expired_request() {
 }
 
 #[test]
-#[should_panic(expected = "it lists no rows")] // Known bug: expired-request-blocks-the-takeover
 fn a_programs_dry_run_lists_the_paid_rows_beside_an_expired_request() {
     let scene = Scene::new();
     let payout = Payout::new("march", add_an_expired_request(&scene));

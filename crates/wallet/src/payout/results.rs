@@ -79,6 +79,13 @@ pub struct Results {
     pub(super) untold: usize,
 }
 
+impl Results {
+    /// Whether they show a batch that a takeover must leave out.
+    pub fn has_spent(&self) -> bool {
+        !self.paid.is_empty()
+    }
+}
+
 /// What a run would do, as far as this copy knows.
 pub struct Rehearsal {
     /// A row that is booked, and not known to be paid, is unknown.

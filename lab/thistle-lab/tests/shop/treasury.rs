@@ -25,6 +25,19 @@ fn payout(api: &Api, terms: &Value) -> (u16, Value) {
 }
 
 #[test]
+fn a_dry_run_that_fails_lists_the_rows_that_are_paid() {
+    let market = Market::open(None);
+    let (to, payer) = (address(&market.shop), &market.customer.full);
+    let mut terms = json!({ "id": "2027-03", "rows": rows(&to, [1]) });
+    assert_eq!(payout(payer, &terms).0, 200);
+    let late = format!("thistle:{}?req-expires=1", address(&market.customer).as_str().unwrap());
+    terms["rows"].as_array_mut().unwrap().push(json!({ "to": late, "amount": 2 }));
+    let (status, answer) = payout(payer, &with(&terms, "mode", "dry_run"));
+    let statuses = [0, 1].map(|row| answer["results"][row]["status"].as_str());
+    assert_eq!((status, statuses), (400, [Some("already_paid"), Some("unpaid")]), "{answer}");
+}
+
+#[test]
 fn a_payout_pays_each_row_once_though_two_copies_are_each_asked_twice() {
     let market = Market::open(None);
     let (to, payer) = (address(&market.shop), &market.customer.full);
