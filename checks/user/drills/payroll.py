@@ -16,6 +16,8 @@ from user.stage import Stage
 
 MONTH = "2027-03"
 ROWS = 2100
+FEWER_ROWS = 1600
+"""A run's first transaction pays over half of these. The others wait for its change, and then go together."""
 MANY_ROWS = 10_000
 """More than a run has under way at once."""
 WAGE = 1000
@@ -112,15 +114,15 @@ class Payroll:
 
 def killed(stage: Stage) -> None:
     names = _names("killed")
-    ways: list[tuple[Callable[[Payroll], None], range]] = [
-        (Payroll.take_over_in_place, range(1, ROWS)),
-        (Payroll.take_over, range(1, ROWS)),
+    ways: list[tuple[Callable[[Payroll], None], int, range]] = [
+        (Payroll.take_over_in_place, ROWS, range(1, ROWS)),
+        (Payroll.take_over, ROWS, range(1, ROWS)),
         # The rows that are left could then all pass for paid ones.
-        (Payroll.cut_paid_rows, range(ROWS // 2, ROWS)),
+        (Payroll.cut_paid_rows, FEWER_ROWS, range(FEWER_ROWS // 2, FEWER_ROWS)),
     ]
     aim = Aim(0.5, 1.2)
-    for (way, paid), has_memos in itertools.product(ways, [True, False]):
-        payrolls = (Payroll(stage, name, ROWS, has_memos) for name in names)
+    for (way, rows, paid), has_memos in itertools.product(ways, [True, False]):
+        payrolls = (Payroll(stage, name, rows, has_memos) for name in names)
         payroll = next(it for it in payrolls if it.is_killed_with(paid, aim))
         way(payroll)
         payroll.count()
