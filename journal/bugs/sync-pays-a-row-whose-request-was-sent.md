@@ -13,6 +13,7 @@ For batches that 0.5.0 left waiting nothing is noted, so only a payment under th
 **Not chosen.** `send` could refuse a request that an open booking has. But an id of the user's own must pay, and the row would then pay too.
 
 **An attempt that failed.** Refusing only at the fold. The seeded load showed that `send --id` in the payout's own folder wakes the batch, and is decided together with it.
+It also showed that `cancel` waited for ever for a batch whose refusal an earlier command had left undecided. It now decides that first.
 
 **Tests.** `a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent` and the two after it in `crates/thistle/tests/commands/payout_answers.rs`.
 `each_debt_is_paid_once_whatever_is_edited_sent_or_killed` in `crates/wallet/tests/wallet/treasurers.rs`.

@@ -180,7 +180,7 @@ impl<'a> Payout<'a> {
         let checked = self.check(&plan, &past);
         if let Err(PayoutError::Refused(Objection::PaidRequests { .. })) = checked {
             // The next run follows only the refusals that were decided before it.
-            try_join_all(plan.unpaid().map(|it| self.wallet.await_cancel(&it.booking.id))).await?;
+            try_join_all(plan.unpaid().map(|it| self.wallet.finish_stop(&it.booking.id))).await?;
         }
         checked.map(drop)
     }

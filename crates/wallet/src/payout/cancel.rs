@@ -277,7 +277,10 @@ impl Wallet {
         for id in &batches {
             match self.read(|books| books.has_batch_paid(id))? {
                 true => late.push(self.goes_through(id)),
-                false => self.await_halted_order(id).await?,
+                false => {
+                    self.finish_stop(id).await?;
+                    self.await_halted_order(id).await?;
+                }
             }
         }
         let paid = try_join_all(late).await?.into_iter().filter(|is_paid| *is_paid).count();
@@ -292,6 +295,14 @@ impl Wallet {
             (0, batches) => Cancelled::Unpaid { batches },
             (paid, batches) => Cancelled::PayoutPaid { paid, batches },
         })
+    }
+
+    /// Decides any stop of the batch that is stored here. One of an earlier run would wait for the wallet to wake.
+    pub(super) async fn finish_stop(&self, id: &str) -> Result<(), WalletError> {
+        if self.read(|books| books.cancel(id))?.is_some() {
+            self.unless_id_stalled(id, self.is_paid(id.to_owned())).await.transpose()?;
+        }
+        Ok(())
     }
 
     /// A batch that release 0.2.0 left in another folder shows only in its coins. So this has the log say of

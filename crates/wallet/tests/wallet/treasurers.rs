@@ -276,7 +276,7 @@ impl Office {
 #[test]
 fn each_debt_is_paid_once_whatever_is_edited_sent_or_killed() {
     let (mut takeovers, mut sends) = (0, 0);
-    for world_seed in seeds("TREASURER_SEEDS", 0..12) {
+    for world_seed in seeds("TREASURER_SEEDS", 0..30) {
         let (mut town, [first, second, _]) = scene(world_seed, 7);
         let folders = [first, second].map(|copy| {
             town.crash(&copy);
