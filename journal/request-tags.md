@@ -1,7 +1,7 @@
-# Telling equal requests apart
+# Tags for requests: an attempt that failed
 
-A request was only its address, amount and memo. So [a second one was taken for the first](bugs/equal-requests-are-one.md), and [the rest of an invoice for its first half](bugs/rest-of-an-invoice-is-called-paid.md).
-Wallets of 0.5.0 must pay any new request, and a copy of 0.5.0 must not pay one that an upgraded copy has paid.
+A request is only its address, amount and memo. So [a second one is taken for the first](bugs/equal-requests-are-one.md), and [the rest of an invoice for its first half](bugs/rest-of-an-invoice-is-called-paid.md).
+Any fix must let wallets of 0.5.0 pay a new request, and must keep a copy of 0.5.0 and an upgraded one from both paying it.
 
 | Option | Result |
 |---|---|
@@ -9,15 +9,21 @@ Wallets of 0.5.0 must pay any new request, and a copy of 0.5.0 must not pay one 
 | The request's date, so that older payments do not count | A payer whose clock is behind pays twice. |
 | The sum that the shop has had | Two friends split a bill. One has paid, and the other pays the rest under an id of her own. Her wallet takes that for the sum, and pays again. |
 | The first request keeps the old id, and only later ones get another | The id then depends on the log, so neither the library nor a read token can give it. |
-| **A tag in an `x-` field, which extends the id** | Chosen. It is a random serial, or for a rest the names of the equal parts. Since the id holds it, no stored order and no call changes. |
+| A tag in an `x-` field, which extends the id | Built, and undone before any release. |
 
-An equal payment still counts as having paid a request, unless it was made for another serial or the tag names it. A payment under an id of the user's own takes its request's serial along in its intent.
+**What was built.** A tag was a random serial, or for a rest the names of the equal parts. Release 0.5.0 ignores it, and derives the *plain* id. A payment under that counted for every tag.
+In the other direction, a record ahead of the intent took the plain id. With `send` at both releases, nothing was paid twice.
 
-**Copies of 0.5.0** derive the id without the tag. A payment under that counts for every tag. In the other direction, the intent follows a record that takes that id, and 0.5.0 says "already been paid".
-Closing the id would have had it say "cancelled, use a new id", which invites a second payment. The two records are appended and withdrawn together. Should a full head part them and the intent be lost, that id refuses an unpaid request,
-which is the safer error.
+**Why it failed.** One request had two ids, and only paying at an upgraded copy related them. An independent tester (a model) of the fixes to wallets ran servers of both releases side by side:
 
-**What is left.** A payment by hand, by a payout's row or by 0.5.0 does not say which request it was for. It refuses all equal ones until they are given an id, and the refusal says "or an equal payment was made".
+- [A standby of 0.5.0 paid a request twice](bugs/standby-of-0.5.0-pays-a-request-twice.md).
+- [A cancel missed what 0.5.0 had begun](bugs/cancel-misses-a-request-begun-by-0.5.0.md).
+- [A payout paid what 0.5.0 had sent](bugs/payout-pays-a-request-that-0.5.0-sent.md).
+- [After a kill, unpaid requests were called paid](bugs/unpaid-requests-are-called-paid-after-a-kill.md).
 
-**Cost.** 25 characters in a request, and about 120 bytes of log for each payment under a tagged id, in the intent's head. If its writer is killed before the next head, a watch-only copy of 0.5.0 is incomplete until a copy with the seed runs.
-Whoever sees the request for a rest can recognise the equal parts among the network's outputs. A program that made one request twice, and relied on it being paid once, must keep the text or use an invoice.
+The extra records also [made busy copies wait longer](bugs/tagged-requests-starve-a-busy-copy.md).
+
+The first fault lies in what 0.5.0 does with an id that it does not know, so no later release can mend it. The two old bugs only refuse a payment, which an id of the payer's own then makes.
+So requests, their text and their ids are as before, and those bugs are open again.
+
+**What a later attempt must keep.** While a copy may run 0.5.0, a request's id is the one that 0.5.0 derives. `a_request_has_the_id_that_0_5_0_derives` in `crates/thistle/tests/commands/one_rule.rs` pins that.

@@ -1,13 +1,18 @@
-# A second request for the same amount and memo was taken for the first
+# A second request for the same amount and memo is taken for the first
 
 **Found by** an independent tester (a model) of the page and the browser wallet.
 
-**How it showed.** The page held the second request back as paid before.
+**Open.**
 
-**Cause.** The two requests were the same text, and a request's id was a hash of its address, amount and memo.
+**How it shows.** The page holds the second request back as paid before. "Pay it a second time" pays it.
 
-**Fix.** Each request that a wallet makes has a random serial. [The design](../request-tags.md) has the options and the cost.
+A payout likewise refuses a row with the second request as paid, and advises leaving it out. A tester (a model) of the fixes to wallets reported that as payout-calls-an-unpaid-request-paid.
 
-**Tests.** `page_repeats::a_second_request_for_the_same_amount_and_memo_is_paid_at_once`, and in `crates/wallet/tests/wallet/requests.rs` the seeded `each_of_several_equal_requests_is_paid_once_whichever_copies_are_asked_at_once`.
+**Cause.** The two requests are the same text, and a request's id is a hash of its address, amount and memo.
 
-**An attempt that failed.** At first `send` also let a new serial pass a send whose outcome was untold. An existing test showed the harm: the first hangs, the payee makes the request anew, and both are paid.
+**Tried.** A random serial in each request. Beside a copy of 0.5.0 it paid requests twice, and [was undone](../request-tags.md).
+than an upgraded one, and the two could pay one request twice. A random ending on the memo would change what the recipient wrote.
+
+**Meanwhile** the page says only what it knows: "This request, or one just like it, was paid before".
+
+**Test.** `page_repeats::a_second_request_for_the_same_amount_and_memo_is_paid_at_once`, expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** Payouts had a rule of their own, which knew a request by the row's three cells.
 
-**Fix.** They use that of single payments, `requests_met`, and tell equal requests apart by their serials.
+**Fix.** They use that of single payments, `requests_met`.
 
-**Test.** `rows_are_one_request_by_its_serial_and_not_by_their_memos` in `crates/thistle/tests/commands/payout_answers.rs`.
+**Test.** `rows_are_one_request_whatever_memos_they_add` in `crates/thistle/tests/commands/payout_answers.rs`.
 
-**Cost.** As for `send`, any earlier payment of that amount to that address counts for a request with no memo, unless it was for another serial.
+**Cost.** As for `send`, any earlier payment of that amount to that address counts for a request with no memo.

@@ -1,13 +1,15 @@
 # rest-of-an-invoice-is-called-paid
 
-**Found by** an independent tester (a model) of the fixes to wallets. Release 0.5.0 did not have it.
+**Open.** Release 0.5.0 pays here.
 
-**How it showed.** A customer paid exactly half of an invoice by hand, with its memo. The invoice's `uri` for the rest was then refused as paid.
+**Found by** an independent tester (a model) of the fixes to wallets.
 
-**Cause.** Since [an earlier fix](request-paid-with-an-id-is-paid-again-without.md), any payment with the address, amount and memo of a request had paid it. The request for the rest has those of the first half.
+**How it shows.** A customer pays exactly half of an invoice by hand, with its memo. The invoice's `uri` for the rest is then refused as paid. With an id of the customer's own, it pays.
 
-**Fix.** If payments have come that equal the rest, its request names them, and those do not count. Any other `uri` is unchanged. [The design](../request-tags.md) has the options.
+**Cause.** Since [an earlier fix](request-paid-with-an-id-is-paid-again-without.md), any payment with the address, amount and memo of a request has paid it. The request for the rest has those of the first half.
 
-**Tests.** `the_rest_of_an_invoice_is_paid_after_an_equal_first_part` in `lab/thistle-lab/tests/shop/fates.rs`, and `a_rest_is_paid_unless_this_wallet_has_made_an_equal_payment_that_it_does_not_name` in `crates/wallet/tests/wallet/requests.rs`.
+**Test.** `the_rest_of_an_invoice_is_paid_after_an_equal_first_part` in `lab/thistle-lab/tests/shop/fates.rs`, expected to fail.
 
-**Cost.** The shop's books have format 6, and are read through once. They keep a row for each payment of at most half an invoice.
+**Considered.** Undoing that fix, even for invoices alone, pays requests twice, which is worse than a refusal. An `x-` field could say how much the shop has had. It must not change the request's id, or a copy of 0.5.0 would pay again, so the stored order and the API would have to carry it. That was not tried.
+
+**Tried.** A field that named the equal parts, and did change the id. [It was undone](../request-tags.md).

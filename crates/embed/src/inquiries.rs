@@ -143,9 +143,6 @@ async fn look_up(
             }
         }
         (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Outcome::Never(error),
-        (OrderState::Refused(error @ SendError::RequestPaid), _) if wallet.is_id_taken(id)? => {
-            Outcome::Never(error)
-        }
         (_, Some(IdPeek::MayBePaid)) => Outcome::BegunElsewhere,
         // It may have been asked for again since, and an order on another copy's disk leaves no trace.
         (OrderState::Refused(error), Some(IdPeek::Unpaid)) => {

@@ -71,7 +71,7 @@ pub use pay::Pay;
 pub use payouts::Payout;
 pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
-pub use thistle_money::{Amount, OneTimeKey, RequestTag, WalletAddress};
+pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
 pub use thistle_sheets::{Collection, DecimalMark, Line, Report, RowResult, Sheet};
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{

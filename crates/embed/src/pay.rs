@@ -58,13 +58,13 @@ impl Pay {
         Pay { after_refusal: name.into(), ..self }
     }
 
-    /// The payment, and how it is asked for.
-    fn check(self, network: NetworkId) -> Result<(Payment, Asking), Error> {
-        let Pay { id, lines, after_refusal } = self;
+    /// The payment, and whether its request has expired.
+    fn check(self, network: NetworkId) -> Result<(Payment, bool), Error> {
+        let Pay { id, lines, .. } = self;
         if lines.len() > MAX_RECIPIENTS {
             return Err(SendError::Invalid(InvalidPayment::Size).into());
         }
-        let (mut recipients, mut asking) = (Vec::new(), Asking::from(after_refusal));
+        let (mut recipients, mut has_expired) = (Vec::new(), false);
         for (number, Line { to, amount, memo }) in (1..).zip(&lines) {
             let invalid = |reason: &dyn Display| match lines.len() {
                 1 => Error::InvalidRequest(reason.to_string()),
@@ -78,11 +78,10 @@ impl Pay {
                 1 => SendError::Invalid(reason).into(),
                 _ => invalid(&reason),
             })?;
-            asking.has_expired |= request.has_expired(unix_ms());
-            asking.request_serial = request.serial().filter(|_| lines.len() == 1);
+            has_expired |= request.has_expired(unix_ms());
             recipients.push(recipient);
         }
-        Ok((Payment { id: Some(id), recipients }, asking))
+        Ok((Payment { id: Some(id), recipients }, has_expired))
     }
 }
 
@@ -93,8 +92,11 @@ impl Handle {
     /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
     /// Calls that overlap share transactions, so start many at once to pay many.
     pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
+        let refusal = pay.after_refusal.clone();
         match pay.check(self.network()) {
-            Ok((payment, asking)) => self.send_as(payment, asking),
+            Ok((payment, has_expired)) => {
+                self.send_as(payment, Asking { has_expired, ..refusal.into() })
+            }
             Err(error) => Reply::new(async { Err(error) }),
         }
     }

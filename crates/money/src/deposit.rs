@@ -30,7 +30,7 @@ impl FromStr for Deposit {
     type Err = UriError;
 
     fn from_str(text: &str) -> Result<Deposit, UriError> {
-        let PaymentUri { address, amount, memo, expires, .. } = text.parse()?;
+        let PaymentUri { address, amount, memo, expires } = text.parse()?;
         let is_lasting = amount.is_none() && expires.is_none() && memo.len() <= MAX_MEMO_BYTES;
         is_lasting.then_some(Deposit { address, memo }).ok_or(UriError::NoDeposit)
     }
@@ -41,9 +41,7 @@ impl fmt::Display for Deposit {
         let Deposit { address, memo } = self.clone();
         match memo.is_empty() {
             true => address.fmt(formatter),
-            false => {
-                PaymentUri { address, amount: None, memo, expires: None, tag: None }.fmt(formatter)
-            }
+            false => PaymentUri { address, amount: None, memo, expires: None }.fmt(formatter),
         }
     }
 }

@@ -30,7 +30,6 @@ mod payment;
 mod receiver;
 mod sealer;
 mod spend;
-mod tag;
 mod trail;
 mod transaction;
 mod tree;
@@ -53,7 +52,6 @@ pub use payment::{COUNTERS, Paid, PayError, Payee, Payment, Steering};
 pub use receiver::{Received, Receiver};
 pub use sealer::{Hint, Sealer};
 pub use spend::{Body, Checked, Compact, Signed, Spend};
-pub use tag::{PartName, RequestTag};
 pub use trail::{MAX_SHORTCUTS, Trail};
 pub use transaction::{
     Effect, Input, MAX_INPUTS, MAX_OUTPUTS, Outcome, Output, Source, Summary, Transaction,

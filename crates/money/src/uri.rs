@@ -9,12 +9,10 @@ use std::str::FromStr;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use thistle_crypto::hash;
 
-use crate::{
-    AddressError, Amount, AmountError, MAX_MEMO_BYTES, NetworkId, RequestTag, WalletAddress,
-};
+use crate::{AddressError, Amount, AmountError, MAX_MEMO_BYTES, NetworkId, WalletAddress};
 
 const SCHEME: &str = "thistle";
-const OWN_FIELDS: [&str; 5] = ["check", "x-thistle", "amount", "memo", "req-expires"];
+const OWN_FIELDS: [&str; 4] = ["check", "amount", "memo", "req-expires"];
 /// Fields that other payment links have, and that say nothing about what to pay.
 const IGNORED_FIELDS: [&str; 2] = ["label", "message"];
 
@@ -29,8 +27,6 @@ pub struct PaymentUri {
     pub memo: String,
     /// From when it should no longer be paid, in seconds since 1970.
     pub expires: Option<u64>,
-    /// Without one, all requests for the same payment are one.
-    pub tag: Option<RequestTag>,
 }
 
 /// Why some text is not a payment request.
@@ -85,7 +81,6 @@ impl FromStr for PaymentUri {
         let (address, query) = text.split_once('?').map_or((text, None), |it| (it.0, Some(it.1)));
         let address = address.parse()?;
         let (mut amount, mut memo, mut expires, mut check) = (None, None, None, None);
-        let mut tag = None;
         for field in query.into_iter().flat_map(|query| query.split('&')) {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
             // What a cut leaves of a field is no reason of its own.
@@ -102,9 +97,6 @@ impl FromStr for PaymentUri {
                 "req-expires" => {
                     expires.replace(value()?.parse().map_err(|_| refusal())?).is_some()
                 }
-                "x-thistle" => {
-                    tag.replace(RequestTag::from_field(&value()?).ok_or_else(refusal)?).is_some()
-                }
                 "check" => check.replace(value()?).is_some(),
                 // Its value could hide a field whose `&` was mangled.
                 _ if name.starts_with("x-") || IGNORED_FIELDS.contains(&name) => {
@@ -116,7 +108,7 @@ impl FromStr for PaymentUri {
                 return Err(refusal());
             }
         }
-        let request = PaymentUri { address, amount, memo: memo.unwrap_or_default(), expires, tag };
+        let request = PaymentUri { address, amount, memo: memo.unwrap_or_default(), expires };
         match check {
             Some(check) if check != request.check() => Err(UriError::Altered),
             // Without a checksum, there is no telling this from a memo that was encoded twice.
@@ -150,28 +142,13 @@ impl PaymentUri {
     /// wallet. A request with no amount has none, as it is meant to be paid many times.
     pub fn payment_id(&self) -> Option<String> {
         let digest = hash("thistle/request-id", &(self.address, self.amount?, &self.memo));
-        let tag = self.tag.as_ref().map(|tag| format!("-{tag}")).unwrap_or_default();
-        Some(format!("request-{}{tag}", hex::encode(&digest.0[..16])))
-    }
-
-    /// The serial in its tag.
-    pub fn serial(&self) -> Option<u32> {
-        self.tag.as_ref()?.serial()
+        Some(format!("request-{}", hex::encode(&digest.0[..16])))
     }
 
     /// Whether `id` has the form of a [`PaymentUri::payment_id`].
     pub fn is_payment_id(id: &str) -> bool {
-        Self::split_id(id).is_some()
-    }
-
-    /// A [`PaymentUri::payment_id`] as the id that its request would have without a tag, and that tag.
-    pub fn split_id(id: &str) -> Option<(&str, Option<RequestTag>)> {
-        let (plain, rest) = id.split_at_checked("request-".len() + 32)?;
-        <[u8; 16] as hex::FromHex>::from_hex(plain.strip_prefix("request-")?).ok()?;
-        match rest {
-            "" => Some((plain, None)),
-            _ => Some((plain, Some(RequestTag::parse(rest.strip_prefix('-')?)?))),
-        }
+        let digest = id.strip_prefix("request-");
+        digest.is_some_and(|digest| <[u8; 16] as hex::FromHex>::from_hex(digest).is_ok())
     }
 
     /// Whether it is too late to pay. An earlier attempt may still be under way, so only
@@ -204,7 +181,6 @@ impl fmt::Display for PaymentUri {
         // The checksum comes first, so that it outlives whatever is cut off the end.
         let fields = [
             ("check", has_fields.then(|| self.check())),
-            ("x-thistle", self.amount.and(self.tag.as_ref()).map(RequestTag::to_field)),
             ("amount", self.amount.map(|amount| amount.to_string())),
             ("memo", memo),
             ("req-expires", self.expires.map(|seconds| seconds.to_string())),
@@ -231,13 +207,7 @@ mod tests {
 
     fn request(memo: &str) -> PaymentUri {
         let address = WalletKeys::from_seed(&[2; 32]).view().address(NETWORK);
-        PaymentUri {
-            address,
-            amount: Some(Amount(1_500_000)),
-            memo: memo.into(),
-            expires: None,
-            tag: None,
-        }
+        PaymentUri { address, amount: Some(Amount(1_500_000)), memo: memo.into(), expires: None }
     }
 
     #[test]
@@ -304,38 +274,6 @@ mod tests {
         for changed in [text[..text.len() - 1].to_owned(), text.replace("amount=125", "amount=925")]
         {
             assert_eq!(PaymentUri::parse(&changed, NETWORK), Err(UriError::Altered));
-        }
-    }
-
-    #[test]
-    fn a_tag_extends_the_id_and_is_refused_once_cut_or_altered() {
-        let key = crate::OneTimeKey(thistle_crypto::PublicKey([7; 32]));
-        let parts = |count| RequestTag::After(vec![crate::PartName::of(&key); count]);
-        let (plain, plain_id) = (request("a").to_string(), request("a").payment_id().unwrap());
-        assert_eq!(
-            [RequestTag::Serial(9), parts(2)].map(|it| it.to_field()),
-            ["n00000009-1086", "pee567bee567b-b649"]
-        );
-        for tag in [RequestTag::Serial(9), parts(1), parts(RequestTag::MAX_PARTS)] {
-            let uri = PaymentUri { tag: Some(tag.clone()), ..request("a") };
-            let (text, id, field) = (uri.to_string(), uri.payment_id().unwrap(), tag.to_field());
-            assert_eq!(PaymentUri::parse(&text, NETWORK), Ok(uri));
-            assert_eq!(
-                text.replace(&format!("&x-thistle={field}"), ""),
-                plain,
-                "as 0.5.0 reads it"
-            );
-            assert!(id.len() <= 128);
-            assert_eq!(PaymentUri::split_id(&id), Some((&plain_id[..], Some(tag))));
-            for end in text.find('?').unwrap() + 1..text.len() {
-                assert_eq!(PaymentUri::parse(&text[..end], NETWORK), Err(UriError::Altered));
-            }
-            for (at, digit) in field.char_indices() {
-                let mut altered = field.clone();
-                altered.replace_range(at..=at, if digit == '0' { "1" } else { "0" });
-                let altered = text.replace(&field, &altered);
-                assert_eq!(PaymentUri::parse(&altered, NETWORK), Err(UriError::Altered));
-            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! An invoice: its terms, which never change, and what has been paid toward it.
 
 use serde::{Deserialize, Serialize};
-use thistle_money::{Amount, RequestTag};
+use thistle_money::Amount;
 use thistle_wallet::{INVOICE_PREFIX, Terms};
 
 /// The memo that pays an invoice. It is also the name of the attachment that holds its terms.
@@ -29,8 +29,6 @@ pub(crate) struct Invoice {
     pub reference: String,
     pub terms: Terms,
     pub received: Amount,
-    /// For the request, if payments have come that equal what is still owed.
-    pub tag: Option<RequestTag>,
 }
 
 impl Invoice {
@@ -86,12 +84,8 @@ mod tests {
             (0, 2000, false, Status::Unknown),
             (10, 62_000, false, Status::Paid),
         ] {
-            let invoice = Invoice {
-                reference: "a".into(),
-                terms: TERMS,
-                received: Amount(received),
-                tag: None,
-            };
+            let invoice =
+                Invoice { reference: "a".into(), terms: TERMS, received: Amount(received) };
             assert_eq!(invoice.status(now_unix_ms, has_all_payments), status);
         }
     }

@@ -100,7 +100,6 @@ impl Moment {
             amount: invoice.owed(),
             memo,
             expires: terms.expires_unix_s(),
-            tag: invoice.tag.clone(),
         };
         Bill {
             amount: terms.amount,

@@ -17,7 +17,7 @@ pub(crate) async fn make(
     State(Shop { address, .. }): State<Shop>,
     query: Result<Query<AddressQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
-    requests::make(address, query?.0, fastrand::u32(..)).map(Json)
+    requests::make(address, query?.0).map(Json)
 }
 
 #[derive(Deserialize)]

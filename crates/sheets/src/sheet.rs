@@ -487,8 +487,7 @@ mod tests {
     #[test]
     fn a_deposit_request_brings_its_memo_and_is_never_paid_without_it() {
         let address = address_of(&Seed([2; 32]), NETWORK);
-        let request =
-            |amount| PaymentUri { address, amount, memo: "a, b".into(), expires: None, tag: None };
+        let request = |amount| PaymentUri { address, amount, memo: "a, b".into(), expires: None };
         let (any, two) = (request(None), request(Some(Amount(2_000_000))));
         let text = format!("address,amount,memo\n{any},1,\n{any},1,\"a, b\"\n{two},2,\n");
         let sheet = read(text.as_bytes(), NETWORK, None).unwrap();

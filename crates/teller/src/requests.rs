@@ -4,7 +4,7 @@ use qrcode::QrCode;
 use qrcode::render::svg;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_money::{Amount, MAX_MEMO_BYTES, NetworkId, RequestTag, WalletAddress};
+use thistle_money::{Amount, MAX_MEMO_BYTES, NetworkId, WalletAddress};
 use thistle_wallet::{InvalidPayment, PaymentUri};
 
 use crate::failure::{Code, Failure};
@@ -18,19 +18,17 @@ pub struct AddressQuery {
     memo: String,
 }
 
-/// A request to pay `address`, with its QR code. A `random` number tells it from equal ones.
+/// A request to pay `address`, with its QR code.
 pub fn make(
     address: WalletAddress,
     AddressQuery { amount, memo }: AddressQuery,
-    random: u32,
 ) -> Result<Value, Failure> {
     if amount == Some(Amount::ZERO) {
         return Err(Code::Invalid.because(InvalidPayment::ZeroAmount));
     } else if memo.len() > MAX_MEMO_BYTES {
         return Err(Code::Invalid.because(InvalidPayment::Memo));
     }
-    let tag = Some(RequestTag::Serial(random));
-    let uri = PaymentUri { address, amount, memo, expires: None, tag }.to_string();
+    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
     let code = QrCode::new(&uri).map_err(|error| Code::Invalid.because(error))?;
     Ok(json!({ "address": address, "uri": uri, "qr_svg": code.render::<svg::Color>().build() }))
 }

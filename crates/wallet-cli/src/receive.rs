@@ -5,7 +5,7 @@ use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
 use thistle_embed::local::Directory;
-use thistle_money::{Amount, Note, NoteError, RequestTag};
+use thistle_money::{Amount, Note, NoteError};
 use thistle_program::output::Format;
 use thistle_wallet::{
     Payee, PaymentProof, PaymentUri, Recipient, SyncReport, Waiting, WalletError,
@@ -56,9 +56,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
     } else {
         check(directory.unlock(ask_passphrase)?.view()?.address(network))?
     };
-    let [a, b, c, d, ..] = thistle_runtime::random_seed()?;
-    let tag = Some(RequestTag::Serial(u32::from_le_bytes([a, b, c, d])));
-    let uri = PaymentUri { address, amount, memo, expires: None, tag }.to_string();
+    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
     let mut text = if is_request { uri.clone() } else { address.to_string() };
     if args.qr {
         // Terminals are light on dark, and a scanner wants dark on light.

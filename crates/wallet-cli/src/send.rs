@@ -58,33 +58,19 @@ impl Asked {
         untold.address == self.request.address && has_amount
     }
 
-    /// The request's id at release 0.5.0, which ignores tags.
-    fn plain_id(&self) -> Option<String> {
-        PaymentUri { tag: None, ..self.given.clone() }.payment_id()
-    }
-
-    /// A send that release 0.5.0 began goes on under its id.
-    fn resume(&mut self, earlier: &[Untold]) {
-        let begun = self.plain_id().filter(|id| earlier.iter().any(|it| it.id == *id));
-        if let (Naming::Request(id), Some(begun)) = (&mut self.naming, begun) {
-            *id = begun;
-        }
-    }
-
     fn has_id(&self, id: &str) -> bool {
         matches!(&self.naming, Naming::Given(own) | Naming::Request(own) if own == id)
     }
 
     /// Whether this may be a repeat of a send with the same address and amount.
     ///
-    /// Someone whose `send` was cut short may type it again with a memo or an id added or left out, or with a
-    /// new request. Only two ids of the user's own, or a request with other terms, show that the amount is meant twice.
+    /// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
+    /// two ids of the user's own, or a request with other terms, show that the amount is meant twice.
     fn may_repeat(&self, untold: &Untold) -> bool {
-        let plain_id = PaymentUri::split_id(&untold.id).map(|(plain_id, _)| plain_id);
-        let is_request = plain_id.is_some();
+        let is_request = PaymentUri::is_payment_id(&untold.id);
         let has_terms = untold.memo == self.request.memo
             || match is_request {
-                true => self.plain_id().is_none_or(|id| Some(&id[..]) == plain_id),
+                true => self.given.payment_id().is_none_or(|id| id == untold.id),
                 false => self.given.memo.is_empty() || untold.memo.is_empty(),
             };
         untold.is_minted
@@ -118,14 +104,13 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began = directory.stops_heard();
-    let mut asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
+    let asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;
     let mut earlier = Untold::list(&session)?;
-    asked.resume(&earlier);
     let outcome =
         pay(&mut session, &asked, &mut earlier, &meanwhile, &args.patience, began, format);
     // Nothing may fail a command whose payment is made.
@@ -181,7 +166,6 @@ fn pay(
         has_expired: request.has_expired(unix_ms()),
         is_command: true,
         is_all: this.is_all,
-        request_serial: request.serial(),
     };
     let mut answer = send(session, &this.payment(), &asking, patience)?;
     if answer == Err(SendError::IdReused) && this.is_all {

@@ -100,15 +100,12 @@ fn an_intent_gives_its_plan_back_and_keeps_its_encoding_and_its_transaction() {
 #[test]
 fn remarks_follow_the_lives_in_their_list() {
     let built = build(plan(&[40]));
-    let remark = |is_all, request_serial| Some(crate::order::Remark { is_all, request_serial });
+    let remark = |is_all| Some(crate::order::Remark { is_all });
     let bare = Intent::new(&built, [Life::new(9)]);
     assert_eq!(bare.remarks(&built.plan), [None]);
-    for (remark, list) in [
-        (None, &[2, 9, 0][..]),
-        (remark(true, None), &[2, 9, 2]),
-        (remark(false, None), &[2, 9, 1]),
-        (remark(false, Some(0)), &[3, 9, 5, 0]),
-    ] {
+    for (remark, list) in
+        [(None, &[2, 9, 0][..]), (remark(true), &[2, 9, 2]), (remark(false), &[2, 9, 1])]
+    {
         let intent = bare.clone().with_remarks(&[remark]);
         assert_eq!(
             bytes(&intent).strip_suffix(list).unwrap(),

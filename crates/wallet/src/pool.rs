@@ -20,14 +20,7 @@ const ANSWER_STANDS: Duration = Duration::from_secs(10);
 pub(crate) struct Proposal {
     pub built: Rc<Built>,
     pub lives: Vec<Life>,
-    /// Its own, and those that go ahead of it.
-    pub entries: Vec<Appending>,
-}
-
-impl Proposal {
-    pub fn withdraw(&self) {
-        self.entries.iter().for_each(Appending::withdraw);
-    }
+    pub appending: Appending,
 }
 
 #[derive(Clone, Copy)]

@@ -47,12 +47,10 @@ impl Wallet {
         coins.iter().for_each(|coin| self.fetch_parents(coin));
         let remarks: Vec<_> =
             self.read(|books| built.plan.ids().map(|id| books.remark(id)).collect())?;
-        let mut entries = self.take_plain_ids(&built)?;
         let intent = Intent::new(&built, lives.clone()).with_remarks(&remarks);
         let appending = self.append(&Record::Intent(intent))?;
-        entries.push(appending.clone());
-        let proposed = Proposed(Rc::clone(&built), appending);
-        self.0.pool.borrow_mut().propose(Proposal { built, lives, entries });
+        let proposed = Proposed(Rc::clone(&built), appending.clone());
+        self.0.pool.borrow_mut().propose(Proposal { built, lives, appending });
         Ok(Some(proposed))
     }
 
@@ -79,7 +77,7 @@ impl Wallet {
         self.unqueue(|order| order.id.as_deref() == Some(id));
         let pool = self.0.pool.borrow();
         let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(|it| it == id));
-        proposals.for_each(Proposal::withdraw);
+        proposals.for_each(|proposal| proposal.appending.withdraw());
     }
 
     /// Frees the coins of intents that the log has overtaken.
@@ -92,7 +90,7 @@ impl Wallet {
         }
         for id in void {
             let proposal = self.0.pool.borrow_mut().conclude(&id);
-            proposal.inspect(|proposal| proposal.withdraw());
+            proposal.inspect(|proposal| proposal.appending.withdraw());
         }
         Ok(())
     }

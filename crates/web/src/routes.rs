@@ -73,9 +73,7 @@ impl Routes {
         let answer = match path {
             "status" => Ok(self.status(trouble).await),
             "balance" => balance(handle).await,
-            "address" => {
-                requests::make(handle.address(), parse(query)?, self.client.random_u64() as u32)
-            }
+            "address" => requests::make(handle.address(), parse(query)?),
             "request" => requests::read(&text, handle.network()),
             "payment-ids" => payments::mint(handle).await,
             "payments" if body.is_empty() => payments::under_way(handle, limit, &search).await,

@@ -4,11 +4,11 @@
 //! event that says so belongs to no one payment, and its id follows from the reference alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{Amount, OneTimeKey, PartName, RequestTag};
+use thistle_money::{Amount, OneTimeKey};
 use thistle_store::{Store, StoreError, StoreExt};
 use thistle_wallet::{Completion, Past, Terms};
 
-use super::{Books, LISTED, MOST_SEARCHED, OLD_COMPLETIONS, PARTS, TAKINGS, TERMS};
+use super::{Books, LISTED, MOST_SEARCHED, OLD_COMPLETIONS, TAKINGS, TERMS};
 use crate::invoice::{Invoice, Status};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,10 +23,6 @@ fn place_in_list(reference: &str, terms: Terms) -> Vec<u8> {
     [&(!terms.created_unix_ms).to_be_bytes(), reference.as_bytes()].concat()
 }
 
-fn place_of_parts(reference: &str, amount: Amount) -> Vec<u8> {
-    [&amount.0.to_be_bytes(), reference.as_bytes()].concat()
-}
-
 impl Books {
     fn terms(&self, reference: &str) -> Result<Option<Terms>, StoreError> {
         self.store.load(TERMS, reference.as_bytes())
@@ -39,36 +35,7 @@ impl Books {
     pub fn invoice(&self, reference: &str) -> Result<Option<Invoice>, StoreError> {
         let Some(terms) = self.terms(reference)? else { return Ok(None) };
         let received = self.takings(reference)?.map_or(Amount::ZERO, |takings| takings.received);
-        let mut invoice = Invoice { reference: reference.to_owned(), terms, received, tag: None };
-        if let Some(owed) = invoice.owed().filter(|_| invoice.progress() == Status::Underpaid) {
-            let mut parts = self.parts(reference, owed)?;
-            // Copies may have heard of them in other orders.
-            parts.sort();
-            invoice.tag = (!parts.is_empty()).then_some(RequestTag::After(parts));
-        }
-        Ok(Some(invoice))
-    }
-
-    fn parts(&self, reference: &str, amount: Amount) -> Result<Vec<PartName>, StoreError> {
-        Ok(self.store.load(PARTS, &place_of_parts(reference, amount))?.unwrap_or_default())
-    }
-
-    /// Keeps the name of a payment that the rest of its invoice may come to equal.
-    pub(super) fn note_part(
-        &mut self,
-        reference: &str,
-        amount: Amount,
-        key: OneTimeKey,
-    ) -> Result<(), StoreError> {
-        let may_equal = |terms: Terms| terms.amount.is_some_and(|due| amount.0 <= due.0 / 2);
-        if amount > Amount::ZERO && self.terms(reference)?.is_none_or(may_equal) {
-            let (mut parts, name) = (self.parts(reference, amount)?, PartName::of(&key));
-            parts.retain(|it| *it != name);
-            parts.insert(0, name);
-            parts.truncate(RequestTag::MAX_PARTS);
-            self.store.save(PARTS, &place_of_parts(reference, amount), &parts);
-        }
-        Ok(())
+        Ok(Some(Invoice { reference: reference.to_owned(), terms, received }))
     }
 
     pub fn old_completion(&self, reference: &str) -> Result<Option<Completion>, StoreError> {
@@ -122,7 +89,7 @@ impl Books {
         let (received, name) = (takings.received, reference.to_owned());
         Ok(self
             .terms(reference)?
-            .map(|terms| (Invoice { reference: name, terms, received, tag: None }, takings)))
+            .map(|terms| (Invoice { reference: name, terms, received }, takings)))
     }
 
     /// Whether an event may yet complete an invoice under this reference.
@@ -181,7 +148,7 @@ impl Books {
         let received = Amount(before.saturating_add(amount.0));
         let takings = Takings { received, last_key, is_completed };
         self.store.save(TAKINGS, reference.as_bytes(), &takings);
-        self.note_part(reference, amount, last_key)
+        Ok(())
     }
 
     /// Up to `limit` wanted invoices that are older than `after`, newest first, and the last one that

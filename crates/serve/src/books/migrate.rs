@@ -19,17 +19,9 @@ const RETIRED: [Table; 2] = [Table(7), Table(8)];
 const THIRD_FORMAT: u8 = 3;
 /// The format of 0.5.0.
 const FOURTH_FORMAT: u8 = 4;
-/// That of builds before 0.6.0.
-const FIFTH_FORMAT: u8 = 5;
 
 impl Books {
     pub(super) fn upgrade(&mut self, version: u8) -> Result<(), StoreError> {
-        self.visit_invoice_events(|books, reference, facts| {
-            books.note_part(reference, facts.amount, facts.key)
-        })?;
-        if version == FIFTH_FORMAT {
-            return Ok(());
-        }
         for after in (0..self.cursors.last_event).step_by(MOST_SEARCHED) {
             for event in self.events(after, MOST_SEARCHED)? {
                 self.digest(&event.facts()?.id);

@@ -33,10 +33,8 @@ const LISTED: Table = Table(6);
 const OLD_COMPLETIONS: Table = Table(9);
 /// Sequence to the digest of the events up to it.
 const DIGESTS: Table = Table(10);
-/// Amount and reference to the latest such payments, for amounts of up to half an invoice.
-const PARTS: Table = Table(11);
 
-const FORMAT_VERSION: u8 = 6;
+const FORMAT_VERSION: u8 = 5;
 
 /// The most records that one request looks at, so that no search holds up the events.
 const MOST_SEARCHED: usize = 2000;

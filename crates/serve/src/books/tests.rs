@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Amount, NetworkId, OneTimeKey, PartName, RequestTag};
+use thistle_money::{Amount, NetworkId, OneTimeKey};
 use thistle_store::DiskStore;
 use thistle_wallet::{Completion, Entry, Kind, Past, Seed, Terms, address_of};
 
@@ -391,7 +391,7 @@ fn the_stored_format_is_pinned() {
     let head = stored(HEAD, b"head");
     assert_eq!(
         (head[0], hex::encode(&head[head.len() - 24..])),
-        (6, format!("01{}", "0".repeat(46)))
+        (5, format!("01{}", "0".repeat(46)))
     );
     assert_eq!(
         stored(EVENTS, &1_u64.to_be_bytes()),
@@ -431,28 +431,5 @@ fn books_of_the_fourth_format_give_the_cursors_that_new_ones_do() {
         let books = open(&folder, 1).unwrap();
         assert_eq!(books.end, end);
         assert_eq!(serde_json::to_value(books.page(0, 2, false).unwrap()).unwrap(), page);
-    }
-}
-
-#[test]
-fn a_rest_names_the_latest_parts_that_equal_it_also_in_upgraded_books() {
-    for (count, version) in [(1, 4), (2, 5), (20, 5)] {
-        let folder = tempfile::tempdir().unwrap();
-        let mut books = open(&folder, 1).unwrap();
-        for number in 0..count {
-            books.record(received(number, 5, "invoice:a"), Past::Open).unwrap();
-            books.adopt("a", terms(5 * u64::from(count) + 6), Past::Open, 9).unwrap();
-        }
-        let tag = |books: &Books| books.invoice("a").unwrap().unwrap().tag;
-        assert_eq!(tag(&books), None);
-        books.record(received(99, 1, "invoice:a"), Past::Open).unwrap();
-        let latest = (0..count).rev().take(RequestTag::MAX_PARTS);
-        let mut names = Vec::from_iter(latest.map(|it| PartName::of(&received(it, 0, "").key)));
-        names.sort();
-        let expected = Some(RequestTag::After(names));
-        assert_eq!(tag(&books), expected);
-        books.store.delete(PARTS, b"\0\0\0\0\0\0\0\x05a");
-        assert_eq!(tag(&books), None);
-        assert_eq!(tag(&upgraded(books, &folder, version)), expected);
     }
 }

@@ -35,13 +35,8 @@ fn story(seed: u8, scene: &Scene) -> Vec<Step> {
         let [act, id, tokens, memo, age, ..] = hash("story", &(seed, number)).0.map(usize::from);
         let (id, amount) = (format!("id-{}", id % 12), Amount([1, 2, 500][tokens % 3] * TOKEN));
         let (address, memo) = (scene.bob.parse().unwrap(), format!("bill-{}", memo % 3));
-        let request = PaymentUri {
-            address,
-            amount: Some(amount),
-            memo,
-            expires: (age < 50).then_some(1),
-            tag: None,
-        };
+        let request =
+            PaymentUri { address, amount: Some(amount), memo, expires: (age < 50).then_some(1) };
         match act % 12 {
             0 => Step::Cancel(id),
             1 => Step::Send(Some(id), PaymentUri { amount: None, ..request }, Amount::ZERO),

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use thistle_embed::local::{Directory, Passphrase, Session};
-use thistle_embed::{Amount, Handle, Pay, Payment, PaymentUri};
+use thistle_embed::{Amount, Handle, Pay, Payment, PaymentUri, WalletAddress};
 use thistle_store::{DiskStore, Store, Table};
 
 use crate::holder::Scene;
@@ -226,35 +226,16 @@ fn a_cancel_whose_file_outlives_it_does_not_count_again() {
     assert!(files().is_empty());
 }
 
+/// Copies that gave one request two ids could each pay it.
 #[test]
-fn equal_requests_are_each_paid_once_by_the_command_and_the_library() {
-    let scene = Scene::new();
-    let folder = &scene.folder;
-    let requests = [(); 3].map(|()| folder.run("wallet --dir bob address --amount 2"));
-    let sends = requests.each_ref().map(|it| format!("wallet --dir alice send {}", it.trim()));
-    let alice = Handle::open(folder.path("alice"), "").wait().unwrap();
-    alice.pay(Pay::new("first", &requests[0], Amount(2 * TOKEN))).wait().unwrap();
-    alice.close().wait().unwrap();
-    folder.run(&format!("{} --id second", sends[1]));
-    folder.run(&sends[2]);
-    sends.iter().for_each(|send| folder.refuses(send, "has already been paid"));
-    assert_eq!(folder.synced_balance("bob"), 6 * TOKEN);
-}
-
-#[test]
-fn the_send_of_a_tagged_request_that_0_5_0_began_is_finished_by_its_repeat() {
+fn a_request_has_the_id_that_0_5_0_derives() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
-    let request = folder.run("wallet --dir bob address --amount 2");
-    let id = PaymentUri { tag: None, ..request.parse().unwrap() }.payment_id().unwrap();
-    leave_waiting(&scene, &id, 2);
-    let untold = serde_json::json!({
-        "id": id, "is_minted": false, "address": bob, "amount": 2 * TOKEN, "is_all": false, "memo": "",
-    });
-    let name = thistle_crypto::hash("thistle/untold-send", &id).to_string();
-    folder.write(&format!("alice/untold-send-{}.json", &name[..32]), &untold.to_string());
-    assert_eq!(folder.json(&format!("wallet --dir alice send {}", request.trim()))["id"], id);
-    assert_eq!(folder.synced_balance("bob"), 2 * TOKEN);
+    let terms = (bob.parse::<WalletAddress>().unwrap(), 2 * TOKEN, "bill");
+    let digest = thistle_crypto::hash("thistle/request-id", &terms).to_string();
+    let request = folder.run("wallet --dir bob address --amount 2 --memo bill");
+    let paid = folder.json(&format!("wallet --dir alice send {}", request.trim()));
+    assert_eq!(paid["id"], format!("request-{}", &digest[..32]));
 }
 
 #[test]

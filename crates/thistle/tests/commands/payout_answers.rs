@@ -236,15 +236,16 @@ fn a_send_stands_for_one_month_only_also_after_a_restore() {
 }
 
 #[test]
-fn rows_are_one_request_by_its_serial_and_not_by_their_memos() {
+fn rows_are_one_request_whatever_memos_they_add() {
     let Scene { folder, .. } = &Scene::new();
-    let [a, b, sent] = [(); 3].map(|()| folder.run("wallet --dir bob address --amount 5"));
-    let pay = |first: &str, second: &str| {
-        let rows = format!("{},5,one\n{},5,two\n", first.trim(), second.trim());
+    let request = |tokens| folder.run(&format!("wallet --dir bob address --amount {tokens}"));
+    let [a, b, sent] = [4, 5, 6].map(|tokens| (request(tokens).trim().to_owned(), tokens));
+    let pay = |first: &(String, u64), second: &(String, u64)| {
+        let rows = format!("{},{},one\n{},{},two\n", first.0, first.1, second.0, second.1);
         folder.write("pay.csv", &format!("address,amount,memo\n{rows}"));
         format!("{PAYOUT} pay.csv --id 2027-03")
     };
-    folder.run(&format!("wallet --dir alice send {} --id urgent", sent.trim()));
+    folder.run(&format!("wallet --dir alice send {} --id urgent", sent.0));
     folder.refuses(&pay(&a, &a), "row 3: its request is on row 2 too");
     folder.refuses(&pay(&a, &sent), "row 3: its request has a payment of its own");
     folder.run(&pay(&a, &b));

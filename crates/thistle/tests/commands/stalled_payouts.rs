@@ -487,13 +487,8 @@ fn a_new_id_passes_an_equal_send_that_is_stuck_once_its_user_has_been_warned() {
     let amount = (1..).map(Amount).find(lands_in_the_cell).unwrap();
     folder.run("wallet --dir alice sync");
     let send = |rest| format!("wallet --dir alice send {payee} {amount} {rest}");
-    let request = PaymentUri {
-        address: payee,
-        amount: Some(amount),
-        memo: String::new(),
-        expires: None,
-        tag: None,
-    };
+    let request =
+        PaymentUri { address: payee, amount: Some(amount), memo: String::new(), expires: None };
     let stuck = request.payment_id().unwrap();
     // Unlike a command, it does not ask after its coin first.
     let online = Handle::open(folder.path("alice"), "").wait().unwrap();

@@ -385,9 +385,8 @@ fn a_request_that_waits_is_not_paid_again_with_a_memo_or_an_id_added_or_left_out
         let typed = typed.replace("ADDRESS", &format!("{bob} {tokens}"));
         format!("wallet --dir alice send {}", typed.replace("REQUEST", request.trim()))
     };
-    let firsts = Vec::from_iter((1..).zip(cases).map(|(tokens, (first, _))| send(tokens, first)));
-    for first in &firsts {
-        folder.refuses(&format!("{first} --timeout 1"), "may or may not");
+    for (tokens, (first, _)) in (1..).zip(cases) {
+        folder.refuses(&format!("{} --timeout 1", send(tokens, first)), "may or may not");
     }
     let _devnet = heal(&folder);
     for (tokens, (_, retyped)) in (1..).zip(cases) {
@@ -397,6 +396,6 @@ fn a_request_that_waits_is_not_paid_again_with_a_memo_or_an_id_added_or_left_out
     for (tokens, (_, retyped)) in (1..).zip(cases) {
         folder.refuses(&send(tokens, retyped), "has already been paid");
     }
-    folder.refuses(&format!("{} --memo again", firsts[3]), "this request has already been paid");
+    folder.refuses(&send(4, "REQUEST --memo again"), "this request has already been paid");
     assert_eq!(folder.synced_balance("bob"), 21 * TOKEN);
 }

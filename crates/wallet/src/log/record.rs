@@ -82,8 +82,6 @@ impl Record {
 // The flags of a remark.
 const IS_GIVEN: u32 = 1;
 const IS_ALL: u32 = 2;
-/// It is the next number.
-const HAS_SERIAL: u32 = 4;
 
 /// A transaction that a copy wants to make.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -111,10 +109,8 @@ impl Intent {
     /// Adds one for each order that has an id.
     pub fn with_remarks(mut self, remarks: &[Option<Remark>]) -> Self {
         for remark in remarks {
-            let serial = remark.and_then(|it| it.request_serial);
-            let amount = remark.map_or(0, |it| if it.is_all { IS_ALL } else { IS_GIVEN });
-            self.numbers.0.push(Number(amount | serial.map_or(0, |_| HAS_SERIAL)));
-            self.numbers.0.extend(serial.map(Number));
+            let flags = remark.map_or(0, |it| if it.is_all { IS_ALL } else { IS_GIVEN });
+            self.numbers.0.push(Number(flags));
         }
         self
     }
@@ -128,8 +124,7 @@ impl Intent {
         let mut numbers = self.numbers.0.iter().skip(plan.ids().count()).map(|number| number.0);
         let remark = |_| {
             let flags = numbers.next().filter(|flags| *flags != 0)?;
-            let request_serial = if flags & HAS_SERIAL == 0 { None } else { numbers.next() };
-            Some(Remark { is_all: flags & IS_ALL != 0, request_serial })
+            Some(Remark { is_all: flags & IS_ALL != 0 })
         };
         plan.ids().map(remark).collect()
     }

@@ -14,7 +14,7 @@ use super::progress::{Import, Progress, placed_address};
 use crate::attachments::Attachment;
 use crate::books::Books;
 use crate::claim::{Claim, Collector};
-use crate::order::{Life, PAID_WITH_A_TAG};
+use crate::order::Life;
 use crate::plan::Plan;
 use crate::{Wallet, WalletError};
 
@@ -89,7 +89,6 @@ impl Record {
             Self::Free(_)
                 | Self::Posted(_)
                 | Self::Unsold(_)
-                | Self::Paid { order: PAID_WITH_A_TAG, .. }
                 | Self::Unpaid { life: Life::FIRST, .. }
         )
     }

@@ -25,7 +25,6 @@ use thistle_client::sync::Notify;
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
-use super::requests::PAID_WITH_A_TAG;
 use super::{Asking, Life, Refusal, Stop, Waiting};
 use crate::books::{Fate, IdState, Placed};
 use crate::payment::Order;
@@ -66,8 +65,6 @@ pub(super) struct Handle {
     pub waiting: Rc<Cell<Waiting>>,
     /// It has yet to begin, and [waits](Wallet::hold_orders) in case a cancel comes.
     pub is_held: Cell<bool>,
-    /// It has found that no other order pays its request, so those wait for it.
-    pub has_request: Cell<bool>,
     doomed: Notify,
     pub ended: Notify,
 }
@@ -133,7 +130,6 @@ impl Machine {
             cancelled: Cell::new(None),
             waiting: Rc::new(Cell::new(Waiting::Network)),
             is_held: Cell::new(false),
-            has_request: Cell::new(false),
             doomed: Notify::new(),
             ended: Notify::new(),
         });
@@ -218,10 +214,8 @@ impl Machine {
         // The order reaches the disk before it can be paid.
         let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
         try_join(consulted, wallet.durable()).await?;
-        self.handle.has_request.set(false);
         let is_request_paid =
             Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await?;
-        self.handle.has_request.set(!is_request_paid);
         if is_request_paid {
             self.handle.doom(Refusal::RequestPaid);
         }
@@ -232,9 +226,6 @@ impl Machine {
             IdState::Open(life) => life,
             IdState::Taken { transaction, order: digest, .. } if digest == order.digest() => {
                 return Ok(Stage::Finishing(transaction));
-            }
-            IdState::Taken { order: PAID_WITH_A_TAG, .. } => {
-                return Ok(Stage::Ended(Err(Refusal::RequestPaid)));
             }
             IdState::Taken { .. } => return Ok(Stage::Ended(Err(Refusal::IdReused))),
         };

@@ -7,7 +7,7 @@
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
 //! requests   paying a request once, whichever id has paid it
-//! remarks    whether an order was for the whole balance, and for which request
+//! remarks    whether an order was for the whole balance
 //! used       what an id has paid, by looks that change nothing
 //! ids        ids that the wallet makes
 //! state      what callers are told about an order
@@ -34,7 +34,7 @@ use thistle_money::{OneTimeKey, TxId};
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
 pub(crate) use remarks::Remark;
-pub(crate) use requests::{PAID_WITH_A_TAG, requests_met};
+pub(crate) use requests::requests_met;
 pub(crate) use state::Refusal;
 pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{Fingerprint, IdPeek, IdUse};
@@ -208,10 +208,7 @@ impl Wallet {
         if let Some(placed) = self.read(|books| books.placed(id))? {
             return Ok(OrderState::UnderWay(self.describe(placed)?));
         }
-        if let IdState::Taken { transaction, order, .. } = self.read(|books| books.id_state(id))? {
-            if order == PAID_WITH_A_TAG {
-                return Ok(OrderState::Refused(SendError::RequestPaid));
-            }
+        if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
             let transfer = self.0.transfers.get(&transaction);
             let mut orders = transfer.iter().flat_map(|transfer| self.orders_in(transfer));
             if let Some(order) = orders.find(|order| order.id == id) {
@@ -372,7 +369,7 @@ impl Wallet {
         }
         let placed = Placed { order, unix_ms: self.unix_ms(), life };
         if let Some(id) = &placed.order.id {
-            let remark = Remark { is_all: asking.is_all, request_serial: asking.request_serial };
+            let remark = Remark { is_all: asking.is_all };
             self.write(|books| books.set_remark(id, Some(remark)))?;
             self.write(|books| books.place(&placed))?;
         }

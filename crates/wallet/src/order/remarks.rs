@@ -1,4 +1,4 @@
-//! How an order was asked for, beyond its terms: whether for the whole balance, and by which request.
+//! How an order was asked for, beyond its terms: whether for the whole balance.
 //!
 //! Its intent takes that to every copy.
 
@@ -16,7 +16,6 @@ const REMARKS: Table = Table(113);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Remark {
     pub is_all: bool,
-    pub request_serial: Option<u32>,
 }
 
 impl Books {

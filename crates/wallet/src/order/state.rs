@@ -19,8 +19,6 @@ pub struct Asking {
     pub is_command: bool,
     /// Its amount stands for the whole balance.
     pub is_all: bool,
-    /// That [of the request](crate::PaymentUri::serial) that names its only recipient.
-    pub request_serial: Option<u32>,
 }
 
 impl From<Option<String>> for Asking {

@@ -12,7 +12,6 @@ use super::plan::{File, Plan, total};
 use super::register::{Knowledge, Record};
 use super::rows::{Booking, Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
-use super::sent::Request;
 use crate::log::{self, Interest};
 use crate::sync::STALL;
 use crate::{OpenOrder, StopsHeard, Wallet, WalletError};
@@ -142,8 +141,7 @@ impl<'a> Payout<'a> {
     /// Tells the run which lines are requests with an amount, each with its [id](crate::PaymentUri::payment_id).
     #[must_use]
     pub fn with_requests(mut self, requests: impl IntoIterator<Item = (u64, String)>) -> Self {
-        let parse = |(line, id): (u64, String)| Some((line, Request::with_id(&id)?));
-        self.file.requests.extend(requests.into_iter().filter_map(parse));
+        self.file.requests.extend(requests);
         self
     }
 

@@ -15,8 +15,8 @@ type Terms = ([u8; 12], u64, Option<[u8; 4]>);
 
 fn terms_of(request: &Request, mark: Mark, row: &Row) -> Terms {
     let (address, amount) = (row.address, Some(row.amount));
-    let bare = PaymentUri { address, amount, memo: String::new(), expires: None, tag: None };
-    let has_memo = bare.payment_id().as_ref() != Some(&request.plain_id);
+    let bare = PaymentUri { address, amount, memo: String::new(), expires: None };
+    let has_memo = bare.payment_id().as_ref() != Some(request);
     (mark.payee, mark.units, has_memo.then_some(mark.memo))
 }
 
@@ -47,23 +47,18 @@ pub fn check(
     let last_month = others.last_months(&plan.payout, followed).flat_map(|it| &it.bookings);
     let last_month = last_month.filter_map(|it| past.sent.batches.get(&it.id)).min();
 
-    // A request with no serial may be any that has its terms.
-    let vague = file.requests.values().filter(|it| it.serial.is_none());
-    let vague: HashSet<_> = vague.map(|it| &it.plain_id).collect();
-    let name =
-        |it: &Request| (it.plain_id.clone(), it.serial.filter(|_| !vague.contains(&it.plain_id)));
     let mut lines = HashMap::<_, Vec<_>>::new();
-    asked.iter().for_each(|(line, (it, _))| lines.entry(name(it)).or_default().push(*line));
+    asked.iter().for_each(|(line, (it, _))| lines.entry(*it).or_default().push(*line));
 
     let (mut problems, mut are_booked) = (Vec::new(), false);
     for batch in plan.unpaid() {
         for (_, Row { line, .. }) in batch.present() {
             let Some((request, terms)) = asked.get(line) else { continue };
-            let (habit, lines) = (habits.get(terms), &lines[&name(request)]);
+            let (habit, lines) = (habits.get(terms), &lines[request]);
             let excused =
                 habit.map(|it| it.last_paid).map(|it| last_month.map_or(it, |at| it.max(*at)));
             let first_repeat = lines.get(habit.map_or(1, |it| it.most_rows));
-            if past.sent.requests.get(request).copied() > excused {
+            if past.sent.requests.get(*request).copied() > excused {
                 are_booked |= batch.place.is_some();
                 let problem = "its request has a payment of its own, as `history` shows";
                 problems.push((*line, problem.to_owned()));

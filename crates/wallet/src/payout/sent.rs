@@ -13,30 +13,14 @@ use crate::order::requests_met;
 use crate::payment::{Destination, Line, Order};
 use crate::{PaymentUri, Wallet, WalletError};
 
-/// A request's plain id to the [`Carriers`] that this copy's runs have checked.
+/// A request's id to the [`Carriers`] that this copy's runs have checked.
 const CARRIERS: Table = Table(89);
 
-/// The batches that have a request, each with the serial that it has there.
-type Carriers = BTreeSet<(String, Option<u32>)>;
+/// The batches that have a request.
+type Carriers = BTreeSet<String>;
 
-/// A payment request with an amount.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Request {
-    pub plain_id: String,
-    pub serial: Option<u32>,
-}
-
-impl Request {
-    pub fn with_id(id: &str) -> Option<Self> {
-        let (plain_id, tag) = PaymentUri::split_id(id)?;
-        Some(Self { plain_id: plain_id.to_owned(), serial: tag.and_then(|it| it.serial()) })
-    }
-
-    /// Whether it may be the request with its terms and this serial.
-    fn may_have(&self, serial: Option<u32>) -> bool {
-        self.serial.zip(serial).is_none_or(|(own, other)| own == other)
-    }
-}
+/// The id of a payment request with an amount.
+pub type Request = String;
 
 /// Places in the history, from 1. It is empty for a file with no request.
 #[derive(Default)]
@@ -51,37 +35,30 @@ fn is_batch(id: Option<&str>) -> bool {
     id.and_then(Digest::in_id).is_some()
 }
 
-impl Books {
-    /// The requests that these lines pay, unless they are a batch's.
-    fn requests_sent_by(
-        &self,
-        id: Option<&str>,
-        lines: &[Line],
-        network: NetworkId,
-    ) -> Result<Vec<Request>, StoreError> {
-        if is_batch(id) {
-            return Ok(Vec::new());
-        }
-        let serial = self.request_serial(id)?;
-        let met = lines.iter().flat_map(|line| requests_met(id, line, network));
-        Ok(met.map(|plain_id| Request { plain_id, serial }).collect())
+/// The requests that these lines pay, unless they are a batch's.
+fn requests_sent_by(id: Option<&str>, lines: &[Line], network: NetworkId) -> Vec<Request> {
+    if is_batch(id) {
+        return Vec::new();
     }
+    lines.iter().flat_map(|line| requests_met(id, line, network)).collect()
+}
 
+impl Books {
     fn carriers(&self, request: &Request) -> Result<Option<Carriers>, StoreError> {
-        self.store.load(CARRIERS, request.plain_id.as_bytes())
+        self.store.load(CARRIERS, request.as_bytes())
     }
 
     /// Release 0.5.0 did not note which rows are requests, so any waiting row with the terms counts.
     fn likely_carriers(
         &self,
-        plain_id: &String,
+        request: &Request,
         network: NetworkId,
     ) -> Result<Carriers, StoreError> {
         let orders = self.placed_orders()?.into_iter().map(|it| it.order);
-        let is_row = |line| requests_met(None, line, network).contains(plain_id);
+        let is_row = |line| requests_met(None, line, network).contains(request);
         let batches = Vec::from_iter(orders.filter(|it| is_batch(it.id.as_deref())));
         let met = batches.iter().filter(|it| it.lines.iter().any(is_row));
-        Ok(met.filter_map(|it| Some((it.id.clone()?, None))).collect())
+        Ok(met.filter_map(|it| it.id.clone()).collect())
     }
 
     fn may_batch_pay(&self, id: &str) -> Result<bool, StoreError> {
@@ -92,11 +69,11 @@ impl Books {
     pub(super) fn note_carriers(&mut self, file: &File, plan: &Plan) -> Result<(), StoreError> {
         for batch in plan.unpaid().filter(|it| it.place.is_some()) {
             for request in batch.present().filter_map(|(_, row)| file.requests.get(&row.line)) {
-                let mut carriers = Carriers::from([(batch.booking.id.clone(), request.serial)]);
+                let mut carriers = Carriers::from([batch.booking.id.clone()]);
                 for known in self.carriers(request)?.unwrap_or_default() {
-                    carriers.extend(self.may_batch_pay(&known.0)?.then_some(known));
+                    carriers.extend(self.may_batch_pay(&known)?.then_some(known));
                 }
-                self.store.save(CARRIERS, request.plain_id.as_bytes(), &carriers);
+                self.store.save(CARRIERS, request.as_bytes(), &carriers);
             }
         }
         Ok(())
@@ -110,26 +87,22 @@ impl Wallet {
         if file.requests.is_empty() {
             return Ok(sent);
         }
-        let mut serials = HashMap::<_, BTreeSet<_>>::new();
-        for request in file.requests.values() {
-            serials.entry(&request.plain_id).or_default().insert(request.serial);
-        }
+        let asked: BTreeSet<_> = file.requests.values().collect();
         let mut enter = |paid: Request, place| {
-            let asked = serials.get(&paid.plain_id).into_iter().flatten();
-            for &serial in asked.filter(|it| paid.may_have(**it)) {
-                sent.requests.insert(Request { serial, ..paid.clone() }, place);
+            if asked.contains(&paid) {
+                sent.requests.insert(paid, place);
             }
         };
         let waiting = [self.orders()?, self.unnamed_orders()?].concat();
         self.write(|books| {
             // An earlier release may have lost whom an id has paid.
-            for request in file.requests.values().filter(|it| it.serial.is_none()) {
-                if books.has_batch_paid(&request.plain_id)? {
+            for request in file.requests.values() {
+                if books.has_batch_paid(request)? {
                     enter(request.clone(), 0);
                 }
             }
             let mut place = 0;
-            books.visit_postings(books.totals.last_sequence, |books, posting| {
+            books.visit_postings(books.totals.last_sequence, |_, posting| {
                 place += 1;
                 let Posting { output, memo, cause: Cause::Sent { to, id, .. }, .. } = posting
                 else {
@@ -139,14 +112,14 @@ impl Wallet {
                     sent.batches.extend(id.map(|id| (id, place)));
                 } else if let Some((keys, _)) = to {
                     let line = Line { to: Destination::Wallet(keys), amount: output.amount, memo };
-                    let paid = books.requests_sent_by(id.as_deref(), &[line], network)?;
+                    let paid = requests_sent_by(id.as_deref(), &[line], network);
                     paid.into_iter().for_each(|it| enter(it, place));
                 }
                 Ok(())
             })?;
             for order in &waiting {
                 let lines = Vec::from_iter(order.recipients.iter().flat_map(|it| it.line(network)));
-                let paid = books.requests_sent_by(Some(&order.id), &lines, network)?;
+                let paid = requests_sent_by(Some(&order.id), &lines, network);
                 paid.into_iter().for_each(|it| enter(it, u64::MAX));
             }
             Ok(())
@@ -174,15 +147,13 @@ impl Wallet {
         self.read(|books| {
             for Order { id, lines } in orders {
                 let is_named = id.as_deref().is_some_and(PaymentUri::is_payment_id);
-                for paid in books.requests_sent_by(id.as_deref(), lines, network)? {
+                for paid in requests_sent_by(id.as_deref(), lines, network) {
                     let carriers = match books.carriers(&paid)? {
                         // An own order under a request's id has waited for such rows.
-                        None if is_named && !are_own => {
-                            books.likely_carriers(&paid.plain_id, network)?
-                        }
+                        None if is_named && !are_own => books.likely_carriers(&paid, network)?,
                         noted => noted.unwrap_or_default(),
                     };
-                    for (batch, _) in carriers.into_iter().filter(|it| paid.may_have(it.1)) {
+                    for batch in carriers {
                         batches.extend(books.may_batch_pay(&batch)?.then_some(batch));
                     }
                 }

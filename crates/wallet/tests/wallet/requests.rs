@@ -1,21 +1,16 @@
 //! A payment request is paid once under its own id, whichever id has paid it before.
 
-use thistle_crypto::hash;
-use thistle_money::{Amount, PartName, RequestTag};
-use thistle_wallet::{Asking, OrderState, Payment, PaymentUri, SendError};
+use thistle_money::Amount;
+use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
 
 use crate::copies::kill_after;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
-use crate::town::{Holder, named, recipient, seeds};
+use crate::town::{Holder, named, recipient};
 
 /// A request for 10 units, under its own id.
 fn request(shop: &Holder, memo: &str) -> Payment {
-    tagged(shop, memo, None)
-}
-
-fn tagged(shop: &Holder, memo: &str, tag: Option<RequestTag>) -> Payment {
     let (address, amount) = (shop.wallet.address(), Some(Amount(10)));
-    let id = PaymentUri { address, amount, memo: memo.into(), expires: None, tag }.payment_id();
+    let id = PaymentUri { address, amount, memo: memo.into(), expires: None }.payment_id();
     Payment { id, recipients: vec![recipient(address, 10, memo)] }
 }
 
@@ -88,98 +83,6 @@ fn nobody_is_told_to_ask_for_a_new_request_if_another_id_has_paid_the_expired_on
     assert_eq!(answer, Err(SendError::RequestPaid));
 }
 
-fn numbered(shop: &Holder, serial: u32) -> Payment {
-    tagged(shop, "bill", Some(RequestTag::Serial(serial)))
-}
-
-#[test]
-fn each_of_several_equal_requests_is_paid_once_whichever_copies_are_asked_at_once() {
-    for seed in seeds("THISTLE_REQUEST_SEEDS", 0..20) {
-        let (mut town, [first, second, shop, _]) = crate::orders::scene_of(seed);
-        let (mut asked, mut sends) = (std::collections::BTreeSet::new(), Vec::new());
-        for step in 0..10_u32 {
-            let [serial, copy, own_id, pause, ..] = hash("requests", &(seed, step)).0;
-            let (serial, copy) = (u32::from(serial % 4), [&first, &second][copy as usize % 2]);
-            let mut payment = numbered(&shop, serial);
-            if asked.insert(serial) && own_id % 2 == 0 {
-                payment.id = Some(step.to_string());
-                let asking = Asking { request_serial: Some(serial), ..Asking::default() };
-                town.ask(copy, async |wallet| wallet.send_chosen(payment, asking).await).unwrap();
-            } else {
-                sends.push(town.start(copy, payment));
-            }
-            town.world.run_for(SECOND * u32::from(pause % 3).pow(4) / 20);
-        }
-        town.world.run_for(60 * SECOND);
-        assert_shop_has(&mut town, &[&first, &second], &shop, 10 * asked.len() as u64);
-    }
-}
-
-/// Release 0.5.0 reads any request without its tag.
-#[test]
-fn a_request_is_paid_once_with_its_tag_and_without() {
-    for (is_one_copy, pause) in
-        [true, false].into_iter().flat_map(|it| [0, 1, 200].map(|p| (it, p)))
-    {
-        for order in [[0, 1], [1, 0]] {
-            let (mut town, [first, second, shop, _]) = scene();
-            let forms = [numbered(&shop, 1), request(&shop, "bill")];
-            let _earlier = town.start(&first, forms[order[0]].clone());
-            town.world.run_for(SECOND * pause / 20);
-            let _later =
-                town.start(if is_one_copy { &first } else { &second }, forms[order[1]].clone());
-            town.world.run_for(60 * SECOND);
-            assert_shop_has(&mut town, &[&first, &second], &shop, 10);
-            // Nothing else stops that release.
-            let plain_id = forms[1].id.as_deref().unwrap();
-            assert_eq!(second.wallet.is_id_taken(plain_id), Ok(true));
-            let state = second.wallet.order(plain_id).unwrap();
-            assert!(matches!(
-                state,
-                OrderState::Paid(_) | OrderState::Refused(SendError::RequestPaid)
-            ));
-        }
-    }
-}
-
-#[test]
-fn a_tagged_request_that_another_copy_has_cancelled_leaves_its_plain_id_free() {
-    let (mut town, [first, stale, shop, _]) = scene();
-    town.attach(&stale, "turn", 1);
-    town.world.run_for(5 * SECOND);
-    let id = numbered(&shop, 1).id.unwrap();
-    assert_eq!(town.ask(&first, async |wallet| wallet.cancel(id).await), Ok(false));
-    assert_eq!(town.send(&stale, numbered(&shop, 1)), Err(SendError::Withdrawn));
-    town.send(&first, request(&shop, "bill")).unwrap();
-}
-
-#[test]
-fn a_rest_is_paid_unless_this_wallet_has_made_an_equal_payment_that_it_does_not_name() {
-    for (parts, is_last_named) in
-        [(1, true), (1, false), (3, true), (3, false), (20, true), (20, false)]
-    {
-        let (mut town, [_, _, shop, first]) = scene();
-        let second = town.restore(3);
-        let strangers = thistle_money::OneTimeKey(thistle_crypto::PublicKey([7; 32]));
-        let mut names = vec![PartName::of(&strangers)];
-        for _ in 0..parts {
-            let part = town.send(&first, Payment { id: None, ..request(&shop, "bill") }).unwrap();
-            names.insert(0, PartName::of(&part.outputs[0].key));
-        }
-        let names = names.into_iter().skip(usize::from(!is_last_named)).take(RequestTag::MAX_PARTS);
-        let rest = tagged(&shop, "bill", Some(RequestTag::After(names.collect())));
-        for copy in [&second, &first] {
-            assert_eq!(town.send(copy, rest.clone()).is_ok(), is_last_named, "after {parts}");
-        }
-        assert_shop_has(
-            &mut town,
-            &[&first, &second],
-            &shop,
-            10 * (parts + u64::from(is_last_named)),
-        );
-    }
-}
-
 #[test]
 fn a_copy_that_has_lost_its_turn_pays_no_request_that_a_killed_one_has_begun_to_pay() {
     let has_ended = (0..200).any(|messages| {
@@ -191,7 +94,7 @@ fn a_copy_that_has_lost_its_turn_pays_no_request_that_a_killed_one_has_begun_to_
         earlier.recipients.push(recipient(shop.wallet.address(), 50, ""));
         let was_cut = kill_after(&mut town, &first, messages, |it| it.start(&first, earlier));
         town.world.run_for(SECOND);
-        let is_paid = town.send(&stale, numbered(&shop, 1)).is_ok();
+        let is_paid = town.send(&stale, request(&shop, "bill")).is_ok();
         town.sync(&stale);
         let is_paid_before = stale.wallet.is_id_taken("bill").unwrap();
         assert_ne!(is_paid, is_paid_before, "it was paid again, or not at all: {messages}");
@@ -206,8 +109,9 @@ fn a_view_key_shows_a_request_as_paid_once_its_maker_does_wherever_the_payer_is_
         let has_ended = (0..400).step_by(3).any(|messages| {
             let mut town = crate::town::Town::new(1, 7, &[(1, funds)]);
             let (payer, shop) = (town.create(1), town.create(2));
-            let was_cut =
-                kill_after(&mut town, &payer, messages, |it| it.start(&payer, numbered(&shop, 1)));
+            let was_cut = kill_after(&mut town, &payer, messages, |it| {
+                it.start(&payer, request(&shop, "bill"))
+            });
             town.world.run_for(SECOND);
             let watcher = crate::restoring::watch_only(&mut town, 1);
             [&shop, &watcher].into_iter().for_each(|it| _ = town.sync(it));

@@ -29,7 +29,7 @@ struct Debt {
 impl Debt {
     fn request_id(&self) -> Option<String> {
         let (address, amount, memo) = (self.address, Some(Amount(self.units)), self.memo.clone());
-        let request = PaymentUri { address, amount, memo, expires: None, tag: None };
+        let request = PaymentUri { address, amount, memo, expires: None };
         request.payment_id().filter(|_| self.is_request)
     }
 }

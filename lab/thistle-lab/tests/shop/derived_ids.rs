@@ -10,9 +10,7 @@ use crate::market::{Market, address};
 /// The id of the payee's request for 7 units.
 pub fn request_id(payee: &Served, memo: &str) -> String {
     let (address, memo) = (address(payee).as_str().unwrap().parse().unwrap(), memo.into());
-    PaymentUri { address, amount: Some(Amount(7)), memo, expires: None, tag: None }
-        .payment_id()
-        .unwrap()
+    PaymentUri { address, amount: Some(Amount(7)), memo, expires: None }.payment_id().unwrap()
 }
 
 /// The name that the customer's wallet gives the id's refusal with this number. The API tells none for an
