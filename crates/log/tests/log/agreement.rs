@@ -209,6 +209,24 @@ fn an_entry_that_a_rival_adopted_is_not_proposed_again() {
     assert_eq!(first.entries(), [entry(0, 8), entry(1, 8)], "an entry was repeated");
 }
 
+/// A turn that adopts only facts proposes before it has folded them.
+#[test]
+fn a_fact_that_its_own_copy_adopts_is_not_proposed_again() {
+    let world = &mut small_world();
+    let copy = Copy::new(world);
+    lose(world, |sent| sent.home == Some(2));
+    copy.confirm(world).unwrap();
+    let heads = lose(world, |sent| sent.is_accept() && sent.home == Some(1));
+    let [kept, recalled] = [0, 1].map(|number| copy.log.append_fact(entry(number, 8)).unwrap());
+    world.run_for(millis(100));
+    // This ends the turn, and the next one finds both in the first home.
+    recalled.withdraw();
+    world.lift(heads);
+    assert_eq!(copy.timed(world, async move |_| kept.outcome().await).0, Ok(Outcome::Decided));
+    copy.confirm(world).unwrap();
+    assert_eq!(copy.entries(), [entry(0, 8), entry(1, 8)], "an entry was repeated");
+}
+
 #[test]
 fn an_entry_that_is_withdrawn_in_an_outage_stays_out() {
     let world = &mut small_world();

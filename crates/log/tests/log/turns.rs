@@ -57,7 +57,7 @@ fn longest_wait_of(world: &mut World, copies: &[Copy; 3]) -> Duration {
 
 #[test]
 fn none_of_three_busy_copies_waits_5_s() {
-    for round_trip in [20, 120, 250] {
+    for round_trip in [20, 30, 40, 50, 100, 120, 250] {
         assert!(longest_wait(round_trip, [TRUE; 3]) < millis(5000), "a copy starved");
     }
 }
