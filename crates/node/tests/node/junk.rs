@@ -460,11 +460,8 @@ fn so_does_one_whose_witness_that_member_has_lost() {
     assert!(has_spread, "it reached no other");
 }
 
-#[test]
-fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_in_chunks() {
-    let mut scene = Scene::of(tight(7, 0, 1));
+fn give_all_a_history(scene: &mut Scene) {
     let (nodes, network) = (scene.world.nodes(), scene.world.network().id());
-    let (marker, reader) = (nodes[0], nodes[1]);
     let old = Vec::from_iter((0..3000).map(made_up).map(Record::of_settle));
     for node in &nodes {
         scene.world.crash(*node);
@@ -474,6 +471,14 @@ fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_i
         scene.world.restart(*node);
     }
     scene.world.settle();
+}
+
+#[test]
+fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_in_chunks() {
+    let mut scene = Scene::of(tight(7, 0, 1));
+    let nodes = scene.world.nodes();
+    let (marker, reader) = (nodes[0], nodes[1]);
+    give_all_a_history(&mut scene);
     scene.world.wipe(reader);
     scene.world.run_for(3 * SOON);
     let compared = Rc::new(RefCell::new(Vec::new()));
@@ -493,4 +498,44 @@ fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_i
     let lone = lone_marks(&mut scene, marker, coins.into_iter().skip(62));
     scene.world.run_for(SOON);
     assert!(lone.iter().any(|address| compared.borrow().contains(address)), "it was skipped");
+}
+
+#[test]
+#[should_panic(expected = "it was skipped")] // Known bug: logged-chunk-is-skipped
+fn a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_its_range() {
+    let mut scene = Scene::new(7);
+    let [holder, reader, ..] = scene.world.nodes()[..] else { unreachable!() };
+    give_all_a_history(&mut scene);
+    let (answers, holds_tails) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(false)));
+    let (seen, holds) = (answers.clone(), holds_tails.clone());
+    scene.world.filter(move |envelope| match &envelope.message {
+        Message::Replication(answer @ Replication::Answer { body, .. })
+            if (envelope.from, envelope.to) == (holder, reader) =>
+        {
+            seen.borrow_mut().push(answer.clone());
+            let is_held = matches!(body, Answer::Tail { .. }) && holds.take();
+            if is_held { Verdict::Drop } else { Verdict::Pass }
+        }
+        _ => Verdict::Pass,
+    });
+    scene.world.wipe(reader);
+    scene.world.run_for(3 * SOON);
+    let named = answers.take().into_iter().find_map(|answer| match answer {
+        Replication::Answer { body: Answer::Chunk { chunk, .. }, .. } => Some(chunk),
+        _ => None,
+    });
+
+    // The holder's log says that it has since taken a chunk of that range.
+    holds_tails.replace(true);
+    assert!(scene.world.run_until(SOON, |_| !*holds_tails.borrow()));
+    let mut tail = answers.take().pop().unwrap();
+    let Replication::Answer { body: Answer::Tail { chunks, .. }, .. } = &mut tail else {
+        unreachable!()
+    };
+    chunks.push(named.expect("the holder named a chunk"));
+    scene.world.send(holder, reader, Message::Replication(tail));
+    scene.world.run_for(SOON);
+    let is_range =
+        |it: &Replication| matches!(it, Replication::Answer { body: Answer::Range { .. }, .. });
+    assert!(answers.borrow().iter().any(is_range), "it was skipped");
 }
