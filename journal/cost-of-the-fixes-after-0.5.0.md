@@ -20,3 +20,19 @@
 
 The commands each gained the round trip that their accounts predict. 24 of the 25 messages are the watches of spare inboxes.
 The node's CPU is not traced: those watches and the rename after each sync are the guesses. In the last run with the fixes the VM waited 23 s for its host's processors, against at most 4 in the others.
+
+## With the later fixes
+
+`7c262975` ran against `77ded164` in the same way. It adds the folder's sync, parity, wider stamps and the rules for lone items, but not [the last fix of skips](bugs/logged-chunk-is-skipped.md). No run had a violation.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Until a known shop's event, ms | 251, 251, 250 | 253, 253, 254 |
+| `send` until it exits, ms | 362, 339, 338 | 419, 424, 428 |
+| `sync` with one receipt, ms | 436, 455, 422 | 482, 503, 500 |
+| `f2`, p50, ms | 248, 248, 247 | 252, 252, 253 |
+| `f2`, p99, ms | 315, 312, 310 | 328, 329, 327 |
+| `f2`, messages a payment | 203, 202, 203 | 231, 232, 230 |
+| `f2`, node CPU a payment, ms | 32.4, 32.4, 30.5 | 39.9, 39.8, 41.4 |
+| `f2`, wallet CPU a payment, ms | 7.9, 7.9, 7.3 | 8.5, 8.5, 8.7 |
+| `saturate`, spends a second | 6,663, 6,552, 7,327 | 6,227, 6,164, 6,041 |

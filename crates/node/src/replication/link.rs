@@ -268,7 +268,8 @@ impl Link {
         overflow: Option<Cell>,
     ) {
         common.has_grown |= self.coverage.cursor.replace(cursor) != Some(cursor);
-        if overflow.is_some() {
+        // Its skips are true only while each item that it gains is seen in its log.
+        if overflow.is_some() || !chunks.is_empty() {
             common.chunk_copies.forget(&self.peer);
         }
         let is_planned = |scan: &Scan| {

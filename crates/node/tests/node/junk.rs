@@ -501,7 +501,6 @@ fn an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_i
 }
 
 #[test]
-#[should_panic(expected = "it was skipped")] // Known bug: logged-chunk-is-skipped
 fn a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_its_range() {
     let mut scene = Scene::new(7);
     let [holder, reader, ..] = scene.world.nodes()[..] else { unreachable!() };

@@ -1,0 +1,13 @@
+# A spend that came in a chunk was hidden from the next group
+
+**Found by** an independent tester (a model) of the rules for copying. Release 0.5.0 has it too.
+
+**How it showed.** On 8 real nodes, two liars made three honest nodes copy in chunks. Behind a partition, a fourth then took a new spend in a chunk, and acknowledged it. After an eviction the three sealed on its report. The saved spend read as absent, its rival was saved, and an output of each was spent.
+
+**Cause.** A skip says what a neighbour held when it named a chunk. A chunk in that neighbour's log hides its items behind a later scan, and that scan obeyed the older skip.
+
+**Fix.** A logged chunk voids that neighbour's skips, as [an overflow does](stale-skips-hide-a-saved-spend.md).
+
+**Test.** `a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_its_range`.
+
+**Cost.** Two nodes that refill at once compare more with each other. That is not measured.
