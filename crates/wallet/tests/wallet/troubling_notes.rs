@@ -182,7 +182,8 @@ fn so_it_does_in_the_end_beside_two_liars_that_never_answer() {
     town.world.lift(hush);
     silence_two_members(&mut town);
     assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
-    let shop = visit(&mut town, &shop, 1);
+    town.world.run_for(Duration::from_secs(301));
+    town.try_sync(&shop).unwrap();
     assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(0), 1), "it is never complete");
     serve_and_look(&mut town, &shop);
 }
