@@ -105,6 +105,22 @@ fn a_kept_half_burns_its_key_although_its_payer_has_burnt_its_own_since() {
 }
 
 #[test]
+fn a_payment_with_certificates_is_never_kept() {
+    let mut scene = Scene::new(7);
+    let (nodes, (parent, coin)) = (scene.world.nodes(), scene.world.purse(0).pay(100));
+    let client = scene.world.client(scene.client);
+    let writes = scene.world.spawn(scene.client, async move {
+        client.write_and_settle(&parent).await?;
+        client.write_and_settle(&coin.pay(101).0).await
+    });
+    let end = scene.world.now() + SOON;
+    while scene.world.step_before(end).is_some() {
+        assert!(nodes.iter().all(|node| kept(&scene, *node).is_empty()));
+    }
+    scene.world.finish(writes).unwrap();
+}
+
+#[test]
 fn a_payment_and_junk_that_is_refused_are_not_kept_beyond_their_answers() {
     let mut scene = Scene::new(7);
     let (nodes, (parent, coin)) = (scene.world.nodes(), scene.world.purse(0).pay(100));
