@@ -11,7 +11,7 @@ A reviewer (a model) that wrote none of the code listed 20 such places. Where on
 | 5 | A cancelled id never pays | A request or a payout has no other id, so a cancel cannot close it. Each page says so. |
 | 6 | A burnt key's children | Only a settle that is first sent after the burn is sure to fail. One that was sent before may already have its marks. |
 | 7 | No order times out | The promise stands, and the README lists where it fails. |
-| 8 | Copied files | Fixed, but for [what 0.5.0 ran last](bugs/backup-of-0.5.0-restored-in-place-pays-twice.md), which has a proof. |
+| 8 | Copied files | Fixed, also for [what 0.5.0 ran last](bugs/backup-of-0.5.0-restored-in-place-pays-twice.md). |
 | 9 | A retired seat | Five jurors that lack its fact are beyond the premise. The promise now says so. |
 | 10 | Pay for standing aside | The page on launching links to that on machines, which has the exception. |
 | 11 | Whom a node gives way to | The sentence was about machines alone, and says so. |

@@ -177,16 +177,36 @@ fn a_store_that_is_followed_for_the_first_time_asks_for_a_sync() {
     assert_eq!(site.origin(), Origin::Copy, "it passes");
 }
 
-#[test]
-#[should_panic(expected = "it passes")] // Known bug: backup-of-0.5.0-restored-in-place-pays-twice
-fn a_backup_that_was_restored_before_the_store_was_ever_followed_shows() {
+/// The store of a release that follows nothing, after a crash, and a backup from before its last sync.
+fn crashed_unfollowed() -> Site {
     let site = Site::new();
     let mut open = DiskStore::open(site.store()).unwrap();
     origin::mark(&site.store(), 0).unwrap();
+    site.shell("true");
     sync(&mut open, 1);
     site.shell("cp -a store backup");
     sync(&mut open, 1);
-    drop(open);
-    site.shell("cp -a backup/. store");
-    assert_eq!(site.origin(), Origin::Copy, "it passes");
+    site
+}
+
+#[test]
+fn a_backup_that_was_restored_before_the_store_was_ever_followed_shows() {
+    for way in ["cp -a backup/. store", "sleep 1.1; cp -r backup/. store"] {
+        let site = crashed_unfollowed();
+        site.shell(way);
+        drop(DiskStore::open(site.store()).unwrap());
+        assert_eq!(site.origin(), Origin::Copy, "it passes after: {way}");
+    }
+}
+
+#[test]
+fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
+    let site = crashed_unfollowed();
+    site.shell("mv store elsewhere; mv elsewhere store");
+    assert_eq!(site.origin(), Origin::Original);
+
+    let site = crashed_unfollowed();
+    origin::mark(&site.store(), 0).unwrap();
+    site.shell("sleep 1.1; chown -R $(id -u) store; chmod -R u+rw store");
+    assert_eq!(site.origin(), Origin::Original);
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -58,6 +59,13 @@ impl FullIdentity {
     }
 }
 
+/// Whether `file` is known to have been written over a second after it was made.
+pub fn was_written_again(file: &File) -> io::Result<bool> {
+    let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+    let earliest_birth = written.saturating_sub(Duration::from_secs(1)).as_nanos();
+    Ok(Identity::of(file)?.born_ns.is_some_and(|born| born < earliest_birth))
+}
+
 /// With musl, the standard library does not ask for it.
 #[cfg(target_os = "linux")]
 fn born_ns(file: &File) -> Option<u128> {
@@ -70,7 +78,7 @@ fn born_ns(file: &File) -> Option<u128> {
 #[cfg(not(target_os = "linux"))]
 fn born_ns(file: &File) -> Option<u128> {
     let born = file.metadata().ok()?.created().ok()?;
-    Some(born.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos())
+    Some(born.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }
 
 #[cfg(target_os = "linux")]

@@ -161,6 +161,7 @@ impl DiskStore {
             Head::create(path)?;
         }
         let head = Head::open(path)?;
+        origin::doubt_unfollowed(path)?;
         let tree = Tree::open(path, cache_bytes)?;
         let checkpoint = Checkpoint::of(&tree.files())?;
         let mut store = Self {

@@ -2,7 +2,7 @@
 //!
 //! The file `origin` names itself and the head as the file system knows them. A copy has the same
 //! bytes in other files. A backup that is written over these very files shows once the store is
-//! [followed](follow). A snapshot of the whole file system does not.
+//! [followed](follow), and before that by their times. A snapshot of the whole file system does not.
 //!
 //! A move leaves the marked files behind, and they cannot know of it. So a copy takes over only once they
 //! are void: by a [`release`] before it was made, or because it can reach and [`supersede`] them. A mark also
@@ -12,11 +12,12 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::identity::{FullIdentity, Identity};
+use super::identity::{self, FullIdentity, Identity};
 use super::progress::{self, Progress};
 use super::{DiskStore, KEEPS_PROGRESS, head, private};
 use crate::{Store, StoreError};
@@ -93,14 +94,32 @@ pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
         // Any other copy needs its mark, to take over in a move. A mark that knows a later head than the
         // progress does was made after the copy, by a release that follows nothing.
         if of(store, 0)? != Origin::Copy && !is_marked_since(store)? {
-            let file = private::open_file(&store.join(NAME))?;
-            file.set_len(0)?;
-            file.sync_all()?;
-            File::open(store)?.sync_all()?;
+            void(store)?;
         }
         open.progress = Some(Progress::start_anew(store, open.synced)?);
     }
     Ok(())
+}
+
+/// Voids the mark of a store that has never been followed, if the times of its files allow that a backup was
+/// written over them. The store must be locked, and its head not yet written again.
+pub(super) fn doubt_unfollowed(store: &Path) -> io::Result<()> {
+    let Some(file) = open(store)? else { return Ok(()) };
+    if progress::has_begun(store)? || of(store, 0)? != Origin::Original {
+        return Ok(());
+    }
+    let (mark, head) = (file.metadata()?, store.join(head::NAME).metadata()?);
+    // A clean stop marks the store anew, and then every backup shows. `chown` after a crash looks the same.
+    let has_old_times_put_back = head.modified()? > mark.modified()?
+        && (head.ctime(), head.ctime_nsec()) != (head.mtime(), head.mtime_nsec());
+    if has_old_times_put_back || identity::was_written_again(&file)? { void(store) } else { Ok(()) }
+}
+
+fn void(store: &Path) -> io::Result<()> {
+    let file = private::open_file(&store.join(NAME))?;
+    file.set_len(0)?;
+    file.sync_all()?;
+    File::open(store)?.sync_all()
 }
 
 fn is_marked_since(store: &Path) -> io::Result<bool> {

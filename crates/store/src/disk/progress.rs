@@ -51,6 +51,11 @@ fn compare(
     Ok(borsh::from_slice(&bytes).is_ok_and(|named| judge(named, present)))
 }
 
+/// Whether `store` has such a file.
+pub fn has_begun(store: &Path) -> io::Result<bool> {
+    Ok(!numbers(store)?.is_empty())
+}
+
 /// Whether birth times show that the head is another file than when the store was last followed.
 pub fn has_another_head(store: &Path) -> io::Result<bool> {
     let [number] = numbers(store)?[..] else { return Ok(false) };
