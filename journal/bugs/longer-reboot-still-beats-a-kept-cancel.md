@@ -1,4 +1,4 @@
-# A long reboot still beats a kept cancel (open)
+# A long reboot still beat a kept cancel
 
 **Found by** an independent tester (a model) of the fixes to the page and the operator's tools.
 
@@ -6,8 +6,13 @@
 
 **Cause.** Inferred, not traced: Chromium keeps its six attempts to connect although [the page ends their requests](reboot-beats-a-kept-cancel.md), and TCP repeats them ever more seldom.
 
-**Fix.** None is built. A page cannot hurry TCP. A starting server could hold the page's orders for as long as it was down, up to 2 minutes, which would delay those that nobody cancels.
+**Fix.** A page cannot hurry TCP, so the server waits. The silence ends when its machine boots, and Linux leaves at most 64 s between two attempts.
+So the last run's orders are held until the machine has been up for 2 minutes. One that its caller repeats goes on at once.
 
-**Test.** Only the tester's script.
+**Options.** Holding for as long as the server was down needs a stored time, and delays orders after every planned stop. A WebSocket's attempt can be ended, but browsers slow those down after failures too.
 
-**Cost.** None.
+**Test.** `served::after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late` starts a server in a time namespace that has just booted, and cancels 10 s later. Without the fix it paid.
+
+**Cost.** After a reboot, an order that nobody repeats is paid up to 2 minutes later.
+
+**What it cannot do.** If the path between the page and a restarted server is cut, the cancel is still too late, and the page says so.

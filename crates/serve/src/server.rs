@@ -37,6 +37,9 @@ const OWNER_ONLY: u32 = 0o700;
 
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
+/// The last run's orders wait until the machine has been up for this long. While it was silent, a page's
+/// attempts to connect have slowed to about one a minute, and the page cannot begin new ones.
+const REBOOT_GRACE: Duration = Duration::from_secs(120);
 
 /// A listening server. Requests that need the wallet wait until it is [run](Self::run).
 pub struct Server {
@@ -167,7 +170,9 @@ impl Server {
             self;
         let allowances = self.allowances;
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
-        wallet.hold_orders(CANCEL_GRACE);
+        wallet.hold_orders(
+            CANCEL_GRACE.max(REBOOT_GRACE.saturating_sub(thistle_runtime::uptime_at_start())),
+        );
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),

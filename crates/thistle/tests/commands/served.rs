@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use thistle_store::{DiskStore, Table};
 
 use crate::holder::Scene;
-use crate::operator::http;
-use crate::support::{Process, TOKEN, free_address, wait_until};
+use crate::operator::{NETWORK, found, http, start_all};
+use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
 
 const SERVE: &str = "--supervised wallet --dir alice serve --listen 127.0.0.1:0";
 
@@ -202,6 +202,37 @@ fn no_jump_of_the_date_renews_a_running_servers_limit() {
     assert!(answer(0).contains("200 OK"));
     folder.write("jump", "");
     assert!(answer(1).contains("over_limit"), "it passed its limit");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late() {
+    let (folder, at) = (Folder::new(), free_address().to_string());
+    found(&folder, 7);
+    let nodes = start_all(&folder, 7);
+    let (bob, treasury) = (folder.create_wallet("bob", NETWORK), "wallet --dir launch/treasury");
+    folder.run(&format!("{treasury} sync"));
+    nodes.iter().for_each(|node| node.signal(Signal::STOP));
+    folder.refuses(&format!("{treasury} send {bob} 1 --id rent --timeout 1"), "rent");
+    nodes.iter().for_each(|node| node.signal(Signal::CONT));
+
+    let uptime = fs::read_to_string("/proc/uptime").unwrap();
+    let mut rebooted = Command::new("unshare");
+    rebooted.args(["-rT", &format!("--boottime=-{}", uptime.split('.').next().unwrap())]);
+    rebooted.arg(env!("CARGO_BIN_EXE_thistle")).current_dir(folder.path(""));
+    rebooted.args(format!("{treasury} serve --listen {at}").split(' '));
+    rebooted.env("THISTLE_PASSPHRASE", "test");
+    let mut server = Process::start(rebooted, folder.path("serve.log"));
+    server.wait_for_line("Tokens:");
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let token = folder.read("launch/treasury/shop/full.token");
+    let cancel = format!(
+        "POST /v1/payment/cancel?id=rent HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
+        token.trim()
+    );
+    let answer = http(&at, cancel.as_bytes());
+    assert!(answer.contains("200 OK"), "{answer}");
+    assert_eq!(folder.synced_balance("bob"), 0, "the cancel was too late");
 }
 
 #[test]
