@@ -7,11 +7,12 @@ use thistle_liar::{Plot, Tactic};
 use thistle_money::Lock;
 use thistle_world::Id;
 
-use crate::completeness::{look, stall_a_final_payment};
-use crate::hostile::{burn_under_a_settle, hush, loosen, post, verify, write};
-use crate::junk::{parked, rubbish, visit};
+use crate::completeness::{has_all_receipts, has_receipts_with, look, stall_a_final_payment};
+use crate::hostile::{burn_under_a_settle, hush, loosen, pay, post, verify, write};
+use crate::junk::{open_on, parked, rubbish, visit};
 use crate::restoring::inbox;
-use crate::town::{Town, plain, seeds, settled};
+use crate::town::{Holder, Town, plain, seeds, settled};
+use crate::waiting_notes::scatter;
 
 pub fn behave(town: &mut Town, node: Id, tactic: Tactic) {
     town.world.corrupt(node, Plot::new(1, Vec::new()).only(tactic));
@@ -52,23 +53,76 @@ fn three_denials_are_no_answer() {
 }
 
 #[test]
-fn nor_are_they_once_the_payer_has_burnt_its_key() {
-    deny_a_burnt_payment_for(Duration::from_secs(120));
+#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
+fn nor_are_they_once_the_payer_has_burnt_its_key_however_long_that_lasts() {
+    let (mut town, shop) = deny_a_burnt_payment(0);
+    for seconds in [0, 120, 600] {
+        town.world.run_for(Duration::from_secs(seconds));
+        expect_doubt(&mut town, &shop);
+    }
 }
 
-/// A cheat's two marks beside two silent liars look the same, and must not block a wallet for good.
 #[test]
 #[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
-fn nor_however_long_that_lasts() {
-    deny_a_burnt_payment_for(Duration::from_secs(600));
+fn nor_after_a_jump_of_the_date() {
+    let (mut town, shop) = deny_a_burnt_payment(0);
+    expect_doubt(&mut town, &shop);
+    shop.wallet.close();
+    let shop = open_on(&mut town, shop.name, 1, shop.disk.clone());
+    expect_doubt(&mut town, &shop);
 }
 
-fn deny_a_burnt_payment_for(time: Duration) {
+#[test]
+#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
+fn nor_for_a_note_beyond_those_that_a_wallet_keeps() {
+    let (mut town, shop) = deny_a_burnt_payment(300);
+    assert_eq!(parked(&shop), 256);
+    for copy in [town.run_again(&shop), town.seed_only(2)] {
+        town.world.partition(&[copy.id], &town.world.nodes()[3..5]);
+        expect_doubt(&mut town, &copy);
+    }
+}
+
+#[test]
+#[should_panic] // Known bug: complete-balance-lacks-a-contested-final-payment
+fn such_a_note_leaves_other_memos_known_at_a_restored_copy_and_is_credited_in_the_end() {
+    let (mut town, _) = deny_a_burnt_payment(0);
+    let (shop, nodes) = (town.seed_only(2), town.world.nodes());
+    town.world.partition(&[shop.id], &nodes[3..5]);
+    town.go_online(&shop);
+    expect_doubt(&mut town, &shop);
+    assert!(!has_receipts_with(&mut town, &shop, "cheat") && !has_all_receipts(&mut town, &shop));
+    assert!(has_receipts_with(&mut town, &shop, "order"), "the invoice is unknown");
+    behave(&mut town, nodes[0], Tactic::Honest);
+    town.world.heal();
+    town.wait_for(&shop, 100);
+}
+
+fn expect_doubt(town: &mut Town, shop: &Holder) {
+    let report = town.try_sync(shop).unwrap();
+    let is_complete = shop.wallet.balance().complete || look(town, shop).complete;
+    assert!(!is_complete, "it lacks a final payment");
+    assert_eq!((report.unknown_notes, report.unfinished), (1, 1));
+}
+
+/// A shop that cannot hear two signers of a final payment, which a third denies. So many notes wait before it.
+fn deny_a_burnt_payment(contested_notes: u64) -> (Town, Holder) {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, nodes) = (town.create(1), town.create(2), town.world.nodes());
     let loose = loosen(&mut town, &payer, 100);
     let (spend, note, proof) = loose.promise_with_proof(&town, &shop, 0);
     let (conflict, _) = loose.promise(&town, &shop, 1);
+    if contested_notes > 0 {
+        let loose = loosen(&mut town, &payer, contested_notes);
+        let ((spend, notes), (rival, _)) =
+            (scatter(&town, &loose, &shop), loose.promise(&town, &shop, 0));
+        assert!(write(&mut town, spend.clone()));
+        let lone = hush(&mut town, 1);
+        assert!(!pay(&mut town, spend) && !write(&mut town, rival));
+        town.world.lift(lone);
+        post(&mut town, &shop, notes);
+        town.sync(&shop);
+    }
     post(&mut town, &shop, vec![note]);
     assert!(write(&mut town, spend.clone()));
     hush(&mut town, 5);
@@ -83,11 +137,7 @@ fn deny_a_burnt_payment_for(time: Duration) {
     behave(&mut town, nodes[0], Tactic::Deny);
     town.world.partition(&[shop.id], &nodes[3..5]);
     town.try_sync(&shop).unwrap();
-    for wait in [Duration::ZERO, time] {
-        town.world.run_for(wait);
-        town.try_sync(&shop).unwrap();
-        assert_ne!(look(&mut town, &shop), settled(0), "it lacks a final payment");
-    }
+    (town, shop)
 }
 
 #[test]

@@ -22,7 +22,7 @@ const MOST_KEPT: usize = 256;
 const NOTES: u64 = 400;
 
 /// A transaction that pays the shop the coin, unit by unit.
-fn scatter(town: &Town, loose: &Loose, shop: &Holder) -> (Spend, Vec<Note>) {
+pub fn scatter(town: &Town, loose: &Loose, shop: &Holder) -> (Spend, Vec<Note>) {
     let (address, units) = (shop.wallet.address(), loose.coin.input.amount.0);
     let payee = |_| Payee::Wallet { address, amount: Amount(1), memo: "cheat".into() };
     let (network, coins) = (town.world.network().id(), std::slice::from_ref(&loose.coin));
