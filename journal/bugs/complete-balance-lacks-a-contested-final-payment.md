@@ -1,4 +1,4 @@
-# A complete balance lacked a final payment that three members denied (open in part)
+# A complete balance lacked a final payment that three members denied
 
 **Found by** an independent tester (a model) of wallets.
 
@@ -6,16 +6,15 @@
 
 **Cause.** Any five answers that decided nothing counted as an answer, although the settle could be saved.
 
-**Fix.** A note is unanswered until 5 members deny its settle. The first fix left out payers who burn their key: any five answers still counted then, and once a burn had been seen, so did silence and a stall. That is gone.
-Under a burn, the only other answer is that of all 7 members, with fewer than 3 marks among them.
+**Fix.** A balance is incomplete until 5 members speak for a note's settle, or 5 deny it. Nothing else ends the doubt.
+Under a burn that may never happen, so such a note is *undecided*. It moves to the log, and holds up neither a restore nor an invoice with another memo. The same goes for an undecided collection of an earlier release.
 
-**Tests.** `three_denials_are_no_answer` and `nor_are_they_once_the_payer_has_burnt_its_key`, in `crates/wallet/tests/wallet/verdicts.rs`.
+| Attempts that failed | Why |
+|---|---|
+| Under a burn, any five answers count | A final payment stays final whatever its payer signs later. |
+| They count after 5 minutes | A partition can last longer. [A date or a count](date-ends-the-wait-for-a-contested-payment.md) also cut the wait short. |
+| The answers of all 7 count, if fewer than 3 have a mark | A marker may have been evicted unheard, beside two liars who signed and now deny it. |
 
-**Cost.** Such a note stays in its inbox, and a sync may wait 30 s for it. A cheat's lone mark leaves a wallet incomplete for 5 minutes beside two silent members.
+**Tests.** `three_denials_are_no_answer` and the four after it, in `crates/wallet/tests/wallet/verdicts.rs`.
 
-**What no wallet can tell.** Take two marks under a burn, and a third member that is evicted unheard. The rest then abstain for good. In one world the evicted member had no mark, and the note is junk on a whole network.
-In the other it had one, and two liars spoke for the settle and now deny it. Every reply is the same. We call the balance complete, since otherwise any stranger could block it for good by waiting for a lost node.
-In the second world nobody can spend or prove the payment, and its note is kept, so it counts as soon as anybody can.
-
-The same holds for a cheat's marks beside two liars that never answer, which look like a final payment beside two members that are cut off. Waiting for good was tried, and the simulator found wallets that were never complete (seeds 60002420 and 60003002).
-So a majority's mixed answer under a burn counts again after 5 minutes, or at once for a note beyond the 256 that a wallet keeps. `nor_however_long_that_lasts` shows the wrong answer that this leaves, and is expected to fail.
+**Cost.** A sync may wait 30 s for such a note. A cheat can [keep a wallet incomplete](undecided-note-keeps-a-wallet-incomplete.md).

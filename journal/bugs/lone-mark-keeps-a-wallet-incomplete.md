@@ -1,5 +1,7 @@
 # A lone mark beside silent members keeps a wallet incomplete
 
+[Open again](undecided-note-keeps-a-wallet-incomplete.md) since 0.6.0, because this fix gave wrong answers.
+
 Fixed in 0.5.0. The replies still cannot be told apart, but `complete` no longer depends on them: it counts what honest payers have reported, and a payer that burns its key is none.
 The note is contested, and the log keeps it. `a_lone_mark_on_a_settle_leaves_a_wallet_complete` is the test. The rest is the account of 0.4.0.
 

@@ -57,7 +57,7 @@ pub use read::{Marked, Reading, Standing};
 pub use register::{Outbid, Register};
 pub use report::{Operation, Report};
 pub use routes::RoutesError;
-pub use settle::{Roll, SHORT_LINGER, Settled};
+pub use settle::{SHORT_LINGER, Settled};
 pub use slot::{Accepted, Decision, Peeked, Prepared};
 pub use thistle_protocol::inbox::{Inbox, Keeper, NoteId};
 pub use thistle_protocol::slot::Ballot;

@@ -41,17 +41,6 @@ pub enum Settled {
     },
 }
 
-/// What a whole group says of a settle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Roll {
-    /// Every member denies it.
-    Denied,
-    /// Every member has answered, and too few have a mark for it to spread.
-    Stranded,
-    /// Enough have a mark, or some member was silent for [`SHORT_LINGER`] after a majority.
-    Open,
-}
-
 impl Settled {
     /// The certificate, or why a spend that needs it cannot be written.
     pub fn saved(self) -> Result<Written, Error> {
@@ -82,8 +71,8 @@ impl Client {
     }
 
     /// Hears every member on the settle, since a majority's denials leave room for a mark, which can still
-    /// spread. It changes nothing.
-    pub async fn call_roll(&self, lock: Lock) -> Result<Roll, Error> {
+    /// spread. The slowest have [`SHORT_LINGER`]. It changes nothing.
+    pub async fn is_denied_by_all(&self, lock: Lock) -> Result<bool, Error> {
         let mut exchange = Exchange::start(self, Request::Settle { lock, vouches: None }).await?;
         let (mut stances, mut due, quorum) = (Tally::new(), None, self.quorum());
         loop {
@@ -95,16 +84,14 @@ impl Client {
                 None => {}
             }
             let group = exchange.group();
-            let marks = stances.of(group).filter(|it| matches!(it, Stance::Speaks(_))).count();
-            if marks >= quorum.witnesses() {
-                return Ok(Roll::Open);
+            if stances.of(group).any(|it| *it != Stance::Denies) {
+                return Ok(false);
             } else if stances.count(group) == group.members().len() {
-                let is_denied = stances.of(group).all(|it| *it == Stance::Denies);
-                return Ok(if is_denied { Roll::Denied } else { Roll::Stranded });
+                return Ok(true);
             } else if stances.count(group) >= quorum.majority() {
                 let due = *due.get_or_insert(self.now() + SHORT_LINGER);
                 if due <= self.now() {
-                    return Ok(Roll::Open);
+                    return Ok(false);
                 }
                 exchange.set_alarm(due);
             }

@@ -4,7 +4,7 @@
 //!
 //! 1. it knows the past: its keys were made in this run, or in this run it has read every inbox and then
 //!    the log;
-//! 2. every note has had an answer;
+//! 2. every note has had an answer that says whether it is final;
 //! 3. no stalled cell may hide a note, or that a note's payment is final; and
 //! 4. nothing that an earlier release may have done is in doubt.
 //!
@@ -153,14 +153,16 @@ impl Wallet {
     }
 
     pub(crate) fn is_up_to_date(&self) -> bool {
-        self.knows(&Scope::Coins, self.0.freshness.knows_the_past()) && !self.hides_records()
+        self.knows(&Scope::Coins, self.0.freshness.knows_the_past())
+            && !self.is_hidden(&Scope::Coins)
     }
 
     fn is_hidden(&self, scope: &Scope) -> bool {
-        match scope {
-            Scope::Coins => self.hides_records(),
-            _ => self.may_hide_payments(scope.memo()),
-        }
+        self.0.claims.has_undecided(scope.memo())
+            || match scope {
+                Scope::Coins => self.hides_records(),
+                _ => self.may_hide_payments(scope.memo()),
+            }
     }
 
     fn knows(&self, scope: &Scope, knows_the_past: bool) -> bool {

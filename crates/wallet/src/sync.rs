@@ -23,7 +23,7 @@ pub struct SyncReport {
     pub unfinished: u64,
     /// Notes that are contested, or that an earlier release left unpaid.
     pub waiting_notes: u64,
-    /// Notes whose groups did not answer, so that they may well be paid.
+    /// Notes whose groups gave no clear answer, so that they may well be paid.
     pub unknown_notes: u64,
     /// Notes whose payments cannot be checked, or not spent, until a stalled cell reopens.
     pub stalled_notes: u64,
@@ -59,7 +59,7 @@ impl Wallet {
                 let entries = wallet.entries_made();
                 wallet.collect_up_to_spending(start).await?;
                 report.received += wallet.received_since(entries)?;
-                report.unknown_notes = wallet.0.claims.unanswered().len() as u64;
+                report.unknown_notes = wallet.0.claims.count_unknown();
                 report.unfinished = report.unknown_notes;
             }
             Ok(report)
@@ -106,7 +106,7 @@ impl Wallet {
         }
         self.durable().await?;
         result?;
-        let unknown_notes = self.0.claims.unanswered().len() as u64;
+        let unknown_notes = self.0.claims.count_unknown();
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
         let open = (self.transfers_in_flight() - self.transfers_after(due).count()) as u64;
         Ok(SyncReport {

@@ -8,7 +8,7 @@ use thistle_client::Client;
 use thistle_crypto::Hash;
 use thistle_history::Recorder;
 use thistle_money::{
-    Address, Amount, Delivery, Effect, Note, OneTimeKey, Source, Spend, Transaction, TxId,
+    Address, Amount, Delivery, Effect, Lock, Note, OneTimeKey, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Request, ShortCertificate, position_of};
@@ -37,6 +37,8 @@ struct Half {
     child: Spend,
     /// For a wallet that it pays, until it is posted.
     note: Option<(usize, Note)>,
+    /// That wallet's owner.
+    payee: Option<usize>,
 }
 
 pub struct Duel {
@@ -116,6 +118,17 @@ impl Trial {
         self.duels.open.iter().filter(is_conflict).map(|duel| duel.key).collect()
     }
 
+    /// Whether a cheat has paid `owner` by a settle of which no reader can tell that it is unsaved.
+    pub fn has_undecidable_bait(&self, owner: usize) -> bool {
+        let quorum = self.world.network().quorum();
+        let is_unheard = |id| self.premise.is_liar(id) || self.world.node(id).is_none();
+        let halves = self.duels.open.iter().flat_map(|duel| &duel.halves);
+        halves.filter(|half| half.payee == Some(owner)).any(|half| {
+            let settle = Lock { key: half.spends[0].key, tx: half.tx };
+            self.oracle.marks.is_undecidable((settle.address(), half.tx), quorum, is_unheard)
+        })
+    }
+
     /// Whatever a cheat has signed since, its final payments can be spent, by a client that knows only the seeds.
     pub fn spend_final_halves(&mut self) -> Checked {
         let client = self.world.client(self.duels.honest_client).cold();
@@ -167,6 +180,7 @@ impl Trial {
             tx: assembled.id(),
             spends: purses.iter().map(|purse| purse.sign(&assembled)).collect(),
             child,
+            payee: note.as_ref().map(|(owner, _)| *owner),
             note,
         }
     }

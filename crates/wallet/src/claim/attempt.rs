@@ -67,7 +67,7 @@ pub(super) async fn glance(
     let is_pending = wallet.read(|books| books.is_unsettled_by(paid, payer))?;
     Ok(match finding {
         Finding::Stalled { may_be_final: true, .. } => Outlook::Hidden,
-        Finding::Credited | Finding::Unknown => Outlook::Behind,
+        Finding::Credited | Finding::Unknown | Finding::Undecided => Outlook::Behind,
         Finding::Contested { is_burnt: false } => Outlook::Complete,
         Finding::Paid if !wallet.is_watch_only() || !has_loose_memo(attempt.received) => {
             Outlook::Behind

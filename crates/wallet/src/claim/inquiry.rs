@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use thistle_client::{Error, Reading, Roll, SHORT_LINGER};
+use thistle_client::{Error, SHORT_LINGER};
 use thistle_money::{Collection, Lock, NoteVersion, Parents, Received};
 
 use super::state::{Claim, Finding};
@@ -15,8 +15,6 @@ use crate::{Wallet, WalletError};
 /// A mark may take half of this to spread. A note that is undecided for longer is contested. Each has a wait
 /// of its own, or one that a view key posts early could use up that of the payer's.
 const CONTESTED_AFTER: Duration = Duration::from_secs(30);
-/// How long the note of a payer who has burnt a key waits for a majority.
-const BURNT_PATIENCE: Duration = Duration::from_secs(2);
 /// For this long after junk, a note gets one question before it gets one for each of its 16 inputs.
 const WARY_FOR: Duration = Duration::from_secs(60);
 
@@ -27,8 +25,8 @@ enum Settles {
     Burnt,
     /// The same by a majority's word, but some member may have a mark.
     Marked,
-    /// Every member has answered, and too few have a mark for it to spread. Or that answer is overdue.
-    ContestedAndBurnt,
+    /// Under a burn, no majority speaks for it, and none denies it.
+    Undecided,
     Stalled,
     Unanswered,
     Contested,
@@ -74,7 +72,7 @@ impl Inquiry<'_> {
         match settles {
             Settles::Unpaid | Settles::Burnt => Finding::Dead,
             Settles::Marked => Finding::Marked,
-            Settles::ContestedAndBurnt => Finding::Contested { is_burnt: true },
+            Settles::Undecided => Finding::Undecided,
             Settles::Stalled => Finding::Stalled { is_paid: false, may_be_final: true },
             Settles::Unanswered => Finding::Unknown,
             Settles::Contested => Finding::Contested { is_burnt: false },
@@ -118,33 +116,17 @@ impl Inquiry<'_> {
             Some(Ok(_)) => Settles::Saved,
             Some(Err(Unsettled::Vouched)) => Settles::Vouched,
             Some(Err(Unsettled::Unpaid)) => Settles::Unpaid,
-            Some(Err(Unsettled::Burnt)) => match Box::pin(client.call_roll(lock)).await {
-                Ok(Roll::Denied) => Settles::Burnt,
+            Some(Err(Unsettled::Burnt)) => match Box::pin(client.is_denied_by_all(lock)).await {
+                Ok(true) => Settles::Burnt,
                 _ => Settles::Marked,
             },
-            Some(Err(Unsettled::Contested { is_burnt: true })) => {
-                match Box::pin(self.is_stranded(lock)).await {
-                    Ok(true) => Settles::ContestedAndBurnt,
-                    _ => Settles::Unanswered,
-                }
-            }
+            Some(Err(Unsettled::Contested { is_burnt: true })) => Settles::Undecided,
             Some(Err(Unsettled::Contested { is_burnt: false })) => Settles::Contested,
             Some(Err(Unsettled::Unanswered)) if !self.wallet.is_stalled(&lock.address()) => {
                 Settles::Unanswered
             }
             _ => Settles::Stalled,
         }
-    }
-
-    /// Whether a majority's mixed answer under a burn is all that there is to learn.
-    async fn is_stranded(&self, lock: Lock) -> Result<bool, WalletError> {
-        let (wallet, id) = (self.wallet, self.claim.id());
-        if wallet.read(|books| books.is_overdue(&id, wallet.unix_ms()))?
-            || wallet.client().call_roll(lock).await? != Roll::Open
-        {
-            return Ok(true);
-        }
-        wallet.write(|books| books.await_decision(&id, wallet.unix_ms())).map(|()| false)
     }
 
     /// An earlier release may have collected the payment with no settle, so that is asked first.
@@ -164,11 +146,7 @@ impl Inquiry<'_> {
             Some(Finality::Unknown) if !wallet.is_stalled(&key.address()) => {
                 // Lone marks of such a release can keep it so, and the payer's burn keeps them from spreading.
                 return match self.settles(parents).await {
-                    Settles::Burnt | Settles::Marked | Settles::ContestedAndBurnt
-                        if self.is_undecided().await =>
-                    {
-                        Ok(Finding::Contested { is_burnt: true })
-                    }
+                    Settles::Burnt | Settles::Marked | Settles::Undecided => Ok(Finding::Undecided),
                     Settles::Saved if self.may_collect() => self.write(collection).await,
                     _ => Ok(Finding::Unknown),
                 };
@@ -178,7 +156,7 @@ impl Inquiry<'_> {
         let is_inherited = wallet.is_inherited(self.claim, self.received)?;
         Ok(match self.settles(parents).await {
             Settles::Unpaid if is_inherited => Finding::Contested { is_burnt: false },
-            Settles::Burnt | Settles::Marked | Settles::ContestedAndBurnt if is_hidden => {
+            Settles::Burnt | Settles::Marked | Settles::Undecided if is_hidden => {
                 Finding::Stalled { is_paid: false, may_be_final: true }
             }
             Settles::Burnt | Settles::Marked if is_inherited => {
@@ -206,12 +184,6 @@ impl Inquiry<'_> {
 
     fn may_collect(&self) -> bool {
         self.may_write && !self.wallet.is_watch_only()
-    }
-
-    /// Whether a majority answers for the paid key, although it decides nothing.
-    async fn is_undecided(&self) -> bool {
-        let client = self.wallet.client().with_patience(BURNT_PATIENCE);
-        matches!(client.read(self.received.coin.input.key).await, Ok(Reading::Undecided(_)))
     }
 
     async fn write(&self, collection: &Collection) -> Result<Finding, WalletError> {

@@ -23,10 +23,6 @@ const UNPARKED: &[u8] = b"unparked";
 /// While so many claims are parked, further notes [stay in their inboxes](super::overflow).
 const MAX_PARKED: u64 = 256;
 
-/// How long a note under a burn keeps a balance incomplete, while a majority answers and decides nothing. Marks
-/// spread and dead members are evicted far sooner, but liars could keep it so for good.
-const UNDECIDED_FOR_MS: u64 = 300_000;
-
 /// Set from an upgrade until every note in the inboxes has had an answer.
 const FIRST_LISTING: &[u8] = b"first-listing";
 
@@ -58,24 +54,6 @@ impl Books {
 
     pub(super) fn are_full(&self) -> Result<bool, StoreError> {
         Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED)
-    }
-
-    /// Starts [that time](UNDECIDED_FOR_MS) for a parked claim, once.
-    pub(super) fn await_decision(&mut self, id: &Hash, now_unix_ms: u64) -> Result<(), StoreError> {
-        let since = self.store.load::<u64>(HEAD, &undecided_since(id))?;
-        if since.is_none_or(|it| it > now_unix_ms) && self.store.get(PARKED, &id.0)?.is_some() {
-            self.store.save(HEAD, &undecided_since(id), &now_unix_ms);
-        }
-        Ok(())
-    }
-
-    /// Whether it is up. Full books cannot time a claim that they lack.
-    pub(super) fn is_overdue(&self, id: &Hash, now_unix_ms: u64) -> Result<bool, StoreError> {
-        if self.store.get(PARKED, &id.0)?.is_none() {
-            return self.are_full();
-        }
-        let since = self.store.load::<u64>(HEAD, &undecided_since(id))?;
-        Ok(since.is_some_and(|it| now_unix_ms.saturating_sub(it) >= UNDECIDED_FOR_MS))
     }
 
     pub(super) fn hide_unparked_claims(&mut self) {
@@ -126,7 +104,6 @@ impl Books {
         for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED] {
             self.store.delete(table, &id.0);
         }
-        self.store.delete(HEAD, &undecided_since(id));
         Ok(claim)
     }
 
@@ -231,10 +208,6 @@ impl Books {
         }
         Ok(())
     }
-}
-
-fn undecided_since(id: &Hash) -> Vec<u8> {
-    [&b"undecided-since"[..], &id.0].concat()
 }
 
 fn waiting(claim: &Claim, since_unix_ms: u64) -> Chore {

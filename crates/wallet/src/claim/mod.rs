@@ -133,6 +133,11 @@ impl Claims {
         self.answered.borrow().values().filter(|it| is_counted(it)).count() as u64
     }
 
+    /// How many may be final, although no stalled cell hides them.
+    pub fn count_unknown(&self) -> u64 {
+        self.unanswered.borrow().len() as u64 + self.count(|it| *it == Finding::Undecided)
+    }
+
     pub fn count_stalled(&self) -> u64 {
         self.count(|it| matches!(it, Finding::Stalled { .. }))
     }
@@ -144,10 +149,17 @@ impl Claims {
 
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
     pub fn may_be_final(&self, memo: Option<&str>) -> bool {
-        let is_hidden = |(id, finding): (&Hash, &Finding)| {
-            finding.may_be_final() && self.memos.borrow().may_bear(id, memo)
-        };
-        self.answered.borrow().iter().any(is_hidden)
+        self.has_found(Finding::may_be_final, memo)
+    }
+
+    /// Whether some claim, or one with this memo, is [undecided](Finding::Undecided).
+    pub fn has_undecided(&self, memo: Option<&str>) -> bool {
+        self.has_found(|it| it == Finding::Undecided, memo)
+    }
+
+    fn has_found(&self, is_meant: fn(Finding) -> bool, memo: Option<&str>) -> bool {
+        let (answered, memos) = (self.answered.borrow(), self.memos.borrow());
+        answered.iter().any(|(id, finding)| is_meant(*finding) && memos.may_bear(id, memo))
     }
 
     /// Whether the note's claim is sure to be active, parked or over.

@@ -41,7 +41,9 @@ pub(crate) enum Finding {
     Marked,
     /// Some group did not answer, or too few of it deny the settle.
     Unknown,
-    /// It is not final, but may yet be. Under a burn, fewer than a majority may deny it.
+    /// The same under a burn, which can keep it so for good. It holds up only the answers that it bears on.
+    Undecided,
+    /// It is not final, but may yet be.
     Contested {
         /// A key that pays it has signed twice.
         is_burnt: bool,
@@ -60,7 +62,7 @@ pub(crate) enum Finding {
 impl Finding {
     /// Whether it waits although its payer has burnt a key.
     pub fn is_burnt(self) -> bool {
-        matches!(self, Self::Marked | Self::Contested { is_burnt: true })
+        matches!(self, Self::Marked | Self::Undecided | Self::Contested { is_burnt: true })
     }
 
     /// Whether a stalled cell hides how it has ended.

@@ -53,7 +53,6 @@ fn three_denials_are_no_answer() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
 fn nor_are_they_once_the_payer_has_burnt_its_key_however_long_that_lasts() {
     let (mut town, shop) = deny_a_burnt_payment(0);
     for seconds in [0, 120, 600] {
@@ -63,7 +62,6 @@ fn nor_are_they_once_the_payer_has_burnt_its_key_however_long_that_lasts() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
 fn nor_after_a_jump_of_the_date() {
     let (mut town, shop) = deny_a_burnt_payment(0);
     expect_doubt(&mut town, &shop);
@@ -73,7 +71,6 @@ fn nor_after_a_jump_of_the_date() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks a final payment")] // Known bug: complete-balance-lacks-a-contested-final-payment
 fn nor_for_a_note_beyond_those_that_a_wallet_keeps() {
     let (mut town, shop) = deny_a_burnt_payment(300);
     assert_eq!(parked(&shop), 256);
@@ -84,7 +81,6 @@ fn nor_for_a_note_beyond_those_that_a_wallet_keeps() {
 }
 
 #[test]
-#[should_panic] // Known bug: complete-balance-lacks-a-contested-final-payment
 fn such_a_note_leaves_other_memos_known_at_a_restored_copy_and_is_credited_in_the_end() {
     let (mut town, _) = deny_a_burnt_payment(0);
     let (shop, nodes) = (town.seed_only(2), town.world.nodes());

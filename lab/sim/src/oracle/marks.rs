@@ -37,6 +37,8 @@ impl Mark {
 #[derive(Default)]
 pub struct Marks {
     marks: BTreeMap<(Address, TxId), Mark>,
+    /// The nodes that have lost a disk, and so cannot say what they had marked.
+    forgetful: BTreeSet<Id>,
 }
 
 impl Marks {
@@ -55,6 +57,7 @@ impl Marks {
 
     /// The node's disk is gone.
     pub fn absolve(&mut self, id: Id) {
+        self.forgetful.insert(id);
         for mark in self.marks.values_mut() {
             mark.markers.remove(&id);
         }
@@ -67,6 +70,22 @@ impl Marks {
             mark.is_firm = mark.is_due(quorum);
             mark.speakers.clone_from(&mark.markers);
         }
+    }
+
+    /// Whether `spend` has too few marks to spread, but enough with the members whose word cannot be had. A saved
+    /// spend gives the same replies.
+    pub fn is_undecidable(
+        &self,
+        spend: (Address, TxId),
+        quorum: Quorum,
+        is_unheard: impl Fn(Id) -> bool,
+    ) -> bool {
+        self.marks.get(&spend).is_some_and(|mark| {
+            let may_back = |id: &Id| {
+                mark.markers.contains(id) || self.forgetful.contains(id) || is_unheard(*id)
+            };
+            !mark.is_due(quorum) && mark.most_in_one_group(may_back) >= quorum.witnesses()
+        })
     }
 
     /// The spends that every honest member must come to mark.
@@ -115,6 +134,21 @@ mod tests {
     fn is_due_after(steps: &[Step]) -> bool {
         let (marks, world) = play(steps);
         marks.due(world.network().quorum()).count() == 1
+    }
+
+    #[test]
+    fn only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable() {
+        let is_undecidable = |steps: &[Step], unheard: &[usize]| {
+            let (marks, world) = play(steps);
+            let spend = (Address(hash("key", &0)), TxId(hash("tx", &0)));
+            let is_unheard = |id| unheard.iter().any(|place| world.nodes()[*place] == id);
+            marks.is_undecidable(spend, world.network().quorum(), is_unheard)
+        };
+        assert!(
+            is_undecidable(&[Shows(0)], &[1]) && is_undecidable(&[Shows(0), LosesDisk(1)], &[])
+        );
+        assert!(!is_undecidable(&[Shows(0)], &[]) && !is_undecidable(&[Shows(0)], &[0]));
+        assert!(!is_undecidable(&[], &[0, 1]) && !is_undecidable(&[Shows(0), Shows(1)], &[2]));
     }
 
     #[test]

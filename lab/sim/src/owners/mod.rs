@@ -359,7 +359,8 @@ impl Trial {
             })?;
             let is_wrong = |copy: &&Copy| {
                 let balance = copy.wallet.balance();
-                (balance.spendable.0, balance.pending, balance.complete)
+                let is_sure = balance.complete || self.has_undecidable_bait(copy.owner);
+                (balance.spendable.0, balance.pending, is_sure)
                     != (self.owners.due(copy.owner), Amount::ZERO, true)
             };
             let is_missing = |(number, order): (usize, &Order)| {
