@@ -106,6 +106,19 @@ Copying starts about 15 s after a loss, which leaves 585 s. These figures are co
 At 33 million spends a year, that is 7 or 3 months on the slow link. With all eight nodes behind one 100 Mbit/s limit, 2.1
 million records took 103 s and no datagram was dropped. But the copiers' queues added up there, to a p99 of 269 ms against 10.
 
+## Chunks stand in for no comparison
+
+Up to 0.5.0, a scan skipped the ranges in which its neighbour had named a chunk. That made a key pay twice in
+[two](bugs/logged-chunk-is-skipped.md) [ways](bugs/stale-skips-hide-a-saved-spend.md). Each was patched by one more rule for when a skip lapses,
+and nobody could show that there was no third. So the skips are gone: chunks fill the store, and each neighbour is then compared in full, by digests.
+
+It costs 12 units of the budget for each record, beside the 6 for storing it. By computation, the horizon above stays at
+100 Mbit/s, and falls from 78 to 26 million spends at 1 Gbit/s. The tests of narrow links and of bytes sent pass unchanged. No real repair was timed.
+
+One shortcut stays. A chunk in a neighbour's log is not compared if this node has held a chunk of that digest. The digest covers all keys and
+items, the neighbour logs singly whatever it did not store just so, items only merge upward, and dropping any item forgets all digests.
+So this node holds all that the entry stands for, whatever the neighbour has gained since.
+
 ## Limits
 
 - A spender can make members hold different bytes, with two signatures or a burn. Where 3 members agree on no chunk, it

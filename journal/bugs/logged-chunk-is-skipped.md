@@ -6,8 +6,8 @@
 
 **Cause.** A skip says what a neighbour held when it named a chunk. A chunk in that neighbour's log hides its items behind a later scan, and that scan obeyed the older skip.
 
-**Fix.** A logged chunk voids that neighbour's skips, as [an overflow does](stale-skips-hide-a-saved-spend.md).
+**Fix.** At first a logged chunk voided that neighbour's skips, as [an overflow did](stale-skips-hide-a-saved-spend.md). Now there are no skips.
 
 **Test.** `a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_its_range`.
 
-**Cost.** Two nodes that refill at once compare more with each other. That is not measured.
+**Cost.** See [the design](../long-cells.md#chunks-stand-in-for-no-comparison).

@@ -7,6 +7,6 @@
 **Cause.** A scan skips the ranges in which its neighbour has named a chunk, which is sound only while that neighbour's log is followed without a gap.
 An overflow and a waiver each drop entries and rely on a later scan. That scan skipped their range, so the neighbour counted as copied.
 
-**Fix.** Both forget that neighbour's skips, as falling off its log already did. Those ranges are then compared again.
+**Fix.** At first both forgot that neighbour's skips. Now [there are none](../long-cells.md#chunks-stand-in-for-no-comparison).
 
 **Test.** `an_entry_that_overflows_is_found_again_although_its_range_was_lately_copied_in_chunks`, in `crates/node/tests/node/junk.rs`.

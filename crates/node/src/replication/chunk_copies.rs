@@ -1,7 +1,7 @@
 //! Copies the parts of cells that this node mostly lacks, chunk by chunk.
 //!
-//! A neighbour that named a chunk holds nothing else in its range, so its scan may skip that range.
-//! The scans wait meanwhile, and then compare the rest. So a liar can slow this down, but hide nothing.
+//! That only fills the store. The scans wait meanwhile, and then compare everything with each neighbour.
+//! So a liar can slow this down, but hide nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,11 +27,7 @@ const MAX_FAILURES: u32 = 4;
 /// About 3 MB. One source is asked for a third of that, which its stream holds.
 const MAX_UNDER_WAY: usize = 96;
 const MAX_FROM_ONE: usize = 28;
-/// How many stored chunks a slow member can still be heard on.
-const LATE_CHUNKS: usize = 256;
-/// The most separate ranges that one neighbour's scan of one part may skip.
-const MAX_SKIPS: usize = 256;
-/// How long the scans have to use what the copies of chunks found out.
+/// How long a part that has been tried is not tried again.
 const MEMORY: Duration = Duration::from_secs(120);
 
 /// A standby that is next in line is all that its cell has in reserve, so it refills this much faster.
@@ -60,9 +56,6 @@ impl Need {
     }
 }
 
-/// A range from above one key through another. `None` is the start and the end of the cell.
-type Range = (Option<Key>, Option<Key>);
-
 #[derive(Default)]
 struct Part {
     /// Where the next chunk starts.
@@ -73,20 +66,6 @@ struct Part {
     failures: u32,
     /// The members that agreed last time, which are the best sources.
     agreeing: Vec<PublicKey>,
-    /// For each neighbour, the ranges in which all that it held is held here.
-    skips: BTreeMap<PublicKey, Vec<Range>>,
-}
-
-impl Part {
-    fn allow_skip(&mut self, peer: PublicKey, chunk: &Chunk) {
-        let ranges = self.skips.entry(peer).or_default();
-        let before = |range: &&mut Range| range.1.is_some() && range.1 == chunk.after;
-        if let Some(range) = ranges.iter_mut().rfind(before) {
-            range.1 = chunk.through;
-        } else if ranges.len() < MAX_SKIPS {
-            ranges.push((chunk.after, chunk.through));
-        }
-    }
 }
 
 #[derive(Default)]
@@ -96,8 +75,6 @@ pub(super) struct ChunkCopies {
     queue: VecDeque<Cell>,
     /// Oldest first.
     under_way: Vec<(Cell, ChunkCopy)>,
-    /// The last stored chunks, each with its question's id and the members that have yet to answer.
-    stored: VecDeque<(u64, Chunk, Vec<PublicKey>)>,
     /// The sources of the first in the queue have all that they can be asked for.
     are_sources_full: bool,
     /// The last few sources that failed. A liar would, so they are asked only for digests.
@@ -151,32 +128,6 @@ impl ChunkCopies {
             || running.any(|own| own.intersection(cell).is_some())
     }
 
-    /// Where a scan of `peer` that has reached `after` goes on, unless nothing is left of `cell`.
-    pub fn skip(
-        &self,
-        peer: &PublicKey,
-        cell: Cell,
-        mut after: Option<Key>,
-    ) -> Option<Option<Key>> {
-        let around = self.parts.iter().filter(|(own, _)| own.covers(cell));
-        for (start, end) in around.filter_map(|(_, part)| part.skips.get(peer)).flatten() {
-            if *start <= after {
-                after = after.max(Some((*end)?));
-            }
-        }
-        Some(after)
-    }
-
-    /// What `peer` has said is no use to scans that start from a later place in its log.
-    pub fn forget(&mut self, peer: &PublicKey) {
-        self.parts.values_mut().for_each(|part| drop(part.skips.remove(peer)));
-        for (_, copy) in self.under_way.iter_mut().filter(|(_, copy)| !copy.outdated.contains(peer))
-        {
-            copy.outdated.push(*peer);
-        }
-        self.stored.iter_mut().for_each(|(.., unheard)| unheard.retain(|member| member != peer));
-    }
-
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
     pub fn keep_to(&mut self, now: Time, holdings: &Holdings) {
         let is_idle = self.is_idle();
@@ -202,10 +153,8 @@ impl ChunkCopies {
         self.queue.retain(|cell| self.parts.contains_key(cell));
         self.queue.make_contiguous().sort_by_key(|cell| self.parts[cell].need);
         self.under_way.retain(|(cell, _)| self.parts.contains_key(cell));
-        self.stored.retain(|(_, chunk, _)| self.parts.contains_key(&chunk.cell));
     }
 
-    /// Returns whether the answer was to a question of this node's.
     pub fn hear(
         &mut self,
         shared: &Shared,
@@ -213,19 +162,11 @@ impl ChunkCopies {
         id: u64,
         chunk: Chunk,
         items: Option<Vec<u8>>,
-    ) -> bool {
+    ) {
         if let Some((_, copy)) = self.under_way.iter_mut().find(|(_, copy)| copy.id == id) {
             copy.hear(shared.now, from, chunk, items);
             self.are_sources_full &= from != copy.source;
-            return true;
         }
-        let is_late = self.stored.iter().rev().any(|(asked, stored, unheard)| {
-            (*asked, *stored) == (id, chunk) && unheard.contains(&from)
-        });
-        if let Some(part) = self.parts.get_mut(&chunk.cell).filter(|_| is_late) {
-            part.allow_skip(from, &chunk);
-        }
-        is_late
     }
 
     /// Stores the oldest agreed chunk, and returns whether there was one.
@@ -249,13 +190,7 @@ impl ChunkCopies {
                 *last_copied = shared.now;
             }
         }
-        let is_current = |member: &PublicKey| !copy.outdated.contains(member);
-        self.stored.push_back((copy.id, chunk, copy.unheard().filter(is_current).collect()));
-        self.stored.drain(..self.stored.len().saturating_sub(LATE_CHUNKS));
         let part = self.parts.entry(cell).or_default();
-        for holder in copy.holders(chunk).filter(is_current) {
-            part.allow_skip(holder, &chunk);
-        }
         (part.after, part.is_exhausted) = (chunk.through, chunk.through.is_none());
         (part.agreeing, part.failures) = (copy.holders(chunk).collect(), 0);
         self.go_on(cell, chunk.through.is_some() && new * LEAST_NEW_SHARE >= total);

@@ -43,8 +43,6 @@ pub(super) struct ChunkCopy {
     pub id: u64,
     pub source: PublicKey,
     asked_at: Time,
-    /// Members whose logs have been followed only since after they were asked.
-    pub outdated: Vec<PublicKey>,
     cell: Cell,
     after: Option<Key>,
     /// What each member that was asked has said. That includes the source.
@@ -67,7 +65,6 @@ impl ChunkCopy {
             id: shared.request_id(),
             source,
             asked_at: shared.now,
-            outdated: Vec::new(),
             cell,
             after,
             words: members.iter().map(|member| (*member, None)).collect(),
@@ -129,7 +126,7 @@ impl ChunkCopy {
         self.items.as_ref().map_or(0, |(_, bytes)| bytes.len())
     }
 
-    pub fn unheard(&self) -> impl Iterator<Item = PublicKey> {
+    fn unheard(&self) -> impl Iterator<Item = PublicKey> {
         self.words.iter().filter(|(_, word)| word.is_none()).map(|(member, _)| *member)
     }
 

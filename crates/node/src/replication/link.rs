@@ -186,7 +186,6 @@ impl Link {
         self.waiting.retain(|scan| !is_spoilt(*scan));
         let spoilt = self.page_copies.extract_if(.., |it| it.scan().is_some_and(is_spoilt));
         spoilt.for_each(|page_copy| page_copy.abandon(common));
-        common.chunk_copies.forget(&self.peer);
         self.plan_scans(common);
     }
 
@@ -255,7 +254,6 @@ impl Link {
         self.page_copies.drain(1..).for_each(|page_copy| page_copy.abandon(common));
         self.waiting.clear();
         common.arrears.forget(&self.peer);
-        common.chunk_copies.forget(&self.peer);
         self.plan_scans(common);
     }
 
@@ -268,10 +266,6 @@ impl Link {
         overflow: Option<Cell>,
     ) {
         common.has_grown |= self.coverage.cursor.replace(cursor) != Some(cursor);
-        // Its skips are true only while each item that it gains is seen in its log.
-        if overflow.is_some() || !chunks.is_empty() {
-            common.chunk_copies.forget(&self.peer);
-        }
         let is_planned = |scan: &Scan| {
             self.waiting.iter().any(|other| other.is_of_overflow() && other.cell.covers(scan.cell))
         };

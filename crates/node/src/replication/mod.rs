@@ -296,14 +296,8 @@ impl Replicator {
                     link.hear_versions(shared, from.key, id, &versions);
                 }
             }
-            Message::Answer { id, log, drops, body: Answer::Chunk { chunk, items } } => {
-                // A chunk that a peer names is left out of the comparison with it.
-                if !self.links.get(&from.key).is_some_and(|link| link.follows_another_log(log))
-                    && self.common.chunk_copies.hear(shared, from.key, id, chunk, items)
-                    && let Some(link) = self.links.get_mut(&from.key)
-                {
-                    link.hear_drops(drops);
-                }
+            Message::Answer { id, body: Answer::Chunk { chunk, items }, .. } => {
+                self.common.chunk_copies.hear(shared, from.key, id, chunk, items);
                 return Ok(());
             }
             Message::Answer { id, body: Answer::Recalled { since, spends }, .. } => {

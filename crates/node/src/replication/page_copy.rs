@@ -345,12 +345,6 @@ impl PageCopy {
                 if common.chunk_copies.is_running_in(scan.cell) {
                     return Ok(Some(Progress::Deferred(scan)));
                 }
-                let rest = match common.chunk_copies.skip(&peer, scan.cell, scan.after) {
-                    Some(after) if after == scan.after => Some(scan),
-                    skipped => scan.beyond(skipped.flatten()),
-                };
-                let Some(scan) = rest else { return Ok(Some(Progress::Finished)) };
-                self.task = Task::Scan(scan);
                 let is_idle = !common.is_pressing(&peer, scan.cell);
                 let idle_at = if is_idle { common.idle_pacer.free_at() } else { Time(0) };
                 self.due = shared.pacer.free_at().max(idle_at);
