@@ -80,6 +80,28 @@ fn every_way_to_restore_a_backup_of_the_last_run_shows_until_the_next_mark() {
 }
 
 #[test]
+fn so_does_a_later_backup_that_is_written_over_a_restored_one() {
+    for is_of_an_earlier_run in [false, true] {
+        let site = Site::new();
+        let mut open = site.start();
+        sync(&mut open, 1);
+        site.shell("cp -a store older");
+        if is_of_an_earlier_run {
+            origin::mark(&site.store(), 0).unwrap();
+        }
+        sync(&mut open, 3);
+        // A backup of a busy store misses the file, which is renamed as it reads.
+        site.shell("cp -a store newer; rm newer/synced.*");
+        sync(&mut open, 1);
+        drop(open);
+        for backup in ["older", "newer"] {
+            site.shell(&format!("cp -a {backup}/. store"));
+            assert_eq!(site.origin(), Origin::Copy, "the {backup} one passes");
+        }
+    }
+}
+
+#[test]
 fn a_sync_in_the_background_counts_as_soon_as_it_is_reported() {
     let site = Site::new();
     let mut open = site.start();
@@ -130,6 +152,19 @@ fn and_it_can_move_the_store_meanwhile() {
     site.shell("mv store old; cp -a old store");
     origin::mark(&site.store(), 0).unwrap();
     assert_eq!(site.origin(), Origin::Original, "a false alarm");
+}
+
+#[test]
+fn or_end_the_wait_of_a_copy() {
+    let site = Site::new();
+    sync(&mut site.start(), 2);
+    site.shell("mv store old; cp -a old store");
+    assert_eq!(site.origin(), Origin::Copy);
+    // That release leaves this file where it is.
+    site.shell("mv store/copied-at .");
+    origin::mark(&site.store(), 0).unwrap();
+    site.shell("mv copied-at store");
+    assert_eq!([site.origin(), site.origin()], [Origin::Original; 2], "a false alarm");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -64,6 +64,12 @@ pub fn was_written_again(file: &File) -> io::Result<bool> {
     let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
     let earliest_birth = written.saturating_sub(Duration::from_secs(1)).as_nanos();
     Ok(Identity::of(file)?.born_ns.is_some_and(|born| born < earliest_birth))
+}
+
+/// Whether `file` is known to have been made after `time`.
+pub fn is_born_after(file: &File, time: SystemTime) -> io::Result<bool> {
+    let time = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(Identity::of(file)?.born_ns > Some(time.as_nanos()))
 }
 
 /// With musl, the standard library does not ask for it.

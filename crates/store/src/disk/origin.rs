@@ -90,13 +90,19 @@ pub fn can_be_told(folder: &Path) -> io::Result<bool> {
 pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
     open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
     open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
+    if open.progress.is_some() && progress::noticed_at(store)?.is_none() {
+        return Ok(());
+    }
+    let is_marked_since = is_marked_since(store, open.progress.is_some())?;
+    // Any other copy needs its mark, to take over in a move.
+    if !is_marked_since && of(store, 0)? != Origin::Copy {
+        void(store)?;
+    }
     if open.progress.is_none() {
-        // Any other copy needs its mark, to take over in a move. A mark that knows a later head than the
-        // progress does was made after the copy, by a release that follows nothing.
-        if of(store, 0)? != Origin::Copy && !is_marked_since(store)? {
-            void(store)?;
-        }
         open.progress = Some(Progress::start_anew(store, open.synced)?);
+    }
+    if is_marked_since {
+        progress::forget_copying(store)?;
     }
     Ok(())
 }
@@ -122,8 +128,17 @@ fn void(store: &Path) -> io::Result<()> {
     File::open(store)?.sync_all()
 }
 
-fn is_marked_since(store: &Path) -> io::Result<bool> {
-    Ok(of(store, 0)? == Origin::Original && progress::has_another_head(store)?)
+/// Whether a release that follows nothing has marked the store since it was copied.
+fn is_marked_since(store: &Path, has_progress: bool) -> io::Result<bool> {
+    if of(store, 0)? != Origin::Original {
+        return Ok(false);
+    }
+    match progress::noticed_at(store)? {
+        Some(noticed) if has_progress => {
+            identity::is_born_after(&File::open(store.join(NAME))?, noticed)
+        }
+        _ => progress::has_another_head(store),
+    }
 }
 
 /// What the mark says of the store in the folder `store`, whose owner has counted `moves`. Only

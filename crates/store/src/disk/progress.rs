@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use super::identity::FullIdentity;
 use super::{head, private};
@@ -67,6 +68,12 @@ pub fn has_gone_on(source: &Path, copy: &Path) -> io::Result<bool> {
     let Some(synced) = numbers(source)?.into_iter().max() else { return Ok(false) };
     let copied_at = fs::read_to_string(copy.join(COPIED_AT)).ok().and_then(|it| it.parse().ok());
     Ok(Some(synced) > copied_at)
+}
+
+/// When `store` was found to be a copy, unless it is no longer one.
+pub fn noticed_at(store: &Path) -> io::Result<Option<SystemTime>> {
+    let path = store.join(COPIED_AT);
+    path.try_exists()?.then(|| path.metadata()?.modified()).transpose()
 }
 
 /// The store is no longer a copy.
