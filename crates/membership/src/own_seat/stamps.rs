@@ -168,9 +168,9 @@ impl Stamper {
         self.is_confirmed
     }
 
-    /// Whether `key` is one that the node went ahead without, and that has still not answered.
+    /// Whether `key` is one that the node went ahead without, and whose answer it still asks for.
     pub fn is_overdue(&self, key: &PublicKey) -> bool {
-        self.overdue_since(key).is_some() && self.circle.contains(key)
+        self.overdue_since(key).is_some() && self.circle.contains(key) && self.awaits(key)
     }
 
     fn overdue_since(&self, key: &PublicKey) -> Option<Progress> {

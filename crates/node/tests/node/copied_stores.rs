@@ -1,5 +1,7 @@
 //! A store whose files were copied counts as an old one, and yet keeps all that the real one had.
 
+use std::time::Duration;
+
 use thistle_overlay::Cell;
 use thistle_protocol::position_of;
 use thistle_store::MemoryStore;
@@ -91,6 +93,26 @@ fn a_copy_whose_groups_work_without_it_takes_a_new_incarnation_by_itself() {
         group[5..].iter().for_each(|id| scene.world.crash(*id));
         scene.write(&coin.pay(200).0).unwrap();
     }
+}
+
+#[test]
+fn so_does_one_that_last_started_while_neighbours_were_down() {
+    let mut scene = Scene::new(10);
+    scene.paid(100);
+    let world = &mut scene.world;
+    world.run_for(SOON);
+    let (mut nodes, roster) = (world.nodes(), world.roster());
+    let position = |id: &Id| roster.get(&world.peer(*id).key).unwrap().position;
+    let own = position(&nodes[0]);
+    nodes.sort_by_key(|id| position(id).distance(own));
+    nodes[1..4].iter().for_each(|id| world.crash(*id));
+    world.restart(nodes[0]);
+    world.run_for(Duration::from_secs(1));
+    world.crash(nodes[0]);
+    nodes[1..4].iter().for_each(|id| world.restart(*id));
+    copy(world, &nodes[..1]);
+    let is_back = |world: &World| world.is_settled() && !world.node(nodes[0]).unwrap().is_on_copy();
+    assert!(world.run_until(30 * SOON, is_back), "it stays out");
 }
 
 #[test]
