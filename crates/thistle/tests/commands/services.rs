@@ -171,6 +171,22 @@ fn nor_is_that_of_a_node_with_a_mistake_in_its_settings() {
 }
 
 #[test]
+fn nor_that_of_a_node_whose_disk_is_missing() {
+    let folder = machine(2);
+    let mut run = supervise(&folder, "--log info");
+    wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
+    run.signal(Signal::TERM);
+    run.end();
+    crate::stores::copy(&folder, "n0", "nodes/n0.bak");
+    fs::rename(folder.path("n0"), folder.path("unmounted")).unwrap();
+    let _run = supervise(&folder, "--log info");
+    wait_until("it misses the disk", || launches(&folder, "n0") > 1);
+    assert_eq!(launches(&folder, "n0.bak"), 0, "the backup runs");
+    fs::rename(folder.path("unmounted"), folder.path("n0")).unwrap();
+    await_answer(&folder, "n0");
+}
+
+#[test]
 fn a_node_whose_mount_point_is_empty_is_missed() {
     let folder = machine(0);
     fs::rename(folder.path("n0"), folder.path("nodes/n0")).unwrap();

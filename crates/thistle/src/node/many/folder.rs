@@ -16,6 +16,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use thistle_crypto::PublicKey;
 use thistle_daemon::{DaemonError, Lease, NodeDirectory, Origin};
 use thistle_program::files::{Readers, replace};
 
@@ -37,6 +38,9 @@ pub struct Run {
     /// The nodes that it last found. This stays when it ends, so that an empty mount point is missed.
     #[serde(default)]
     pub found: BTreeSet<String>,
+    /// The key that each of those had when it was last started. It holds that while its disk is missing.
+    #[serde(default)]
+    pub keys: BTreeMap<String, PublicKey>,
 }
 
 /// One node's latest start.
@@ -68,7 +72,7 @@ impl Build {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     Original,
-    /// It has neither a mark nor a lease, as while its join is under way.
+    /// It has neither a mark nor a lease, as while its join is under way or its disk is missing.
     New,
     Gone,
     Unmarked,
@@ -124,13 +128,15 @@ impl Folder {
     /// Those of `names` that are copies of another, each with the one that holds their key. A node that has
     /// gone holds it against its backups.
     pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
+        let last_keys = self.read_run().unwrap_or_default().keys;
         let rank = |(index, name): (usize, &String)| {
             let node = self.node(name);
             let tenancy = Lease::read(&node).ok().flatten().and_then(|lease| lease.tenancy);
             // A node that has gone is nothing to a later tenant of its seat.
             let claim = Claim::of(&node);
             let later = Reverse(tenancy.filter(|_| claim >= Claim::Gone));
-            Some(((claim.min(Claim::Gone), later, claim), index, NodeDirectory::key_at(&node)?))
+            let key = NodeDirectory::key_at(&node).or(last_keys.get(name).copied())?;
+            Some(((claim.min(Claim::Gone), later, claim), index, key))
         };
         let nodes = BTreeSet::from_iter(names.iter().enumerate().filter_map(rank));
         let mut holders = BTreeMap::new();

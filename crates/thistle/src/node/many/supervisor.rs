@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use thistle_daemon::NodeDirectory;
 use thistle_daemon::metrics;
 use thistle_program::open_files;
 use thistle_program::output::Format;
@@ -161,12 +162,13 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     };
     let (mut slots, mut written) = (BTreeMap::<String, Slot>::new(), Run::default());
     let (mut next_scan, mut found) = (Instant::now(), BTreeSet::from_iter(folder.names()?));
+    let mut keys = folder.read_run().unwrap_or_default().keys;
     loop {
         slots.iter_mut().for_each(|(name, slot)| slot.reap(name));
         if stop.load(Ordering::Relaxed) {
             slots.retain(|_, slot| slot.process.as_mut().map(Process::stop).is_some());
             if slots.is_empty() {
-                _ = folder.write_run(&Run { program, found, ..Run::default() });
+                _ = folder.write_run(&Run { program, found, keys, ..Run::default() });
                 log.finish();
                 return Ok(());
             }
@@ -175,6 +177,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 next_scan = Instant::now() + SCAN_INTERVAL;
                 let names = folder.names().inspect_err(|error| tracing::error!("{error:#}"));
                 found = names.map_or(found, BTreeSet::from_iter);
+                keys.retain(|name, _| found.contains(name));
                 found.iter().for_each(|name| _ = slots.entry(name.clone()).or_default());
             }
             slots.retain(|name, slot| !slot.is_due() || should_run(&folder.node(name)));
@@ -183,6 +186,9 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 slots.retain(|name, slot| !slot.is_due() || !copies.contains_key(name));
             }
             for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
+                keys.extend(
+                    NodeDirectory::key_at(&folder.node(name)).map(|key| (name.clone(), key)),
+                );
                 slot.start(command(name), name, log.clone());
             }
             if let Ok(name) = fs::read_to_string(folder.restart_file())
@@ -193,8 +199,12 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 slot.process.iter_mut().for_each(Process::stop);
             }
             let nodes = slots.iter().map(|(name, slot)| (name.clone(), slot.launch.clone()));
-            let run =
-                Run { program: program.clone(), nodes: nodes.collect(), found: found.clone() };
+            let run = Run {
+                program: program.clone(),
+                nodes: nodes.collect(),
+                found: found.clone(),
+                keys: keys.clone(),
+            };
             // A full disk must not end the nodes that are on others.
             if run != written && folder.write_run(&run).is_ok() {
                 written = run;
