@@ -76,7 +76,7 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     let (earlier, batches) = (Untold::list(session)?, Batches::list(session)?);
     let synced = session.sync(patience.for_sync());
     let report = synced.as_ref().ok();
-    let mut balance = session.wallet.balance();
+    let mut balance = report.map_or_else(|| session.wallet.balance(), |report| report.balance);
     balance.complete &= report.is_some();
     let mut text = report::describe(balance);
     if let Some(SyncReport { received, waiting_notes, unknown_notes, stalled_notes, .. }) = report {

@@ -8,7 +8,7 @@ use crate::pool::SILENT_AFTER;
 use crate::{Wallet, WalletError};
 
 /// What a wallet has. Only final money is spendable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
     /// Final money that no payment is using. Merging coins does not change it.
     pub spendable: Amount,

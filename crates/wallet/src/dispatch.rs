@@ -32,6 +32,9 @@ pub(crate) const MAX_READY_COINS: usize = 128;
 /// merges its coins first.
 const MAX_LINES_OF_SEVERAL_COINS: usize = 64;
 
+/// How long an order waits for [the income before it](crate::moments). Junk or a silent inbox must stop no payment.
+const INCOME_PATIENCE: Duration = Duration::from_secs(2);
+
 /// The transaction that counts, and the order's position in it. `Ok(None)` if there is none, and the id
 /// must be looked at again.
 type Outcome = Result<Option<(Rc<Built>, usize)>, Refusal>;
@@ -41,6 +44,8 @@ struct Request {
     units: u64,
     life: Life,
     waiting: Rc<Cell<Waiting>>,
+    /// Whether all earlier income is credited. `None` while a look is finding out.
+    follows_income: Rc<Cell<Option<bool>>>,
     reply: oneshot::Sender<Outcome>,
 }
 
@@ -89,7 +94,17 @@ impl Wallet {
         waiting: Rc<Cell<Waiting>>,
     ) -> Outcome {
         let (reply, outcome) = oneshot::channel();
-        let request = Request { units: order.total(), order, life, waiting, reply };
+        let follows_income = Rc::new(Cell::new(Some(false)));
+        if self.count_turn() {
+            let answer = Rc::clone(&follows_income);
+            answer.set(None);
+            self.spawn(async move |wallet| {
+                answer.set(Some(wallet.has_all_receipts(INCOME_PATIENCE).await));
+                wallet.coins_changed();
+                Ok(())
+            });
+        }
+        let request = Request { units: order.total(), order, life, waiting, follows_income, reply };
         self.0.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
         outcome.await.unwrap_or(Ok(None))
@@ -268,6 +283,8 @@ impl Wallet {
             } else if request.order.id.as_ref().is_some_and(|id| unchecked.contains(id)) {
                 request.waiting.set(Waiting::Network);
                 overtaken.push(request);
+            } else if request.follows_income.get().is_none() {
+                overtaken.push(request);
             } else if request.units <= budget - batch.units {
                 if self.can_reach_recipients(&request.order) {
                     batch.add(request);
@@ -326,10 +343,11 @@ impl Wallet {
         }
         let change = choose::change(left, pieces, typical, || client.random_u64());
         batch.requests.iter().for_each(|request| request.waiting.set(Waiting::Saving));
+        let follows_income = batch.requests.iter().all(|it| it.follows_income.get() == Some(true));
         let (orders, replies): (Vec<_>, Vec<_>) = (batch.requests.into_iter())
             .map(|request| ((request.order, request.life), request.reply))
             .unzip();
-        let Some(proposed) = self.propose(coins, orders, change)? else {
+        let Some(proposed) = self.propose(coins, orders, change, follows_income)? else {
             replies.into_iter().for_each(|reply| drop(reply.send(Err(Refusal::Stalled))));
             return Ok(());
         };

@@ -113,6 +113,10 @@ fn remarks_follow_the_lives_in_their_list() {
         );
         assert_eq!(intent.lives(&built.plan), [Life::new(9)]);
         assert_eq!(intent.remarks(&built.plan), [remark]);
+        assert!(!intent.follows_income(&built.plan) && !bare.follows_income(&built.plan));
+        let flagged = intent.after_income();
+        assert!(bytes(&flagged).ends_with(&[3, 9, list[2], 1]));
+        assert!(flagged.follows_income(&built.plan) && flagged.remarks(&built.plan) == [remark]);
     }
 }
 

@@ -197,7 +197,6 @@ impl Wallet {
     async fn check_balance(&self, least_patience: Duration) -> Balance {
         let (patience, start) = (least_patience.saturating_mul(MAX_PATIENCES), self.moment());
         let (deadline, asked_at) = (self.now() + patience, self.entries_made());
-        let leisure_end = self.now() + least_patience / 8 * 7;
         let mut outlook = self.confirm(&Scope::Coins, patience).await;
         if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
             outlook = Outlook::Behind;
@@ -210,10 +209,10 @@ impl Wallet {
             }
         }
         if outlook == Outlook::Complete {
-            let (client, look) =
-                (self.client(), self.look_up_to_spending(start, patience, &mut balance));
-            if client.timeout(leisure_end - self.now(), look).await.is_some_and(|it| it.is_err()) {
-                outlook = Outlook::Behind;
+            let look = self.look_up_to_spending(start, patience, balance);
+            match self.client().timeout(deadline - self.now(), look).await {
+                Some(Ok(read)) => balance = read,
+                _ => outlook = Outlook::Behind,
             }
         }
         balance.complete = outlook == Outlook::Complete && !balance.has_stalled_records;

@@ -176,11 +176,11 @@ impl<'a> Search<'a> {
         claimed.and(retried).and(caught_up)
     }
 
-    /// Gives an attempt to each note that this run has not met. False if there is none.
-    pub async fn take_new_notes(&self) -> Result<bool, WalletError> {
+    /// Gives an attempt to each note that this run has not met.
+    pub async fn take_new_notes(&self) -> Result<(), WalletError> {
         let listed = self.list_new_notes(&Vec::from_iter(self.wallet.address_numbers()?)).await?;
         let take = |(receiver, claim)| take_listed(self.wallet, receiver, claim);
-        try_join_all(listed.into_iter().map(take)).await.map(|taken| !taken.is_empty())
+        try_join_all(listed.into_iter().map(take)).await.map(drop)
     }
 
     async fn list_new_notes(

@@ -8,14 +8,16 @@ use thistle_protocol::Time;
 use crate::search::{LogCheck, Search};
 use crate::tending::MAX_MERGES;
 use crate::transfer::Transfer;
-use crate::{Kind, Waiting, Wallet, WalletError};
+use crate::{Balance, Kind, Waiting, Wallet, WalletError};
 
 /// How long a sync waits for background work that shows no progress.
 pub(crate) const STALL: Duration = Duration::from_secs(10);
 
-/// What a sync did. [`Wallet::balance`] says whether it left the wallet up to date.
+/// What a sync did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
+    /// What the wallet had at one moment of the sync. [`Wallet::balance`] may also count later spending.
+    pub balance: Balance,
     /// Incoming payments that this copy learnt are final.
     pub received: u64,
     /// Our transactions that are not yet final or whose recipients are not told, and coins and notes whose
@@ -55,12 +57,14 @@ impl Wallet {
                 wallet.0.freshness.doubt();
             }
             report.unfinished += unchecked?;
-            if report.unfinished == 0 {
+            report.balance = wallet.balance();
+            if report.balance.complete {
                 let entries = wallet.entries_made();
-                wallet.collect_up_to_spending(start).await?;
+                let collected = wallet.collect_up_to_spending(start).await;
+                report.balance = collected.inspect_err(|_| wallet.0.freshness.doubt())?;
                 report.received += wallet.received_since(entries)?;
                 report.unknown_notes = wallet.0.claims.count_unknown();
-                report.unfinished = report.unknown_notes;
+                report.unfinished += report.unknown_notes;
             }
             Ok(report)
         })
@@ -110,6 +114,7 @@ impl Wallet {
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
         let open = (self.transfers_in_flight() - self.transfers_after(due).count()) as u64;
         Ok(SyncReport {
+            balance: self.balance(),
             received: self.received_since(first_sequence)?,
             unfinished: unknown
                 + self.count_letters()

@@ -24,6 +24,7 @@ use crate::inboxes::{Clearing, InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
 use crate::log::Chores;
 use crate::migrate::Importer;
+use crate::moments::Moments;
 use crate::online::Online;
 use crate::order::Orders;
 use crate::payees::Payees;
@@ -62,6 +63,7 @@ pub(crate) struct Shared {
     pub certificates: Certificates,
     pub claims: Claims,
     pub freshness: Freshness,
+    pub moments: Moments,
     pub log: Log,
     pub chores: Chores,
     pub posts: Posts,
@@ -139,6 +141,7 @@ impl Wallet {
             transfers: Transfers::default(),
             certificates: Certificates::default(),
             claims: Claims::new(),
+            moments: Moments::default(),
             freshness: Freshness::new(&books),
             chores: Chores::default(),
             posts: Posts::default(),

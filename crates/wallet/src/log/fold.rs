@@ -80,6 +80,9 @@ impl Wallet {
         if !self.read(|books| books.admits(&plan, &intent.lives(&plan)))? {
             return Ok(());
         }
+        if !plan.orders.is_empty() && !intent.follows_income(&plan) {
+            self.0.moments.count_unordered();
+        }
         let built = match &own {
             Some(own) => Rc::clone(&own.built),
             None => self.rebuild(plan, intent.transaction)?,

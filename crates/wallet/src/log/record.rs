@@ -82,6 +82,8 @@ impl Record {
 // The flags of a remark.
 const IS_GIVEN: u32 = 1;
 const IS_ALL: u32 = 2;
+/// A flag of the whole intent.
+const FOLLOWS_INCOME: u32 = 1;
 
 /// A transaction that a copy wants to make.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -89,7 +91,8 @@ pub(crate) struct Intent {
     plan: TightPlan,
     /// A copy that builds another transaction from the plan must not sign.
     pub transaction: TxId,
-    /// The life of each order that has an id. Their remarks may follow, where release 0.5.0 does not look.
+    /// The life of each order that has an id. Their remarks may follow, and then the intent's flags, where
+    /// release 0.5.0 does not look.
     numbers: List<Number<u32>>,
 }
 
@@ -113,6 +116,17 @@ impl Intent {
             self.numbers.0.push(Number(flags));
         }
         self
+    }
+
+    /// Goes after the remarks, and says that [the intent follows its income](Self::follows_income).
+    pub fn after_income(mut self) -> Self {
+        self.numbers.0.push(Number(FOLLOWS_INCOME));
+        self
+    }
+
+    /// Whether earlier entries have all the income that was final when its orders were made.
+    pub fn follows_income(&self, plan: &Plan) -> bool {
+        self.numbers.0.get(2 * plan.ids().count()).is_some_and(|it| it.0 & FOLLOWS_INCOME != 0)
     }
 
     /// Those of the ids in its `plan`.

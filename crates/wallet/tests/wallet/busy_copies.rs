@@ -6,6 +6,7 @@ use thistle_protocol::Request;
 use thistle_world::{Links, Verdict};
 
 use crate::completeness::look;
+use crate::freshness::drop_requests;
 use crate::restoring::watch_only;
 use crate::town::{Holder, ROUND_TRIP, Town, plain, request};
 
@@ -38,9 +39,10 @@ fn sync_beside_a_payer(distance: u32) {
         far = town.run_again(&far);
         town.move_away(&far, distance);
         let start = town.world.now();
-        let unfinished = town.try_sync(&far).unwrap().unfinished;
+        let report = town.try_sync(&far).unwrap();
         let took = town.world.now() - start;
-        let is_right = unfinished == 0 && far.wallet.balance().complete;
+        let is_right =
+            report.unfinished == 0 && report.balance.complete && far.wallet.balance().complete;
         assert!(
             is_right && took < Duration::from_secs(10),
             "it blames the network, after {took:?}"
@@ -48,16 +50,23 @@ fn sync_beside_a_payer(distance: u32) {
     }
 }
 
-/// The least complete balance that a second copy shows, while the first is paid 100, pays it back and rests, again
+/// The complete balances among 40 that a second copy shows, while the first is paid 100, pays it back and rests, again
 /// and again. The wallet never has under 1,000.
-fn least_shown(rest: Duration, open: fn(&mut Town) -> Holder, is_synced: bool) -> u64 {
+fn shown(
+    rest: Duration,
+    is_served: bool,
+    open: fn(&mut Town) -> Holder,
+    is_synced: bool,
+) -> Vec<u64> {
     let mut town = close_town(&[(1, 1000), (2, 1000)]);
     let (near, bank) = (town.create(1), town.create(2));
     let far = open(&mut town);
     town.sync(&far);
     // The listing is quick, and what follows it is not.
-    let id = far.id;
+    let (id, payer) = (far.id, near.id);
     town.world.filter(move |it| match request(it) {
+        // A server has not yet credited what it is asked to pay back.
+        Some(Request::AwaitSettle(_)) if it.from == payer => Verdict::Drop,
         Some(Request::List { .. }) | None => Verdict::Pass,
         Some(Request::Settle { .. } | Request::AwaitSettle(_)) if it.from == id => {
             Verdict::Delay(ROUND_TRIP * 8)
@@ -67,6 +76,9 @@ fn least_shown(rest: Duration, open: fn(&mut Town) -> Holder, is_synced: bool) -
     });
     if !is_synced {
         town.go_online(&far);
+    }
+    if is_served {
+        town.go_online(&near);
     }
     town.go_online(&bank);
     let (payers, client) = ([&bank, &near].map(|it| it.wallet.clone()), town.world.client(near.id));
@@ -82,33 +94,56 @@ fn least_shown(rest: Duration, open: fn(&mut Town) -> Holder, is_synced: bool) -
     let mut shown = Vec::new();
     for _ in 0..40 {
         let balance = match is_synced {
-            true => town.try_sync(&far).map(|_| far.wallet.balance()).unwrap(),
+            true => town.try_sync(&far).unwrap().balance,
             false => look(&mut town, &far),
         };
         shown.extend(balance.complete.then_some(balance.spendable.0 + balance.pending.0));
     }
-    assert!(shown.len() >= 20 && shown.iter().all(|it| *it <= 1100), "{shown:?}");
+    assert!(shown.iter().all(|it| *it <= 1100), "{shown:?}");
     assert!(far.history().iter().all(|it| it.kind != thistle_wallet::Kind::Lost));
-    shown.into_iter().min().unwrap()
+    shown
 }
 
-fn least_of_each_kind(rest: Duration) -> [[u64; 2]; 2] {
+/// Each kind of copy must give so many `answers`, by a sync and by a look.
+fn expect_right(rest: Duration, is_served: bool, answers: usize) {
     let copies: [fn(&mut Town) -> Holder; 2] = [|it| it.seed_only(1), |it| watch_only(it, 1)];
-    copies.map(|open| [true, false].map(|is_synced| least_shown(rest, open, is_synced)))
+    let all = copies.map(|open| [true, false].map(|it| shown(rest, is_served, open, it)));
+    for shown in all.as_flattened() {
+        assert!(shown.iter().all(|it| *it >= 1000), "it never had so little: {all:?}");
+        assert!(shown.len() >= answers && (answers == 0 || shown.contains(&1000)), "{all:?}");
+    }
 }
 
 #[test]
 fn a_complete_balance_has_the_income_that_came_before_its_spending() {
-    let least = least_of_each_kind(Duration::from_secs(7));
-    assert_eq!(least, [[1000; 2]; 2], "it never had so little");
+    expect_right(Duration::from_secs(7), false, 20);
 }
 
 #[test]
-#[should_panic(expected = "it never had so little")] // Known bug: complete-balance-below-all-the-wallet-ever-had
-fn so_it_has_while_trade_never_pauses() {
-    assert_eq!(
-        least_shown(ROUND_TRIP * 4, |it| it.seed_only(1), true),
-        1000,
-        "it never had so little"
-    );
+fn so_it_has_while_a_servers_trade_never_pauses() {
+    expect_right(ROUND_TRIP * 4, true, 20);
+}
+
+/// Such a payer never sees its income, so nothing puts that in order.
+#[test]
+fn or_it_is_incomplete_beside_a_ceaseless_payer_that_is_offline() {
+    expect_right(ROUND_TRIP * 4, false, 0);
+}
+
+#[test]
+fn only_ceaseless_trade_waits_for_the_inboxes_and_a_silent_one_stops_no_payment() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
+    let (shop, bank) = (town.create(1), town.create(2));
+    [&shop, &bank].into_iter().for_each(|it| town.go_online(it));
+    let pay_back = |town: &mut Town| {
+        town.send(&bank, plain(&shop, 10)).unwrap();
+        town.world.run_for(ROUND_TRIP * 4);
+        let start = town.world.now();
+        town.send(&shop, plain(&bank, 10)).unwrap();
+        town.world.now() - start
+    };
+    let trips = [(); 6].map(|()| pay_back(&mut town).as_millis() / ROUND_TRIP.as_millis());
+    assert_eq!(trips, [3, 3, 3, 5, 5, 5]);
+    drop_requests(&mut town, &shop, |it| matches!(it, Request::List { .. }));
+    assert!(pay_back(&mut town) < Duration::from_secs(3));
 }
