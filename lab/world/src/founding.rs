@@ -126,6 +126,7 @@ impl World {
             longest_fsync: plan.longest_fsync,
             shelves: plan.shelves,
             machines: plan.machines,
+            reboots: plan.seed % 2 == 1,
             message_times: Default::default(),
             random,
             now: Duration::ZERO,

@@ -67,6 +67,7 @@ pub struct World {
     longest_fsync: Duration,
     shelves: bool,
     machines: usize,
+    reboots: bool,
     /// What each message costs the nodes whose work takes time.
     message_times: BTreeMap<Id, Duration>,
     random: ChaCha8Rng,

@@ -166,8 +166,13 @@ impl World {
         self.processes[id.0].dies_before_commit = false;
     }
 
-    /// Starts a machine, after a crash if it is running.
+    /// Starts a machine, after a crash if it is running. Under an odd seed that is a [reboot](World::reboot).
     pub fn restart(&mut self, id: Id) {
+        if self.reboots { self.reboot(id) } else { self.restart_process(id) }
+    }
+
+    /// Starts it with a boot clock that has run on.
+    pub fn restart_process(&mut self, id: Id) {
         self.trace(format_args!("start {id:?}"));
         let process = &mut self.processes[id.0];
         process.cut_power();
@@ -204,10 +209,10 @@ impl World {
         self.wake_soon(id);
     }
 
-    /// The same, with a new boot clock, so that a node cannot tell how long it was down.
+    /// Starts it with a new boot clock, so that a node cannot tell how long it was down.
     pub fn reboot(&mut self, id: Id) {
         self.processes[id.0].clock.reboot(self.now);
-        self.restart(id);
+        self.restart_process(id);
     }
 
     /// Restarts a node with its key and an empty disk.

@@ -95,7 +95,7 @@ impl Operator {
             }
         }
         assert!(self.world.run_until(LONG, |world| group.iter().all(|id| !world.is_running(*id))));
-        stayers.iter().for_each(|&stayer| self.world.restart(stayer));
+        stayers.iter().for_each(|&stayer| self.world.reboot(stayer));
         self.world.settle();
         self.crash();
     }
@@ -341,7 +341,7 @@ fn a_draw_whose_only_member_returns_after_its_holders_have_gone_is_replaced() {
         operator.world.lift(unheard);
         operator.world.run_for(Duration::from_secs(20));
         operator.replace(group[1..6].to_vec(), exit);
-        operator.world.restart(lone);
+        operator.world.reboot(lone);
         operator.world.settle();
         operator.world.run_for(Duration::from_secs(8));
         assert_ne!(operator.assert_keeps_ticket().tx, stale.signed().unwrap().tx);
@@ -369,7 +369,7 @@ fn return_with_stale_draw(absence: Duration) {
 
     let (lone, world) = (operator.group()[0], &mut operator.world);
     let nodes = Vec::from_iter(nodes.into_iter().filter(|node| world.is_running(*node)));
-    world.restart(keeper);
+    world.reboot(keeper);
     nodes.iter().chain([&keeper]).for_each(|node| world.pause(*node));
     world.run_for(absence);
     nodes.iter().for_each(|node| world.resume(*node));

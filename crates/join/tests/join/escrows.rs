@@ -145,7 +145,7 @@ fn a_restart_moves_no_deadline() {
         let (liars, member) = (Liars::rob(&mut operator), operator.group()[2]);
         operator.world.crash(member);
         operator.world.run_for(STEP / 4);
-        operator.world.restart(member);
+        operator.world.restart_process(member);
         operator.world.run_for(delay - STEP / 4);
         liars.show(&mut operator, member, 2);
         operator.world.run_for(Duration::from_secs(60));
@@ -157,7 +157,7 @@ fn a_restart_moves_no_deadline() {
 /// The liars say that they took it too, which makes four.
 #[test]
 fn two_trustees_that_alone_took_an_escrow_and_return_late_give_liars_nothing() {
-    for start in [World::restart, World::reboot] {
+    for start in [World::restart_process, World::reboot] {
         let mut operator = operator(4);
         let (liars, group) = (Liars::rob(&mut operator), operator.group());
         let questions = Rc::new(RefCell::new(Vec::new()));
@@ -392,7 +392,7 @@ fn three_honest_trustees_finish_a_draw_beside_two_liars_and_two_restarts() {
 #[test]
 fn a_draw_whose_trustees_restart_costs_no_ticket_when_liars_offer_it_stale() {
     for count in 3..=5 {
-        assert!(keeps_its_draw(leak_a_draw(operator(4), last(count, World::restart))));
+        assert!(keeps_its_draw(leak_a_draw(operator(4), last(count, World::restart_process))));
     }
 }
 
@@ -423,7 +423,7 @@ fn nor_when_they_reboot_once_they_have_taken_its_escrow() {
 
 #[test]
 fn nor_when_they_then_return_one_by_one_long_after_it_has_lapsed() {
-    for start in [World::restart, World::reboot] {
+    for start in [World::restart_process, World::reboot] {
         assert!(keeps_its_draw(leak_a_draw(operator_of_five_honest_takers(), |world, honest| {
             honest[2..].iter().for_each(|id| world.crash(*id));
             world.run_for(LONG);
@@ -439,7 +439,7 @@ fn nor_when_they_then_return_one_by_one_long_after_it_has_lapsed() {
 fn trustees_that_restart_between_their_stamp_and_the_escrow_still_finish_the_draw() {
     let mut operator = operator(4);
     let (liars, group) = (Liars::rob(&mut operator), operator.group());
-    group[4..].iter().for_each(|id| operator.world.restart(*id));
+    group[4..].iter().for_each(|id| operator.world.restart_process(*id));
     operator.world.run_for(STEP / 2);
     liars.show(&mut operator, group[2], 0);
     operator.world.run_for(Duration::from_secs(60));

@@ -8,11 +8,11 @@ use std::{
 
 use thistle_client::Reading;
 use thistle_money::{Address, BurnProof, Lock, Spend};
-use thistle_protocol::replication::{self, Answer, Entry, Key, Kind, Query, Version, Word};
+use thistle_protocol::replication::{self, Answer, Entry, Query, Version, Word};
 use thistle_protocol::{Held, Mark, Message, Record, Reply, Request, ShortId, position_of};
 use thistle_store::{Store, StoreExt, Table};
 use thistle_ticket::{DrawRequest, Form, draw_secret, is_waiver};
-use thistle_world::{Id, Verdict, World};
+use thistle_world::{Id, Verdict};
 
 use crate::churn::{Exit, fund, operator, operator_with, order};
 use crate::escrows::entrusted;
@@ -87,8 +87,8 @@ impl OldJoin {
         self.operator.world.run_for(SCENE);
     }
 
-    /// Has `liar` slip `words` into a page of its log.
-    fn forge(&mut self, liar: Id, words: impl Iterator<Item = (Address, Word)>) {
+    /// Has `liar` slip `words` into a page of its log. Gives whether its reader has stored the last.
+    fn forge(&mut self, liar: Id, words: impl Iterator<Item = (Address, Word)>) -> bool {
         let reader = self.operator.group()[2];
         let (world, caught) = (&mut self.operator.world, Rc::new(RefCell::new(None)));
         let page = caught.clone();
@@ -111,15 +111,22 @@ impl OldJoin {
         entries.extend(words.map(|(at, it)| Entry { key: it.key(at), version: Version::Word(it) }));
         let last = entries.last().unwrap().key;
         world.send(liar, reader, Message::Replication(page));
-        let has = |world: &World, key| world.node(reader).unwrap().item(&key).unwrap().is_some();
-        let has_record = has(world, Key { kind: Kind::Spend, ..last });
-        assert_eq!(world.run_until(SCENE, |it| has(it, last)), has_record);
+        world.run_until(SCENE, |it| it.node(reader).unwrap().item(&last).unwrap().is_some())
+    }
+
+    /// If nodes take all junk, it is as if liars had gathered it over many days.
+    fn retire_under_forged_words(leavers: usize, junk_pages: u8, is_shown: bool) {
+        for takes_all in [false, true] {
+            Self::retire_once(leavers, junk_pages, is_shown, takes_all);
+        }
     }
 
     /// Liars forge every member's word for the later of two draws. `junk_pages` of other words lie before those.
-    fn retire_under_forged_words(leavers: usize, junk_pages: u8, is_shown: bool) {
-        // Liars may have gathered the junk over many days.
-        let config = thistle_node::Config { lone_allowance: usize::MAX, ..Default::default() };
+    fn retire_once(leavers: usize, junk_pages: u8, is_shown: bool, takes_all: bool) {
+        let mut config = thistle_node::Config::default();
+        if takes_all {
+            config.lone_allowance = usize::MAX;
+        }
         let mut join = Self::of(operator_with(5, config));
         join.draw();
         let (group, draw, [liar, _]) = (join.operator.group(), join.draw(), join.liars());
@@ -129,7 +136,7 @@ impl OldJoin {
         let (address, tx) = (draw.address(), ShortId::of(draw.signed().unwrap().tx));
         let word = |id: &Id| Word { tx, speaker: join.operator.world.peer(*id).key };
         let words = Vec::from_iter(group.iter().map(word));
-        join.forge(liar, words.iter().map(|word| (address, *word)));
+        assert_eq!(join.forge(liar, words.iter().map(|word| (address, *word))), is_shown);
         // A word needs a record, and an unmarked settle needs no signature.
         let (roster, first) = (join.operator.world.roster(), draw.signed().unwrap().tx);
         let settle = |number: u64| {
@@ -148,10 +155,8 @@ impl OldJoin {
                 join.operator.world.deliver(liar, group[2], Message::Replication(offer));
             }
             join.operator.world.run_for(Duration::from_millis(200));
-            let last = Key { address: junk[479].address(), kind: Kind::Spend };
-            assert!(join.operator.world.node(group[2]).unwrap().item(&last).unwrap().is_some());
             let word = |it: &Record| (it.address(), Word { tx: ShortId::of(it.tx), ..words[0] });
-            join.forge(liar, junk.iter().map(word));
+            assert!(join.forge(liar, junk.iter().map(word)) || !takes_all);
         }
         join.operator.replace(group[7 - leavers..].to_vec(), Exit::Retire);
         // Holders of the draw are kept for its sake, but their successors are not.
@@ -171,7 +176,7 @@ impl OldJoin {
             }
             disk.save(Table(0), b"format", &4u32);
             disk.sync().unwrap();
-            world.restart(id);
+            world.reboot(id);
         }
         world.settle();
     }
@@ -347,7 +352,7 @@ fn so_is_one_that_liars_keep_in_doubt_beside_a_lost_member() {
     let word = |id: Id| Word { tx: ShortId::of(tx), speaker: join.operator.world.peer(id).key };
     let words = [group[0], group[1], group[6]].map(|id| (draw.address(), word(id)));
     join.offer(liar, record(&draw, None));
-    join.forge(liar, words.into_iter());
+    assert!(join.forge(liar, words.into_iter()));
     join.operator.replace(group[6..].to_vec(), Exit::Vanish);
     assert_eq!(join.operator.assert_keeps_ticket().tx, tx);
 }

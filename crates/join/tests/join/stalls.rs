@@ -49,7 +49,7 @@ fn a_join_that_a_stall_has_stopped_leaves_no_order_for_a_sync_to_pay() {
     assert!(matches!(operator.world.finish(task), Err(JoinError::Stalled)));
     operator.crash();
 
-    lost.iter().for_each(|member| operator.world.restart(*member));
+    lost.iter().for_each(|member| operator.world.reboot(*member));
     operator.world.settle();
     operator.world.run_for(Duration::from_secs(30));
     let wallet = operator.wallet();
@@ -110,7 +110,7 @@ fn one_of_two_copies_of_a_joiner_stops_although_it_has_no_seat() {
         assert!(world.roster().get(&key).is_none(), "it has a seat");
         assert_ne!(world.is_running(operator.node), world.is_running(copy), "seed {seed}");
 
-        group[..3].iter().for_each(|member| world.restart(*member));
+        group[..3].iter().for_each(|member| world.reboot(*member));
         world.run_for(Duration::from_secs(60));
         assert!(world.roster().get(&key).is_some_and(|seat| seat.stage.is_live()), "seed {seed}");
     }

@@ -119,7 +119,7 @@ fn a_leaver_keeps_its_seat_across_a_restart_unless_it_is_told_to_retire() {
         scene.world.run_for(Duration::from_millis(20));
         assert!(scene.world.is_running(scene.node));
         scene.world.crash(scene.node);
-        scene.world.restart(scene.node);
+        scene.world.reboot(scene.node);
         scene.await_exit();
         scene.world.settle();
         assert_eq!(scene.state(), state);
@@ -181,7 +181,7 @@ fn a_retirement_that_nobody_heard_of_leaves_no_seat_to_take() {
     scene.world.heal();
     assert!(!scene.take(1));
     assert_eq!(scene.state(), State::Retiring);
-    scene.world.restart(node);
+    scene.world.reboot(node);
     scene.world.run_for(Duration::from_secs(120));
     assert_eq!(scene.state(), State::Retired);
 }
@@ -253,7 +253,7 @@ fn no_stall_lets_a_join_pass_an_idle_seat_by() {
         let taking = async move { take_any(&client, &[seat], &home(1), |_, _| {}).await };
         let taking = scene.world.spawn(machine, taking);
         scene.world.run_for(Duration::from_secs(15));
-        lost.iter().filter(|_| reopens).for_each(|node| scene.world.restart(*node));
+        lost.iter().filter(|_| reopens).for_each(|node| scene.world.reboot(*node));
         match scene.world.finish(taking) {
             Ok(taken) => assert_eq!(taken, Some(0), "a ticket would be bought in seed {seed}"),
             Err(error) => {
