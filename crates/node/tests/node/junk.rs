@@ -133,12 +133,15 @@ fn words_with_no_record_behind_them_are_not_copied() {
 
 #[test]
 fn a_word_that_is_listed_ahead_of_its_record_is_copied() {
-    let mut scene = Scene::new(7);
-    let records = Vec::from_iter((100..300).map(|name| orphan(&scene, name)));
-    let words = Items::from_iter(records.iter().map(|it| word(&scene, it.address(), it.tx)));
-    list(&mut scene, &words);
-    list(&mut scene, &records.into_iter().map(filed).collect());
-    assert_eq!(most_held(&scene, &words), words.len());
+    // Both are made up, so each uses its lister's allowance.
+    for lone_allowance in [600, Config::default().lone_allowance] {
+        let mut scene = Scene::of(tight(7, lone_allowance, Config::default().lone_entries));
+        let records = Vec::from_iter((100..400).map(|name| orphan(&scene, name)));
+        let words = Items::from_iter(records.iter().map(|it| word(&scene, it.address(), it.tx)));
+        list(&mut scene, &words);
+        list(&mut scene, &records.into_iter().map(filed).collect());
+        assert_eq!(most_held(&scene, &words), lone_allowance - 300);
+    }
 }
 
 #[test]
@@ -361,8 +364,9 @@ fn nor_does_it_crowd_out_a_mark_or_a_burn_that_one_member_has() {
         _ => Verdict::Pass,
     });
     list_to_each(&mut scene, nodes[0], [(relay, &marked_settles(0..100))].into());
-    let marked = lone_marks(&mut scene, relay, 1..2)[0];
-    scene.await_records(&nodes[2..3], marked, |_| true);
+    let witnessed = scene.world.purse(1).pay(101).0;
+    scene.offer(relay, &witnessed);
+    scene.await_records(&nodes[2..3], witnessed.address(), Record::is_marked);
 
     let coin = scene.paid(100);
     for half in [101, 102].map(|name| Request::write(Box::new(coin.pay(name).0))) {
@@ -370,6 +374,10 @@ fn nor_does_it_crowd_out_a_mark_or_a_burn_that_one_member_has() {
     }
     let is_unmarked_burn = |it: &Record| is_burnt(it) && !it.is_marked();
     scene.await_records(&nodes[1..3], coin.key().address(), is_unmarked_burn);
+
+    // With no witness, nobody else can mark it.
+    let marked = lone_marks(&mut scene, relay, 3..4)[0];
+    scene.await_records(&nodes[2..3], marked, |_| true);
 }
 
 #[test]

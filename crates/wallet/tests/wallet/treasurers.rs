@@ -214,10 +214,9 @@ impl Office {
     }
 
     /// Returns the debts that the month has had.
-    fn live_through(&mut self, month: u32, standing: &[Debt]) -> Vec<usize> {
-        // It may have to end a month whose unpaid rows were all sent. And nothing shows which month a send was for.
-        let again = self.sends.iter().any(|debt| *debt < STANDING);
-        let leave = Leave { again, ignore_unfinished: true };
+    fn live_through(&mut self, month: u32, standing: &[Debt], again: bool) -> Vec<usize> {
+        // It may have to end a month whose unpaid rows were all sent.
+        let leave = Leave { again, ignore_unfinished: month > 1 };
         self.sheet = Sheet {
             id: format!("2027-0{month}"),
             debts: standing.to_vec(),
@@ -256,7 +255,7 @@ impl Office {
         owed
     }
 
-    /// Syncs both folders first.
+    /// Oldest first. Syncs both folders.
     fn paid_debts(&mut self) -> Vec<usize> {
         let look = async |wallet: Wallet| {
             wallet.sync().await.unwrap();
@@ -267,9 +266,13 @@ impl Office {
             Kind::Sent { to, .. } => Some(self.truth[&to.unwrap()]),
             _ => None,
         };
-        let mut paid = Vec::from_iter(history.into_iter().filter_map(|it| debt(it.kind)));
-        paid.sort_unstable();
-        paid
+        history.into_iter().filter_map(|it| debt(it.kind)).collect()
+    }
+
+    /// Whether a monthly request was sent after this month's first row. That may as well be for the next.
+    fn has_a_late_send(&self, paid_this_month: &[usize]) -> bool {
+        let mut later = paid_this_month.iter().skip_while(|debt| self.sends.contains(debt));
+        later.any(|debt| *debt < STANDING && self.sends.contains(debt))
     }
 }
 
@@ -289,10 +292,15 @@ fn each_debt_is_paid_once_whatever_is_edited_sent_or_killed() {
         let first = Sheet { id: "2026-12".into(), debts: standing.to_vec(), ..Sheet::default() };
         assert!(office.run(first, false));
         owed.extend(0..STANDING);
+        let mut again = false;
         for month in 1..=3 {
-            owed.extend(office.live_through(month, &standing));
+            let before = owed.len();
+            owed.extend(office.live_through(month, &standing, again));
+            let mut paid = office.paid_debts();
+            again = office.has_a_late_send(&paid[before..]);
             owed.sort_unstable();
-            assert_eq!(office.paid_debts(), owed, "seed {world_seed}, month {month}");
+            paid.sort_unstable();
+            assert_eq!(paid, owed, "seed {world_seed}, month {month}");
             sends += office.sends.len();
         }
         takeovers += office.takeovers;
