@@ -13,4 +13,4 @@ That also happened in 1 run of 3 before streams. Nothing is lost.
 On the virtual network the sync moves 41.8 MB over a wide link, nearly all of it to merge 864 coins. At 1 Mbit/s with 3% loss it moves 45.8 MB, in 347 s.
 On 13 real nodes, behind `tc` at 1 Mbit/s each way with 3% loss, it exited 0 with all 1,000 payments after 340 s. It had sent 38.5 MB, which fills 91% of that time. A second run took 398 s and 43.0 MB. The merges go to every member, so only fewer or smaller ones would help.
 
-`a_sync_of_a_thousand_payments_at_one_megabit_with_loss_ends_right_and_wastes_little` holds bytes and time to 1.25 times what the wide link's bytes take. It replaces a test that asked for 60 s, which is under a fifth of that.
+`a_sync_of_a_thousand_payments_at_one_megabit_with_loss_ends_right_and_wastes_little` holds bytes and time to 1.25 times what the wide link's bytes take. It caps those bytes at 43 MB. Nothing shows that the merges must be sent before a sync ends, so `a_sync_of_a_thousand_payments_at_one_megabit_ends_within_a_minute` is expected to fail.

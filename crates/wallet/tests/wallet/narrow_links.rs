@@ -76,6 +76,18 @@ fn a_sync_of_many_payments_at_slight_loss_leaves_nothing_unfinished() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the sync took")] // Known bug: lossy-sync-leaves-merges
+fn a_sync_of_a_thousand_payments_at_one_megabit_ends_within_a_minute() {
+    let (mut town, shop) = paid_shop(0, 1000);
+    let width = Width { kbit_per_s: 1000, queue: Duration::from_secs(1) };
+    let (link, start) = (town.world.narrow(&[shop.id], width), town.world.now());
+    let report = town.try_sync(&shop);
+    let (took, bytes) = (town.world.now() - start, link.offered_bytes());
+    assert!(took < Duration::from_secs(60), "the sync took {took:?} and {bytes} bytes: {report:?}");
+    assert_eq!(shop.wallet.balance(), settled(1000));
+}
+
 /// Most of the bytes are merges. No sync is quicker than its link carries what it sends over a wide one.
 #[test]
 fn a_sync_of_a_thousand_payments_at_one_megabit_with_loss_ends_right_and_wastes_little() {
@@ -88,6 +100,7 @@ fn a_sync_of_a_thousand_payments_at_one_megabit_with_loss_ends_right_and_wastes_
             assert_eq!((town.sync(&shop).received, shop.wallet.balance()), (1000, settled(1000)));
             (link.offered_bytes(), town.world.now() - start)
         });
+    assert!(needed < 43_000_000, "a wide link carries {needed} bytes");
     let least = Duration::from_micros(needed * 8);
     assert!(bytes < needed * 5 / 4, "it sent {bytes} bytes, and needs {needed}");
     assert!(took < least * 5 / 4, "the sync took {took:?}, and its bytes take {least:?}");
