@@ -30,8 +30,8 @@ pub struct NodeGateway {
     /// The node's address and the roster's version when it was last told, and when it may be again.
     told: Option<(IpAddr, u64)>,
     due: Instant,
-    /// Where each named seed's node was last. One that stands aside is no member, but wallets still ask it.
-    named: BTreeMap<PublicKey, SocketAddr>,
+    /// Where each named seed's node is, while it answers. One that stands aside is no member, but wallets still ask it.
+    named: BTreeMap<PublicKey, Option<SocketAddr>>,
     introductions: Receiver<Introduction>,
 }
 
@@ -67,7 +67,7 @@ impl NodeGateway {
 
     pub fn follow(&mut self, home: IpAddr, roster: &Roster) {
         for (seed, node) in self.introductions.try_iter() {
-            if node.is_some_and(|node| self.named.insert(seed, node) != Some(node)) {
+            if self.named.insert(seed, node).flatten() != node {
                 self.told = None;
             }
         }
@@ -75,7 +75,8 @@ impl NodeGateway {
         if self.told != state && self.due <= Instant::now() {
             (self.told, self.due) = (state, Instant::now() + INTERVAL);
             let members = roster.live().iter().map(|seat| seat.address);
-            self.gateway.set_members(home, members.chain(self.named.values().copied()).collect());
+            self.gateway
+                .set_members(home, members.chain(self.named.values().flatten().copied()).collect());
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
+use std::process::Output;
 
 use thistle_daemon::{Config, Founders, NodeDirectory, control};
 use thistle_node::Phase;
@@ -199,27 +200,34 @@ fn through_a_gateway_the_seat_of_a_node_that_stands_aside_is_not_idle() {
     assert_eq!(state, "unknown", "a running node's seat");
 }
 
-#[test]
-fn through_a_gateway_a_named_seed_counts_although_its_node_stands_aside() {
-    if !crate::reach::is_in_own_network() {
-        return;
-    }
-    let folder = Folder::new();
+/// The wallet has no UDP.
+fn sync_walled(folder: &Folder, wallet: &str, timeout: u32) -> Output {
+    let mut sync = folder.command(&format!("wallet --dir {wallet} sync --timeout {timeout}"));
+    sync.env("LD_PRELOAD", folder.shim(include_str!("no_udp.c"))).output().unwrap()
+}
+
+/// Syncs by `named.toml`, which has a gateway and three names. One name's node stands aside.
+fn enter_by_names(folder: &Folder, are_names_late: bool) -> Vec<Process> {
     let hosts = [1, 1, 1, 12, 13, 14, 15, 16, 17].map(|host| Ipv4Addr::new(127, 0, 0, host));
-    let mut nodes = launch_at(&folder, &hosts);
-    await_aside(&folder);
+    let mut nodes = launch_at(folder, &hosts);
+    await_aside(folder);
     let name = |index| folder.run(&format!("node seed --dir n{index} localhost:750{index}"));
     let names: String = (0..3).map(name).collect();
-    configure(&folder, "n8", "[gateway]\nlisten = \"127.0.0.17:7480\"");
+    let give_names = || folder.write("n8/network.toml", &(folder.read("n8/network.toml") + &names));
+    if !are_names_late {
+        give_names();
+    }
+    configure(folder, "n8", "[gateway]\nlisten = \"127.0.0.17:7480\"");
     for index in [0, 1, 2, 8] {
         let node = format!("n{index}");
         nodes[index].kill();
-        nodes[index] = start(&folder, &node);
-        wait_until("it is back", || folder.is_sealed(&node) || stands_aside(&folder, &node));
+        nodes[index] = start(folder, &node);
+        wait_until("it is back", || folder.is_sealed(&node) || stands_aside(folder, &node));
     }
-    await_aside(&folder);
-    // The gateway runs already.
-    folder.write("n8/network.toml", &(folder.read("n8/network.toml") + &names));
+    await_aside(folder);
+    if are_names_late {
+        give_names();
+    }
     folder.run("network --from n8 --gateway ws://127.0.0.17:7480 --out published.toml");
     let published = folder.read("published.toml");
     folder.write("named.toml", &(published.split("[[seeds]]").next().unwrap().to_owned() + &names));
@@ -227,9 +235,47 @@ fn through_a_gateway_a_named_seed_counts_although_its_node_stands_aside() {
     assert_eq!(folder.synced_balance("direct"), 0);
 
     folder.create_wallet("walled", "named.toml");
-    let mut sync = folder.command("wallet --dir walled sync --timeout 20");
-    let output = sync.env("LD_PRELOAD", folder.shim(include_str!("no_udp.c"))).output().unwrap();
+    let output = sync_walled(folder, "walled", 20);
     let gateway = control::status(&folder.path("n8")).unwrap().gateway.unwrap();
     assert!(output.status.success() || gateway.forbidden_datagrams == 0, "no way in: {output:?}");
     assert!(output.status.success(), "{output:?}");
+    nodes
+}
+
+#[test]
+fn through_a_gateway_a_named_seed_counts_although_its_node_stands_aside() {
+    if crate::reach::is_in_own_network() {
+        let folder = Folder::new();
+        enter_by_names(&folder, false);
+    }
+}
+
+#[test]
+fn so_it_does_if_the_gateway_gets_the_names_while_it_runs() {
+    if crate::reach::is_in_own_network() {
+        let folder = Folder::new();
+        enter_by_names(&folder, true);
+    }
+}
+
+#[test]
+fn a_gateway_stops_forwarding_to_the_node_of_a_named_seed_that_has_fallen_silent() {
+    if !crate::reach::is_in_own_network() {
+        return;
+    }
+    let folder = Folder::new();
+    let mut nodes = enter_by_names(&folder, false);
+    let aside = (0..3).find(|index| stands_aside(&folder, &format!("n{index}"))).unwrap();
+    nodes[aside].kill();
+    let gone = NodeDirectory::open(folder.path(format!("n{aside}"))).unwrap().peer();
+    let seed = format!("\n[[seeds]]\nkey = \"{}\"\naddress = \"{}\"\n", gone.key, gone.address);
+    folder.write("stale.toml", &(folder.read("named.toml") + &seed));
+    folder.create_wallet("stale", "stale.toml");
+    let refused =
+        || control::status(&folder.path("n8")).unwrap().gateway.unwrap().forbidden_datagrams;
+    let before = refused();
+    wait_until("its address is refused", || {
+        sync_walled(&folder, "stale", 2);
+        refused() > before
+    });
 }
