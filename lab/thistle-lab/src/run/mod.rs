@@ -78,8 +78,8 @@ pub struct Args {
     /// Let faults other than `lie` strike more than f members of a group.
     #[arg(long)]
     beyond_premise: bool,
-    /// Draw victims at random within the premise. Otherwise they are put together, f to a group.
-    #[arg(long)]
+    /// For timing only: draw victims at random, which is easier on the network than f to a group.
+    #[arg(long, conflicts_with = "audit")]
     scattered: bool,
     /// Make nodes join and retire at once, without waiting their turn.
     #[arg(long)]
