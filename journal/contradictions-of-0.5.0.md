@@ -12,7 +12,7 @@ A reviewer (a model) that wrote none of the code listed 20 such places. Where on
 | 6 | A burnt key's children | Only a settle that is first sent after the burn is sure to fail. One that was sent before may already have its marks. |
 | 7 | No order times out | The promise stands, and the README lists where it fails. |
 | 8 | Copied files | Fixed, also for [what 0.5.0 ran last](bugs/backup-of-0.5.0-restored-in-place-pays-twice.md). |
-| 9 | A retired seat | Five jurors that lack its fact are beyond the premise. The promise now says so. |
+| 9 | A retired seat | The promise stands. Jurors can lack its fact within the premise, which is [an open bug](bugs/forgotten-retired-seat-returns.md). |
 | 10 | Pay for standing aside | The page on launching links to that on machines, which has the exception. |
 | 11 | Whom a node gives way to | The sentence was about machines alone, and says so. |
 | 12 | Backups | The operators' page names all three files, and does not call an old keyring safe. |
@@ -22,5 +22,5 @@ A reviewer (a model) that wrote none of the code listed 20 such places. Where on
 | 16 | Only final proofs pass | The API now keeps it. |
 | 17 | Quick evictions | The sentence has its bound of 3%. |
 | 18 | When a stall is listed | The figure is for up to 2,500 nodes, wherever it stands. |
-| 19 | Linking payments | No record links them. Timing can, which no design without cover traffic avoids. |
+| 19 | Linking payments | The promise stands. No record links them, but traffic does, which is [an open bug](bugs/traffic-links-a-payment.md). |
 | 20 | Who chooses the rules | Both shares are given. |

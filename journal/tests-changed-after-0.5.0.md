@@ -58,4 +58,30 @@ Nothing was built or run, so measurements and caught mutants are the authors' wo
 ## Afterwards
 
 Six of the seven weaker ones were given the edits that the reviewer named. So was the spending in the seventh, but nothing yet imports a note that was cleared as junk.
-Tests that changed after 719d2327 have had no such review.
+
+## From 719d2327 to c087c38d
+
+A second reviewer (a model) found ten tests that had been made easier. A third, which wrote none of those changes, made each strict and ran it.
+
+| Test | Had become | Now | Outcome |
+|---|---|---|---|
+| `World::restart` | Never a reboot | A reboot under odd seeds, and in the join tests but for those of a process's restart | Passes |
+| A sync of 1,000 payments at 1 Mbit/s | Bound only by its own bytes | Those are capped, and the pin of 60 s is back | The pin fails: [an open bug](bugs/lossy-sync-leaves-merges.md) |
+| `so_it_does_in_the_end_…` | A day, for 5 minutes | 301 s | Passed. That timer was [then removed](bugs/undecided-note-keeps-a-wallet-incomplete.md) |
+| `treasurers` | Could say `again` after any monthly send | Only if the history has that send after last month's first row | Passes, and fails with bd78dd42 undone. With no `again` it was wrong, since such a send may be for either month |
+| `old_draws` | An unlimited allowance | The default too | Passes |
+| `kept.rs` | Looked only after the answers | A certified payment is on no disk at any step | Passes. The old one was wrong for other writes, which [must be stored](bugs/double-spend-never-burns-after-two-crashes.md) |
+| `nor_does_it_crowd_out_…` | Any record | A marked one, and the case of a lost witness beside it | Passes |
+| `a_word_that_is_listed_ahead_…` | 200 pairs | 300 | The old one was wrong: it had nodes take 600 made-up items from one liar. All 300 words must come with an allowance of 600, and exactly 212 with the default of 512 |
+| The gateway's named seed | Names only for a running gateway | At its start too | Passes. A further case found [a bug](bugs/gateway-keeps-a-silent-seeds-address.md) |
+| `--scattered`, which dates from before 0.5.0 | Part of the full-size check | Out of it, and refused beside `--audit` | The full size has not been run again. The rehearsal with paired liars [failed](full-size.md#what-the-checks-found) |
+
+The third also compared `docs/promises.md` with that of 0.5.0.
+
+| Promise | Verdict |
+|---|---|
+| When a stall reopens | Stands. Within the premise, all 7 members include 5 honest ones, so the new words ask for less. Both wordings have [one exception](bugs/liar-keeps-a-cell-shut.md), whose proof holds: survivors cannot tell whether a view that has since lost 3 disks saved a spend |
+| A retired seat | No proof. Restored, with [an open bug](bugs/forgotten-retired-seat-returns.md) |
+| Linking | No proof. Restored, with [an open bug](bugs/traffic-links-a-payment.md) |
+| Which event completes an old invoice | Events that are out cannot change. But [only those of 0.3.0 or earlier differ](events-without-an-order.md), so the exception no longer covers 0.4.0 |
+| A complete balance; a half that a crash loses | Wider than before |

@@ -8,3 +8,5 @@ is ready only once all its nodes serve. So a clash ends a devnet before any `sen
 
 Release 0.5.0 at `ff6df764` did not repeat it either, on 200 fresh devnets of 7 or 12 nodes. Three ran at a time on 4 shared cores, at a load average of 34 to 84. Each paid as soon as it was ready.
 All 200 sends succeeded, in 0.28 s at the median and 0.48 s at most.
+
+No test can be marked as expected to fail: it would have to fail each time, and no trigger is known. A fault that we chose would show that fault, and not this. Every test that pays on a fresh devnet is a further try, and fails if it recurs.

@@ -5,10 +5,12 @@ use std::{
     ops::ControlFlow,
 };
 
+use thistle_client::Inbox;
 use thistle_money::{Amount, Body, OneTimeKey, Transaction};
 use thistle_probes::{MEMO, PAYMENT_ID, Scene, WALLETS};
 use thistle_protocol::{Message, Request};
 use thistle_store::{Store, Table};
+use thistle_wallet::Kind;
 
 /// Long enough not to occur by chance, and short enough to catch a value that was cut short.
 const PIECE_BYTES: usize = 8;
@@ -143,5 +145,40 @@ fn a_wallet_does_not_put_the_payment_before_or_after_its_change_by_habit() {
     assert!(
         payments >= 10 && first.max(last) * 5 <= payments * 4,
         "{first} first and {last} last of {payments}"
+    );
+}
+
+/// Each node by itself takes the last transaction of whoever posts to a known address's inbox.
+#[test]
+#[should_panic(expected = "links a payment")] // Known bug: traffic-links-a-payment
+fn no_node_can_tell_from_its_own_traffic_which_transaction_paid_an_address() {
+    let scene = Scene::play_long();
+    let owner = &scene.wallets[1].1;
+    let known = Inbox::of(&owner.address()).address();
+    let history = owner.history(0, usize::MAX).unwrap();
+    let income = history.iter().filter(|it| matches!(it.kind, Kind::Received { .. }));
+    let paid = BTreeSet::from_iter(income.map(|it| it.key));
+    let transactions = transactions(&scene);
+    let (mut last_spends, mut guesses) = (BTreeMap::new(), BTreeSet::new());
+    for envelope in &scene.messages {
+        let Message::Request { body, .. } = &envelope.message else { continue };
+        let link = (envelope.from, envelope.to);
+        match body {
+            Request::Write { spend, .. } => drop(last_spends.insert(link, spend.key)),
+            Request::Post { inbox, .. } if *inbox == known => {
+                guesses.extend(last_spends.remove(&link))
+            }
+            _ => {}
+        }
+    }
+    let has_paid =
+        |it: &&&Transaction| it.outputs().iter().any(|output| paid.contains(&output.key));
+    let right = guesses.iter().filter_map(|key| transactions.get(key)).filter(has_paid).count();
+    let by_chance =
+        guesses.len() * transactions.values().filter(has_paid).count() / transactions.len();
+    assert!(
+        right <= 2 * by_chance + 1,
+        "a node links a payment: {right} of {} guesses are right, and {by_chance} by chance",
+        guesses.len()
     );
 }

@@ -32,6 +32,7 @@ mod outages;
 mod overload;
 mod restarts;
 mod resuming;
+mod retired_seats;
 mod scans;
 mod settles;
 mod shares;

@@ -1,0 +1,76 @@
+//! A seat that retired long ago, whose old ticket comes before jurors that were then far away.
+
+use thistle_overlay::Position;
+use thistle_protocol::Message;
+use thistle_world::{Id, PATIENCE, Plan, Purse, Verdict, World};
+
+use crate::{SOON, Scene};
+
+/// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
+fn return_among_strangers(is_unheard: bool) {
+    let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
+    let outputs = Purse::outputs(1);
+    let mut plan =
+        Plan { nodes: 48, faults: 1, positions, outputs, shelves: true, ..Plan::default() };
+    plan.config.membership.seats_per_date = 1;
+    let Scene { mut world, client } = Scene::of(plan);
+    let founders = world.nodes();
+    let leaver = world.join(client, world.purse(0));
+    world.settle();
+    let key = world.peer(leaver).key;
+    let seat_at = |world: &World, id: Id| world.node(id).unwrap().roster().get(&key).copied();
+    let (low, high) = founders.split_at(24);
+    let is_low = seat_at(&world, leaver).unwrap().position.0 < 1 << 63;
+    let (near, far) = if is_low { (low, high) } else { (high, low) };
+    let retire = |world: &mut World, id: Id| {
+        world.retire(id);
+        assert!(world.run_until(PATIENCE, |world| world.has_retired(id)), "{id:?} stays");
+    };
+    retire(&mut world, leaver);
+    // Each return makes a date.
+    for node in &far[..6] {
+        world.wipe(*node);
+        world.run_for(4 * SOON);
+    }
+    let (keepers, far): (Vec<Id>, Vec<Id>) =
+        far.iter().partition(|id| seat_at(&world, **id).is_some());
+    assert!(far.len() >= 16, "it is remembered");
+
+    let loss = world.filter(move |envelope| match &envelope.message {
+        Message::Membership(bytes) if is_unheard && bytes.windows(32).any(|it| it == key.0) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    for &id in keepers.iter().chain(near) {
+        if is_unheard {
+            let key = world.peer(id).key;
+            world.crash(id);
+            let is_out = |world: &World| {
+                world.node(far[0]).unwrap().roster().get(&key).is_none_or(|it| !it.stage.is_live())
+            };
+            assert!(world.run_until(PATIENCE, is_out), "{id:?} is not evicted");
+            world.run_for(SOON);
+        } else {
+            retire(&mut world, id);
+        }
+    }
+    world.lift(loss);
+    world.set_seeds(&far);
+    world.wipe(leaver);
+    let is_back = |world: &World| {
+        far.iter().any(|id| seat_at(world, *id).is_some_and(|it| it.stage.is_live()))
+    };
+    assert!(!world.run_until(12 * SOON, is_back), "the retired seat is back");
+}
+
+#[test]
+fn a_retired_seat_stays_out_although_all_its_jurors_had_forgotten_it() {
+    return_among_strangers(false);
+}
+
+#[test]
+#[should_panic(expected = "is back")] // Known bug: forgotten-retired-seat-returns
+fn so_it_does_if_all_who_knew_of_it_crash_unheard() {
+    return_among_strangers(true);
+}
