@@ -207,3 +207,27 @@ fn a_slow_log_with_no_news_is_read_rarely_and_a_missed_spend_still_arrives() {
     scene.world.run_for(Duration::from_secs(7));
     assert!(holds_all(&scene, node, &missed));
 }
+
+#[test]
+#[should_panic(expected = "skipped")] // Known bug: backup-run-once-hides-a-saved-spend
+fn a_backup_that_has_run_moves_no_cursor_in_the_log_of_the_real_store() {
+    let mut scene = Scene::new(7);
+    let nodes = scene.world.nodes();
+    let (holder, reader) = (nodes[0], nodes[3]);
+    let spends = Vec::from_iter((0..24).map(|it| scene.world.purse(it).pay(100 + u64::from(it)).0));
+    scene.world.run_for(SOON);
+    let backup = scene.world.snapshot(holder);
+    scene.isolate(holder);
+    spends[..20].iter().for_each(|spend| scene.send_write(holder, spend));
+    nodes[..3].iter().for_each(|node| scene.world.crash(*node));
+    let real = scene.world.snapshot(holder);
+    scene.world.heal();
+    spends[20..].iter().for_each(|spend| scene.send_write(reader, spend));
+    scene.world.restore(holder, backup);
+    scene.world.run_for(3 * SOON);
+    assert!(record(&scene.world, holder, spends[20].address()).is_some());
+    scene.world.rollback(holder, real);
+    scene.world.run_for(3 * SOON);
+    let is_copied = spends.iter().all(|it| record(&scene.world, reader, it.address()).is_some());
+    assert!(is_copied, "a part of the real log is skipped");
+}

@@ -9,6 +9,7 @@ use thistle_protocol::replication::{self, Answer};
 use thistle_protocol::{Message, Reply, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
+use crate::junk::tight;
 use crate::lone_marks::strand;
 use crate::{SOON, Scene, lock, record, without_standbys};
 
@@ -142,6 +143,46 @@ fn nor_do_newcomers_deny_it_once_all_who_heard_the_word_have_left() {
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
     scene.world.lift(cut);
     scene.world.run_for(12 * SOON);
+    assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
+}
+
+/// Liars have used up the allowances, so the word of the first leaver stays with the one member that heard it.
+#[test]
+#[should_panic(expected = "ruled out")] // Known bug: waived-word-denies-a-final-payment
+fn nor_once_the_only_member_that_heard_a_leavers_word_has_left_too() {
+    let mut plan = tight(9, 0, 1000);
+    plan.config.standbys = 0;
+    let mut scene = Scene::of(plan);
+    let spend = scene.paid(100).pay(101).0;
+    let members = scene.world.group(spend.address());
+    let [marker, _, third, hearer, other, ..] = members[..] else { unreachable!() };
+    let nearest = scene.world.roster().nearest(position_of(&spend.address()), 9);
+    let [first, second] = [7, 8].map(|rank| {
+        let is_there = |id: &Id| scene.world.peer(*id).key == nearest[rank].key;
+        scene.world.nodes().into_iter().find(is_there).unwrap()
+    });
+    for liar in &members[5..] {
+        scene.world.corrupt(*liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
+    }
+    scene.hush(&members[..3]);
+    let mut cut = |pairs: Vec<(Id, Id)>| {
+        scene.world.filter(move |it| match it.message {
+            Message::Replication(replication::Message::Answer { .. })
+                if pairs.contains(&(it.from, it.to)) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        })
+    };
+    cut(vec![(third, hearer), (marker, other), (marker, first), (hearer, second)]);
+    let early = cut(vec![(hearer, other), (hearer, first)]);
+    scene.vouches(&spend);
+    replace(&mut scene, marker);
+    scene.world.lift(early);
+    scene.world.run_for(SOON);
+    replace(&mut scene, hearer);
+    scene.world.run_for(6 * SOON);
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
 }
 

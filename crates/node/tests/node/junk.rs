@@ -7,21 +7,22 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::{PublicKey, hash};
-use thistle_money::{Address, Lock, OneTimeKey, TxId};
+use thistle_money::{Address, Compact, Effect, Input, Lock, OneTimeKey, Signed, Transaction, TxId};
 use thistle_node::Config;
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
-use thistle_protocol::limits::MAX_PAGE_ENTRIES;
+use thistle_protocol::limits::{MAX_MESSAGE_BYTES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{
     Answer, Entry, Item, Key, Kind, Message as Replication, Query, Word,
 };
 use thistle_protocol::{Held, Message, Record, Request, ShortId, position_of};
-use thistle_store::{Store, Table};
+use thistle_store::{Store, Table, encode};
 use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::inboxes::note;
 use crate::{SOON, Scene, is_burnt, item, lock, record};
 
+const LINKS: Table = Table(5);
 const LONE: Table = Table(25);
 
 type Items = BTreeMap<Key, Item>;
@@ -202,7 +203,7 @@ fn a_member_cannot_plant_any_number_of_unpaid_notes() {
 }
 
 /// A network whose nodes take `lone_allowance` items on one neighbour's word, and remember `lone_entries` more.
-fn tight(nodes: usize, lone_allowance: usize, lone_entries: usize) -> Plan {
+pub fn tight(nodes: usize, lone_allowance: usize, lone_entries: usize) -> Plan {
     let config = Config { lone_allowance, lone_entries, ..Config::default() };
     Plan { nodes, outputs: Purse::outputs(64), config, ..Plan::default() }
 }
@@ -287,6 +288,37 @@ fn a_leaver_is_released_however_many_lone_items_it_has() {
     }
 }
 
+fn has_lone_rows(world: &World, node: Id) -> bool {
+    let mut is_found = false;
+    let mut find = |_: &[u8], _: &[u8]| {
+        is_found = true;
+        ControlFlow::Break(())
+    };
+    world.disk(node).scan(LONE, &[], &mut find).unwrap();
+    is_found
+}
+
+/// A later start, whose roster has the lister again, would take the cursor for a full copy.
+#[test]
+#[should_panic(expected = "outlives")] // Known bug: cursor-outlives-its-lone-entries
+fn a_cursor_goes_with_its_lone_entries_if_the_roster_lacks_their_lister() {
+    let mut scene = Scene::new(7);
+    scene.world.run_for(4 * SOON);
+    let (world, stranger) = (&mut scene.world, Purse::secret(900).public());
+    let [reader, other, ..] = world.nodes()[..] else { unreachable!() };
+    world.crash(reader);
+    let (mut disk, alias) = (world.disk(reader), stranger.0.map(|byte| !byte));
+    let (key, item) = filed(Record::of_settle(made_up(0)));
+    let entry = Entry { key, version: item.version() };
+    let name = (key, stranger, hash("thistle/lone", &entry));
+    disk.put(LONE, &encode(&name), encode(&(stranger, entry)));
+    disk.put(LINKS, &alias, disk.get(LINKS, &world.peer(other).key.0).unwrap().unwrap());
+    disk.sync().unwrap();
+    world.restart(reader);
+    assert!(world.run_until(6 * SOON, |world| !has_lone_rows(world, reader)));
+    assert_eq!(world.disk(reader).get(LINKS, &alias), Ok(None), "the cursor outlives them");
+}
+
 #[test]
 fn what_was_waived_for_an_evicted_member_is_needed_again_once_it_is_back() {
     for is_restarted in [false, true] {
@@ -294,15 +326,7 @@ fn what_was_waived_for_an_evicted_member_is_needed_again_once_it_is_back() {
         let address = scene.world.purse(0).key().address();
         let group = scene.world.group(address);
         let (marker, reader) = (group[0], group[1]);
-        let has_put_off = |world: &World| {
-            let mut is_found = false;
-            let mut find = |_: &[u8], _: &[u8]| {
-                is_found = true;
-                ControlFlow::Break(())
-            };
-            world.disk(reader).scan(LONE, &[], &mut find).unwrap();
-            is_found
-        };
+        let has_put_off = |world: &World| has_lone_rows(world, reader);
         lone_marks(&mut scene, marker, 0..1);
         assert!(scene.world.run_until(SOON, has_put_off));
         scene.world.run_for(4 * SOON);
@@ -545,4 +569,49 @@ fn a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_
     let is_range =
         |it: &Replication| matches!(it, Replication::Answer { body: Answer::Range { .. }, .. });
     assert!(answers.borrow().iter().any(is_range), "it was skipped");
+}
+
+fn padded_draw(scene: &Scene, name: u64, bytes: usize) -> Record {
+    let (network, secret) = (scene.world.network().id(), Purse::secret(name));
+    let transaction = Transaction {
+        inputs: vec![Input::of_draw(OneTimeKey(secret.public()), made_up(0).key)],
+        effect: Effect::Draw(hash("draw", &name), vec![7; bytes].into()),
+    };
+    let Signed { tx, signature } = Signed::new(network, transaction.id(network).unwrap(), &secret);
+    let held = Held::Bare(Compact::Lead { transaction, signature, shortcuts: Vec::new() });
+    Record { tx, held, rival: None }
+}
+
+#[test]
+#[should_panic(expected = "it is stored")] // Known bug: oversized-draw-freezes-cells
+fn a_spend_that_would_not_fit_an_answer_is_not_taken() {
+    let mut scene = Scene::new(7);
+    let draw = Items::from([filed(padded_draw(&scene, 900, MAX_MESSAGE_BYTES - 500))]);
+    list(&mut scene, &draw);
+    assert_eq!(most_held(&scene, &draw), 0, "it is stored");
+}
+
+#[test]
+#[should_panic(expected = "no transport takes")] // Known bug: oversized-draw-freezes-cells
+fn nor_does_one_that_an_earlier_release_took_stop_a_copy_or_hide_its_burn() {
+    let mut scene = Scene::new(7);
+    let (nodes, network) = (scene.world.nodes(), scene.world.network().id());
+    let mut draws = Vec::from_iter((900..910).map(|name| padded_draw(&scene, name, 1000)));
+    let last = (0..10).max_by_key(|index| draws[*index].address()).unwrap();
+    let large = padded_draw(&scene, 900 + last as u64, MAX_MESSAGE_BYTES - 500);
+    draws[last] = Record { rival: draws[last].signed(), ..large };
+    for node in &nodes[1..] {
+        scene.world.crash(*node);
+        let mut disk = scene.world.disk(*node);
+        draws.iter().for_each(|it| thistle_world::plant(&mut disk, network, it.clone()));
+        disk.sync().unwrap();
+        scene.world.restart(*node);
+    }
+    scene.world.wipe(nodes[0]);
+    let address = draws[last].address();
+    let is_copied = |world: &World| {
+        is_sealed(world, nodes[0], &address)
+            && record(world, nodes[0], address).is_some_and(|it| is_burnt(&it))
+    };
+    assert!(scene.world.run_until(6 * SOON, is_copied), "it is never copied");
 }
