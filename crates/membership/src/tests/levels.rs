@@ -151,6 +151,24 @@ fn two_liars_that_claim_a_split_leave_no_straggler_behind() {
     assert_eq!(fleet.switched(), 0);
 }
 
+/// One may count both as silent and as switched. But its claim has lapsed whenever a poll finds it silent, so that never lasts a minute.
+#[test]
+fn nor_do_two_that_are_also_silent() {
+    for (period, offset) in (3..6).flat_map(|period| (0..period).map(move |it| (period, it))) {
+        let mut fleet = Fleet::found(7, 13);
+        fleet.install(BOTH, 0..6);
+        for tick in 0..60 {
+            fleet.filter = Some(Box::new(move |from, _, message| match message {
+                Message::Pong { nonce, .. } if from < 2 => (tick % period == offset)
+                    .then_some(Message::Pong { nonce, levels: Announcement::at(NEXT) }),
+                message => Some(message),
+            }));
+            fleet.run_for(seconds(5));
+        }
+        assert_eq!(fleet.switched(), 0, "a straggler is left behind");
+    }
+}
+
 #[test]
 fn at_four_fifths_nothing_changes_and_a_node_can_go_back() {
     let mut fleet = Fleet::found(40, 3);

@@ -241,6 +241,26 @@ fn so_they_do_if_the_seat_is_a_liar_that_does_not_help() {
     assert!(is_within(&mut fleet, seconds(300), Fleet::agrees), "its holder stays alone");
 }
 
+/// Release 0.5.0 does so, and liars can make the certificate.
+#[test]
+#[should_panic(expected = "it was evicted")] // Known bug: challenge-evicts-a-member-of-0.5.0
+fn a_seat_that_is_heard_and_ignores_its_group_is_not_evicted() {
+    let mut fleet = strand_holder();
+    fleet.filter = Some(Box::new(|_, to, message| {
+        (to != 10 || !matches!(message, Message::News { .. })).then_some(message)
+    }));
+    fleet.run_for(seconds(600));
+    let seat = fleet.seat(10).position;
+    let has_left = |number: &&usize| {
+        fleet
+            .node(**number)
+            .roster()
+            .at(seat)
+            .is_some_and(|it| it.stage != thistle_overlay::Stage::FOUNDER)
+    };
+    assert_eq!(fleet.running().iter().filter(has_left).count(), 1, "it was evicted");
+}
+
 #[test]
 fn an_honest_seat_that_sees_no_cause_itself_obeys_its_group_and_stays() {
     let mut fleet = strand_holder();
