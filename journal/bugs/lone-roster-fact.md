@@ -1,4 +1,4 @@
-# A fact can stay with its one holder (open for a return)
+# A fact can stay with its one holder (partly open)
 
 **Found by** a developer (a model), by reasoning about how facts are adopted. It has not been shown on real processes.
 
@@ -12,13 +12,13 @@ incarnation without leaving. That fact supersedes the lone one, and needs nobody
 
 **Narrowed.** Since facts [wait for their surroundings](laggard-believes-in-three-liars.md), 3 signatures only make a fact pending, and it is dropped if nobody else can prove it. A lone holder now takes 5 signers of whom no 3 shared a group elsewhere.
 
-**Fix, for the departure of a seat that lies.** Members of its group that are shown such a certificate pass it to the seat and to each other at every tick, and all join in once 3 do.
-An honest seat obeys 3. Jurors evict one that 5 have asked for 90 s, so the lone fact becomes everyone's. No message is new.
+**Fix, for a seat that sees no cause itself.** Members of its group that are shown such a certificate pass it to the seat and to each other at every tick, and all join in once 3 do.
+An honest seat obeys 3. No message is new.
 
 **Cost.** Four such liars can have a member take up to five incarnations an hour, one for each honest member of its group. Each costs its cells a hearing.
-A seat that runs 0.5.0 obeys only its own judgement, once an hour, so four liars could have it evicted by upgraded jurors.
 
-**What is left.** Only the holder has a seat's *return*, and that seat has died or lies. The jury would have to end an incarnation that it cannot know was asked for.
+**What is left.** A seat that lies can ignore its lone departure, since evicting it [was undone](challenge-evicts-a-member-of-0.5.0.md).
+Or only the holder has a seat's *return*, and that seat has died or lies. The jury would have to end an incarnation that it cannot know was asked for.
 An honest seat that is merely away would take that fact for proof of another disk, and give up its own. It cannot do otherwise, since a true rollback shows it the same.
 So liars could void disks. That needs the seat's own signature in each certificate of a return, which takes a new level, and was not built.
 

@@ -566,7 +566,7 @@ impl Membership {
         self.votes.tick(self.context.now);
         self.context.pending.expire(self.context.now);
         self.petitions.tick(&self.context);
-        if self.challenges.tick(&mut self.context, &mut self.votes, &self.petitions) {
+        if self.challenges.tick(&mut self.context, &self.petitions) {
             self.is_unsettled |= self.life.outlive(&self.context);
         }
         self.spread.bulletins.tick(&mut self.context);

@@ -232,6 +232,7 @@ fn rosters_agree_again_after_a_fact_from_a_group_that_only_its_holder_had() {
 }
 
 #[test]
+#[should_panic(expected = "its holder stays alone")] // Known bug: lone-roster-fact
 fn so_they_do_if_the_seat_is_a_liar_that_does_not_help() {
     let mut fleet = strand_holder();
     fleet.filter = Some(Box::new(|from, _, message| {
@@ -243,7 +244,6 @@ fn so_they_do_if_the_seat_is_a_liar_that_does_not_help() {
 
 /// Release 0.5.0 does so, and liars can make the certificate.
 #[test]
-#[should_panic(expected = "it was evicted")] // Known bug: challenge-evicts-a-member-of-0.5.0
 fn a_seat_that_is_heard_and_ignores_its_group_is_not_evicted() {
     let mut fleet = strand_holder();
     fleet.filter = Some(Box::new(|_, to, message| {

@@ -1,8 +1,7 @@
 //! Ends an incarnation whose departure a neighbour [may be alone](proof::may_have_convinced) in holding.
 //!
-//! Its group shows the certificate to the seat, which must take its next incarnation or be evicted.
-//! Either fact brings the rosters together. Liars can make such a certificate, so an eviction takes a
-//! majority of the group. Then `f+1` honest members have asked, and an honest seat obeys that many.
+//! Its group shows the certificate to the seat, which takes its next incarnation once `f+1` ask. That brings
+//! the rosters together. Liars can make such a certificate, and release 0.5.0 may ignore it, so it evicts nobody.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +17,6 @@ use crate::message::Message;
 use crate::roster::fact::{Certificate, Fact};
 use crate::spreading::tree::News;
 use crate::voting::petitions::Petitions;
-use crate::voting::votes::Votes;
 
 /// Liars can give a member cause to ask one seat only this often.
 const BEGUN_EVERY: Duration = Duration::from_secs(3600);
@@ -26,15 +24,12 @@ const BEGUN_EVERY: Duration = Duration::from_secs(3600);
 const FRESH_TICKS: u32 = 3;
 /// For how long a member asks on one certificate. The others need time to come by it too.
 const ASKS_TICKS: u32 = 16 * GRACE_TICKS;
-/// How long the seat has, once a majority asks.
-const PATIENCE_TICKS: u32 = 2 * GRACE_TICKS;
 
 struct Challenge {
     fact: Fact,
     certificate: Certificate,
     /// The members of the group that ask, each until its word lapses.
     askers: BTreeMap<PublicKey, Time>,
-    ignored_ticks: u32,
 }
 
 /// There is at most one for each seat in whose jury this node sits.
@@ -63,7 +58,6 @@ impl Challenges {
             fact: *fact,
             certificate: certificate.clone(),
             askers: BTreeMap::new(),
-            ignored_ticks: 0,
         });
         if context.book.roster().group(position).contains(&from.key) {
             challenge.askers.insert(from.key, context.now + context.tick * FRESH_TICKS);
@@ -79,19 +73,14 @@ impl Challenges {
     }
 
     /// Returns whether this node is to take its next incarnation.
-    pub fn tick(
-        &mut self,
-        context: &mut Context,
-        votes: &mut Votes,
-        petitions: &Petitions,
-    ) -> bool {
+    pub fn tick(&mut self, context: &mut Context, petitions: &Petitions) -> bool {
         let (now, quorum, mut is_asked) = (context.now, context.quorum(), false);
         self.begun.retain(|_, at| now < *at + BEGUN_EVERY);
         self.open.retain(|_, challenge| {
             challenge.askers.retain(|_, until| now < *until);
             !challenge.askers.is_empty() && would_end_a_member(context, &challenge.fact)
         });
-        for (&position, Challenge { fact, certificate, askers, ignored_ticks }) in &mut self.open {
+        for (&position, Challenge { fact, certificate, askers }) in &mut self.open {
             let Some(held) = context.book.at(position) else { continue };
             let count = context.book.roster().group(position).count(|key| askers.contains_key(key));
             let has_cause = askers.contains_key(&context.key);
@@ -100,17 +89,10 @@ impl Challenges {
                 is_asked = is_backed;
                 continue;
             }
-            let asks = is_backed && !petitions.backs_off(now, &held.seat.key);
-            if asks {
+            if is_backed && !petitions.backs_off(now, &held.seat.key) {
                 let news =
                     Message::News { fact: *fact, certificate: certificate.clone(), relay: None };
                 context.send_seats(&context.book.jury(position), &news);
-            }
-            let joins = !has_cause && context.book.roster().group(position).contains(&context.key);
-            let is_ignored = asks && count + usize::from(joins) >= quorum.majority();
-            *ignored_ticks = if is_ignored { ignored_ticks.saturating_add(1) } else { 0 };
-            if *ignored_ticks > PATIENCE_TICKS {
-                votes.endorse_if_spared(context, held.left());
             }
         }
         is_asked
