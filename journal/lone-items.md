@@ -42,7 +42,7 @@ and a word stands in for a mark.
 An entry is never dropped because others deny it now. They may take the write a moment later, and the lister would not list it again.
 
 **Releases.** By the above, a sealed member has a record of every spend that was saved before its view. Rule 2 then
-takes a leaver's marks of those, as the rulings require. The leaver's other lone items were not saved, and it can save
+takes a leaver's marks of those, as the rulings require, and [its words on them](bugs/waived-word-denies-a-final-payment.md). The leaver's other lone items were not saved, and it can save
 nothing in this view. So they are waived. At the next change of view, or restart, that cell is compared with it afresh.
 
 **Halves of a conflict meet.** Rule 2 needs no allowance, and a crowded log is read on. What a neighbour has seen pass

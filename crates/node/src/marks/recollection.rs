@@ -15,7 +15,7 @@ pub(crate) const MAX_ASKED: usize = MAX_QUESTIONED;
 /// What answering for one spend costs, in listed entries.
 pub(crate) const COST: usize = 16;
 /// Words prove nothing, so a liar can name any number of speakers. Only the nearest can have been members.
-const MAX_SPEAKERS: usize = 48;
+pub(crate) const MAX_SPEAKERS: usize = 48;
 /// The groups that one answer may name, at 88 bytes each. Later spends wait for another question.
 const MAX_GROUPS: usize = 1024;
 

@@ -10,15 +10,16 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_handover::Need;
 use thistle_money::Address;
-use thistle_overlay::{Cell, Group};
+use thistle_overlay::{Cell, Group, Seat};
 use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{ShortId, Time, position_of};
 
 use super::allowance::{Account, Allowances};
 use super::lone::Lone;
 use crate::holdings::present_groups;
+use crate::marks::recollection::MAX_SPEAKERS;
 use crate::pacer::Pacer;
-use crate::records::SpendName;
+use crate::records::{Case, SpendName};
 use crate::shared::Shared;
 use crate::{Result, toll};
 
@@ -101,6 +102,23 @@ fn is_bounded(shared: &Shared, entry: &Entry) -> Result<bool> {
     })
 }
 
+/// Whether `entry` is a word that would leave with `peer`, although a ruling may rest on it: a former
+/// member whom nobody names counts as having given no mark.
+fn is_evidence(shared: &Shared, peer: &PublicKey, entry: &Entry) -> Result<bool> {
+    let Version::Word(word) = entry.version else { return Ok(false) };
+    let (roster, position) = (shared.roster(), position_of(&entry.key.address));
+    let is_open = |case: Case| case.unsaved_before != Some(roster.view(position).digest());
+    let is_near = |speaker: &Seat| {
+        let distance = |seat: &Seat| seat.position.distance(position);
+        let nearest = roster.nearest(position, MAX_SPEAKERS);
+        nearest.get(MAX_SPEAKERS - 1).is_none_or(|last| distance(speaker) <= distance(last))
+    };
+    Ok(shared.is_member(&entry.key.address)
+        && !roster.group(position).contains(peer)
+        && shared.records.case((entry.key.address, word.tx))?.is_some_and(is_open)
+        && roster.get(&word.speaker).is_some_and(is_near))
+}
+
 /// Whether `f+1` of `holders` are members of one known group.
 fn include_an_honest_one(shared: &Shared, address: &Address, holders: &[PublicKey]) -> bool {
     let witnesses = shared.network.quorum().witnesses();
@@ -148,7 +166,10 @@ impl Intake {
         let (address, listers) = (entry.key.address, self.lone.listers(entry.key));
         holders.extend(listers.iter().filter(|other| self.lone.has_listed(**other, entry)));
         holders.push(peer);
-        if is_bounded(shared, entry)? || include_an_honest_one(shared, &address, &holders) {
+        if is_bounded(shared, entry)?
+            || is_evidence(shared, &peer, entry)?
+            || include_an_honest_one(shared, &address, &holders)
+        {
             return Ok(Some(Grounds::Free));
         }
         // Every honest word began beside its record, which stirs it when it comes.

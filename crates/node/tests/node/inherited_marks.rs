@@ -148,7 +148,6 @@ fn nor_do_newcomers_deny_it_once_all_who_heard_the_word_have_left() {
 
 /// Liars have used up the allowances, so the word of the first leaver stays with the one member that heard it.
 #[test]
-#[should_panic(expected = "ruled out")] // Known bug: waived-word-denies-a-final-payment
 fn nor_once_the_only_member_that_heard_a_leavers_word_has_left_too() {
     let mut plan = tight(9, 0, 1000);
     plan.config.standbys = 0;
