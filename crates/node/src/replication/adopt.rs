@@ -10,6 +10,7 @@ use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Held, Network, Record, ShortId};
 
+use super::costs::fits;
 use crate::Result;
 use crate::shared::Shared;
 
@@ -54,6 +55,7 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
             let claims = vec![clearance.batch_item(id)];
             (key.address, Kind::Clearance(clearance.id()), claims)
         }
+        Item::Admission(admission) if !fits(admission) => return None,
         Item::Admission(admission) => {
             let price = network.rules().ticket_price;
             let admitted = admission.verify(network.genesis(), network.quorum(), price).ok()?;
@@ -72,7 +74,9 @@ fn spend_claims(network: &Network, record: &Record) -> Option<Vec<Claim>> {
         Held::Settle { .. } => return record.rival.is_none().then(Vec::new),
         held => held.as_compact()?.check(network.id()).ok()?,
     };
-    let is_sound = signed.tx == record.tx && record.rival.is_none_or(|rival| rival.tx != record.tx);
+    let is_sound = fits(record)
+        && signed.tx == record.tx
+        && record.rival.is_none_or(|rival| rival.tx != record.tx);
     let all = [signed].into_iter().chain(record.rival);
     is_sound
         .then(|| all.map(|signed| signed.batch_item(network.id(), &record.held.key())).collect())

@@ -159,7 +159,8 @@ impl Replicator {
         replicator.crowded_from = shared.config.lone_entries.div_ceil(2);
         for (row, coverage) in rows {
             let row: PublicKey = row?;
-            let is_aliased = shared.roster().get(&link::alias(row)).is_some();
+            let is_aliased = shared.roster().get(&link::alias(row)).is_some()
+                || replicator.common.intake.lone.count(&link::alias(row)) > 0;
             let key = if is_aliased { link::alias(row) } else { row };
             if replicator.links.contains_key(&key) {
                 shared.records.store_mut().delete(LINKS, &row.0);

@@ -9,7 +9,7 @@ use thistle_protocol::replication::{self, Answer, Cursor, Item, Key, Kind, Query
 use thistle_protocol::{Held, Message, Time};
 
 use super::allowance::Allowances;
-use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY};
+use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY, cut_to_fit};
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
 use super::strays;
@@ -40,6 +40,10 @@ pub(super) struct Server {
 
 impl Server {
     pub fn take(&mut self, shared: &mut Shared, from: Peer, id: u64, query: Query) -> Result {
+        // A copy's log has the name of the real store's, which may yet come back with other entries.
+        if shared.records.is_provisional {
+            return Ok(());
+        }
         let Some(asker) = shared.roster().get(&from.key).map(|seat| seat.position) else {
             return Ok(());
         };
@@ -202,6 +206,9 @@ fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
             && record.signed().is_some_and(|signed| signed.signature == spend.signature)
         {
             record.held = Held::Whole(Box::new(spend.clone()));
+        }
+        if let Some(Item::Spend(record)) = &mut item {
+            cut_to_fit(record);
         }
         bytes += borsh::object_length(&item).unwrap_or(0);
         items.push(item);

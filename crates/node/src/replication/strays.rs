@@ -18,7 +18,7 @@ use thistle_store::{StoreExt, decode};
 
 use super::adopt;
 use super::allowance::{Account, Allowances, signed_spend, units};
-use super::costs::{ANSWER_BYTES, ITEM_COST};
+use super::costs::{ANSWER_BYTES, ITEM_COST, cut_to_fit};
 use crate::Result;
 use crate::records::{Records, STRAYS};
 use crate::shared::Shared;
@@ -101,7 +101,8 @@ impl Strays {
         // Each goes to a whole group, at every tick until it is taken.
         let most_bytes =
             if shared.strain.is_strained(shared.now) { LARGE_BYTES } else { ANSWER_BYTES };
-        scan(&shared.records, &from, |row, record| {
+        scan(&shared.records, &from, |row, mut record| {
+            cut_to_fit(&mut record);
             if rows.len() == READ_AT_ONCE || outside == MAX_OFFERED || bytes >= most_bytes {
                 self.resume_at = row.to_vec();
                 return false;

@@ -209,7 +209,6 @@ fn a_slow_log_with_no_news_is_read_rarely_and_a_missed_spend_still_arrives() {
 }
 
 #[test]
-#[should_panic(expected = "skipped")] // Known bug: backup-run-once-hides-a-saved-spend
 fn a_backup_that_has_run_moves_no_cursor_in_the_log_of_the_real_store() {
     let mut scene = Scene::new(7);
     let nodes = scene.world.nodes();

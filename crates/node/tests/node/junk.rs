@@ -300,7 +300,6 @@ fn has_lone_rows(world: &World, node: Id) -> bool {
 
 /// A later start, whose roster has the lister again, would take the cursor for a full copy.
 #[test]
-#[should_panic(expected = "outlives")] // Known bug: cursor-outlives-its-lone-entries
 fn a_cursor_goes_with_its_lone_entries_if_the_roster_lacks_their_lister() {
     let mut scene = Scene::new(7);
     scene.world.run_for(4 * SOON);
@@ -583,7 +582,6 @@ fn padded_draw(scene: &Scene, name: u64, bytes: usize) -> Record {
 }
 
 #[test]
-#[should_panic(expected = "it is stored")] // Known bug: oversized-draw-freezes-cells
 fn a_spend_that_would_not_fit_an_answer_is_not_taken() {
     let mut scene = Scene::new(7);
     let draw = Items::from([filed(padded_draw(&scene, 900, MAX_MESSAGE_BYTES - 500))]);
@@ -592,7 +590,6 @@ fn a_spend_that_would_not_fit_an_answer_is_not_taken() {
 }
 
 #[test]
-#[should_panic(expected = "no transport takes")] // Known bug: oversized-draw-freezes-cells
 fn nor_does_one_that_an_earlier_release_took_stop_a_copy_or_hide_its_burn() {
     let mut scene = Scene::new(7);
     let (nodes, network) = (scene.world.nodes(), scene.world.network().id());
