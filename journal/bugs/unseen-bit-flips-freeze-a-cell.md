@@ -1,4 +1,4 @@
-# Unseen bit flips in three stores freeze a cell (partly open)
+# Unseen bit flips in three stores froze a cell
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -16,10 +16,22 @@ Losing only the block's keys was not built. A lost block uncovers older values o
 **Cost.** One thread, which reads 1 MiB a second on average, and rests 10 minutes between passes. A pass over 10 GiB takes 3 hours, and begins anew at each start.
 Parity takes 1.8% more disk, and up to 16 KiB for a small file. Each new file is read once more, by the thread that wrote it, and no sync is added. The format's number stays, since earlier releases ignore the folder.
 
-**What is left.** A store is still set aside for any of these, and three such stores in a group freeze its cell:
+## Journals, and the list of files
 
-- Damage to a journal or the list of files that a start meets before the check does. `nor_do_bits_that_flip_in_the_journals_of_three_stopped_nodes` is expected to fail. Those are a few MiB, whatever the store's size. Parity for them would have to be written at every sync.
-- Over 4 bad pages in one MiB, or a lost file.
+Parity for these would have to be written at every sync, so at first one bit in the journals of three stopped nodes still froze a cell.
+
+**Fix.** A node copies each frame to `store/spare/` once it is durable, and the list of files when that changes. A start takes from there whatever fails its checksum, and writes it back.
+The copies are not synced, since no answer rests on them. The list is restored only if one of its two files still matches the copy, so an outdated one is never opened.
+
+**Options.** Trying each bit against the frame's checksum needs no file, but takes minutes for a large frame and mends no sector. Parity at a clean stop does nothing for a crash.
+
+**Tests.** `crates/store/tests/spares.rs`, and `nor_do_bits_that_flip_in_the_journals_of_three_stopped_nodes`, which was expected to fail until then.
+
+**Cost.** One more write to the page cache for each sync, and a few MiB of disk.
+
+## What still counts as a lost disk
+
+- Over 4 bad pages in one MiB, a lost file of records, or damage to both copies of a frame.
 - Damage to a file that has no parity yet. An earlier release's files get theirs in the check's first pass.
 
-The check misses rot beneath a page that the system has cached.
+Three lost disks in a group are beyond the premise, and freeze its cell. The check misses rot beneath a page that the system has cached.

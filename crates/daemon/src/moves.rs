@@ -74,6 +74,11 @@ impl NodeDirectory {
         Ok(origin::mark(&self.store_path(), moves(self.path())?).map_err(StoreError::from)?)
     }
 
+    /// Returns whether the signs of the store's origin had to be written again. It must be open and marked.
+    pub(crate) fn mend_mark(&self) -> Result<bool, DaemonError> {
+        Ok(origin::mend(&self.store_path(), moves(self.path())?).map_err(StoreError::from)?)
+    }
+
     /// Whether the node has its seat from a keyring and has yet to start, which makes its store.
     pub fn awaits_first_store(&self) -> Result<bool, DaemonError> {
         Ok(!DiskStore::exists(&self.store_path())?

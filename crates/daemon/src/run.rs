@@ -208,6 +208,9 @@ fn serve<H: Hooks>(
         if driver.now() >= chores_due || seeds.is_resolving() {
             chores_due = driver.now() + MOST_WAIT;
             scrubs.check()?;
+            if is_marked {
+                scrubs.check_mark(directory);
+            }
             upkeep.advance(node);
             seeds.advance(node);
             gateway.iter_mut().for_each(|it| it.follow_file(directory.path()));

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::{Bound, Range};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lsm_tree::table::filter::standard_bloom::Builder;
@@ -14,6 +15,7 @@ use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Table, UserK
 use super::diagnosis;
 use super::key::Key;
 use super::parity::{Name, Parity};
+use super::spare;
 use crate::StoreError;
 
 /// The tree's files at one moment. A file that a merge has replaced stays until no list names it.
@@ -26,6 +28,7 @@ pub struct Files {
 
 /// The newest [`Files`].
 pub struct Listing {
+    store: PathBuf,
     files: Mutex<Arc<Files>>,
     /// Keeps one thread from putting an older list over another's.
     renewing: Mutex<()>,
@@ -36,8 +39,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Listing {
-    pub fn new(tree: &AnyTree, parity: Parity) -> Self {
+    pub fn new(store: &Path, tree: &AnyTree, parity: Parity) -> Self {
         Self {
+            store: store.into(),
             files: Mutex::new(Files::of(tree, parity.into()).into()),
             renewing: Mutex::default(),
         }
@@ -50,6 +54,7 @@ impl Listing {
     /// Must follow every change of `tree`.
     pub fn renew(&self, tree: &AnyTree) {
         let _renewing = lock(&self.renewing);
+        spare::keep_list(&self.store);
         let files = Files::of(tree, self.files().parity.clone());
         // Dropping the old list deletes files, which readers must not wait for.
         let _old = std::mem::replace(&mut *lock(&self.files), Arc::new(files));

@@ -3,15 +3,15 @@
 //! A journal is padded with zeros ahead of its end and overwritten when reused, because syncing a
 //! file that has not grown needs no write of the file system's own records.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::private;
 use super::recent::Recent;
+use super::{private, spare};
 use crate::StoreError;
 use crate::frame::Sealed;
 
@@ -32,6 +32,8 @@ pub fn syncs() -> u64 {
 
 pub struct Journal {
     file: Arc<File>,
+    spare_path: PathBuf,
+    spare: Option<Arc<File>>,
     file_bytes: u64,
     used_bytes: u64,
 }
@@ -39,6 +41,7 @@ pub struct Journal {
 /// Where one frame goes, and the zeros that follow it.
 pub struct Place {
     file: Arc<File>,
+    spare: Option<Arc<File>>,
     start: u64,
     padding: Range<u64>,
 }
@@ -53,7 +56,9 @@ impl Place {
             self.file.write_all_at(&PAGE[..PAGE.len().min((end - start) as usize)], start)?;
         }
         SYNCS.fetch_add(1, Ordering::Relaxed);
-        Ok(self.file.sync_data()?)
+        self.file.sync_data()?;
+        _ = self.spare.map(|spare| spare.write_all_at(frame, self.start));
+        Ok(())
     }
 }
 
@@ -65,6 +70,8 @@ pub struct Recovered {
     pub last: u64,
     /// The number of an intact frame beyond the run, which proves that the run lost one; or 0.
     pub beyond_gap: u64,
+    /// Some frame had to be taken from the spare copy.
+    pub was_mended: bool,
 }
 
 pub fn path(directory: &Path, index: usize) -> PathBuf {
@@ -87,7 +94,45 @@ impl Journal {
 
     pub fn open(directory: &Path, index: usize) -> Result<Self, StoreError> {
         let file = private::open_file(&path(directory, index))?;
-        Ok(Self { file_bytes: file.metadata()?.len(), file: file.into(), used_bytes: 0 })
+        let (file_bytes, spare_path) =
+            (file.metadata()?.len(), path(&spare::folder(directory), index));
+        Ok(Self { file: file.into(), spare_path, spare: None, file_bytes, used_bytes: 0 })
+    }
+
+    /// Gives its frames, and all later ones, a [spare] copy.
+    pub fn keep_spare(&mut self) -> Result<(), StoreError> {
+        let mut frames = vec![0; self.used_bytes as usize];
+        self.file.read_exact_at(&mut frames, 0)?;
+        self.spare = spare::replace(&self.spare_path, &frames).ok().map(Arc::new);
+        Ok(())
+    }
+
+    /// Extends the run in `bytes`, and in the file, with each frame that only the spare copy has whole.
+    fn mend(&mut self, bytes: &mut Vec<u8>, salt: u64, after: u64) -> Result<bool, StoreError> {
+        let Ok(spare) = fs::read(&self.spare_path) else { return Ok(false) };
+        let (mut start, mut was_mended) = (0, false);
+        for next in after + 1.. {
+            let end = |file: &[u8]| {
+                Sealed::parse(file.get(start..)?, salt, |it| it == next)
+                    .map(|it| start + it.bytes.len())
+            };
+            start = match end(bytes) {
+                Some(end) => end,
+                None => {
+                    let Some(end) = end(&spare) else { break };
+                    bytes.resize(bytes.len().max(end), 0);
+                    bytes[start..end].copy_from_slice(&spare[start..end]);
+                    self.file.write_all_at(&spare[start..end], start as u64)?;
+                    was_mended = true;
+                    end
+                }
+            };
+        }
+        if was_mended {
+            self.file.sync_data()?;
+            self.file_bytes = bytes.len() as u64;
+        }
+        Ok(was_mended)
     }
 
     pub fn file(&self) -> Arc<File> {
@@ -106,6 +151,7 @@ impl Journal {
     pub fn recover(&mut self, salt: u64, after: u64) -> Result<Recovered, StoreError> {
         let mut bytes = vec![0; self.file_bytes as usize];
         self.file.read_exact_at(&mut bytes, 0)?;
+        let was_mended = self.mend(&mut bytes, salt, after)?;
         let (mut last, mut last_start, mut end) = (after, 0, 0);
         for frame in run(&bytes, salt, after) {
             (last, last_start, end) = (frame.number, end, end + frame.bytes.len());
@@ -122,7 +168,7 @@ impl Journal {
         }
         self.used_bytes = end as u64;
         bytes.truncate(end);
-        Ok(Recovered { frames: bytes, salt, last, beyond_gap })
+        Ok(Recovered { frames: bytes, salt, last, beyond_gap, was_mended })
     }
 
     /// Gives out the place of the next frame.
@@ -135,7 +181,7 @@ impl Journal {
             self.file_bytes = self.used_bytes + padding_bytes;
             padding = self.used_bytes..self.file_bytes;
         }
-        Place { file: Arc::clone(&self.file), start, padding }
+        Place { file: Arc::clone(&self.file), spare: self.spare.clone(), start, padding }
     }
 
     /// Starts again at the beginning, and gives back the space that a huge sync took.
@@ -149,6 +195,7 @@ impl Journal {
         let most_bytes = self.used_bytes + spare_bytes;
         if self.file_bytes > most_bytes {
             self.file.set_len(most_bytes)?;
+            _ = self.spare.as_ref().map(|spare| spare.set_len(most_bytes));
             self.file_bytes = most_bytes;
         }
         Ok(())

@@ -6,6 +6,7 @@
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
 //! | `parity/` | what mends a few bad pages in each of those files |
+//! | `spare/` | in a followed store, second copies of the journals and the list of files |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
 //! | `copied-at` | in a copy, how many syncs it had when it was made |
@@ -30,6 +31,7 @@ mod progress;
 mod recent;
 mod scan;
 mod scrub;
+mod spare;
 mod strays;
 mod stripe;
 mod tree;
@@ -210,6 +212,9 @@ impl DiskStore {
                 newer.last
             )));
         }
+        if older.was_mended || newer.was_mended {
+            self.tree.files().parity.count_mend();
+        }
         // Each start searches all that a rush has left.
         self.journals.iter_mut().try_for_each(|journal| journal.trim(2 * JOURNAL_BYTES))?;
         older.replay(&mut self.recent)?;
@@ -220,6 +225,12 @@ impl DiskStore {
             self.synced = newer.last;
         }
         self.head.record(self.synced)
+    }
+
+    fn keep_spares(&mut self, path: &Path) -> Result<(), StoreError> {
+        _ = private::make_folder(&spare::folder(path));
+        self.tree.keep_spare();
+        self.journals.iter_mut().try_for_each(Journal::keep_spare)
     }
 
     /// Starts moving the active journal's records into the tree, and turns to the other journal.

@@ -86,8 +86,9 @@ pub fn can_be_told(folder: &Path) -> io::Result<bool> {
 }
 
 /// Voids the mark of `open`, whose folder is `store`, if its files were restored. From then on each sync
-/// leaves a trace that no backup can undo.
+/// leaves a trace that no backup can undo, and a spare copy.
 pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
+    open.keep_spares(store)?;
     open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
     open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
     if open.progress.is_some() && progress::noticed_at(store)?.is_none() {
@@ -152,6 +153,16 @@ pub fn of(store: &Path, moves: u64) -> io::Result<Origin> {
         it.standing == Standing::InUse && it.names(&present) && it.moves >= moves
     });
     Ok(if is_original { Origin::Original } else { Origin::Copy })
+}
+
+/// Writes the mark or the trace of progress again, if one has changed and the other is sound. Returns whether it did.
+/// The caller must have the store open, and have marked it.
+pub fn mend(store: &Path, moves: u64) -> io::Result<bool> {
+    match (of(store, moves)? == Origin::Original, progress::inspect(store)?) {
+        (true, Some((file, false))) => progress::name_itself(store, &file).map(|()| true),
+        (false, Some((_, true))) => mark(store, moves).map(|()| true),
+        _ => Ok(false),
+    }
 }
 
 /// Whether `store` was [released](release), or copied from a store that had been.

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -43,13 +44,35 @@ fn identities(store: &Path, file: &File) -> io::Result<[FullIdentity; 2]> {
 /// Gives `judge` the identities of that file and the head: as it names them, and as they are.
 fn compare(
     store: &Path,
-    number: u64,
+    file: &File,
     judge: impl Fn([FullIdentity; 2], [FullIdentity; 2]) -> bool,
 ) -> io::Result<bool> {
-    let (file, mut bytes) = (File::open(path(store, number))?, Vec::new());
-    (&file).take(MOST_BYTES).read_to_end(&mut bytes)?;
-    let present = identities(store, &file)?;
+    let mut bytes = Vec::new();
+    file.take(MOST_BYTES).read_to_end(&mut bytes)?;
+    let present = identities(store, file)?;
     Ok(borsh::from_slice(&bytes).is_ok_and(|named| judge(named, present)))
+}
+
+fn names_itself(store: &Path, file: &File) -> io::Result<bool> {
+    compare(store, file, |[was, _], [is, _]| was.is_same_file(&is))
+}
+
+/// Gives such a file its contents, durably.
+pub fn name_itself(store: &Path, file: &File) -> io::Result<()> {
+    let bytes = borsh::to_vec(&identities(store, file)?)?;
+    file.write_all_at(&bytes, 0)?;
+    file.set_len(bytes.len() as u64)?;
+    file.sync_all()
+}
+
+/// The only such file of a store in use, and whether it names itself. `None` also if it is just being renamed.
+pub fn inspect(store: &Path) -> io::Result<Option<(File, bool)>> {
+    let [number] = numbers(store)?[..] else { return Ok(None) };
+    let file = match File::options().read(true).write(true).open(path(store, number)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened?,
+    };
+    names_itself(store, &file).map(|is_sound| Some((file, is_sound)))
 }
 
 /// Whether `store` has such a file.
@@ -60,7 +83,9 @@ pub fn has_begun(store: &Path) -> io::Result<bool> {
 /// Whether birth times show that the head is another file than when the store was last followed.
 pub fn has_another_head(store: &Path) -> io::Result<bool> {
     let [number] = numbers(store)?[..] else { return Ok(false) };
-    compare(store, number, |[_, was], [_, is]| is.has_birth() && !was.is_same_file(&is))
+    compare(store, &File::open(path(store, number))?, |[_, was], [_, is]| {
+        is.has_birth() && !was.is_same_file(&is)
+    })
 }
 
 /// Whether `source` has completed a sync since `copy` was made of it.
@@ -89,10 +114,7 @@ impl Progress {
         let numbers = numbers(store)?;
         let is_sound = match numbers[..] {
             [] => !has_had_file,
-            [number] => {
-                number <= synced
-                    && compare(store, number, |[was, _], [is, _]| was.is_same_file(&is))?
-            }
+            [number] => number <= synced && names_itself(store, &File::open(path(store, number))?)?,
             _ => false,
         };
         Ok(is_sound.then(|| Self { store: store.into(), synced: numbers.first().copied() }))
@@ -117,10 +139,7 @@ impl Progress {
             return Ok(());
         }
         let draft = self.store.join(DRAFT);
-        let mut file = private::open_file(&draft)?;
-        file.set_len(0)?;
-        file.write_all(&borsh::to_vec(&identities(&self.store, &file)?)?)?;
-        file.sync_all()?;
+        name_itself(&self.store, &private::open_file(&draft)?)?;
         self.synced = Some(synced);
         Rename { store: self.store.clone(), from: draft, synced }.make()
     }

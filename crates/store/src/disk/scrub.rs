@@ -122,7 +122,7 @@ impl Checker {
             let bytes = read(&journal::path(&self.store, index))?;
             last += journal::run(&bytes, salt, last).count() as u64;
         }
-        match tree::read_manifest(&self.store.join(tree::NAME)) {
+        match tree::read_list_files(&self.store.join(tree::NAME)) {
             Err(StoreError::Damaged(_)) => Ok(false),
             read => read.map(|_| last >= synced),
         }

@@ -24,6 +24,7 @@ use super::key::{self, Key};
 use super::parity::{Name, Parity};
 use super::recent::Recent;
 use super::scrub::Scrub;
+use super::spare::{self, ListFiles};
 use super::trickle::Folder;
 use super::{contents, private, strays};
 use crate::{StoreError, Table, decode, encode};
@@ -80,10 +81,17 @@ impl Tree {
     }
 
     pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
-        let manifest = read_manifest(&directory.join(NAME))?;
-        private::close(&directory.join(NAME))?;
         let tables = directory.join(NAME).join("tables");
         let parity = Parity::new(directory, tables.clone());
+        let [(_, manifest), _] = match read_list_files(&directory.join(NAME)) {
+            Err(StoreError::Damaged(_)) => {
+                spare::restore_list(directory)?;
+                parity.count_mend();
+                read_list_files(&directory.join(NAME))?
+            }
+            read => read?,
+        };
+        private::close(&directory.join(NAME))?;
         let protected = parity.names()?;
         let mend = |name: &Name| match lists(&manifest, *name) {
             true => parity.mend(*name).map(drop),
@@ -109,7 +117,7 @@ impl Tree {
                 .open()
         })?;
         writes.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        let listing = Arc::new(Listing::new(&tree, parity));
+        let listing = Arc::new(Listing::new(directory, &tree, parity));
         listing.prune_parity()?;
         Ok(Self {
             directory: directory.into(),
@@ -125,6 +133,11 @@ impl Tree {
 
     pub fn files(&self) -> Arc<Files> {
         self.listing.files()
+    }
+
+    /// Brings the spare copy of the list of files up to date.
+    pub fn keep_spare(&self) {
+        self.listing.renew(&self.tree);
     }
 
     pub fn scrub(&self, needs_checkpoint: Arc<AtomicBool>) -> io::Result<Scrub> {
@@ -242,12 +255,15 @@ fn config(directory: &Path, writes: &SequenceNumberCounter) -> Config {
 
 /// The library stores a checksum of its list of files but never reads it, and starts an empty tree
 /// if the list is gone.
-pub fn read_manifest(tree: &Path) -> Result<Vec<u8>, StoreError> {
-    let read = |name: &str| fs::read(tree.join(name)).map_err(|error| at_face_value(error.into()));
-    let intact = match borsh::from_slice::<(u64, u128, u8)>(&read("current")?) {
-        Ok((version, checksum, _)) => {
-            Some(read(&format!("v{version}"))?).filter(|list| xxh3_128(list) == checksum)
-        }
+pub fn read_list_files(tree: &Path) -> Result<ListFiles, StoreError> {
+    let read = |name: String| match fs::read(tree.join(&name)) {
+        Ok(bytes) => Ok((name, bytes)),
+        Err(error) => Err(at_face_value(error.into())),
+    };
+    let current = read("current".into())?;
+    let intact = match borsh::from_slice::<(u64, u128, u8)>(&current.1) {
+        Ok((version, checksum, _)) => Some([read(format!("v{version}"))?, current])
+            .filter(|[(_, list), _]| xxh3_128(list) == checksum),
         Err(_) => None,
     };
     intact.ok_or(StoreError::Damaged("its list of files fails its checksum".into()))

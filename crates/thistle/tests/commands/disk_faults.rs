@@ -233,22 +233,32 @@ fn a_failed_sync_is_never_retried_or_signed_for() {
     trial.assert_it_recovers(0);
 }
 
+/// A journal's spare copy mends it. Without that, the store is copied again.
+fn damage_the_journal(damage: impl Fn(&Trial)) {
+    for has_spare in [false, true] {
+        let mut trial = Trial::start();
+        trial.load_until(|trial| trial.acknowledged.len() >= WAVE);
+        trial.nodes[VICTIM].kill();
+        if !has_spare {
+            fs::remove_dir_all(trial.victim.store_path().join("spare")).unwrap();
+        }
+        damage(&trial);
+        trial.assert_it_recovers((!has_spare).into());
+    }
+}
+
 #[test]
 fn a_tail_torn_off_after_it_was_signed_for_is_noticed_and_repaired() {
-    let mut trial = Trial::start();
-    trial.load_until(|trial| trial.acknowledged.len() >= WAVE);
-    trial.nodes[VICTIM].kill();
-    trial.damage(VICTIM, trial.signed_spend(trial.acknowledged.len() - 1), Vec::truncate);
-    trial.assert_it_recovers(1);
+    damage_the_journal(|trial| {
+        trial.damage(VICTIM, trial.signed_spend(trial.acknowledged.len() - 1), Vec::truncate);
+    });
 }
 
 #[test]
 fn a_flipped_bit_in_the_journal_is_noticed_at_start_and_repaired() {
-    let mut trial = Trial::start();
-    trial.load_until(|trial| trial.acknowledged.len() >= WAVE);
-    trial.nodes[VICTIM].kill();
-    trial.damage(VICTIM, trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
-    trial.assert_it_recovers(1);
+    damage_the_journal(|trial| {
+        trial.damage(VICTIM, trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
+    });
 }
 
 fn damage_an_old_record(change: impl Fn(&mut Vec<u8>, usize)) -> Trial {
@@ -318,7 +328,6 @@ fn bits_that_flip_at_once_in_different_records_of_three_stores_freeze_nothing() 
 }
 
 #[test]
-#[should_panic(expected = "the cell is frozen")] // Known bug: unseen-bit-flips-freeze-a-cell
 fn nor_do_bits_that_flip_in_the_journals_of_three_stopped_nodes() {
     let mut trial = Trial::start();
     (0..2).for_each(|_| trial.wave(|| ()));
