@@ -1,10 +1,12 @@
 //! A payment request is paid once under its own id, whichever id has paid it before.
 
 use thistle_money::Amount;
+use thistle_store::{Store, Table};
 use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
 
 use crate::copies::kill_after;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
+use crate::payouts;
 use crate::town::{Holder, named, recipient};
 
 /// A request for 10 units, under its own id.
@@ -120,5 +122,35 @@ fn a_view_key_shows_a_request_as_paid_once_its_maker_does_wherever_the_payer_is_
             !was_cut
         });
         assert!(has_ended);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: send-wakes-a-row-that-0.5.0-left
+fn a_send_stops_a_waiting_row_that_0_5_0_may_have_read_as_its_request() {
+    const REMARKS: Table = Table(113);
+    for case in 0..8 {
+        let [is_old, is_elsewhere, has_own_id] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+        payouts::leave_wages_waiting(&mut town, &first, &shop);
+        let mut first = payouts::open(&mut town, first.disk);
+        if is_old {
+            let batch = first.wallet.orders().unwrap().remove(0).id;
+            town.crash(&first);
+            first.disk.delete(REMARKS, batch.as_bytes());
+            first.disk.sync().unwrap();
+            first = payouts::open(&mut town, first.disk);
+        }
+        let payment = named("wages", &shop, 30);
+        let (address, amount) = (shop.wallet.address(), Some(Amount(30)));
+        let id = PaymentUri { address, amount, memo: "wages".into(), expires: None }.payment_id();
+        let payment = if has_own_id { payment } else { Payment { id, ..payment } };
+        let _ = town.send(if is_elsewhere { &second } else { &first }, payment);
+        [&first, &shop].into_iter().for_each(|it| _ = town.sync(it));
+        match shop.received().len() {
+            // This release knows that the row is no request.
+            count if !is_old && has_own_id => assert_eq!(count, 2, "a plain row was stopped"),
+            count => assert_eq!(count, 1, "it was paid twice, or never: {case}"),
+        }
     }
 }
