@@ -75,6 +75,13 @@ impl Wallet {
         orders.keys().filter(is_moving).count() as u64
     }
 
+    /// The ids of this copy's orders that begin so.
+    pub(crate) fn ids_under_way(&self, prefix: &str) -> Vec<String> {
+        let orders = self.0.orders.by_id.borrow();
+        let ids = orders.range(prefix.to_owned()..).map(|(id, _)| id);
+        ids.take_while(|id| id.starts_with(prefix)).cloned().collect()
+    }
+
     /// Pays, and returns once the spends are saved and the recipients told. Any number of calls may run at once.
     ///
     /// It keeps trying for as long as the network is unavailable, and dropping the future does not

@@ -44,21 +44,8 @@ fn requests_sent_by(id: Option<&str>, lines: &[Line], network: NetworkId) -> Vec
 }
 
 impl Books {
-    fn carriers(&self, request: &Request) -> Result<Option<Carriers>, StoreError> {
-        self.store.load(CARRIERS, request.as_bytes())
-    }
-
-    /// Release 0.5.0 did not note which rows are requests, so any waiting row with the terms counts.
-    fn likely_carriers(
-        &self,
-        request: &Request,
-        network: NetworkId,
-    ) -> Result<Carriers, StoreError> {
-        let orders = self.placed_orders()?.into_iter().map(|it| it.order);
-        let is_row = |line| requests_met(None, line, network).contains(request);
-        let batches = Vec::from_iter(orders.filter(|it| is_batch(it.id.as_deref())));
-        let met = batches.iter().filter(|it| it.lines.iter().any(is_row));
-        Ok(met.filter_map(|it| it.id.clone()).collect())
+    fn carriers(&self, request: &Request) -> Result<Carriers, StoreError> {
+        Ok(self.store.load(CARRIERS, request.as_bytes())?.unwrap_or_default())
     }
 
     fn may_batch_pay(&self, id: &str) -> Result<bool, StoreError> {
@@ -70,7 +57,7 @@ impl Books {
         for batch in plan.unpaid().filter(|it| it.place.is_some()) {
             for request in batch.present().filter_map(|(_, row)| file.requests.get(&row.line)) {
                 let mut carriers = Carriers::from([batch.booking.id.clone()]);
-                for known in self.carriers(request)?.unwrap_or_default() {
+                for known in self.carriers(request)? {
                     carriers.extend(self.may_batch_pay(&known)?.then_some(known));
                 }
                 self.store.save(CARRIERS, request.as_bytes(), &carriers);
@@ -144,22 +131,35 @@ impl Wallet {
         are_own: bool,
     ) -> Result<(), WalletError> {
         let (network, mut batches) = (self.0.keys.network, BTreeSet::new());
+        let waiting = self.ids_under_way(Digest::ID_PREFIX);
         self.read(|books| {
-            for Order { id, lines } in orders {
-                let is_named = id.as_deref().is_some_and(PaymentUri::is_payment_id);
-                for paid in requests_sent_by(id.as_deref(), lines, network) {
-                    let carriers = match books.carriers(&paid)? {
-                        // An own order under a request's id has waited for such rows.
-                        None if is_named && !are_own => books.likely_carriers(&paid, network)?,
-                        noted => noted.unwrap_or_default(),
-                    };
-                    for batch in carriers {
-                        batches.extend(books.may_batch_pay(&batch)?.then_some(batch));
+            for Order { id, lines } in orders.iter().filter(|it| !is_batch(it.id.as_deref())) {
+                let paid = requests_sent_by(id.as_deref(), lines, network);
+                for request in &paid {
+                    batches.extend(books.carriers(request)?);
+                }
+                let is_paid = |row: &Line| {
+                    lines.iter().any(|it| it.amount == row.amount)
+                        && requests_met(None, row, network).iter().any(|it| paid.contains(it))
+                };
+                // An own order under a request's id has waited for any row with its terms.
+                let is_named = !are_own && id.as_deref().is_some_and(PaymentUri::is_payment_id);
+                for batch in &waiting {
+                    // Release 0.5.0 made no remarks, and did not note which rows are requests.
+                    if (is_named || books.remark(batch)?.is_none())
+                        && books.placed(batch)?.is_some_and(|it| it.order.lines.iter().any(is_paid))
+                    {
+                        batches.insert(batch.clone());
                     }
                 }
             }
             Ok(())
         })?;
-        batches.into_iter().try_for_each(|id| self.begin_refusal(id))
+        for id in batches {
+            if self.read(|books| books.may_batch_pay(&id))? {
+                self.begin_refusal(id)?;
+            }
+        }
+        Ok(())
     }
 }

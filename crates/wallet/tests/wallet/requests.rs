@@ -126,7 +126,6 @@ fn a_view_key_shows_a_request_as_paid_once_its_maker_does_wherever_the_payer_is_
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")] // Known bug: send-wakes-a-row-that-0.5.0-left
 fn a_send_stops_a_waiting_row_that_0_5_0_may_have_read_as_its_request() {
     const REMARKS: Table = Table(113);
     for case in 0..8 {
