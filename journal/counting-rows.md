@@ -23,4 +23,4 @@ Months that it follows do not count, so April's payout may end a cancelled March
 The rules for a repeated address stay as they were.
 
 The property test gives each row a hidden identity, and has a treasurer edit, drop and kill at random. It fails on 0.5.0.
-[One gap](bugs/takeover-swaps-a-paid-row-for-a-dropped-one.md) needs a row that was shown as paid. One match is kept to refuse a part of it.
+Counts miss a paid row [in the place of a dropped one](bugs/takeover-swaps-a-paid-row-for-a-dropped-one.md), so beside paid rows they are kept by recipient.

@@ -16,8 +16,8 @@ CORRECTION = re.compile(
 )
 UNCOUNTED = "of its rows may correct rows that would not be closed"
 NAMED = re.compile(r'the payout with --id "(.*?)"')
-OF_PAID_ROWS = ("nothing to take over", "The same row with another address was paid")
-"""The refusals that a finished payout can cause."""
+OF_PAID_ROWS = "nothing to take over"
+"""The refusal that a finished payout can cause."""
 VEILED = "whose end a stalled cell hides"
 LISTED_S = 60
 """How long after a fault a cell may still be listed as stalled."""
@@ -72,7 +72,7 @@ def counts(books: Books) -> Violations:
             runs = [run for run in runs if _may_be_called(run, named[1])]
         sheets = {_rows(run) for run in runs} - {_rows(entry), frozenset()}
         payouts = [[run for run in runs if _rows(run) == sheet] for sheet in sheets]
-        amounts = _amounts(entry) if any(words in entry["error"] for words in OF_PAID_ROWS) else set()
+        amounts = _amounts(entry) if OF_PAID_ROWS in entry["error"] else set()
         has_cause = any(_done_s(own) > entry["start_s"] or _amounts(own[0]) & amounts for own in payouts)
         if not (_is_takeover(entry) and has_cause):
             yield Violation("takeover", f"{name_of(entry)} has no payout whose rows it may correct")

@@ -1,19 +1,18 @@
 # takeover-swaps-a-paid-row-for-a-dropped-one
 
-**Open** where the file is also a true correction. **Found by** a reviewer (a model), by reading.
+**Found by** a reviewer (a model), by reading.
 
 **How it showed.** A run or a dry run, at any copy, had shown a row as paid. A takeover had that row with another address and another amount or memo, and lacked
 one unpaid row. It had as many rows as it closed, so it paid. The manual says to leave paid rows out, and not both to drop and to correct.
 
 **Cause.** Rows have no identity, and a correction could change every cell.
 
-**Fix.** Beside paid rows, each closed row crosses off one row with its amount, or with its address and memo. Any row that is left is refused.
-This [counts](../counting-rows.md) too, and lets nothing through that was refused before. A row that keeps only a paid row's amount and memo is refused, as in 0.5.0.
+**Fix.** Beside paid rows, each closed row crosses off one row with its address and memo. So the money goes to somebody whom the payout still owed.
+It may instead cross off one with its amount and memo, if no paid row has either. Any row that is left is refused. This [counts](../counting-rows.md) too, and replaces two rules.
 
-**What is left, and why no fix exists.** Ann's 5 tokens are paid, and Bob's 5 are not. The takeover's one row is a new deposit request for 5. If it is Bob's, the manual's steps must pay it.
-If it is Ann's, it must be refused. The file, the options and the log are the same bytes in both cases. Only a column that names each row could tell, and neither old bookings nor users' sheets have one.
+**Tried before.** A row could keep just its amount. But say that Ann's 5 tokens are paid, Bob's 5 are not, and the takeover's one row is a new deposit request for 5.
+The file, the options and the log are the same bytes whether it is Ann's or Bob's. Both were paid, and now both are refused.
 
-**Tests.** `a_row_that_was_shown_as_paid_cannot_be_corrected_in_the_place_of_an_unpaid_one` in `crates/wallet/src/payout/edit_tests.rs`.
-`nor_if_it_then_reads_as_the_unpaid_rows_new_request` is expected to fail.
+**Tests.** `a_row_that_was_shown_as_paid_cannot_be_corrected_in_the_place_of_an_unpaid_one` and the two after it, in `crates/wallet/src/payout/edit_tests.rs`.
 
-**Cost.** A row whose amount and recipient are both wrong is dropped by the takeover, and paid from a file of its own.
+**Cost.** Beside paid rows, a true correction of a memo is refused, and so are most of an address. The takeover drops that row, and a file of its own pays it. Or `--again` does.

@@ -121,10 +121,11 @@ fn a_takeover_has_no_more_rows_than_it_closes() {
         let mut rest = treasury.list("2027-03", &sheet);
         match is_second {
             true => treasury.book("2027-03-rest", &rest, IGNORE).unwrap(),
-            false => rest[0].1.2 = "March (node 3)",
+            false => rest[0].1.1 = 26,
         }
         let paid = ((rest[0].0 + 1) % 3, (9, 25, "March"));
-        treasury.finish("2027-03-fix", &[paid, rest[0]], IGNORE).unwrap_err();
+        let error = treasury.finish("2027-03-fix", &[paid, rest[0]], IGNORE).unwrap_err();
+        assert!(error.to_string().contains("close 1 unpaid rows, and has 2"), "{error}");
         treasury.finish("2027-03-fix", &rest, IGNORE).unwrap();
     }
 }
@@ -156,7 +157,7 @@ fn a_row_that_was_shown_as_paid_cannot_be_corrected_in_the_place_of_an_unpaid_on
             owing_bob(6).finish("2027-03-fix", &swapped, IGNORE).unwrap_err();
         }
     }
-    for corrected in [(3, 6, "Bob"), (2, 5, "Bob"), (2, 6, "Rob"), (3, 6, "deposit 7")] {
+    for corrected in [(3, 6, "Bob"), (2, 5, "Bob")] {
         owing_bob(6).finish("2027-03-fix", &[(1, corrected)], IGNORE).unwrap();
     }
 }
@@ -171,9 +172,28 @@ fn owing_bob(units: u64) -> Treasury {
 }
 
 #[test]
-#[should_panic(expected = "paid twice")] // Known bug: takeover-swaps-a-paid-row-for-a-dropped-one
 fn nor_if_it_then_reads_as_the_unpaid_rows_new_request() {
-    owing_bob(5).finish("2027-03-fix", &[(0, (3, 5, "deposit 7"))], IGNORE).unwrap_err();
+    // Bob's address may be an exchange's, to which Ann has moved.
+    for (person, units) in [(3, 5), (2, 5), (3, 6), (2, 6)] {
+        let swapped = [(0, (person, units, "deposit 7"))];
+        owing_bob(units).finish("2027-03-fix", &swapped, IGNORE).unwrap_err();
+    }
+    owing_bob(5).finish("2027-03-fix", &[(0, (3, 5, "Bob"))], IGNORE).unwrap_err();
+}
+
+#[test]
+fn an_unpaid_rows_new_request_is_paid_as_the_refusal_advises() {
+    for person in [2, 3] {
+        let mut treasury = owing_bob(5);
+        let sheet = [(0, (1, 5, "Ann")), (1, (2, 5, "Bob")), (2, (4, 5, "Cy"))];
+        treasury.book("2027-03", &sheet, PLAIN).unwrap();
+        let bob = (1, (person, 5, "deposit 7"));
+        let error = treasury.finish("2027-03-fix", &[sheet[2], bob], IGNORE).unwrap_err();
+        assert!(error.to_string().contains(":\n  row 2: "), "{error}");
+        treasury.finish("2027-03-fix", &sheet[2..], IGNORE).unwrap();
+        treasury.finish("2027-03-bob", &[bob], PLAIN).unwrap();
+        assert_eq!(treasury.settled, [0, 1, 2].into());
+    }
 }
 
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.

@@ -191,13 +191,11 @@ pub enum Doubt {
          so put back those that were dropped, and pay new ones from a file of their own"
     )]
     Miscounted { rows: usize, closed: usize },
-    #[error("The same row with another address was paid. Leave out the rows that are paid")]
-    Moved,
     #[error(
-        "Beside rows that are paid, a row may change its amount, or its address and memo, but not both. \
-         Leave these rows out, and pay those that are still owed from a file of their own"
+        "Some rows are paid, and these cannot be told from one of those with a new address or memo. \
+         Leave them out, and pay those that --dry-run lists as unpaid from a file of their own"
     )]
-    Rewritten,
+    Moved,
     #[error(
         "--ignore-unfinished would not end {0}, which is unfinished: no row shares an address, an \
          amount or a memo with its unpaid ones. If these rows replace it, first `cancel` its --id. Then \

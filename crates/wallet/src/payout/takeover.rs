@@ -2,7 +2,7 @@
 //!
 //! Copies of the rows that it closes are always safe. A changed row is safe if every row of the file
 //! replaces a closed one, and its user has been shown all that are paid. Since a paid row could still be put
-//! in the place of a closed one, a row beside paid ones may change its amount or its recipient, but not both.
+//! in the place of a closed one, a row beside paid ones keeps its recipient, unless it is like none of them.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -10,7 +10,7 @@ use super::objection::{Doubt, Objection, Problems};
 use super::others::{Other, Others};
 use super::past::Past;
 use super::repeats::{Due, Tally};
-use super::rows::{Mark, Name};
+use super::rows::{Mark, Name, Row};
 
 pub struct Takeover<'a> {
     new: &'a Due<'a>,
@@ -49,18 +49,24 @@ impl<'a> Takeover<'a> {
     }
 
     pub fn check(&self, followed: &HashSet<&Name>) -> Result<(), Objection> {
-        let mut rows: Vec<_> = self.new.rows().collect();
-        let (doubt, is_moved) = (self.doubt(rows.len(), followed), self.moved_rows(followed));
+        let mut rows = Vec::from_iter(self.new.rows());
         rows.sort_by_key(|(_, row)| row.line);
-        let mut closed = Tally::of(self.replaced.iter().copied());
-        let changed = rows.into_iter().filter(|(mark, _)| !closed.take(mark));
-        let changed = changed.filter(|(mark, _)| doubt.is_some() || is_moved(*mark));
+        let (doubt, mut closed) = (self.doubt(rows.len(), followed), self.replaced.clone());
+        cross_off(&mut rows, &mut closed, Some);
+        if doubt.is_none() {
+            let (amounts, memos): (HashSet<_>, HashSet<_>) =
+                self.paid(followed).map(|it| (it.units, it.memo)).unzip();
+            if !self.replaces_rows() || amounts.is_empty() {
+                return Ok(());
+            }
+            cross_off(&mut rows, &mut closed, |it| Some((it.payee, it.memo)));
+            cross_off(&mut rows, &mut closed, |Mark { units, memo, .. }| {
+                (!amounts.contains(&units) && !memos.contains(&memo)).then_some((units, memo))
+            });
+        }
         let problem = "it is no copy of an unpaid row that would be closed";
-        Problems::of(changed.map(|(_, row)| (row.line, problem.to_owned())))
-            .refuse(|rows| Objection::MayCorrect { rows, doubt: doubt.unwrap_or(Doubt::Moved) })?;
-        let problem = "no unpaid row that it could correct has its amount, or its address and memo";
-        Problems::of(self.rewritten_lines(followed).into_iter().map(|it| (it, problem.to_owned())))
-            .refuse(|rows| Objection::MayCorrect { rows, doubt: Doubt::Rewritten })
+        Problems::of(rows.into_iter().map(|(_, row)| (row.line, problem.to_owned())))
+            .refuse(|rows| Objection::MayCorrect { rows, doubt: doubt.unwrap_or(Doubt::Moved) })
     }
 
     /// The paid rows of the payouts that it ends.
@@ -68,41 +74,6 @@ impl<'a> Takeover<'a> {
         let present = self.others.all.iter().filter(|it| !followed.contains(it.name));
         let ended = present.filter(|it| it.has(|id| self.past.is_ended(id, self.rivals)));
         ended.flat_map(|it| it.rows(|id| self.past.paid.contains(id)))
-    }
-
-    /// Beside paid rows: the lines that are left over once each closed row has crossed off one with its
-    /// amount, or with its address and memo.
-    fn rewritten_lines(&self, followed: &HashSet<&Name>) -> Vec<u64> {
-        type Kept = fn(Mark) -> Mark;
-        const ALL: Kept = |it| it;
-        const AMOUNT: Kept = |it| Mark { payee: [0; 12], memo: [0; 4], ..it };
-        const RECIPIENT: Kept = |it| Mark { units: 0, ..it };
-        if !self.replaces_rows() || self.paid(followed).next().is_none() {
-            return Vec::new();
-        }
-        let left_by = |passes: [Kept; 3]| {
-            let (mut rows, mut closed) = (Vec::from_iter(self.new.rows()), self.replaced.clone());
-            rows.sort_by_key(|(_, row)| row.line);
-            for kept in passes {
-                let mut ours = Tally::of(rows.iter().map(|(mark, _)| kept(*mark)));
-                let mut theirs = Tally::of(closed.iter().copied().map(kept));
-                rows.retain(|(mark, _)| !theirs.take(&kept(*mark)));
-                closed.retain(|mark| !ours.take(&kept(*mark)));
-            }
-            Vec::from_iter(rows.into_iter().map(|(_, row)| row.line))
-        };
-        let [one, other] = [[ALL, AMOUNT, RECIPIENT], [ALL, RECIPIENT, AMOUNT]].map(left_by);
-        std::cmp::min_by_key(one, other, Vec::len)
-    }
-
-    /// Says whether a row differs from a paid one only in its address, and is less like every closed one.
-    /// The counts miss that if its user has also dropped a row.
-    fn moved_rows(&self, followed: &HashSet<&Name>) -> impl Fn(Mark) -> bool + use<> {
-        let terms = |it: &Mark| (it.units, it.memo);
-        let mut paid: HashSet<_> = self.paid(followed).map(|it| terms(&it)).collect();
-        self.replaced.iter().for_each(|it| _ = paid.remove(&terms(it)));
-        let debts: HashSet<_> = self.replaced.iter().map(|it| (it.payee, it.memo)).collect();
-        move |it| paid.contains(&terms(&it)) && !debts.contains(&(it.payee, it.memo))
     }
 
     /// Why a changed row, in a file of so many, may stand for one that is not closed.
@@ -132,4 +103,16 @@ impl<'a> Takeover<'a> {
             .map(Doubt::Finished)
         }
     }
+}
+
+/// Takes out the rows and the closed ones that agree in these `cells`, in pairs.
+fn cross_off<T: Eq + std::hash::Hash>(
+    rows: &mut Vec<(Mark, &Row)>,
+    closed: &mut Vec<Mark>,
+    cells: impl Fn(Mark) -> Option<T>,
+) {
+    let mut ours = Tally::of(rows.iter().filter_map(|(mark, _)| cells(*mark)));
+    let mut theirs = Tally::of(closed.iter().copied().filter_map(&cells));
+    rows.retain(|(mark, _)| !cells(*mark).is_some_and(|it| theirs.take(&it)));
+    closed.retain(|mark| !cells(*mark).is_some_and(|it| ours.take(&it)));
 }

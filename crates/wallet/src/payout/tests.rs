@@ -467,11 +467,12 @@ fn a_takeover_refuses_a_corrected_address_whose_row_was_paid_meanwhile() {
 }
 
 #[test]
-fn a_takeover_corrects_an_address_among_rows_of_one_amount() {
+fn a_takeover_corrects_an_address_among_paid_rows_of_its_amount_only_with_leave() {
     let mut treasury = Treasury::default();
     treasury.pay("payroll", &[(2, 10)]);
     treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
-    assert_eq!(treasury.run("fix", &[(3, 10)], IGNORE, 9).unwrap(), 1);
+    assert!(treasury.try_refusal("fix", &[(3, 10)], IGNORE).contains("cannot be told from"));
+    assert_eq!(treasury.run("fix", &[(3, 10)], BOTH, 9).unwrap(), 1);
 }
 
 #[test]
