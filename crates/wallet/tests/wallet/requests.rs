@@ -1,13 +1,17 @@
 //! A payment request is paid once under its own id, whichever id has paid it before.
 
+use std::time::Duration;
+
+use futures_util::future::join;
 use thistle_money::Amount;
 use thistle_store::{Store, Table};
+use thistle_wallet::payout::{Failure, Leave, Payout};
 use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
 
 use crate::copies::kill_after;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
 use crate::payouts;
-use crate::town::{Holder, named, recipient};
+use crate::town::{Holder, Town, named, recipient};
 
 /// A request for 10 units, under its own id.
 fn request(shop: &Holder, memo: &str) -> Payment {
@@ -151,5 +155,57 @@ fn a_send_stops_a_waiting_row_that_0_5_0_may_have_read_as_its_request() {
             count if !is_old && has_own_id => assert_eq!(count, 2, "a plain row was stopped"),
             count => assert_eq!(count, 1, "it was paid twice, or never: {case}"),
         }
+    }
+}
+
+/// Books a row with the request "bill". Its batch is asked for `delay_ms` after the `payment`.
+fn run_beside(
+    town: &mut Town,
+    payer: &Holder,
+    shop: &Holder,
+    payment: Payment,
+    delay_ms: u64,
+) -> (bool, Option<Failure>) {
+    let rows = payouts::rows([(shop.wallet.address(), 10, "bill".to_owned())]);
+    let (id, began) = (request(shop, "bill").id.unwrap(), payouts::heard(payer));
+    let client = town.world.client(payer.id);
+    town.sync(payer);
+    town.ask(payer, async move |wallet| {
+        let run = Payout::new(&wallet, &rows, Some("march"), Leave::default(), began).unwrap();
+        let mut run = run.with_requests([(rows[0].line, id)]);
+        let booked = run.book().await.unwrap();
+        let pay = async {
+            client.sleep(Duration::from_millis(delay_ms)).await;
+            run.pay(&booked, || 60 * SECOND, |_| ()).await.unwrap().1
+        };
+        join(async { wallet.send(payment).await.is_ok() }, pay).await
+    })
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: request-paid-twice-beside-a-long-payout
+fn a_batch_that_is_asked_for_late_does_not_follow_the_payment_of_its_request() {
+    for delay_ms in (0..60).step_by(3).chain([100, 200, 400]) {
+        let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+        let (is_sent, failure) =
+            run_beside(&mut town, &payer, &shop, request(&shop, "bill"), delay_ms);
+        [&payer, &shop].into_iter().for_each(|it| _ = town.sync(it));
+        assert_eq!(shop.received(), ["bill"], "it was paid twice, or never: {delay_ms}");
+        assert_eq!(failure, is_sent.then_some(Failure::Withdrawn));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stopped the payout")] // Known bug: refused-send-stops-a-payout
+fn a_payment_that_is_refused_stops_no_batch_with_its_request() {
+    for is_cancelled in [true, false] {
+        let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+        let mut payment = named("bill", &shop, 10);
+        match is_cancelled {
+            true => drop(payouts::cancel(&mut town, &payer, "bill")),
+            false => payment.recipients.push(recipient(shop.wallet.address(), 9000, "")),
+        }
+        let outcome = run_beside(&mut town, &payer, &shop, payment, 0);
+        assert_eq!(outcome, (false, None), "it stopped the payout");
     }
 }
