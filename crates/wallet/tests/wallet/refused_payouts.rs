@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use thistle_client::spare_inbox;
 use thistle_crypto::hash;
+use thistle_money::{Address, WalletAddress};
 use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError};
-use thistle_wallet::{Cancelled, OrderState, Payment, WalletError};
+use thistle_wallet::{Cancelled, OrderState, Payment, WalletError, address_of};
 
 use crate::payouts::{cancel, heard, leave_wages_waiting, open, rows, run, scene};
-use crate::town::{named, recipient, seeds};
+use crate::town::{named, recipient, seed, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -69,6 +71,54 @@ fn a_run_leaves_their_money_to_the_orders_that_it_would_wake() {
     let error = pay(3971).expect_err("it was not refused").to_string();
     assert!(error.contains("payments that wait"), "{error}");
     assert_eq!(pay(3970).unwrap().1, None);
+}
+
+#[test]
+#[should_panic(expected = "it was not refused")] // Known bug: two-payouts-share-one-balance
+fn a_run_leaves_its_money_to_another_for_as_long_as_that_lasts() {
+    let (mut town, [copy, _, shop]) = scene(1, 7);
+    let (payees, began) = ([shop.wallet.address(), town.create(3).wallet.address()], heard(&copy));
+    town.sync(&copy);
+    town.ask(&copy, async move |wallet| {
+        let [wages, grants] = payees.map(|to| rows([(to, 2001, String::new())]));
+        let start = |rows, id| Payout::new(&wallet, rows, Some(id), Leave::default(), began).unwrap();
+        let running = start(&wages, "wages").book().await.unwrap();
+        let repeated = start(&wages, "wages").book().await.unwrap();
+        let refusal = start(&grants, "grants").book().await.err().expect("it was not refused");
+        assert!(matches!(refusal, PayoutError::Refused(Objection::Promised { left, .. }) if left.0 == 1999));
+        drop((running, repeated));
+        start(&grants, "grants").book().await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "it names no row")] // Known bug: stuck-batch-blocks-cancel-and-takeover
+fn a_batch_that_is_refused_for_one_rows_inboxes_names_that_row() {
+    let is_refused = (0..12).any(|world_seed| {
+        let (mut town, [copy, ..]) = scene(world_seed, 60);
+        let network = town.world.network().id();
+        let inboxes = |to: &WalletAddress| {
+            [to.inbox_key(), spare_inbox(&to.inbox_key()).1].map(|it| Address::of(&it))
+        };
+        let mut people = (9..99).map(|name| address_of(&seed(name), network));
+        let cut_off = people.next().unwrap();
+        let [_, (_, stalls)] = inboxes(&cut_off).map(|it| town.make_stall(it));
+        let other = people.find(|it| !stalls.contains(&inboxes(it)[0])).unwrap();
+        let payees = [other, cut_off].map(|to| (to, 5, String::new()));
+        let _ = town.try_sync(&copy);
+        if copy.wallet.funds().0 == 0 || copy.wallet.balance().has_stalled_records {
+            return false;
+        }
+        let run =
+            run(copy.wallet.clone(), rows(payees), "wages".into(), Leave::default(), heard(&copy));
+        let failure = town.world.block_on(copy.id, run).unwrap().1.unwrap().to_string();
+        assert!(
+            failure.contains("row 3") && !failure.contains("row 2"),
+            "it names no row: {failure}"
+        );
+        true
+    });
+    assert!(is_refused);
 }
 
 #[test]

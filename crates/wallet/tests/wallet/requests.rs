@@ -1,14 +1,17 @@
 //! A payment request is paid once under its own id, whichever id has paid it before.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use futures_util::future::join;
 use thistle_money::Amount;
+use thistle_protocol::Request;
 use thistle_store::{Store, Table};
 use thistle_wallet::payout::{Failure, Leave, Payout};
 use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
 
 use crate::copies::kill_after;
+use crate::freshness::drop_requests;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
 use crate::payouts;
 use crate::town::{Holder, Town, named, recipient};
@@ -208,4 +211,46 @@ fn a_payment_that_is_refused_stops_no_batch_with_its_request() {
         let outcome = run_beside(&mut town, &payer, &shop, payment, 0);
         assert_eq!(outcome, (false, None), "it stopped the payout");
     }
+}
+
+#[test]
+#[should_panic(expected = "three rents")] // Known bug: monthly-request-sent-after-a-kill-is-paid-again
+fn a_request_that_is_sent_before_last_months_batch_has_ended_counts_as_sent_since() {
+    let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+    let month = |copy: &Holder, name: &'static str| {
+        let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
+        let requests = [(rows[0].line, request(&shop, "rent").id.unwrap())];
+        let (wallet, began) = (copy.wallet.clone(), payouts::heard(copy));
+        async move {
+            let run = Payout::new(&wallet, &rows, Some(name), Leave::default(), began);
+            let mut run = run.unwrap().with_requests(requests);
+            if let Ok(booked) = run.book().await {
+                run.pay(&booked, || 60 * SECOND, |_| ()).await.unwrap();
+            }
+        }
+    };
+    let is_write = |it: &Request| matches!(it, Request::Write { .. });
+    drop_requests(&mut town, &first, is_write);
+    drop(town.world.spawn(first.id, month(&first, "2027-03")));
+    town.world.run_for(5 * SECOND);
+    town.crash(&first);
+    // The first spend that it writes is the batch's.
+    let batch = OnceCell::new();
+    let slow = drop_requests(
+        &mut town,
+        &second,
+        move |it| matches!(it, Request::Write { spend, .. } if *batch.get_or_init(|| spend.clone()) == *spend),
+    );
+    town.read_archive(&second).unwrap();
+    town.world.run_for(5 * SECOND);
+    town.send(&second, named("rent", &shop, 10)).unwrap();
+    town.world.lift(slow);
+    let first = payouts::open(&mut town, first.disk.clone());
+    for copy in [&first, &second] {
+        town.sync(copy);
+        town.world.block_on(copy.id, month(copy, "2027-04"));
+    }
+    town.sync(&shop);
+    assert!(shop.received().len() < 3, "two months have cost three rents");
+    assert_eq!(shop.received(), ["rent"; 2]);
 }

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_wallet::WalletError;
+use thistle_wallet::{Payment, WalletError};
 use thistle_world::Verdict;
 
-use crate::town::{Holder, ROUND_TRIP, Town};
+use crate::town::{Holder, ROUND_TRIP, Town, recipient};
 
 impl Town {
     /// Returns how long it took until the log had the name, or 30 s.
@@ -92,6 +92,34 @@ fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
         }
         assert!(longest.iter().all(|it| it.get() < most), "{longest:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
+fn copies_with_large_intents_get_their_turns_as_soon() {
+    let mut town = Town::new(1, 7, &[(1, 1_000_000); 12]);
+    let founder = town.create(1);
+    town.crash(&founder);
+    let (copies, to) = ([(); 3].map(|()| town.served()), town.create(2).wallet.address());
+    copies.iter().for_each(|copy| town.move_away(copy, 2));
+    let mut callers = Vec::new();
+    for (caller, copy) in (0..60).zip(copies.iter().cycle()) {
+        let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
+        callers.push(town.world.spawn(copy.id, async move {
+            let (end, mut longest) = (client.now() + ROUND_TRIP * 400, Duration::ZERO);
+            for number in (0..).take_while(|_| client.now() < end) {
+                let (id, start) = (format!("{caller:040}{number:040}"), client.now());
+                let recipients = vec![recipient(to, 1, &id)];
+                wallet.send(Payment { id: Some(id), recipients }).await.unwrap();
+                longest = longest.max(client.now() - start);
+            }
+            longest
+        }));
+    }
+    let longest = callers.into_iter().map(|it| town.world.finish(it)).max().unwrap();
+    // A turn is due within 5 s, and a payment takes far fewer than 10 round trips.
+    let most = Duration::from_secs(5) + ROUND_TRIP * 2 * 10;
+    assert!(longest < most, "a payment was kept out for {longest:?}");
 }
 
 #[test]
