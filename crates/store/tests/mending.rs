@@ -150,6 +150,23 @@ fn the_check_makes_parity_that_is_missing_or_damaged() {
     }
 }
 
+/// A link to itself stands for a file on a bad sector.
+#[test]
+fn parity_that_cannot_be_read_is_made_again() {
+    let (folder, _) = filled();
+    let [parity] = files_in(&folder, "parity").try_into().unwrap();
+    let sound = fs::read(&parity).unwrap();
+    fs::remove_file(&parity).unwrap();
+    std::os::unix::fs::symlink(&parity, &parity).unwrap();
+    let store = DiskStore::open(&folder).unwrap();
+    let scrub = store.scrub().unwrap();
+    assert!((0..6000).any(|_| {
+        std::thread::sleep(Duration::from_millis(10));
+        assert_eq!(scrub.check(), Ok(()), "it ends the store");
+        fs::read(&parity).is_ok_and(|bytes| bytes == sound)
+    }));
+}
+
 /// A small file can be made from its parity alone.
 #[test]
 fn the_parity_of_another_file_with_the_same_number_is_never_used() {

@@ -73,16 +73,16 @@ impl Parity {
         if_found(fs::remove_file(self.path(name))).map(drop)
     }
 
-    fn load(&self, name: Name) -> io::Result<Option<(u64, Vec<Stripe>)>> {
-        let bytes = if_found(fs::read(self.path(name)))?.unwrap_or_default();
+    fn load(&self, name: Name) -> Option<(u64, Vec<Stripe>)> {
+        let bytes = fs::read(self.path(name)).ok()?;
         let is_sound = |(sum, body): &(&[u8; 8], &[u8])| xxh3_64(body).to_le_bytes() == **sum;
         let sound = bytes.split_first_chunk().filter(is_sound);
-        Ok(sound.and_then(|(_, body)| borsh::from_slice(body).ok()))
+        sound.and_then(|(_, body)| borsh::from_slice(body).ok())
     }
 
     /// Gives a table sound parity, if it lacks that and is whole itself.
     pub fn protect(&self, name: Name) -> io::Result<()> {
-        let (None, Some(table)) = (self.load(name)?, if_found(File::open(self.table_path(name)))?)
+        let (None, Some(table)) = (self.load(name), if_found(File::open(self.table_path(name)))?)
         else {
             return Ok(());
         };
@@ -97,9 +97,8 @@ impl Parity {
         }
         let body = crate::encode(&(length, stripes));
         let bytes = [&xxh3_64(&body).to_le_bytes(), body.as_slice()].concat();
-        let mut file = private::open_file(&self.path(name))?;
-        file.write_all(&bytes)?;
-        file.set_len(bytes.len() as u64)
+        self.remove(name)?;
+        private::open_file(&self.path(name))?.write_all(&bytes)
     }
 
     /// Mends a table in place, if it needs that and can be. Returns whether it has ever been mended since the
@@ -125,7 +124,7 @@ impl Parity {
     fn rewrite_bad_pages(&self, name: Name) -> io::Result<bool> {
         let path = self.table_path(name);
         let (Some((length, stripes)), Some(table)) =
-            (self.load(name)?, if_found(File::open(&path))?)
+            (self.load(name), if_found(File::open(&path))?)
         else {
             return Ok(false);
         };
