@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use thistle_money::{Address, Spend};
+use thistle_protocol::Record;
 
 /// About a thousand spends, or five minutes of one node's share at the full size's peak.
 const MAX_BYTES: usize = 512 << 10;
@@ -32,7 +33,34 @@ impl Witnesses {
         }
     }
 
-    pub fn get(&self, address: &Address) -> Option<&Spend> {
-        self.spends.get(address).map(Box::as_ref)
+    /// The witness of the spend that `record` holds.
+    pub fn of(&self, record: &Record) -> Option<&Spend> {
+        let spend = self.spends.get(&record.address())?;
+        (spend.signed().ok()? == record.signed()?).then_some(spend)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_protocol::Held;
+    use thistle_world::{Plan, Purse, World};
+
+    use super::*;
+
+    /// A key of small order has one signature for all transactions.
+    #[test]
+    fn a_rival_with_the_same_signature_does_not_get_the_witness() {
+        let world = World::found(Plan { outputs: Purse::outputs(3), ..Plan::default() });
+        let [spend, mut rival] = [1, 2].map(|to| world.purse(0).pay(to).0);
+        rival.signature = spend.signature;
+        let mut witnesses = Witnesses::default();
+        witnesses.add(spend.address(), spend.clone().into());
+        let record = |spend: &Spend| Record {
+            tx: spend.signed().unwrap().tx,
+            held: Held::Whole(spend.clone().into()),
+            rival: None,
+        };
+        assert_eq!(witnesses.of(&record(&spend)), Some(&spend));
+        assert!(witnesses.of(&record(&rival)).is_none(), "it has another's body");
     }
 }

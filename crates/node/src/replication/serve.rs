@@ -202,8 +202,7 @@ fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
         }
         // The asker has the mark from the log. With the witness it does not depend on others' words.
         if let Some(Item::Spend(record)) = &mut item
-            && let Some(spend) = shared.records.witnesses.get(&key.address)
-            && record.signed().is_some_and(|signed| signed.signature == spend.signature)
+            && let Some(spend) = shared.records.witnesses.of(record)
         {
             record.held = Held::Whole(Box::new(spend.clone()));
         }
