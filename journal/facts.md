@@ -142,3 +142,8 @@ pages of 128 facts. With two seeds down, 10 facts a second and 90 ms round trips
   different orders, could still strand a holder.
 - A liar can feed a node that is far behind only the departures, which are all true, and so thin out
   one of its groups. The premise covers such rosters, but it is a stronger premise for that.
+
+## Why an adopted fact spreads
+
+The first honest node that adopted a fact had a certificate, and nodes near the seat keep that and show it to doubters.
+Once the honest members of one group hold the fact, their word convinces everyone else. [One case](bugs/lone-roster-fact.md) is still open.
