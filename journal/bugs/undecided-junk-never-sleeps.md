@@ -16,5 +16,6 @@ Before 0.5.0 notes that were 30 days old shared one read for each parent, so a w
 The balance was incomplete because a look paused 2 ms for each note, and queued behind the wallet's own retries. The pause now ends after 0.5 s, a look has its own queue, and a balance waits up to 4 times as long while answers keep coming.
 
 **Tests.** Those in `crates/wallet/tests/wallet/waiting_notes.rs`, and `thousands_of_inherited_notes_leave_a_served_balance_complete`.
+Coins cost a look a question each too. `so_has_one_with_very_many_that_is_far_away`, in `moments.rs`, shows that, and is expected to fail.
 
 **Cost.** Each note still costs every look a question or two, and a server that is polled no longer keeps that to 500 a second. So enough of them outlast the wait for a list of events, and later for a served balance. `sync` has no such limit, nor has an invoice with another memo.

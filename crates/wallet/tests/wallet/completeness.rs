@@ -279,3 +279,19 @@ fn a_stall_of_its_payers_cell_freezes_no_coin() {
     town.sync(&shop);
     assert_eq!(shop.wallet.balance().frozen, Amount::ZERO, "a coin elsewhere is frozen");
 }
+
+#[test]
+fn after_a_sync_it_spares_most_coins_of_one_transaction() {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let parent = payer.wallet.coins().unwrap()[0].key.address();
+    shower(&mut town, &payer, &shop, 12, 1);
+    town.sync(&shop);
+    let coins = shop.wallet.coins().unwrap();
+    assert_eq!((coins.len(), shop.history().len(), shop.wallet.balance()), (12, 12, settled(12)));
+    assert_eq!(town.restore(2).wallet.coins().unwrap(), coins, "they moved again");
+    town.make_stall(parent);
+    let spendable = town.sync(&shop).balance.spendable.0;
+    assert!(spendable > 6, "the wallet is frozen");
+    town.send(&shop, plain(&payer, spendable)).unwrap();
+}

@@ -218,6 +218,17 @@ fn a_shop_with_thousands_of_coins_has_a_complete_balance() {
 }
 
 #[test]
+#[should_panic(expected = "it is not complete")] // Known bug: undecided-junk-never-sleeps
+fn so_has_one_with_very_many_that_is_far_away() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), watch_only(&mut town, 2));
+    crate::freshness::shower(&mut town, &payer, &shop, 8000, 1);
+    town.sync(&shop);
+    town.move_away(&shop, 3);
+    crate::crowds::serve_and_look(&mut town, &shop);
+}
+
+#[test]
 fn a_silent_coin_leaves_a_served_balance_incomplete_and_its_receipts_complete() {
     let mut town = Town::new(1, 7, &[(1, 900)]);
     let alice = town.create(1);
