@@ -36,3 +36,19 @@ The node's CPU is not traced: those watches and the rename after each sync are t
 | `f2`, node CPU a payment, ms | 32.4, 32.4, 30.5 | 39.9, 39.8, 41.4 |
 | `f2`, wallet CPU a payment, ms | 7.9, 7.9, 7.3 | 8.5, 8.5, 8.7 |
 | `saturate`, spends a second | 6,663, 6,552, 7,327 | 6,227, 6,164, 6,041 |
+
+## With spare journals, and without chunk skips
+
+`8d9fc9f5` ran against `77ded164` in the same way. No run had a violation.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Until a known shop's event, ms | 251, 251, 251 | 253, 254, 254 |
+| `send` until it exits, ms | 337, 339, 348 | 435, 440, 437 |
+| `sync` with one receipt, ms | 410, 421, 413 | 542, 504, 490 |
+| `f2`, p50, ms | 248, 247, 248 | 252, 253, 252 |
+| `f2`, p99, ms | 312, 312, 316 | 337, 337, 334 |
+| `f2`, messages a payment | 202, 203, 203 | 232, 232, 232 |
+| `f2`, node CPU a payment, ms | 31.7, 29.4, 31.1 | 40.7, 42.1, 42.5 |
+| `f2`, wallet CPU a payment, ms | 7.6, 7.0, 7.5 | 8.4, 8.9, 8.9 |
+| `saturate`, spends a second | 6,151, 6,510, 6,304 | 6,023, 5,850, 6,151 |
