@@ -17,21 +17,30 @@ const MOVED: u8 = 2;
 const UNSEALED: u8 = 4;
 const LATE: u8 = 8;
 const RESTARTED: u8 = 16;
+/// It begins with the proof for the receiver's last challenge.
+const PROVING: u8 = 32;
+/// In the first flags: the receiver is a client, which has written to the sender.
+const TO_CLIENT: u8 = 64;
+
+const CHALLENGES: [u8; 2] = [3, 4];
+const PROOF: u8 = 5;
 
 struct Pair {
     sender: SecretKey,
     receiver: SecretKey,
     key: [u8; 16],
+    reply_key: [u8; 16],
 }
 
 static PAIR: LazyLock<Pair> = LazyLock::new(|| {
     let [sender, receiver] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
     let shared = sender.shared(&receiver.public()).expect("the key is good");
-    let key = hash(
-        "thistle/transport/key",
-        &(VERSION, NETWORK, shared, sender.public(), receiver.public()),
-    );
-    Pair { sender, receiver, key: std::array::from_fn(|index| key.0[index]) }
+    let [key, reply_key] = [(&sender, &receiver), (&receiver, &sender)].map(|(from, to)| {
+        let key =
+            hash("thistle/transport/key", &(VERSION, NETWORK, shared, from.public(), to.public()));
+        std::array::from_fn(|index| key.0[index])
+    });
+    Pair { sender, receiver, key, reply_key }
 });
 
 fn socket(port: u16) -> SocketAddr {
@@ -45,8 +54,34 @@ fn seal(stream: bool, counter: u32, frames: &[u8]) -> Vec<u8> {
     [&header, &sealed, &tag[..]].concat()
 }
 
+fn open(key: &[u8; 16], datagram: &[u8]) -> Option<Vec<u8>> {
+    let (header, rest) = datagram.split_at_checked(HEADER_BYTES)?;
+    let (sealed, tag) = rest.split_last_chunk()?;
+    Aegis128L::<TAG_BYTES>::new(key, header.last_chunk()?).decrypt(sealed, tag, header).ok()
+}
+
+/// The frame that answers the challenge in a datagram of the receiver's.
+fn proof_for(datagram: &[u8]) -> Option<Vec<u8>> {
+    let mut frames = &open(&PAIR.reply_key, datagram)?[..];
+    while let [kind, low, high, rest @ ..] = frames {
+        let body;
+        (body, frames) = rest.split_at_checked(u16::from_le_bytes([*low, *high]).into())?;
+        if CHALLENGES.contains(kind) {
+            return Some([&[PROOF, *low, *high], body].concat());
+        }
+    }
+    None
+}
+
 pub fn feed(mut input: &[u8]) -> bool {
-    let mut endpoint = Endpoint::new(PAIR.receiver.clone(), NETWORK, Role::Node, [4; 32]);
+    let is_client = input.first().is_some_and(|flags| flags & TO_CLIENT != 0);
+    let role = if is_client { Role::Client } else { Role::Node };
+    let mut endpoint = Endpoint::new(PAIR.receiver.clone(), NETWORK, role, [4; 32]);
+    if is_client {
+        let to = Remote { key: PAIR.sender.public(), address: socket(1), trusted: true };
+        endpoint.send(0, to, &[7]).expect("the message fits");
+    }
+    let mut proof = None::<Vec<u8>>;
     let (mut now_micros, mut counter, mut is_delivered) = (0, 0, false);
     while let [flags, low, high, rest @ ..] = input {
         let frames;
@@ -54,6 +89,7 @@ pub fn feed(mut input: &[u8]) -> bool {
         let has = |flag: u8| flags & flag != 0;
         now_micros += if has(LATE) { 20_000_000 } else { 1000 };
         counter += 1;
+        let frames = &[proof.as_deref().filter(|_| has(PROVING)).unwrap_or(&[]), frames].concat();
         let mut datagram =
             if has(UNSEALED) { frames.to_vec() } else { seal(has(RESTARTED), counter, frames) };
         let from = Remote {
@@ -74,12 +110,14 @@ pub fn feed(mut input: &[u8]) -> bool {
             is_delivered = true;
             _ = endpoint.send(now_micros, from, &message);
         }
-        while endpoint.poll_transmit(now_micros).is_some() {}
+        while let Some(transmit) = endpoint.poll_transmit(now_micros) {
+            proof = transmit.datagrams().find_map(proof_for).or(proof);
+        }
     }
     is_delivered
 }
 
-/// What a real endpoint sends for a small, a full and a fragmented message.
+/// What a real endpoint sends for a small, a full and a fragmented message, and after a restart.
 pub fn examples() -> Vec<Vec<u8>> {
     let example = |(flags, role, message_bytes): (u8, Role, usize)| {
         let mut endpoint = Endpoint::new(PAIR.sender.clone(), NETWORK, role, [5; 32]);
@@ -88,21 +126,16 @@ pub fn examples() -> Vec<Vec<u8>> {
         let mut input = Vec::new();
         while let Some(transmit) = endpoint.poll_transmit(0) {
             for datagram in transmit.datagrams() {
-                let (header, rest) = datagram.split_at(HEADER_BYTES);
-                let (sealed, tag) = rest.split_last_chunk().expect("it has a tag");
-                let cipher = Aegis128L::<TAG_BYTES>::new(
-                    &PAIR.key,
-                    header.last_chunk().expect("it has a nonce"),
-                );
-                let frames =
-                    cipher.decrypt(sealed, tag, header).expect("the format is as documented");
+                let frames = open(&PAIR.key, datagram).expect("the format is as documented");
                 input.push(flags);
                 input.extend((frames.len() as u16).to_le_bytes().into_iter().chain(frames));
             }
         }
         input
     };
+    let restart = [0, RESTARTED, RESTARTED | PROVING].map(|flags| example((flags, Role::Node, 90)));
     [
+        (TO_CLIENT | TRUSTED, Role::Node, 1500),
         (0, Role::Node, 5),
         (TRUSTED, Role::Node, 40),
         (0, Role::Client, 1150),
@@ -110,5 +143,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         (0, Role::Client, 3000),
     ]
     .map(example)
-    .into()
+    .into_iter()
+    .chain([restart.concat()])
+    .collect()
 }

@@ -6,7 +6,9 @@ mod datagram;
 mod disk;
 mod gateway;
 mod messages;
+mod parity;
 mod records;
+mod rows;
 mod scene;
 mod streams;
 mod text;
@@ -24,12 +26,12 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 7] = [DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, STREAMS, TEXT];
+pub const TARGETS: [Target; 8] = [DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, ROWS, STREAMS, TEXT];
 
 /// The transport's header, frames and reassembly.
 pub const DATAGRAM: Target =
     Target { name: "datagram", feed: datagram::feed, examples: datagram::examples };
-/// A store's head and journal.
+/// A store's head, journal, parity and marks.
 pub const DISK: Target = Target { name: "disk", feed: disk::feed, examples: disk::examples };
 /// Requests and WebSocket messages to a running gateway, and the frames that either end reads.
 pub const GATEWAY: Target =
@@ -40,6 +42,8 @@ pub const MESSAGES: Target =
 /// Spends, the inside of notes, the genesis file and saved routes.
 pub const RECORDS: Target =
     Target { name: "records", feed: records::feed, examples: records::examples };
+/// The rows of a node's store that came from its peers, and that chunks carry.
+pub const ROWS: Target = Target { name: "rows", feed: rows::feed, examples: rows::examples };
 /// QUIC's packets, to both ends of a connection.
 pub const STREAMS: Target =
     Target { name: "streams", feed: streams::feed, examples: streams::examples };

@@ -2,8 +2,11 @@
 
 use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
+use thistle_crypto::Hash;
 use thistle_membership::wire;
-use thistle_protocol::Message;
+use thistle_money::{Address, TxId};
+use thistle_overlay::{GroupId, Prefix};
+use thistle_protocol::{Acknowledgement, Level, Levels, Message, Statement};
 use thistle_world::{Id, World};
 
 use crate::Scene;
@@ -22,8 +25,9 @@ fn machines(world: &World) -> Vec<Id> {
 
 pub fn feed(input: &[u8]) -> bool {
     let [from, to, bytes @ ..] = input else { return false };
-    let Ok(message) = Message::decode(bytes) else { return false };
-    assert_eq!(Message::decode(&message.encode()).ok().as_ref(), Some(&message));
+    let message = Message::decode_any(bytes);
+    let is_known = !matches!(message, Message::Unknown(_));
+    assert!(!is_known || Message::decode_any(&message.encode()) == message);
     if let Message::Membership(inner) = &message
         && let Some(decoded) = wire::Message::decode(inner)
     {
@@ -39,10 +43,49 @@ pub fn feed(input: &[u8]) -> bool {
         world.run_for(Duration::from_millis(3));
         assert_eq!(world.failures(), []);
     });
-    true
+    is_known
 }
 
-/// The last few real messages of each kind.
+/// Every pinned message, and those of membership that a small and honest network seldom sends.
+fn rare_messages(world: &World) -> Vec<Message> {
+    use wire::Message::*;
+    let pinned = include_str!("../../../crates/protocol/tests/vectors/messages.hex").lines();
+    let pinned = pinned.map(|line| Message::decode_any(&hex::decode(line).expect("it is hex")));
+    let (network, secret) = (world.network().id(), world.secret(world.nodes()[2]));
+    let seat = *world.roster().get(&secret.public()).expect("it is a founder");
+    let (fact, position, prefix) = (wire::Fact { seat, moves: 1 }, seat.position, Prefix::ROOT);
+    let (id, nonce, cutoff, facts) = (1, 1, 0, || vec![fact, fact.left()]);
+    let (address, tx) = (Address::of(&seat.key), TxId(Hash::default()));
+    let statement = Statement { address, tx, group: GroupId::NONE };
+    let signed = Acknowledgement::sign_all(network, secret, seat.stage, &[statement]).remove(0);
+    let (extent, need) = (wire::Extent::Whole, wire::Need::Urgent);
+    let membership = [
+        Silent { position },
+        Withdrawn(seat.peer(), signed.signature),
+        Equivocation(Box::new([signed.clone(), signed])),
+        Parts { extent, prefix, sums: Box::default(), need },
+        Ask { id, facts: facts() },
+        Holds { id, held: vec![true] },
+        Sighted(seat.peer()),
+        Locate { nonce },
+        Located { nonce, address: seat.address },
+        Prove(facts()),
+        WereGrouped { id, position, keys: vec![seat.key] },
+        Grouped { id },
+        Bulletin { depth: 0, facts: vec![(fact, wire::Surroundings::UNKNOWN)] },
+        Failing { position },
+        Listed { prefix, cutoff, facts: facts() },
+        Seek(vec![position]),
+        SeekOwn,
+        Found(facts()),
+        Switched { level: Level(Levels::SPOKEN.highest.0 + 1), position },
+        AskMembers(vec![wire::Question { id, scope: prefix, members: 0, cutoff }]),
+        Members(vec![(id, wire::Agreement::Has)]),
+    ];
+    pinned.chain(membership.map(|it| Message::Membership(it.encode()))).collect()
+}
+
+/// The last few real messages of each kind, and the rare ones.
 pub fn examples() -> Vec<Vec<u8>> {
     let scene = Scene::play();
     let machines = machines(&scene.world);
@@ -61,5 +104,6 @@ pub fn examples() -> Vec<Vec<u8>> {
             examples.push([&[number(envelope.from), number(envelope.to)], &bytes[..]].concat());
         }
     }
-    kinds.into_values().flatten().collect()
+    let rare = rare_messages(&scene.world).into_iter().map(|it| [vec![0, 1], it.encode()].concat());
+    kinds.into_values().flatten().chain(rare).collect()
 }

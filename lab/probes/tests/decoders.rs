@@ -4,7 +4,9 @@ use std::{cell::Cell, rc::Rc};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use thistle_probes::{DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, STREAMS, Scene, TEXT, Target};
+use thistle_probes::{
+    DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, ROWS, STREAMS, Scene, TEXT, Target,
+};
 use thistle_protocol::Message;
 
 /// Makes up to three changes of the kinds that break parsers.
@@ -52,7 +54,7 @@ fn mutated_datagrams_cause_no_panic() {
 
 #[test]
 fn mutated_store_files_cause_no_panic() {
-    survives(&DISK, 200);
+    survives(&DISK, 500);
 }
 
 #[test]
@@ -63,6 +65,11 @@ fn mutated_messages_cause_no_panic_in_a_running_node() {
 #[test]
 fn mutated_records_cause_no_panic() {
     survives(&RECORDS, 20_000);
+}
+
+#[test]
+fn mutated_rows_cause_no_panic_in_a_node_that_starts_on_them() {
+    survives(&ROWS, 3_000);
 }
 
 #[test]
