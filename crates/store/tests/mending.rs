@@ -185,3 +185,20 @@ fn the_parity_of_another_file_with_the_same_number_is_never_used() {
     change(&table, Vec::clear);
     assert!(matches!(DiskStore::open(&own), Err(StoreError::Damaged(_))));
 }
+
+#[test]
+#[should_panic(expected = "the mend never ends")] // Known bug: parity-with-a-false-length-hangs
+fn parity_that_names_more_bytes_than_its_stripes_cover_is_not_used() {
+    let (folder, table) = filled();
+    let [parity] = files_in(&folder, "parity").try_into().unwrap();
+    change(&parity, |bytes| {
+        let (sum, body) = bytes.split_first_chunk_mut().unwrap();
+        body[..8].fill(u8::MAX);
+        *sum = xxhash_rust::xxh3::xxh3_64(body).to_le_bytes();
+    });
+    change(&table, |bytes| bytes[100_000] ^= 1);
+    let (tell, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(open_and_scan(&folder)));
+    let outcome = outcome.recv_timeout(Duration::from_secs(60)).expect("the mend never ends");
+    assert!(matches!(outcome, Err(StoreError::Damaged(_))));
+}
