@@ -187,7 +187,6 @@ fn the_parity_of_another_file_with_the_same_number_is_never_used() {
 }
 
 #[test]
-#[should_panic(expected = "the mend never ends")] // Known bug: parity-with-a-false-length-hangs
 fn parity_that_names_more_bytes_than_its_stripes_cover_is_not_used() {
     let (folder, table) = filled();
     let [parity] = files_in(&folder, "parity").try_into().unwrap();

@@ -77,7 +77,10 @@ impl Parity {
         let bytes = fs::read(self.path(name)).ok()?;
         let is_sound = |(sum, body): &(&[u8; 8], &[u8])| xxh3_64(body).to_le_bytes() == **sum;
         let sound = bytes.split_first_chunk().filter(is_sound);
-        sound.and_then(|(_, body)| borsh::from_slice(body).ok())
+        let is_covered = |(length, stripes): &(u64, Vec<Stripe>)| {
+            length.div_ceil(STRIPE_BYTES as u64) == stripes.len() as u64
+        };
+        sound.and_then(|(_, body)| borsh::from_slice(body).ok()).filter(is_covered)
     }
 
     /// Gives a table sound parity, if it lacks that and is whole itself.
