@@ -5,7 +5,7 @@
 use std::{net::SocketAddr, sync::LazyLock};
 
 use aegis::aegis128l::Aegis128L;
-use thistle_crypto::{Hash, SecretKey, hash};
+use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use thistle_transport::{Delivery, Endpoint, Origin, Remote, Role, VERSION};
 
 const NETWORK: Hash = Hash([3; 32]);
@@ -34,23 +34,39 @@ struct Pair {
 
 static PAIR: LazyLock<Pair> = LazyLock::new(|| {
     let [sender, receiver] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
-    let shared = sender.shared(&receiver.public()).expect("the key is good");
-    let [key, reply_key] = [(&sender, &receiver), (&receiver, &sender)].map(|(from, to)| {
-        let key =
-            hash("thistle/transport/key", &(VERSION, NETWORK, shared, from.public(), to.public()));
-        std::array::from_fn(|index| key.0[index])
-    });
+    let key = key_for(NETWORK, &sender, receiver.public());
+    let reply_key = key_for(NETWORK, &receiver, sender.public());
     Pair { sender, receiver, key, reply_key }
 });
+
+pub fn key_for(network: Hash, from: &SecretKey, to: PublicKey) -> [u8; 16] {
+    let shared = from.shared(&to).expect("the key is good");
+    let key = hash("thistle/transport/key", &(VERSION, network, shared, from.public(), to));
+    std::array::from_fn(|index| key.0[index])
+}
 
 fn socket(port: u16) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], port))
 }
 
-fn seal(stream: bool, counter: u32, frames: &[u8]) -> Vec<u8> {
+/// The flags and the plaintext of each datagram.
+pub fn parts(mut input: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let (&[flags, low, high], rest) = input.split_first_chunk()?;
+        let frames;
+        (frames, input) = rest.split_at(rest.len().min(u16::from_le_bytes([low, high]).into()));
+        Some((flags, frames))
+    })
+}
+
+pub fn seal(from: PublicKey, key: &[u8; 16], flags: u8, counter: u32, frames: &[u8]) -> Vec<u8> {
+    if flags & UNSEALED != 0 {
+        return frames.to_vec();
+    }
+    let stream = flags & RESTARTED != 0;
     let nonce = (u128::from(counter) << 96 | u128::from(stream)).to_le_bytes();
-    let header = [&[VERSION], &PAIR.sender.public().0[..], &nonce].concat();
-    let (sealed, tag) = Aegis128L::<TAG_BYTES>::new(&PAIR.key, &nonce).encrypt(frames, &header);
+    let header = [&[VERSION], &from.0[..], &nonce].concat();
+    let (sealed, tag) = Aegis128L::<TAG_BYTES>::new(key, &nonce).encrypt(frames, &header);
     [&header, &sealed, &tag[..]].concat()
 }
 
@@ -73,7 +89,7 @@ fn proof_for(datagram: &[u8]) -> Option<Vec<u8>> {
     None
 }
 
-pub fn feed(mut input: &[u8]) -> bool {
+pub fn feed(input: &[u8]) -> bool {
     let is_client = input.first().is_some_and(|flags| flags & TO_CLIENT != 0);
     let role = if is_client { Role::Client } else { Role::Node };
     let mut endpoint = Endpoint::new(PAIR.receiver.clone(), NETWORK, role, [4; 32]);
@@ -83,15 +99,12 @@ pub fn feed(mut input: &[u8]) -> bool {
     }
     let mut proof = None::<Vec<u8>>;
     let (mut now_micros, mut counter, mut is_delivered) = (0, 0, false);
-    while let [flags, low, high, rest @ ..] = input {
-        let frames;
-        (frames, input) = rest.split_at(rest.len().min(u16::from_le_bytes([*low, *high]).into()));
+    for (flags, frames) in parts(input) {
         let has = |flag: u8| flags & flag != 0;
         now_micros += if has(LATE) { 20_000_000 } else { 1000 };
         counter += 1;
         let frames = &[proof.as_deref().filter(|_| has(PROVING)).unwrap_or(&[]), frames].concat();
-        let mut datagram =
-            if has(UNSEALED) { frames.to_vec() } else { seal(has(RESTARTED), counter, frames) };
+        let mut datagram = seal(PAIR.sender.public(), &PAIR.key, flags, counter, frames);
         let from = Remote {
             key: PAIR.sender.public(),
             address: socket(1 + u16::from(has(MOVED))),

@@ -10,6 +10,7 @@ mod parity;
 mod records;
 mod rows;
 mod scene;
+pub mod stranger;
 mod streams;
 mod text;
 

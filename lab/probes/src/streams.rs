@@ -76,7 +76,12 @@ fn packet(kind: u8, ids: &[u8], body: &[u8]) -> Packet {
 }
 
 /// Whatever the peer sends, QUIC has no fault, and another peer's message arrives.
-pub fn feed(mut input: &[u8]) -> bool {
+pub fn feed(input: &[u8]) -> bool {
+    play(input, |_| {})
+}
+
+/// The same, and shows `tap` what the victim gets from the peer.
+pub fn play(mut input: &[u8], mut tap: impl FnMut(&stream::Message)) -> bool {
     let (mut ends, mut now, mut is_taken) = ([VICTIM, PEER].map(End::new), Time(0), false);
     let (mut made, mut ids) = (Packet::new(), &[0, 0][..]);
     while let [kind, length, rest @ ..] = input {
@@ -91,6 +96,9 @@ pub fn feed(mut input: &[u8]) -> bool {
             DELIVER..FORGE => {
                 let sent = std::mem::take(&mut ends[whose].sent).into_iter().enumerate();
                 for (_, message) in sent.filter(|(index, _)| value >> (index % 8) & 1 == 0) {
+                    if kind == DELIVER + PEER {
+                        tap(&message);
+                    }
                     ends[1 - whose].streams.receive(now, peer(whose), false, message);
                 }
             }
@@ -99,6 +107,7 @@ pub fn feed(mut input: &[u8]) -> bool {
                 made.truncate(made.len().saturating_sub(TAG.len()));
                 let step = [Step::Back, Step::Forth][whose](std::mem::take(&mut made));
                 let message = stream::Message { connection: ends[whose].number, step };
+                tap(&message);
                 is_taken |= ends[0].streams.receive(now, peer(1), false, message).is_some();
             }
             WAIT => now = now + Duration::from_millis(u64::from(value).pow(2) / 4),
