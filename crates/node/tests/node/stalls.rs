@@ -210,3 +210,29 @@ fn all_that_is_stalled_is_listed_and_nothing_else_however_the_members_have_cut_i
     let wrong = Vec::from_iter((82..86).filter(|seed| !outcome(*seed)));
     assert_eq!(wrong, [0; 0]);
 }
+
+/// The evictions merge the dead cell with working ones, which then take a moment to seal.
+#[test]
+#[should_panic(expected = "a working cell is listed")] // Known bug: working-cell-listed-beside-a-stall
+fn no_working_cell_is_listed_when_the_dead_of_a_stalled_one_are_evicted() {
+    for seed in 0..3 {
+        let longest_fsync = Duration::from_millis(300);
+        let mut world = World::found(Plan { seed, nodes: 32, longest_fsync, ..Plan::default() });
+        world.settle();
+        world.run_for(Duration::from_secs(20));
+        let roster = world.roster();
+        let group = roster.group(Position(seed << 58));
+        let lost = Vec::from_iter(group.members().iter().step_by(3).map(|seat| seat.key));
+        let (dead, working): (Vec<_>, Vec<_>) = (0..256)
+            .map(|number| Position(number << 56))
+            .partition(|it| lost.iter().all(|key| roster.group(*it).contains(key)));
+        lost.iter().for_each(|key| world.crash(world.id_of(key).unwrap()));
+        let has = |list: &Stalls, at: &Position| list.cells().iter().any(|it| it.contains(*at));
+        for _ in 0..100 {
+            world.run_for(Duration::from_secs(1));
+            let is_true = |list: &Stalls| !working.iter().any(|it| has(list, it));
+            assert!(all_list(&world, is_true), "a working cell is listed");
+        }
+        assert!(all_list(&world, |list| dead.iter().all(|it| has(list, it))));
+    }
+}
