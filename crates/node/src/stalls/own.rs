@@ -22,7 +22,7 @@ const _: () = assert!(LISTED_AFTER.as_millis() < STOPPED_AFTER.as_millis());
 
 #[derive(Default)]
 pub(super) struct Own {
-    /// This node's cells that have not worked since they stalled, and from when each is reported.
+    /// The parts of its cells that have not worked since they stalled, and from when each is reported.
     ailing: Vec<(Cell, Time)>,
     /// When each member of its cells was last heard, or else became one. A silence is noticed much later.
     heard: HashMap<PublicKey, Time>,
@@ -74,24 +74,25 @@ impl Own {
         for it @ CellStatus { name, state, members, .. } in &status.cells {
             let cell: Cell = name.parse().expect("a cell's name leads back to it");
             // Each change of view redraws the cells and starts a new hearing, but not a new stall.
-            let earlier = self.ailing.iter().filter(|(old, _)| old.intersection(cell).is_some());
-            let due = earlier.map(|(_, due)| *due).min();
-            let due = match state {
+            // Nor does it widen one: a cell may now also have parts that have worked all along.
+            let within = |(old, due): &(Cell, Time)| Some((old.intersection(cell)?, *due));
+            let mut parts = Vec::from_iter(self.ailing.iter().filter_map(within));
+            match state {
                 _ if status.stalled.iter().any(|stall| stall.cell == *name) => {
                     let stopped = members.iter().filter(|it| self.has_stopped(shared.now, &it.key));
                     let is_lost = stopped.count() >= shared.network.quorum().witnesses();
                     let wait = if is_lost { Duration::ZERO } else { LISTED_AFTER };
-                    due.into_iter().chain([shared.now + wait]).min()
+                    parts.push((cell, shared.now + wait));
                 }
-                CellState::Sealing | CellState::Stalled => due,
+                CellState::Sealing | CellState::Stalled => {}
                 CellState::Sealed => {
                     working.push((cell, it));
                     continue;
                 }
                 CellState::Releasing => continue,
-            };
-            ailing.extend(due.map(|due| (cell, due)));
-            unsure.extend(due.is_none_or(|due| shared.now < due).then_some(members));
+            }
+            unsure.extend(parts.iter().all(|(_, due)| shared.now < *due).then_some(members));
+            ailing.extend(without_covered(parts, shared.now));
         }
         // Word that part of a group's cell works takes it all off, so word of the rest must come with it.
         working.retain(|(_, it)| !unsure.contains(&&it.members));
@@ -122,6 +123,18 @@ impl Own {
         cells.retain(|cell| roster.group(cell.first()).count(is_gone) >= witnesses);
         cells
     }
+}
+
+/// Drops each part that lies within one which is reported as soon.
+fn without_covered(mut parts: Vec<(Cell, Time)>, now: Time) -> Vec<(Cell, Time)> {
+    parts.sort_by_key(|(part, due)| (now.max(*due), part.fixed_bits()));
+    let mut kept = Vec::<(Cell, Time)>::new();
+    for (part, due) in parts {
+        if !kept.iter().any(|(other, _)| other.covers(part)) {
+            kept.push((part, due));
+        }
+    }
+    kept
 }
 
 /// A region in the one form that the roster gives it, however it was cut.

@@ -213,7 +213,6 @@ fn all_that_is_stalled_is_listed_and_nothing_else_however_the_members_have_cut_i
 
 /// The evictions merge the dead cell with working ones, which then take a moment to seal.
 #[test]
-#[should_panic(expected = "a working cell is listed")] // Known bug: working-cell-listed-beside-a-stall
 fn no_working_cell_is_listed_when_the_dead_of_a_stalled_one_are_evicted() {
     for seed in 0..3 {
         let longest_fsync = Duration::from_millis(300);
