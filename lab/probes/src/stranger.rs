@@ -19,7 +19,7 @@ const WAIT: Duration = Duration::from_millis(300);
 /// A reply of this length goes by a stream.
 const SLOT_BYTES: usize = 8000;
 
-/// What is sent under one key.
+/// What is sent between two questions.
 pub enum Volley {
     /// Each goes as a message, as an aside if it fits, and as a bare datagram.
     Messages(Vec<Vec<u8>>),
@@ -43,8 +43,8 @@ pub struct Stranger {
     network: NetworkId,
     node: Remote,
     socket: UdpSocket,
-    /// Of its present key.
     seed: Hash,
+    volleys: u32,
     endpoint: Endpoint,
     start: Instant,
     /// The owner of a long slot that the node has taken.
@@ -61,12 +61,21 @@ impl Stranger {
         let endpoint =
             Endpoint::new(SecretKey::from_seed(&seed.0), network.0, Role::Client, seed.0);
         let node = Remote { key, address, trusted: true };
-        Self { network, node, socket, seed, endpoint, start: Instant::now(), slot: None }
+        Self {
+            network,
+            node,
+            socket,
+            seed,
+            volleys: 0,
+            endpoint,
+            start: Instant::now(),
+            slot: None,
+        }
     }
 
     /// Returns whether the node has answered both before and after it.
     pub fn send(&mut self, volley: &Volley) -> bool {
-        self.take_new_key();
+        self.volleys += 1;
         if self.ask(Request::Payout).is_none() {
             return false;
         }
@@ -84,7 +93,8 @@ impl Stranger {
                 }
             }
             Volley::Datagrams(input) => {
-                let secret = SecretKey::from_seed(&hash("probe-datagram", &self.seed).0);
+                let secret =
+                    SecretKey::from_seed(&hash("probe-datagram", &(self.seed, self.volleys)).0);
                 let key = datagram::key_for(self.network.0, &secret, self.node.key);
                 for (counter, (flags, frames)) in (1..).zip(datagram::parts(input)) {
                     let sealed = datagram::seal(secret.public(), &key, flags, counter, frames);
@@ -98,31 +108,34 @@ impl Stranger {
                         opened = opened.or_else(|| self.draw_stream());
                         let Some(connection) = opened else { return false };
                         packet.connection = connection;
+                    } else {
+                        packet.connection = packet.connection.wrapping_add(self.volleys);
                     }
                     self.say(&Message::Stream(packet).encode());
+                }
+                // A subnet gets only a few connections.
+                if let Some(connection) = opened {
+                    self.say(
+                        &Message::Stream(stream::Message { connection, step: Step::Gone }).encode(),
+                    );
                 }
             }
         }
         self.ask(Request::Payout).is_some()
     }
 
-    fn take_new_key(&mut self) {
-        self.seed = hash("probe", &self.seed);
-        let secret = SecretKey::from_seed(&self.seed.0);
-        self.endpoint = Endpoint::new(secret, self.network.0, Role::Client, self.seed.0);
-    }
-
     /// Asks for a long slot until the node opens a stream, and gives that one's number.
     fn draw_stream(&mut self) -> Option<u32> {
         let owner = self.slot.take().or_else(|| self.write_slot())?;
-        let peek = Message::request(0, GroupId::NONE, Request::Peek(owner)).encode();
+        let own = self.now_micros();
+        let peek = Message::request(own, GroupId::NONE, Request::Peek(owner)).encode();
         let connection = (0..4).find_map(|_| {
             self.say(&peek);
             self.hear(|message| match message {
                 Message::Stream(stream::Message { connection, step: Step::Forth(_) }) => {
                     Some(Some(connection))
                 }
-                Message::Reply { id: 0, .. } => Some(None),
+                Message::Reply { id, .. } if id == own => Some(None),
                 _ => None,
             })?
         })?;
@@ -134,7 +147,7 @@ impl Stranger {
     fn write_slot(&mut self) -> Option<PublicKey> {
         let ballot = Ballot { generation: 0, round: 1, nonce: 1 };
         for number in 0..32_u8 {
-            let secret = SecretKey::from_seed(&hash("probe", &(self.seed, number)).0);
+            let secret = SecretKey::from_seed(&hash("probe", &(self.seed, self.volleys, number)).0);
             let owner = secret.public();
             let proposal = Proposal::new(self.network, &secret, ballot, vec![7; SLOT_BYTES]).into();
             let nonce =
