@@ -41,6 +41,7 @@ mod spends;
 mod stalls;
 mod standbys;
 mod voided_disks;
+mod weak_keys;
 
 use std::time::Duration;
 
