@@ -23,7 +23,7 @@ It costs a question to each member for every 64 such spends, at each change of v
 **An attempt to prove the rest a limit.** A first proof held only while vouches were unsigned. A model that had not written it objected that the group need not learn the past: it could mark the spend now,
 if a marker could *prove* that the parents had passed. The proof below allows any signatures.
 
-Writing a spend again decides it unless a parent is burnt. So take a spend `S` whose parent `T` lies in the same group, as a payer's settle and its spend always do. The proof assumes three things:
+It covers only a spend whose parent is burnt. So take a spend `S` whose parent `T` lies in the same group, as a payer's settle and its spend always do. The proof assumes three things:
 
 1. Five members can save a spend while two hear nothing, since two may be down.
 2. A saved spend never reads as unsaved, and a spend whose parent was never saved never reads as saved.
@@ -55,6 +55,10 @@ So a fix exists while an honest marker answers: it keeps the vouches, and member
 
 A and D differ only in when `M1` and `M2` got the vouches, which nobody else sees, and no signature can date. In D no honest member took `S` before it knew that the parent was burnt,
 and "a spend is refused if any parent is burnt". The simulator's `parked-settle` requires just that. So B forbids *unsaved*, D forbids *saved*, and A must stay undecided.
-Kept vouches would end it only by letting any payer with one lying member have a child of a burnt key accepted, at a time of its choice. No independent reviewer has checked this yet.
+Kept vouches would end it only by letting any payer with one lying member have a child of a burnt key accepted, at a time of its choice.
+
+**The proof covers no other spend,** as a second reviewer (a model) found. While the parents stand, run D forbids nothing, and a marker could itself write the spend again.
+So that half is a bug, and no limit. Markers do hand their witnesses to neighbours that copy the mark, which then check the parents. But they keep only the last 1,000 or so, and only in memory.
+A fix keeps each witness on disk until its mark has spread, which costs every payment another row. It has not been tried. Until then the payer must write the spend again.
 
 `two_lone_marks_are_completed_although_a_member_is_lost_for_good` is expected to fail, and `a_marker_that_is_evicted_unheard_is_no_denier` is run B.
