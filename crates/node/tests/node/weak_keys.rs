@@ -12,7 +12,6 @@ use thistle_world::{Purse, Verdict};
 use crate::{SOON, Scene, lock};
 
 #[test]
-#[should_panic(expected = "another body")] // Known bug: weak-key-swaps-a-witness
 fn a_marked_spend_is_not_served_with_the_witness_of_its_rival() {
     let mut scene = Scene::new(7);
     let (nodes, network, purse) =
