@@ -2,6 +2,7 @@
 //! answers in that node's place whenever its [`Plot`] says so.
 
 mod forgery;
+mod junk;
 mod neighbours;
 mod plot;
 mod replay;

@@ -67,7 +67,7 @@ impl Scene<'_> {
     pub(crate) fn replication(&mut self, step: &replication::Message) -> bool {
         let replication::Message::Query(id, query) = step else { return false };
         if self.tactic != Tactic::Silent {
-            let body = self.false_answer(query);
+            let body = self.false_answer(*id, query);
             self.answer(Message::Replication(replication::Message::Answer {
                 id: *id,
                 log: self.log_end().log,
@@ -78,12 +78,13 @@ impl Scene<'_> {
         true
     }
 
-    fn false_answer(&self, query: &Query) -> Answer {
+    fn false_answer(&self, id: u64, query: &Query) -> Answer {
         let end = self.log_end();
         match query {
             Query::Tail { after: Some(after), cells, .. } if after.log == end.log => {
                 let more = self.tactic == Tactic::Stall;
-                let entries = self.false_entries(after.entries, cells);
+                let mut entries = self.false_entries(after.entries, cells);
+                entries.extend(self.junk_entries(id));
                 Answer::Tail { entries, chunks: Vec::new(), end, more }
             }
             Query::Tail { .. } => Answer::Start(Cursor { entries: 0, ..end }),
@@ -93,9 +94,11 @@ impl Scene<'_> {
                 Answer::Chunk { chunk, items: wants_items.then(Vec::new) }
             }
             Query::Fetch(keys) => {
+                let junk = self.junk_on_offer();
                 let item = |key: &Key| {
                     let tx = if let Kind::Marked(tx) = key.kind { Some(tx) } else { None };
-                    self.false_record(key.address, tx).map(Item::Spend)
+                    let record = self.false_record(key.address, tx);
+                    record.or_else(|| junk.get(&key.address).cloned()).map(Item::Spend)
                 };
                 Answer::Items(keys.iter().map(item).collect())
             }

@@ -52,12 +52,14 @@ pub struct Plot {
     pub colluders: Vec<SecretKey>,
     /// What they choose from. A tactic that is listed twice is twice as likely.
     pub tactics: Vec<Tactic>,
+    /// How many made-up items they list to each neighbour that they lie to.
+    pub junk: u64,
 }
 
 impl Plot {
     /// A plot that uses every tactic.
     pub fn new(seed: u64, colluders: Vec<SecretKey>) -> Self {
-        Self { seed, colluders, tactics: Tactic::ALL.to_vec() }
+        Self { seed, colluders, tactics: Tactic::ALL.to_vec(), junk: 0 }
     }
 
     /// The same colluders, with one tactic for everything.

@@ -107,6 +107,9 @@ pub struct Args {
     /// Have nodes copy nothing on one neighbour's word until a seal needs it, as after a flood of junk. Burns may then be late.
     #[arg(long, requires = "safety_only")]
     pub flooded: bool,
+    /// Have liars list so many made-up items to each neighbour, and withhold some of them.
+    #[arg(long, default_value_t = 0)]
+    pub junk: u64,
     /// Have nodes leave where they would retire, and then give each seat to an empty disk elsewhere.
     #[arg(long)]
     pub heirs: bool,
@@ -173,6 +176,7 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     shape.has_recovery = !args.safety_only;
     shape.is_aged |= args.aged;
     shape.is_flooded = args.flooded;
+    shape.junk = args.junk;
     shape.has_heirs = args.heirs;
     shape.shelves = args.shelves || shape.is_aged;
     shape.checks_successors = !args.past_blind_successors;

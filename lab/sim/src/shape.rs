@@ -52,6 +52,8 @@ pub struct Shape {
     pub is_aged: bool,
     /// Nodes have no allowance for lone items, and remember few.
     pub is_flooded: bool,
+    /// See [`thistle_liar::Plot::junk`].
+    pub junk: u64,
     /// Nodes leave where they would retire, and their seats are used again.
     pub has_heirs: bool,
     pub steps: usize,
@@ -118,6 +120,7 @@ impl Shape {
             shelves: false,
             is_aged: false,
             is_flooded: false,
+            junk: 0,
             has_heirs: false,
             steps: random.random_range(40..=160),
             actions,

@@ -119,7 +119,12 @@ impl Trial {
             siege: Siege::default(),
             tickets: Tickets::new(purses.split_off(PURSES_PER_DUEL * shape.duels)),
             duels: Duels::new(&mut world, &journal, purses),
-            plot: Plot { seed, colluders: Vec::new(), tactics: shape.tactics.clone() },
+            plot: Plot {
+                seed,
+                colluders: Vec::new(),
+                tactics: shape.tactics.clone(),
+                junk: shape.junk,
+            },
             filters: Vec::new(),
             outcome: Outcome::default(),
             looked_at: BTreeMap::new(),

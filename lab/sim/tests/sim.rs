@@ -22,6 +22,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         shelves: false,
         aged: false,
         flooded: false,
+        junk: 0,
         heirs: false,
         trace: false,
     }

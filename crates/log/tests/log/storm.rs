@@ -137,7 +137,7 @@ impl Storm {
             1 => vec![Tactic::Deny],
             _ => vec![Tactic::Replay],
         };
-        let plot = Plot { seed, colluders, tactics };
+        let plot = Plot { seed, colluders, tactics, junk: 0 };
         liars.into_iter().for_each(|liar| world.corrupt(liar, plot.clone()));
         nodes.truncate(spare.min(2));
 
