@@ -75,4 +75,5 @@ behind them. So such a link is saved under another key, which that release takes
 
 `crates/node/tests/node/junk.rs` has the floods and the seals. `thistle-lab sim --flooded --safety-only` gives nodes no
 allowance and room for 4 entries, so that every seal rests on these rules. The mutant `seal-without-lone` takes the main one out.
-With `--junk 4000` the allowances are the real ones, and liars use them up: they list other made-up settles to each neighbour, and withhold some. The mutant `forget-lone` needs that.
+With `--junk 4000` the allowances are the real ones, and liars use them up: they list other made-up settles to each neighbour, and withhold some.
+No mutant is known that only junk exposes: `forget-lone` is caught without it too, and two that forget entries only after a flood survived.
