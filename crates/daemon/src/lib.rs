@@ -17,6 +17,7 @@ mod founding;
 mod gateway;
 mod keyring;
 mod listener;
+mod marker;
 pub mod metrics;
 mod moves;
 mod named_seed;

@@ -14,6 +14,7 @@ use thistle_store::{DiskStore, Store, StoreError};
 use crate::agreement::Agreement;
 use crate::gateway::NodeGateway;
 use crate::listener::Remote;
+use crate::marker::Marker;
 use crate::named_seed::Introducer;
 use crate::scrubs::Scrubs;
 use crate::seeds::Seeds;
@@ -131,7 +132,7 @@ fn serve<H: Hooks>(
     let started = Instant::now();
     directory.bind(network)?;
     let store = directory.open_store()?.heeding_turnover();
-    let mut scrubs = Scrubs::start(directory, &store)?;
+    let (mut marker, mut scrubs) = (Marker::new(directory)?, Scrubs::start(directory, &store)?);
     let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
@@ -183,12 +184,11 @@ fn serve<H: Hooks>(
     let introducer = Introducer::start(directory, network)?;
     let mut meter = Meter::new(&driver);
     let mut agreement = Agreement::default();
-    let (mut is_marked, mut chores_due) = (false, driver.now());
+    let mut chores_due = driver.now();
     while !stop.load(Ordering::Relaxed) {
         // Between turns all is durable, and the first turn has promised nothing yet.
-        if !is_marked && !H::node(&mut machine).is_on_copy() {
-            directory.mark_store()?;
-            is_marked = true;
+        if !marker.has_marked() && !H::node(&mut machine).is_on_copy() {
+            marker.mark()?;
         }
         let whereabouts = H::node(&mut machine).whereabouts();
         if let Some(address) = whereabouts.displaced_by {
@@ -208,9 +208,7 @@ fn serve<H: Hooks>(
         if driver.now() >= chores_due || seeds.is_resolving() {
             chores_due = driver.now() + MOST_WAIT;
             scrubs.check()?;
-            if is_marked {
-                scrubs.check_mark(directory);
-            }
+            marker.check()?;
             upkeep.advance(node);
             seeds.advance(node);
             gateway.iter_mut().for_each(|it| it.follow_file(directory.path()));
@@ -229,12 +227,12 @@ fn serve<H: Hooks>(
             break;
         }
     }
-    if is_marked {
+    if marker.has_marked() {
         // Stamps wake nobody, so some may be unread.
         turn(&mut driver, &mut machine, Duration::ZERO)?;
         H::node(&mut machine).close().map_err(stopped)?;
         // A backup of this run then shows even if it is written back in place.
-        directory.mark_store()?;
+        marker.mark()?;
     }
     tracing::info!("stopped");
     Ok(Some(Exit::Stopped))

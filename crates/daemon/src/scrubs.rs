@@ -1,15 +1,13 @@
 //! The background checks of a node's two stores: its main one, and its shelf of departed seats.
 
 use std::sync::mpsc::{Receiver, channel};
-use std::time::{Duration, Instant};
 
 use thistle_membership::Departed;
 use thistle_store::{DiskStore, Scrub, StoreError};
 
 use crate::{DaemonError, NodeDirectory};
 
-const MENDED: &str = "a file of the store had changed, and was mended; check the disk";
-const BETWEEN_MARK_CHECKS: Duration = Duration::from_secs(60);
+pub(crate) const MENDED: &str = "a file of the store had changed, and was mended; check the disk";
 
 pub(crate) struct Scrubs {
     pub departed: Departed,
@@ -17,7 +15,6 @@ pub(crate) struct Scrubs {
     /// The shelf is opened only once there is something to put on it.
     of_shelf: Option<Scrub>,
     opened: Receiver<Scrub>,
-    mark_checked_at: Instant,
 }
 
 impl Scrubs {
@@ -25,26 +22,7 @@ impl Scrubs {
         let (tell, opened) = channel();
         let departed =
             directory.departed_with(move |shelf| shelf.scrub().map(|it| drop(tell.send(it))))?;
-        Ok(Self {
-            departed,
-            of_store: store.scrub()?,
-            of_shelf: None,
-            opened,
-            mark_checked_at: Instant::now(),
-        })
-    }
-
-    /// Sees to it that a marked store would not pass for a copy after a crash.
-    pub fn check_mark(&mut self, directory: &NodeDirectory) {
-        if self.mark_checked_at.elapsed() < BETWEEN_MARK_CHECKS {
-            return;
-        }
-        self.mark_checked_at = Instant::now();
-        match directory.mend_mark() {
-            Ok(false) => {}
-            Ok(true) => tracing::warn!("{MENDED}"),
-            Err(error) => tracing::warn!(%error, "cannot check the store's mark"),
-        }
+        Ok(Self { departed, of_store: store.scrub()?, of_shelf: None, opened })
     }
 
     /// Fails once either store is beyond mending.

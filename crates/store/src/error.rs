@@ -32,6 +32,9 @@ pub enum StoreError {
     /// Another process has the store open.
     #[error("another process is using the store; stop it or wait for it")]
     Locked,
+    /// Other files have taken the place of the open ones.
+    #[error("the store's files were replaced while it was in use, and now count as a copy")]
+    Replaced,
     /// The store is whole, but it is not this node's.
     #[error(
         "the store belongs to another node or network, and was left as it is; put this node's own \

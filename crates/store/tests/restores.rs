@@ -215,13 +215,17 @@ fn a_store_that_is_followed_for_the_first_time_asks_for_a_sync() {
 /// The store of a release that follows nothing, after a crash, and a backup from before its last sync.
 fn crashed_unfollowed() -> Site {
     let site = Site::new();
+    crash_unfollowed(&site);
+    site
+}
+
+fn crash_unfollowed(site: &Site) {
     let mut open = DiskStore::open(site.store()).unwrap();
     origin::mark(&site.store(), 0).unwrap();
     site.shell("true");
     sync(&mut open, 1);
     site.shell("cp -a store backup");
     sync(&mut open, 1);
-    site
 }
 
 #[test]
@@ -235,6 +239,15 @@ fn a_backup_that_was_restored_before_the_store_was_ever_followed_shows() {
 }
 
 #[test]
+fn so_does_one_that_was_restored_after_going_back_to_such_a_release() {
+    let site = Site::new();
+    sync(&mut site.start(), 2);
+    crash_unfollowed(&site);
+    site.shell("cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
 fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
     let site = crashed_unfollowed();
     site.shell("mv store elsewhere; mv elsewhere store");
@@ -242,6 +255,18 @@ fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
 
     let site = crashed_unfollowed();
     origin::mark(&site.store(), 0).unwrap();
-    site.shell("sleep 1.1; chown -R $(id -u) store; chmod -R u+rw store");
-    assert_eq!(site.origin(), Origin::Original);
+    site.shell("sleep 1.1");
+    // A start that fails.
+    drop(follow(&site.store()));
+    site.shell("chown -R $(id -u) store; chmod -R u+rw store");
+    assert_eq!(site.origin(), Origin::Original, "a false alarm");
+}
+
+#[test]
+#[should_panic(expected = "a false alarm")] // Known bug: honest-upgrade-is-called-a-copy
+fn nor_after_a_full_disk_and_a_crash() {
+    let site = Site::new();
+    site.shell("mkdir store; touch store/origin.new; sleep 1.1");
+    crash_unfollowed(&site);
+    assert_eq!(site.origin(), Origin::Original, "a false alarm");
 }

@@ -68,6 +68,15 @@ fn a_start_mends_a_journal_or_the_list_of_files() {
 }
 
 #[test]
+fn or_the_head() {
+    let (folder, open) = filled();
+    drop(open);
+    fs::write(folder.path().join("head"), [0; 540]).unwrap();
+    assert_eq!(read_all(folder.path()), Ok(()), "it is lost");
+    assert_eq!(origin::of(folder.path(), 0).unwrap(), Origin::Original);
+}
+
+#[test]
 fn a_frame_that_is_damaged_in_both_places_is_reported() {
     let (folder, open) = filled();
     drop(open);

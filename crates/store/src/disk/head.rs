@@ -13,7 +13,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::private;
+use super::{private, spare};
 use crate::StoreError;
 
 pub const NAME: &str = "head";
@@ -26,6 +26,8 @@ const COPIES: usize = 2;
 pub struct Head {
     file: File,
     contents: Contents,
+    /// Both copies were intact when it was opened.
+    is_sound: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Debug, PartialEq)]
@@ -73,8 +75,11 @@ impl Head {
     pub fn create(directory: &Path) -> io::Result<()> {
         let salt = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         let draft = directory.join("head.new");
-        let head =
-            Self { file: private::open_file(&draft)?, contents: Contents { salt, synced: 0 } };
+        let head = Self {
+            file: private::open_file(&draft)?,
+            contents: Contents { salt, synced: 0 },
+            is_sound: true,
+        };
         head.write()?;
         head.file.sync_all()?;
         fs::rename(draft, directory.join(NAME))?;
@@ -89,15 +94,24 @@ impl Head {
         let file = private::open_file(&directory.join(NAME))?;
         let mut bytes = Vec::new();
         (&file).take((COPIES * SECTOR_BYTES) as u64).read_to_end(&mut bytes)?;
+        let is_sound = if_sound(&bytes).is_some();
         bytes.resize(COPIES * SECTOR_BYTES, 0);
-        let copy = |index: usize| Contents::decode(&bytes[index * SECTOR_BYTES..][..COPY_BYTES]);
-        Ok(Self {
-            file,
-            contents: match copy(0) {
-                Err(StoreError::Damaged(_)) => copy(1)?,
-                first => first?,
-            },
-        })
+        let copies =
+            bytes.chunks(SECTOR_BYTES).map(|sector| Contents::decode(&sector[..COPY_BYTES]));
+        // That is as old as the store's last opening. In a followed store the name `synced.N` shows a lost sync.
+        let spare =
+            || Contents::decode(&fs::read(spare::folder(directory).join(NAME)).unwrap_or_default());
+        let mut readable = copies.filter(|it| !matches!(it, Err(StoreError::Damaged(_))));
+        Ok(Self { file, contents: readable.next().unwrap_or_else(spare)?, is_sound })
+    }
+
+    pub fn keep_spare(&self, directory: &Path) {
+        _ = spare::replace(&spare::folder(directory).join(NAME), &self.contents.encode(FORMAT));
+    }
+
+    /// [`Self::record`], but it leaves the file and its times alone if that says so already.
+    pub fn put_right(&mut self, synced: u64) -> Result<(), StoreError> {
+        if self.is_sound && self.synced() == synced { Ok(()) } else { self.record(synced) }
     }
 
     pub fn salt(&self) -> u64 {

@@ -6,7 +6,7 @@
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
 //! | `parity/` | what mends a few bad pages in each of those files |
-//! | `spare/` | in a followed store, second copies of the journals and the list of files |
+//! | `spare/` | in a followed store, second copies of the head, the journals and the list of files |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
 //! | `copied-at` | in a copy, how many syncs it had when it was made |
@@ -163,7 +163,7 @@ impl DiskStore {
             Head::create(path)?;
         }
         let head = Head::open(path)?;
-        origin::doubt_unfollowed(path)?;
+        origin::doubt_unfollowed(path, head.synced())?;
         let tree = Tree::open(path, cache_bytes)?;
         let checkpoint = Checkpoint::of(&tree.files())?;
         let mut store = Self {
@@ -224,11 +224,12 @@ impl DiskStore {
             newer.replay(&mut self.recent)?;
             self.synced = newer.last;
         }
-        self.head.record(self.synced)
+        self.head.put_right(self.synced)
     }
 
     fn keep_spares(&mut self, path: &Path) -> Result<(), StoreError> {
         _ = private::make_folder(&spare::folder(path));
+        self.head.keep_spare(path);
         self.tree.keep_spare();
         self.journals.iter_mut().try_for_each(Journal::keep_spare)
     }

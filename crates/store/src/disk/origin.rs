@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -108,11 +108,11 @@ pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Voids the mark of a store that has never been followed, if the times of its files allow that a backup was
+/// Voids the mark of a store whose last syncs were not followed, if the times of its files allow that a backup was
 /// written over them. The store must be locked, and its head not yet written again.
-pub(super) fn doubt_unfollowed(store: &Path) -> io::Result<()> {
+pub(super) fn doubt_unfollowed(store: &Path, synced: u64) -> io::Result<()> {
     let Some(file) = open(store)? else { return Ok(()) };
-    if progress::has_begun(store)? || of(store, 0)? != Origin::Original {
+    if progress::has_reached(store, synced)? || of(store, 0)? != Origin::Original {
         return Ok(());
     }
     let (mark, head) = (file.metadata()?, store.join(head::NAME).metadata()?);
@@ -162,6 +162,28 @@ pub fn mend(store: &Path, moves: u64) -> io::Result<bool> {
         (true, Some((file, false))) => progress::name_itself(store, &file).map(|()| true),
         (false, Some((_, true))) => mark(store, moves).map(|()| true),
         _ => Ok(false),
+    }
+}
+
+/// Tells whether the files of an open store are still the ones in its folder.
+pub struct Anchor {
+    /// Open, so that no later file gets its inode.
+    head: File,
+    path: PathBuf,
+}
+
+impl Anchor {
+    /// The caller has just opened `store`.
+    pub fn new(store: &Path) -> io::Result<Self> {
+        let path = store.join(head::NAME);
+        Ok(Self { head: File::open(&path)?, path })
+    }
+
+    /// Must precede each [`mark`] and [`mend`], which take whatever lies in the folder.
+    pub fn check(&self) -> Result<(), StoreError> {
+        let file = |it: fs::Metadata| (it.dev(), it.ino());
+        let is_there = file(self.head.metadata()?) == file(self.path.metadata()?);
+        is_there.then_some(()).ok_or(StoreError::Replaced)
     }
 }
 

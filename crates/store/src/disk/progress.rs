@@ -75,9 +75,9 @@ pub fn inspect(store: &Path) -> io::Result<Option<(File, bool)>> {
     names_itself(store, &file).map(|is_sound| Some((file, is_sound)))
 }
 
-/// Whether `store` has such a file.
-pub fn has_begun(store: &Path) -> io::Result<bool> {
-    Ok(!numbers(store)?.is_empty())
+/// Whether `store` has such a file for sync number `synced`, or a later one.
+pub fn has_reached(store: &Path, synced: u64) -> io::Result<bool> {
+    Ok(numbers(store)?.into_iter().any(|number| number >= synced))
 }
 
 /// Whether birth times show that the head is another file than when the store was last followed.

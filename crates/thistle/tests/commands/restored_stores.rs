@@ -36,6 +36,23 @@ fn a_backup_that_is_written_back_in_place_after_a_crash_is_a_copy() {
 }
 
 #[test]
+fn so_is_one_that_replaces_the_files_of_a_running_node() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut nodes = start_all(&folder, 7);
+    let node = &mut nodes[0];
+    node.signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    copy(&folder, "n0/store", "backup");
+    fs::remove_dir_all(folder.path("n0/store")).unwrap();
+    fs::rename(folder.path("backup"), folder.path("n0/store")).unwrap();
+    node.signal(Signal::TERM);
+    node.signal(Signal::CONT);
+    node.end();
+    assert_starts_on_copy(&folder, node, true);
+}
+
+#[test]
 fn so_is_a_backup_of_the_records_alone() {
     let folder = Folder::new();
     found(&folder, 7);

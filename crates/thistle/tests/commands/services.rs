@@ -246,6 +246,27 @@ fn a_store_on_a_missing_disk_stops_neither_the_unit_nor_an_upgrade_that_knows_no
 }
 
 #[test]
+fn a_dead_disk_keeps_down_no_later_tenant_of_its_seat() {
+    let folder = machine(2);
+    crate::stores::copy(&folder, "n0", "next");
+    fs::remove_dir_all(folder.path("next/store")).unwrap();
+    let keyring = Keyring::beside(&folder.path("launch")).unwrap();
+    for (name, tenancy) in [("n0", 1), ("next", 2)] {
+        let node = NodeDirectory::open(folder.path(name)).unwrap();
+        Lease::write(&node, &keyring, Some(tenancy)).unwrap();
+    }
+    let mut run = supervise(&folder, "--log info");
+    wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
+    run.signal(Signal::TERM);
+    run.end();
+    fs::remove_dir_all(folder.path("n0")).unwrap();
+    link(&folder, "next");
+    let _run = supervise(&folder, "--log info");
+    wait_until("it misses the disk", || launches(&folder, "n0") > 0);
+    assert!(launches(&folder, "next") > 0, "the successor is kept down");
+}
+
+#[test]
 fn a_node_that_has_left_keeps_down_no_successor_that_has_lost_its_store() {
     let folder = machine(2);
     crate::stores::copy(&folder, "n0", "nodes/next");

@@ -38,9 +38,23 @@ pub struct Run {
     /// The nodes that it last found. This stays when it ends, so that an empty mount point is missed.
     #[serde(default)]
     pub found: BTreeSet<String>,
-    /// The key that each of those had when it was last started. It holds that while its disk is missing.
+    /// What each of those was when it was last started. That counts while its disk is missing.
     #[serde(default)]
-    pub keys: BTreeMap<String, PublicKey>,
+    pub tenants: BTreeMap<String, Tenant>,
+}
+
+/// A node's seat, and its number among the nodes that have had that.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Tenant {
+    key: PublicKey,
+    tenancy: Option<u32>,
+}
+
+impl Tenant {
+    pub fn of(node: &Path) -> Option<Self> {
+        let tenancy = Lease::read(node).ok().flatten().and_then(|lease| lease.tenancy);
+        Some(Self { key: NodeDirectory::key_at(node)?, tenancy })
+    }
 }
 
 /// One node's latest start.
@@ -72,7 +86,7 @@ impl Build {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     Original,
-    /// It has neither a mark nor a lease, as while its join is under way or its disk is missing.
+    /// It has neither a mark nor a lease, as while its join is under way.
     New,
     Gone,
     Unmarked,
@@ -128,14 +142,15 @@ impl Folder {
     /// Those of `names` that are copies of another, each with the one that holds their key. A node that has
     /// gone holds it against its backups.
     pub fn copies(&self, names: &[String]) -> BTreeMap<String, String> {
-        let last_keys = self.read_run().unwrap_or_default().keys;
+        let last = self.read_run().unwrap_or_default().tenants;
         let rank = |(index, name): (usize, &String)| {
             let node = self.node(name);
-            let tenancy = Lease::read(&node).ok().flatten().and_then(|lease| lease.tenancy);
-            // A node that has gone is nothing to a later tenant of its seat.
-            let claim = Claim::of(&node);
+            let (Tenant { key, tenancy }, claim) = match Tenant::of(&node) {
+                Some(tenant) => (tenant, Claim::of(&node)),
+                None => (*last.get(name)?, Claim::Gone),
+            };
+            // A node that has gone or is missing is nothing to a later tenant of its seat.
             let later = Reverse(tenancy.filter(|_| claim >= Claim::Gone));
-            let key = NodeDirectory::key_at(&node).or(last_keys.get(name).copied())?;
             Some(((claim.min(Claim::Gone), later, claim), index, key))
         };
         let nodes = BTreeSet::from_iter(names.iter().enumerate().filter_map(rank));

@@ -11,12 +11,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
-use thistle_daemon::NodeDirectory;
 use thistle_daemon::metrics;
 use thistle_program::open_files;
 use thistle_program::output::Format;
 
-use super::folder::{Build, Folder, Launch, MOST_NODES, Run, should_run};
+use super::folder::{Build, Folder, Launch, MOST_NODES, Run, Tenant, should_run};
 use super::log::Log;
 use super::scraper::Scraper;
 use crate::node::serve;
@@ -162,13 +161,13 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     };
     let (mut slots, mut written) = (BTreeMap::<String, Slot>::new(), Run::default());
     let (mut next_scan, mut found) = (Instant::now(), BTreeSet::from_iter(folder.names()?));
-    let mut keys = folder.read_run().unwrap_or_default().keys;
+    let mut tenants = folder.read_run().unwrap_or_default().tenants;
     loop {
         slots.iter_mut().for_each(|(name, slot)| slot.reap(name));
         if stop.load(Ordering::Relaxed) {
             slots.retain(|_, slot| slot.process.as_mut().map(Process::stop).is_some());
             if slots.is_empty() {
-                _ = folder.write_run(&Run { program, found, keys, ..Run::default() });
+                _ = folder.write_run(&Run { program, found, tenants, ..Run::default() });
                 log.finish();
                 return Ok(());
             }
@@ -177,7 +176,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 next_scan = Instant::now() + SCAN_INTERVAL;
                 let names = folder.names().inspect_err(|error| tracing::error!("{error:#}"));
                 found = names.map_or(found, BTreeSet::from_iter);
-                keys.retain(|name, _| found.contains(name));
+                tenants.retain(|name, _| found.contains(name));
                 found.iter().for_each(|name| _ = slots.entry(name.clone()).or_default());
             }
             slots.retain(|name, slot| !slot.is_due() || should_run(&folder.node(name)));
@@ -186,9 +185,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 slots.retain(|name, slot| !slot.is_due() || !copies.contains_key(name));
             }
             for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
-                keys.extend(
-                    NodeDirectory::key_at(&folder.node(name)).map(|key| (name.clone(), key)),
-                );
+                tenants.extend(Tenant::of(&folder.node(name)).map(|it| (name.clone(), it)));
                 slot.start(command(name), name, log.clone());
             }
             if let Ok(name) = fs::read_to_string(folder.restart_file())
@@ -203,7 +200,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 program: program.clone(),
                 nodes: nodes.collect(),
                 found: found.clone(),
-                keys: keys.clone(),
+                tenants: tenants.clone(),
             };
             // A full disk must not end the nodes that are on others.
             if run != written && folder.write_run(&run).is_ok() {
