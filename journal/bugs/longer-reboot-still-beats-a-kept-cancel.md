@@ -11,7 +11,7 @@ So the last run's orders are held until the machine has been up for 2 minutes. O
 
 **Options.** Holding for as long as the server was down needs a stored time, and delays orders after every planned stop. A WebSocket's attempt can be ended, but browsers slow those down after failures too.
 
-**Test.** `served::after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late` starts a server in a time namespace that has just booted, and cancels 10 s later. Without the fix it paid.
+**Test.** `served::after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late` starts a server in a time namespace that has just booted, and cancels 65 s later. Without the fix it paid.
 
 **Cost.** After a reboot, an order that nobody repeats is paid up to 2 minutes later.
 

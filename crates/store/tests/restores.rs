@@ -184,6 +184,19 @@ fn a_copy_does_not_supersede_an_original_that_synced_and_crashed_since() {
 }
 
 #[test]
+fn nor_one_that_is_in_use() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 1);
+    site.shell("cp -a store copy");
+    let copy = site.0.path().join("copy");
+    let _copy = follow(&copy);
+    assert!(!origin::supersede(&copy).unwrap(), "it takes over");
+    drop(open);
+    assert!(origin::supersede(&copy).unwrap());
+}
+
+#[test]
 fn nor_does_one_that_has_synced_as_often_by_itself() {
     let site = Site::new();
     let mut open = site.start();

@@ -19,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::identity::{self, FullIdentity, Identity};
 use super::progress::{self, Progress};
-use super::{DiskStore, KEEPS_PROGRESS, head, private};
+use super::{DiskStore, KEEPS_PROGRESS, Lock, head, journal, private};
 use crate::{Store, StoreError};
 
 const NAME: &str = "origin";
@@ -204,6 +204,10 @@ pub fn supersede(store: &Path) -> io::Result<bool> {
     if !mark.names(&identities(source, &theirs)?) {
         return Ok(false);
     }
+    // An owner that has it open would go on, and mark it again.
+    let Ok(_lock) = Lock::take(private::open_file(&journal::path(source, 0))?.into()) else {
+        return Ok(false);
+    };
     let found = Mark::read(&theirs)?;
     let is_unchanged = found.as_ref() == Some(&mark) && !progress::has_gone_on(source, store)?;
     mark.standing = Standing::SupersededBy(identities(store, &own)?);

@@ -224,7 +224,8 @@ fn after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late() {
     rebooted.env("THISTLE_PASSPHRASE", "test");
     let mut server = Process::start(rebooted, folder.path("serve.log"));
     server.wait_for_line("Tokens:");
-    std::thread::sleep(std::time::Duration::from_secs(10));
+    // The longest time between two attempts to connect.
+    std::thread::sleep(std::time::Duration::from_secs(65));
     let token = folder.read("launch/treasury/shop/full.token");
     let cancel = format!(
         "POST /v1/payment/cancel?id=rent HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
