@@ -1,6 +1,6 @@
 # Fuzzing, and a stranger among 240 nodes
 
-After 0.5.0, in which one datagram could end a node, two checks were due. The first is done. The second broke no promise, but **no large run has yet sent every node the whole corpus**. All ran on 32 cores that other work overloaded, on the product of `c087c38d`.
+After 0.5.0, in which one datagram could end a node, two checks were due. The first is done. The second broke no promise, but **at best 246 of 310 nodes got the whole corpus**. All ran on 32 cores that other work overloaded, on the product of `c087c38d`.
 
 ## Fuzzing
 
@@ -47,22 +47,23 @@ As root:
 
 The stranger begins with the four packets that ended 0.5.0. As a control, it ended a 7-node network of that release with the first. A volley counts only if the node answers before and after it. A tester's own sender ran beside it. In each run, that sent about 290 nodes the fatal opening and a second's flood of pushes, and 14 or more nodes each fatal answer. The old finds that need a member's key or a gateway, and the flood of watches, were not sent.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Load average | 73 to 212 | 50 to 414 | 58 to 567 |
-| Inputs, and volleys | 18,656; 4,679 | 23,116; 5,153 | 37,991; 7,553 |
-| Most of them that a node got | 57% | 83% | 78% |
-| Processes that ended by themselves | 0 | 0 | 0 |
-| Payments, all final | 10,288 | 18,838 | 18,838 |
-| Median and longest wait, s | 0.1; 16 | 19; 101 | 48; 376 |
-| Keys burnt, and longest time, s | 939; 5.8 | 1,669; 12.0 | 1,282; 11.5 |
-| Audit, and disputed keys | sound; 0 | sound; 1 | sound; 2 |
-| Violations, by either checker | 0 | 0 | 0 |
-| Largest node, MiB | 47 | 59 | 50 |
+| | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Load average | 73 to 212 | 50 to 414 | 58 to 567 | 17 to 449 |
+| Inputs, and volleys | 18,656; 4,679 | 23,116; 5,153 | 37,991; 7,553 | Run 2's |
+| Most of them that a node got | 57% | 83% | 78% | All, twice |
+| Processes that ended by themselves | 0 | 0 | 0 | 0 |
+| Payments, all final | 10,288 | 18,838 | 18,838 | 10,738 |
+| Median and longest wait, s | 0.1; 16 | 19; 101 | 48; 376 | 0.2; 10 |
+| Keys burnt, and longest time, s | 939; 5.8 | 1,669; 12.0 | 1,282; 11.5 | 976; 4.4 |
+| Audit, and disputed keys | sound; 0 | sound; 1 | sound; 2 | sound; 0 |
+| Violations, by either checker | 0 | 0 | 0 | 0 |
+| Largest node, MiB | 47 | 59 | 50 | 47 |
 
 - Run 1 was shorter: it lacked the last three outages. The stranger had one socket for each node, and started after the first 10 had retired.
 - Run 2 had five. In both, the stranger took a new key for each volley, and so seems to have met the limit of 16 connections for a subnet. It now keeps its keys.
 - Run 3 is no pass. With the processors saturated, 5,755 payments waited, and the lab skipped 387 double spends whose coins were not saved in time. The stranger was stopped at about 410 s, to tell overload from a fault. The backlog was already falling, and was gone 20 s later.
+- Run 4 left out the driver's `TAIL`, for lack of time. 209 of the 240 nodes that stayed got the whole corpus, and 37 of the 70 that retired. Only 2 nodes qualified for an old disk.
 - On 8 nodes with no faults, each got run 2's whole corpus twice in 5 minutes. All 1,445 payments became final, with no violation.
 
 A run wants about 14 cores. The driver fails unless each node that did not retire has had the whole corpus. The last joiners have time for about 5,000 volleys, so first shrink a larger corpus with `cargo fuzz cmin --sanitizer none NAME`.
