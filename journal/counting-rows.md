@@ -17,7 +17,7 @@ until a run or a dry run of its payout has shown it so. Without `--again`, any o
 | If the takeover | And |
 |---|---|
 | Closes rows | It has more or fewer than it closes, or a payout that shares a cell with it has unreported rows. |
-| Closes none | Any payout is unfinished or has unreported rows, or has paid one of its amounts or memos. It pays without the option. |
+| Closes none | Any payout is unfinished or has unreported rows, or has paid one of its amounts or memos, or after a cancel one of its addresses. It pays without the option. |
 
 Months that it follows do not count, so April's payout may end a cancelled March. It follows the months that the ended payouts followed.
 The rules for a repeated address stay as they were.

@@ -27,3 +27,11 @@ The first fault lies in what 0.5.0 does with an id that it does not know, so no 
 So requests, their text and their ids are as before, and those bugs are open again.
 
 **What a later attempt must keep.** While a copy may run 0.5.0, a request's id is the one that 0.5.0 derives. `a_request_has_the_id_that_0_5_0_derives` in `crates/thistle/tests/commands/one_rule.rs` pins that.
+
+**Changing the terms instead.** So only another address, amount or memo makes another request. These were weighed, and not built:
+
+| The maker changes | Why not |
+|---|---|
+| The amount, by one unit | An invoice's `uri` promises to ask only for what is owed. One unit less leaves it underpaid. |
+| The memo, always or only for a repeat | Recipients credit payments by their exact memos. A payment that is final and never credited is worse than a refusal. |
+| The address | A wallet has 1,000, and reads the inboxes of each for ever. A new one needs the seed and the network, and a request needs neither. |

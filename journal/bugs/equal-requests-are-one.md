@@ -11,7 +11,7 @@ A payout likewise refuses a row with the second request as paid, and advises lea
 **Cause.** The two requests are the same text, and a request's id is a hash of its address, amount and memo.
 
 **Tried.** A random serial in each request. Beside a copy of 0.5.0 it paid requests twice, and [was undone](../request-tags.md).
-than an upgraded one, and the two could pay one request twice. A random ending on the memo would change what the recipient wrote.
+That account also says why its maker does not change its terms.
 
 **Meanwhile** the page says only what it knows: "This request, or one just like it, was paid before".
 

@@ -13,3 +13,5 @@
 **Cost.** About 50 bytes of log in the refusal's head, and four rows at each copy.
 
 **Considered.** A new kind of record would stop copies of 0.5.0. The nonce has no room for the amounts.
+
+**What is left.** The API has no code for a refusal whose reason was never logged. `a_refusal_that_was_logged_without_its_reason_is_not_called_a_cancel` in `crates/teller/src/payments.rs` is expected to fail.

@@ -16,3 +16,5 @@
 It does so too in a folder that read the intent before its upgrade.
 
 **Tried before.** A guess from the history. It denied true repeats and advised a second sweep, which is worse.
+
+`an_amount_that_0_5_0_paid_is_not_taken_for_all` in `crates/wallet/tests/wallet/requests.rs` is expected to fail.

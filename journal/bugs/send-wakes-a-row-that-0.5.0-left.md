@@ -1,6 +1,6 @@
 # send-wakes-a-row-that-0.5.0-left
 
-**Found by** a reviewer (a model), by reading. It then showed with the programs of both releases.
+**Found by** a reviewer (a model), by reading. It then showed with the programs of both releases. An independent tester (a model) of payouts reported it as row-left-by-0.5.0-repeats-a-send.
 
 **How it showed.** A payout of 0.5.0 was killed with a request's row waiting. After the upgrade, `send REQUEST --id urgent` paid the request, and woke the row, which paid it again.
 

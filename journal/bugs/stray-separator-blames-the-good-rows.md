@@ -16,3 +16,5 @@ another row is refused if text follows its memo.
 **Cost.** A few passes over the rows. A typed file with uneven rows must quote each memo that a note follows.
 
 **No sign at all.** `Invoices 17,18` in a file whose rows all have the header's width is, byte for byte, a spreadsheet's memo and note. It is read as those.
+To refuse it would refuse every exported sheet with a memo like `node 17` before a column of numbers, and its user cannot make a spreadsheet quote that.
+`nor_is_one_cut_whose_row_has_the_headers_width` is expected to fail.

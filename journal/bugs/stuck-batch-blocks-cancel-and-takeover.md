@@ -14,3 +14,6 @@ A takeover that corrected another row was refused until a run had shown that bat
 **Test.** `a_batch_that_cannot_be_saved_blocks_no_correction_of_the_others` in `crates/wallet/tests/wallet/payouts.rs`.
 
 **Cost.** One more status. Such a cancel still waits out its time.
+
+**Later.** A batch that was refused for one recipient's stalled inboxes did not say whose. The failure now lists those rows.
+The test is `a_batch_that_is_refused_for_one_rows_inboxes_names_that_row` in `crates/wallet/tests/wallet/refused_payouts.rs`.

@@ -7,8 +7,8 @@
 **Cause.** Requests were checked only in a payout's run, and a batch wakes without one.
 
 **Fix.** In the same turn as its check, a run notes which batch has which request (`payout/sent.rs`). A copy learns of a payment only by folding it or by being asked for it.
-At either moment it refuses the batches that have that request. Only a run asks past a refusal, and a run checks.
-For batches that 0.5.0 left waiting nothing is noted, so only a payment under the request's own id stops them.
+It [holds](refused-send-stops-a-payout.md) the batches that have that request when it is asked, and refuses them at the fold. Only a run asks past a refusal, and a run checks.
+The batches that 0.5.0 left waiting needed [another fix](send-wakes-a-row-that-0.5.0-left.md).
 
 **Not chosen.** `send` could refuse a request that an open booking has. But an id of the user's own must pay, and the row would then pay too.
 

@@ -1,6 +1,6 @@
 # tagged-requests-starve-a-busy-copy
 
-**Open** in part, and no test pins the rest.
+**Open** in part.
 
 **Found by** an independent tester (a model) of the fixes to wallets.
 
@@ -11,3 +11,5 @@
 **Fixed.** [Tags were undone](../request-tags.md).
 
 **What is left.** Without tags, the tester measured longest waits of 5 to 13 s, and up to 15 s with long ids and full memos.
+
+**Test.** `copies_with_large_intents_get_their_turns_as_soon` in `crates/wallet/tests/wallet/turns.rs`, expected to fail. No fix of the rest was tried.

@@ -57,8 +57,8 @@ pub struct Row {
     pub memo: String,
     /// When its payment request runs out, in seconds since 1970.
     pub expires: Option<u64>,
-    /// The id of its payment request, if that names the amount.
-    request_id: Option<String>,
+    /// What its address cell said.
+    request: PaymentUri,
     /// One for each of [`Sheet::other_columns`], as far as the row goes.
     pub other_cells: Vec<String>,
 }
@@ -75,8 +75,16 @@ impl Row {
         let PaymentUri { address, expires, .. } = request;
         let recipient = Recipient { payee: Payee::Address(address), amount, memo };
         recipient.check(network).map_err(|error| error.to_string())?;
-        let (memo, request_id) = (recipient.memo, request.payment_id());
-        Ok(Row { line, address, amount, memo, expires, request_id, other_cells: Vec::new() })
+        let memo = recipient.memo;
+        Ok(Row { line, address, amount, memo, expires, request, other_cells: Vec::new() })
+    }
+
+    /// Its address, or its payment request if that says more than the other cells can.
+    pub fn address_cell(&self) -> String {
+        match self.request {
+            PaymentUri { amount: None, expires: None, address, .. } => address.to_string(),
+            _ => self.request.to_string(),
+        }
     }
 }
 
@@ -138,7 +146,8 @@ impl Sheet {
 
     /// Tells a run of these [payments](Sheet::payments) what their requests say.
     pub fn brief<'a>(&self, run: payout::Payout<'a>, unix_ms: u64) -> payout::Payout<'a> {
-        let requests = self.rows.iter().filter_map(|row| Some((row.line, row.request_id.clone()?)));
+        let requests =
+            self.rows.iter().filter_map(|row| Some((row.line, row.request.payment_id()?)));
         run.with_expired(self.expired(unix_ms)).with_requests(requests)
     }
 
@@ -635,6 +644,13 @@ mod tests {
                 rows(fill(&file(text)).as_bytes()).expect(text);
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "the memo is cut")] // Known bug: stray-separator-blames-the-good-rows
+    fn nor_is_one_cut_whose_row_has_the_headers_width() {
+        let read = rows(fill("address,amount,memo,note\n@,2.5,Invoices 17,18\n").as_bytes());
+        assert!(read.is_err(), "the memo is cut");
     }
 
     #[test]

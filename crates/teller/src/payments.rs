@@ -255,3 +255,15 @@ pub async fn under_way(
     };
     wallet.ask(list).await?
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "nobody cancelled")] // Known bug: other-copy-calls-a-refusal-cancelled
+    fn a_refusal_that_was_logged_without_its_reason_is_not_called_a_cancel() {
+        let code = Failure::from(SendError::Withdrawn).code;
+        assert!(!matches!(code, Code::Cancelled), "nobody cancelled");
+    }
+}

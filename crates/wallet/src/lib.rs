@@ -36,6 +36,7 @@ mod freshness;
 mod history;
 mod inboxes;
 mod keyring;
+mod live;
 mod log;
 mod migrate;
 mod moments;

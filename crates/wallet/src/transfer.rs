@@ -244,7 +244,7 @@ impl Wallet {
             self.give_way_to(&built.plan.orders)?;
         }
         if !self.is_watch_only() {
-            self.stop_batches_repeating(&built.plan.orders, author == Author::ThisRun)?;
+            self.heed_decided(&built.plan.orders, author == Author::ThisRun)?;
         }
         self.track(built, author)
     }

@@ -196,6 +196,15 @@ fn save_rent(folder: &Folder, rows: usize) -> String {
 }
 
 #[test]
+fn a_file_that_is_cut_from_the_results_still_has_its_requests() {
+    let Scene { folder, .. } = &Scene::new();
+    let request = save_rent(folder, 1);
+    folder.run(&format!("{PAYOUT} pay.csv --id march --dry-run --results list.csv"));
+    folder.run(&format!("wallet --dir alice send {request}"));
+    folder.refuses(&format!("{PAYOUT} list.csv --id march"), "has a payment of its own");
+}
+
+#[test]
 fn a_monthly_request_is_on_no_more_rows_than_before() {
     let Scene { folder, .. } = &Scene::new();
     let month = |number: u8, rows| {

@@ -146,10 +146,10 @@ impl<'s> Printer<'s> {
         let mut writer = csv::Writer::from_writer(Vec::new());
         let others = self.columns.iter().map(|name| inert(name));
         writer.write_record(COLUMNS.map(str::to_owned).into_iter().chain(others))?;
-        for (it, Row { other_cells, .. }) in rows.iter().zip(self.sheet.rows()) {
+        for (it, source @ Row { other_cells, .. }) in rows.iter().zip(self.sheet.rows()) {
             let key = it.key.map(|key| key.to_string()).unwrap_or_default();
             let (row, address, amount) =
-                (it.row.to_string(), it.address.to_string(), it.amount.to_string());
+                (it.row.to_string(), source.address_cell(), it.amount.to_string());
             let ours = [row, address, amount, inert(&it.memo), it.status.name().to_owned(), key];
             let others = other_cells.iter().map(|cell| inert(cell));
             let others = others.chain(std::iter::repeat(String::new())).take(self.columns.len());

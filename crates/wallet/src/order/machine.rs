@@ -25,9 +25,11 @@ use thistle_client::sync::Notify;
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
+use super::requests::names_its_request;
 use super::{Asking, Life, Refusal, Stop, Waiting};
 use crate::books::{Fate, IdState, Placed};
 use crate::payment::Order;
+use crate::payout::Hold;
 use crate::{Receipt, SendError, Wallet, WalletError};
 
 /// An online wallet whose look takes longer than this syncs instead.
@@ -117,11 +119,18 @@ pub(super) struct Machine {
     earlier_reason: Option<Refusal>,
     /// It has ended by a refusal that is older than its callers.
     is_outdated: bool,
+    hold: Hold,
 }
 
 impl Machine {
-    pub fn start(wallet: &Wallet, placed: Placed) -> Rc<Handle> {
+    pub fn start(wallet: &Wallet, placed: Placed) -> Result<Rc<Handle>, WalletError> {
         let (orders, order) = (&wallet.0.orders, &placed.order);
+        // One under a request's id first waits for the batches that are under way.
+        let hold = if names_its_request(order.id.as_deref()) {
+            None
+        } else {
+            wallet.hold_batches_for(order)?
+        };
         let handle = Rc::new(Handle {
             digest: order.id.as_ref().map(|_| order.digest()),
             life: placed.life,
@@ -148,13 +157,14 @@ impl Machine {
             has_reached_log: false,
             earlier_reason: None,
             is_outdated: false,
+            hold,
         };
         wallet.spawn(async move |_| {
             let answer = machine.run().await;
             machine.answer(&answer);
             Ok(())
         });
-        handle
+        Ok(handle)
     }
 
     async fn run(&mut self) -> Answer {
@@ -214,6 +224,7 @@ impl Machine {
         // The order reaches the disk before it can be paid.
         let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
         try_join(consulted, wallet.durable()).await?;
+        wallet.until(|| Ok(self.handle.is_doomed() || !wallet.is_batch_held(id)?)).await?;
         let is_request_paid =
             Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await?;
         if is_request_paid {
@@ -251,7 +262,10 @@ impl Machine {
     async fn pay(&mut self) -> Result<Stage, WalletError> {
         let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
         assert!(!self.handle.is_doomed(), "a refused order is never queued");
-        Ok(match wallet.enqueue(order.clone(), *life, self.handle.waiting.clone()).await {
+        let hold = if self.hold.is_none() { wallet.hold_batches_for(order)? } else { None };
+        let outcome = wallet.enqueue(order.clone(), *life, self.handle.waiting.clone()).await;
+        wallet.end_hold(hold);
+        Ok(match outcome {
             Ok(Some((built, position))) => {
                 wallet.await_order(&built.id(), position).await;
                 Stage::Ended(match wallet.read(|books| books.fate(&built.id()))? {
@@ -377,6 +391,7 @@ impl Drop for Machine {
             orders.by_id.borrow_mut().remove(id);
             self.wallet.0.progress.notify_all();
         }
+        self.wallet.end_hold(self.hold.take());
         self.handle.callers.take();
         self.handle.ended.notify_all();
     }

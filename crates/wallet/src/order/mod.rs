@@ -24,12 +24,12 @@ mod state;
 mod used;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::{Hash, hash};
-use thistle_money::{OneTimeKey, TxId};
+use thistle_money::{Amount, OneTimeKey, TxId};
 
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
@@ -40,6 +40,7 @@ pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder,
 pub use used::{Fingerprint, IdPeek, IdUse};
 
 use crate::books::{Fate, IdState, Placed, Unpaid};
+use crate::live::Live;
 use crate::payment::Order;
 use crate::transfer::Transfer;
 use crate::{Payment, Receipt, SendError, Wallet, WalletError};
@@ -56,6 +57,10 @@ pub(crate) struct Orders {
     recipients: Cell<usize>,
     cancels: cancel::Cancels,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
+    /// The batches that stand still, since an order may pay a request of theirs.
+    pub held_batches: Live<BTreeSet<String>>,
+    /// The batches that each run of a payout is going to order, with their totals.
+    pub due_batches: Live<Vec<(String, Amount)>>,
 }
 
 impl Orders {
@@ -380,8 +385,7 @@ impl Wallet {
             self.write(|books| books.set_remark(id, Some(remark)))?;
             self.write(|books| books.place(&placed))?;
         }
-        self.stop_batches_for(&placed.order)?;
-        Ok(Machine::start(self, placed))
+        Ok(Machine::start(self, placed)?)
     }
 
     /// Has the orders that an earlier run left wait for `pause`, so that a cancel can still come first. One
@@ -408,7 +412,7 @@ impl Wallet {
         for placed in self.read(|books| books.placed_orders())? {
             let id = placed.order.id.as_deref().expect("only orders with ids are stored");
             let is_cancelled = self.is_being_cancelled(id)?;
-            let handle = Machine::start(self, placed);
+            let handle = Machine::start(self, placed)?;
             if is_cancelled {
                 handle.withdraw();
             }

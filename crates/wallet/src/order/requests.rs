@@ -33,7 +33,7 @@ pub(super) fn is_of_request(id: &str, recipients: &[Recipient]) -> bool {
 }
 
 /// A payment under one request's id is for no other.
-fn names_its_request(id: Option<&str>) -> bool {
+pub(super) fn names_its_request(id: Option<&str>) -> bool {
     id.is_some_and(PaymentUri::is_payment_id)
 }
 

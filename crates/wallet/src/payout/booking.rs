@@ -1,6 +1,7 @@
 //! All that comes before a run's first payment.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::rc::Rc;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
@@ -53,6 +54,8 @@ pub struct Booked<'a> {
     pub(super) plan: Plan<'a>,
     /// The payouts that it has ended.
     pub taken_over: Vec<TakenOver>,
+    /// Keeps other runs off its money.
+    _dues: Rc<Vec<(String, Amount)>>,
 }
 
 /// A payout that pays no more.
@@ -212,6 +215,7 @@ impl<'a> Payout<'a> {
             wallet.waive_old_doubts().await?;
         }
         let mut taken_over = Vec::new();
+        let mut dues;
         loop {
             self.consult().await?;
             let past = self.past()?;
@@ -221,6 +225,8 @@ impl<'a> Payout<'a> {
             if let Some(lack) = wallet.lack_for(&plan, &rivals, needed)? {
                 return Err(refuse(lack));
             }
+            let totals = plan.unpaid().map(|it| (it.booking.id.clone(), total([it].into_iter())));
+            dues = wallet.0.orders.due_batches.add(totals.collect());
             if !self.file.requests.is_empty() {
                 wallet.write(|books| books.note_carriers(&self.file, &plan))?;
             }
@@ -233,10 +239,9 @@ impl<'a> Payout<'a> {
                 }
                 return Err(refuse(Objection::ChangeIsOut { needed, at_hand }));
             }
-            let dues = plan.unpaid().map(|it| (it.booking.id.clone(), total([it].into_iter())));
-            admit(dues.collect()).await?;
+            admit(dues.to_vec()).await?;
             let Some(book) = plan.entry(&past, &rivals, seen) else {
-                return Ok(Booked { plan, taken_over });
+                return Ok(Booked { plan, taken_over, _dues: dues });
             };
             wallet.record(&log::Record::Payout(Record::Book(book))).await?;
             let mut closed = BTreeSet::new();

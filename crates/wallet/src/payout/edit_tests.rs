@@ -9,7 +9,7 @@ use thistle_money::Amount;
 use super::objection::Objection;
 use super::past::Past;
 use super::plan::{File, Plan};
-use super::rows::Row;
+use super::rows::{Name, Row};
 use super::rules::{self, Leave};
 use super::tests::{IGNORE, address};
 
@@ -194,6 +194,15 @@ fn an_unpaid_rows_new_request_is_paid_as_the_refusal_advises() {
         treasury.finish("2027-03-bob", &[bob], PLAIN).unwrap();
         assert_eq!(treasury.settled, [0, 1, 2].into());
     }
+}
+
+#[test]
+fn a_takeover_corrects_nothing_of_a_cancelled_payout_that_a_retry_has_finished() {
+    let mut treasury = Treasury::default();
+    treasury.finish("2027-03", &[(0, (1, 50, "50 GB"))], PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+    treasury.finish("2027-03-fix", &[(0, (1, 55, "55 GB"))], IGNORE).unwrap_err();
+    treasury.finish("2027-03-bonus", &[(1, (1, 9, "bonus"))], PLAIN).unwrap();
 }
 
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.

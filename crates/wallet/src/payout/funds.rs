@@ -1,6 +1,6 @@
-//! Whether the wallet can afford a plan, beside the orders that paying it would wake.
+//! Whether the wallet can afford a plan, beside other runs and the orders that paying it would wake.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_money::Amount;
 
@@ -12,9 +12,11 @@ use crate::{Wallet, WalletError};
 impl Wallet {
     /// What the plan's unpaid batches need, but for those that are proposed: the funds are without their coins.
     pub(super) fn needed_for(&self, plan: &Plan) -> Amount {
-        let pool = self.0.pool.borrow();
-        let proposed: Vec<_> = pool.proposals().flat_map(|it| it.built.plan.ids()).collect();
-        total(plan.unpaid().filter(|it| proposed.iter().all(|id| **id != it.booking.id)))
+        total(plan.unpaid().filter(|it| !self.is_proposed(&it.booking.id)))
+    }
+
+    fn is_proposed(&self, id: &str) -> bool {
+        self.0.pool.borrow().proposals().any(|it| it.built.plan.ids().any(|it| it == id))
     }
 
     /// Why it cannot pay what the plan has `needed`, once the `rivals` are closed.
@@ -34,7 +36,14 @@ impl Wallet {
         let is_other = |id: &String| {
             !rivals.contains(id) && plan.batches.iter().all(|it| it.booking.id != *id)
         };
-        let mut left = funds;
+        let (mut left, runs) = (funds, self.0.orders.due_batches.all());
+        for (id, total) in BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned())) {
+            if is_other(&id)
+                && !(self.is_id_taken(&id)? || self.is_batch_stopped(&id)? || self.is_proposed(&id))
+            {
+                left.0 = left.0.saturating_sub(total.0);
+            }
+        }
         for Placed { order, life, .. } in self.read(|books| books.placed_orders())? {
             if let Some(id) = order.id.as_ref().filter(|id| !self.is_awake() && is_other(id))
                 && self.read(|books| books.admits_order(id, life))?

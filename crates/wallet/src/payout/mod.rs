@@ -59,6 +59,7 @@ pub(crate) use register::Record;
 pub use results::{Rehearsal, Results, RowResult, Status, Survey};
 pub use rows::{Digest, MAX_NAME_BYTES, Name, ROWS_PER_BATCH, Row};
 pub use rules::Leave;
+pub(crate) use sent::Hold;
 
 use crate::{Wallet, WalletError};
 

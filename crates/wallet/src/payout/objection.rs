@@ -203,7 +203,7 @@ pub enum Doubt {
     )]
     Spared(Name),
     #[error(
-        "There is nothing to take over, and {0} has paid rows with such an amount or memo. Look at \
+        "There is nothing to take over, and {0} has paid rows with such an address, amount or memo. Look at \
          that payout, and if these rows are new, pay them without --ignore-unfinished"
     )]
     Finished(Name),

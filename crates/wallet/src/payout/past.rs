@@ -38,6 +38,8 @@ pub struct Past {
     /// Ids that an earlier release may have paid, in a slot that does not answer.
     pub silent: HashSet<String>,
     pub cancelled: HashSet<Name>,
+    /// Those, and the ones that were run again since.
+    pub once_cancelled: HashSet<Name>,
     pub sent: Sent,
     /// How many pages of an earlier release are unread, and not waived.
     pub gaps: usize,
@@ -88,9 +90,9 @@ impl Past {
             past.bookings.push(booking);
         }
         for name in past.bookings.iter().map(|it| &it.payout).collect::<HashSet<_>>() {
-            if books.standing(name)?.is_stopped {
-                past.cancelled.insert(name.clone());
-            }
+            let standing = books.standing(name)?;
+            past.cancelled.extend(standing.is_stopped.then(|| name.clone()));
+            past.once_cancelled.extend((standing.cancels > 0).then(|| name.clone()));
         }
         Ok(past)
     }

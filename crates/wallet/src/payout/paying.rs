@@ -8,9 +8,11 @@ use futures_util::future::select;
 use futures_util::{StreamExt, stream};
 
 use super::booking::{Booked, Payout};
-use super::objection::Objection;
-use super::plan::Batch;
+use super::objection::{Objection, Problems};
+use super::past::Past;
+use super::plan::{Batch, Plan};
 use super::results::{Results, Status};
+use crate::payment::Order;
 use crate::{Asking, OrderState, SendError, StopsHeard, Waiting, WalletError};
 
 /// Enough to keep the network busy while the next batches are built.
@@ -33,6 +35,13 @@ pub enum Failure {
     /// A batch got no receipt.
     #[error("the payout is unfinished: {}. {REPEAT}", explain(.0))]
     Batch(SendError),
+    /// A batch was refused for some of its rows.
+    #[error(
+        "the payout is unfinished: some rows cannot be kept out of the network's stalled cells for now, and \
+         hold up their batches:\n{0}\nRun the same command again once those have reopened, or take the \
+         payout over without these rows"
+    )]
+    Unreachable(Problems),
     /// The money has left, and some notes are in no inbox yet.
     #[error(
         "the payout is unfinished: the money for {0} rows has left, but their recipients' inboxes could \
@@ -92,11 +101,27 @@ impl Payout<'_> {
                 Some(Failure::TakenOver(Objection::TakenOver(plan.payout.clone())))
             }
             Some(SendError::Withdrawn | SendError::Outdated) => Some(Failure::Withdrawn),
+            Some(SendError::Stalled) => Some(self.explain_stall(plan, &past)),
             Some(error) => Some(Failure::Batch(error)),
             None if unknown > 0 && unknown == results.untold => Some(Failure::Untold(unknown)),
             None => Some(Failure::Silence),
         };
         Ok((results, failure))
+    }
+
+    fn explain_stall(&self, plan: &Plan, past: &Past) -> Failure {
+        let unpaid = plan.unpaid().filter(|it| !past.paid.contains(&it.booking.id));
+        let cut_off = unpaid.flat_map(Batch::present).filter(|(_, row)| {
+            let lines = Vec::from_iter(row.recipient().line(self.wallet.0.keys.network));
+            !self.wallet.can_reach_recipients(&Order { id: None, lines })
+        });
+        let problem = "both inboxes of its recipient are in stalled cells";
+        let rows = Problems::of(cut_off.map(|(_, row)| (row.line, problem.to_owned())));
+        if rows.is_empty() {
+            Failure::Batch(SendError::Stalled)
+        } else {
+            Failure::Unreachable(rows)
+        }
     }
 
     /// Gets a receipt for each batch that the file has whole, by paying it unless its id has paid.

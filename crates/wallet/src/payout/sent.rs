@@ -1,6 +1,7 @@
 //! The payments outside any payout that pay rows' requests: those before a run's check, and those after it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::rc::Rc;
 
 use thistle_money::NetworkId;
 use thistle_store::{StoreError, StoreExt, Table};
@@ -16,6 +17,12 @@ use crate::{PaymentUri, Wallet, WalletError};
 /// A request's id to the [`Carriers`] that this copy's runs have checked.
 const CARRIERS: Table = Table(89);
 
+/// A batch's id to the length of the history when its intent was folded.
+const DECIDED_AFTER: Table = Table(131);
+
+/// Keeps some batches from being proposed, until it is [ended](Wallet::end_hold).
+pub(crate) type Hold = Option<Rc<BTreeSet<String>>>;
+
 /// The batches that have a request.
 type Carriers = BTreeSet<String>;
 
@@ -27,7 +34,7 @@ pub type Request = String;
 pub struct Sent {
     /// The last single payment of each of the file's requests. One that is under way comes after all.
     pub requests: HashMap<Request, u64>,
-    /// Each batch that has paid.
+    /// The last place before each batch that has paid was decided. Payments end in any order.
     pub batches: HashMap<String, u64>,
 }
 
@@ -104,6 +111,10 @@ impl Wallet {
                 }
                 Ok(())
             })?;
+            for (id, place) in &mut sent.batches {
+                let decided = books.store.load(DECIDED_AFTER, id.as_bytes())?;
+                *place = decided.unwrap_or(u64::MAX).min(*place);
+            }
             for order in &waiting {
                 let lines = Vec::from_iter(order.recipients.iter().flat_map(|it| it.line(network)));
                 let paid = requests_sent_by(Some(&order.id), &lines, network);
@@ -114,22 +125,36 @@ impl Wallet {
         Ok(sent)
     }
 
-    /// A new order wakes the waiting batches, which could be decided together with it. One under a request's
-    /// id waits for them instead.
-    pub(crate) fn stop_batches_for(&self, order: &Order) -> Result<(), WalletError> {
-        if order.id.as_deref().is_some_and(PaymentUri::is_payment_id) {
-            return Ok(());
-        }
-        self.stop_batches_repeating(std::slice::from_ref(order), true)
+    /// Has the batches with a request that the order pays wait for it. Its intent then refuses them.
+    pub(crate) fn hold_batches_for(&self, order: &Order) -> Result<Hold, WalletError> {
+        let batches = self.batches_repeating(std::slice::from_ref(order), true)?;
+        batches.iter().for_each(|id| self.take_back(id));
+        Ok((!batches.is_empty()).then(|| self.0.orders.held_batches.add(batches)))
     }
 
-    /// Refuses the batches that this copy has set out to pay, if these `orders` pay a request of theirs.
-    /// A batch wakes with no check, but only a run asks past a refusal.
-    pub(crate) fn stop_batches_repeating(
-        &self,
-        orders: &[Order],
-        are_own: bool,
-    ) -> Result<(), WalletError> {
+    pub(crate) fn end_hold(&self, hold: Hold) {
+        hold.inspect(|_| self.0.progress.notify_all());
+    }
+
+    pub(crate) fn is_batch_held(&self, id: &str) -> Result<bool, WalletError> {
+        let holds = self.0.orders.held_batches.all();
+        Ok(holds.iter().any(|it| it.contains(id)) && !self.is_id_taken(id)?)
+    }
+
+    /// Dates the batches among these decided `orders`, and refuses those that this copy has set out to pay, if
+    /// the others pay a request of theirs. A batch wakes with no check, but only a run asks past a refusal.
+    pub(crate) fn heed_decided(&self, orders: &[Order], are_own: bool) -> Result<(), WalletError> {
+        for id in orders.iter().filter_map(|it| it.id.as_deref()).filter(|id| is_batch(Some(id))) {
+            self.change(|books| {
+                books.store.save(DECIDED_AFTER, id.as_bytes(), &books.totals.last_sequence)
+            })?;
+        }
+        self.batches_repeating(orders, are_own)?
+            .into_iter()
+            .try_for_each(|id| self.begin_refusal(id))
+    }
+
+    fn batches_repeating(&self, orders: &[Order], are_own: bool) -> Result<Carriers, WalletError> {
         let (network, mut batches) = (self.0.keys.network, BTreeSet::new());
         let waiting = self.ids_under_way(Digest::ID_PREFIX);
         self.read(|books| {
@@ -153,13 +178,11 @@ impl Wallet {
                     }
                 }
             }
-            Ok(())
-        })?;
-        for id in batches {
-            if self.read(|books| books.may_batch_pay(&id))? {
-                self.begin_refusal(id)?;
+            let mut open = Carriers::new();
+            for id in batches {
+                open.extend(books.may_batch_pay(&id)?.then_some(id));
             }
-        }
-        Ok(())
+            Ok(open)
+        })
     }
 }

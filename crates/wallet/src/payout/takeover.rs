@@ -98,7 +98,10 @@ impl<'a> Takeover<'a> {
             Some(Doubt::Spared(payout))
         } else {
             latest(&|it| {
-                self.rivals.is_empty() && it.rows(|id| past.paid.contains(id)).any(&is_alike)
+                // A takeover begins with a cancel, and a retry may have finished the payout since.
+                let is_meant = past.once_cancelled.contains(it.name);
+                let is_met = |row| is_alike(row) || (is_meant && self.new.has_payee(row));
+                self.rivals.is_empty() && it.rows(|id| past.paid.contains(id)).any(is_met)
             })
             .map(Doubt::Finished)
         }

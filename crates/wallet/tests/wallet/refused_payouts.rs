@@ -74,7 +74,6 @@ fn a_run_leaves_their_money_to_the_orders_that_it_would_wake() {
 }
 
 #[test]
-#[should_panic(expected = "it was not refused")] // Known bug: two-payouts-share-one-balance
 fn a_run_leaves_its_money_to_another_for_as_long_as_that_lasts() {
     let (mut town, [copy, _, shop]) = scene(1, 7);
     let (payees, began) = ([shop.wallet.address(), town.create(3).wallet.address()], heard(&copy));
@@ -92,7 +91,6 @@ fn a_run_leaves_its_money_to_another_for_as_long_as_that_lasts() {
 }
 
 #[test]
-#[should_panic(expected = "it names no row")] // Known bug: stuck-batch-blocks-cancel-and-takeover
 fn a_batch_that_is_refused_for_one_rows_inboxes_names_that_row() {
     let is_refused = (0..12).any(|world_seed| {
         let (mut town, [copy, ..]) = scene(world_seed, 60);

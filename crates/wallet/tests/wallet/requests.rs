@@ -16,6 +16,9 @@ use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
 use crate::payouts;
 use crate::town::{Holder, Town, named, recipient};
 
+/// Release 0.5.0 kept none.
+const REMARKS: Table = Table(113);
+
 /// A request for 10 units, under its own id.
 fn request(shop: &Holder, memo: &str) -> Payment {
     let (address, amount) = (shop.wallet.address(), Some(Amount(10)));
@@ -134,7 +137,6 @@ fn a_view_key_shows_a_request_as_paid_once_its_maker_does_wherever_the_payer_is_
 
 #[test]
 fn a_send_stops_a_waiting_row_that_0_5_0_may_have_read_as_its_request() {
-    const REMARKS: Table = Table(113);
     for case in 0..8 {
         let [is_old, is_elsewhere, has_own_id] = [1, 2, 4].map(|bit| case & bit > 0);
         let (mut town, [first, second, shop]) = payouts::scene(1, 7);
@@ -186,7 +188,6 @@ fn run_beside(
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")] // Known bug: request-paid-twice-beside-a-long-payout
 fn a_batch_that_is_asked_for_late_does_not_follow_the_payment_of_its_request() {
     for delay_ms in (0..60).step_by(3).chain([100, 200, 400]) {
         let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
@@ -199,7 +200,6 @@ fn a_batch_that_is_asked_for_late_does_not_follow_the_payment_of_its_request() {
 }
 
 #[test]
-#[should_panic(expected = "it stopped the payout")] // Known bug: refused-send-stops-a-payout
 fn a_payment_that_is_refused_stops_no_batch_with_its_request() {
     for is_cancelled in [true, false] {
         let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
@@ -214,7 +214,6 @@ fn a_payment_that_is_refused_stops_no_batch_with_its_request() {
 }
 
 #[test]
-#[should_panic(expected = "three rents")] // Known bug: monthly-request-sent-after-a-kill-is-paid-again
 fn a_request_that_is_sent_before_last_months_batch_has_ended_counts_as_sent_since() {
     let (mut town, [first, second, shop]) = payouts::scene(1, 7);
     let month = |copy: &Holder, name: &'static str| {
@@ -253,4 +252,16 @@ fn a_request_that_is_sent_before_last_months_batch_has_ended_counts_as_sent_sinc
     town.sync(&shop);
     assert!(shop.received().len() < 3, "two months have cost three rents");
     assert_eq!(shop.received(), ["rent"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "it passes for a sweep")] // Known bug: send-all-repeats-a-payment-of-the-library
+fn an_amount_that_0_5_0_paid_is_not_taken_for_all() {
+    let (mut town, [mut payer, _, shop]) = payouts::scene(1, 7);
+    town.send(&payer, named("part", &shop, 5)).unwrap();
+    town.crash(&payer);
+    payer.disk.delete(REMARKS, b"part");
+    payer.disk.sync().unwrap();
+    let payer = payouts::open(&mut town, payer.disk);
+    assert_eq!(payer.wallet.swept_by("part"), Ok(None), "it passes for a sweep");
 }

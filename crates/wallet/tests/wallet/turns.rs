@@ -94,10 +94,9 @@ fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
     }
 }
 
-#[test]
-#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
-fn copies_with_large_intents_get_their_turns_as_soon() {
-    let mut town = Town::new(1, 7, &[(1, 1_000_000); 12]);
+/// Three far copies pay for 20 callers each, with long ids and full memos.
+fn longest_payment(world_seed: u64) -> Duration {
+    let mut town = Town::new(world_seed, 7, &[(1, 1_000_000); 12]);
     let founder = town.create(1);
     town.crash(&founder);
     let (copies, to) = ([(); 3].map(|()| town.served()), town.create(2).wallet.address());
@@ -106,7 +105,7 @@ fn copies_with_large_intents_get_their_turns_as_soon() {
     for (caller, copy) in (0..60).zip(copies.iter().cycle()) {
         let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
         callers.push(town.world.spawn(copy.id, async move {
-            let (end, mut longest) = (client.now() + ROUND_TRIP * 400, Duration::ZERO);
+            let (end, mut longest) = (client.now() + ROUND_TRIP * 800, Duration::ZERO);
             for number in (0..).take_while(|_| client.now() < end) {
                 let (id, start) = (format!("{caller:040}{number:040}"), client.now());
                 let recipients = vec![recipient(to, 1, &id)];
@@ -116,10 +115,17 @@ fn copies_with_large_intents_get_their_turns_as_soon() {
             longest
         }));
     }
-    let longest = callers.into_iter().map(|it| town.world.finish(it)).max().unwrap();
+    callers.into_iter().map(|it| town.world.finish(it)).max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
+fn copies_with_large_intents_get_their_turns_as_soon() {
     // A turn is due within 5 s, and a payment takes far fewer than 10 round trips.
     let most = Duration::from_secs(5) + ROUND_TRIP * 2 * 10;
-    assert!(longest < most, "a payment was kept out for {longest:?}");
+    for longest in (0..20).map(longest_payment) {
+        assert!(longest < most, "a payment was kept out for {longest:?}");
+    }
 }
 
 #[test]
