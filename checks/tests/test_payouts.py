@@ -125,11 +125,11 @@ def test_rows_are_counted_only_against_the_payout_that_is_named(name: str) -> No
     assert ("takeover" not in rivals.rules()) == (name == "a")
 
 
-@pytest.mark.parametrize("doubt", [*OF_PAID_ROWS, "It would close 2 unpaid rows"])
+@pytest.mark.parametrize("doubt", [OF_PAID_ROWS, "It would close 2 unpaid rows"])
 def test_an_equal_amount_excuses_only_a_refusal_for_a_paid_row(doubt: str) -> None:
     rivals = Rivals()
     rivals.killed.update({"code": 0, "answer": {}})
     refused = rivals.payout("c", 1, f"{UNCOUNTED}: {doubt}")
     assert "takeover" in rivals.rules()
     refused["about"]["pays"][0].update(amount=ord("a"))
-    assert ("takeover" not in rivals.rules()) == (doubt in OF_PAID_ROWS)
+    assert ("takeover" not in rivals.rules()) == (doubt == OF_PAID_ROWS)
