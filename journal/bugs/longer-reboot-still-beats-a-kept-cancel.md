@@ -13,6 +13,8 @@ So the last run's orders are held until the machine has been up for 2 minutes. O
 
 **Test.** `served::after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late` starts a server in a time namespace that has just booted, and cancels 65 s later. Without the fix it paid.
 
-**Cost.** After a reboot, an order that nobody repeats is paid up to 2 minutes later.
+**Cost.** After a reboot, an order that nobody repeats is paid up to 2 minutes later. A request with its id and other terms waits as long for its 409.
+
+**Not shown again.** A later tester's Chromium brought its cancel within 1.5 s after silences of 45 and 75 s, once each. So those runs did not need the fix.
 
 **What it cannot do.** If the path between the page and a restarted server is cut, the cancel is still too late, and the page says so.

@@ -168,9 +168,8 @@ impl Machine {
     }
 
     async fn run(&mut self) -> Answer {
-        let is_due = || self.wallet.is_awake() && !self.handle.is_held.get();
         // An order that is cancelled can only end, so it need not wait for the others.
-        self.wallet.until(|| Ok(is_due() || self.handle.is_doomed())).await?;
+        self.wallet.until(|| Ok(self.handle.is_doomed() || self.is_due()?)).await?;
         self.wallet.look_up_inboxes(&self.placed.order);
         // The rare stages are boxed, or each of thousands of orders would carry room for them.
         let mut stage = Stage::Opening;
@@ -190,6 +189,16 @@ impl Machine {
         }
         self.wallet.durable().await?;
         if self.is_outdated { Err(SendError::Outdated) } else { Ok(ending?) }
+    }
+
+    /// An order is held for a cancel only while the log leaves its id open.
+    fn is_due(&self) -> Result<bool, WalletError> {
+        let Placed { order, life, .. } = &self.placed;
+        let is_held = match order.id.as_ref().filter(|_| self.handle.is_held.get()) {
+            Some(id) => self.wallet.read(|books| books.admits_order(id, *life))?,
+            None => false,
+        };
+        Ok(self.wallet.is_awake() && !is_held)
     }
 
     fn reason_for<'a>(&'a self, refusal: &'a Refusal) -> &'a Refusal {

@@ -46,6 +46,22 @@ fn a_cancel_leaves_the_other_waiting_orders_alone() {
 }
 
 #[test]
+fn a_held_order_ends_as_soon_as_another_copy_has_cancelled_it() {
+    let (mut town, [payer, copy, shop, _]) = scene();
+    town.world.isolate(payer.id);
+    ask_and_give_up(&mut town, &payer, named("rent", &shop, 10));
+    let payer = restart(&mut town, payer);
+    payer.wallet.hold_orders(120 * SECOND);
+    payer.wallet.go_online();
+    town.world.run_for(10 * SECOND);
+    assert!(!is_paid(&mut town, &copy, "rent"));
+    town.sync(&payer);
+    town.world.run_for(SECOND);
+    assert!(payer.wallet.orders().unwrap().is_empty(), "it is still under way");
+    assert_shop_has(&mut town, &[&payer], &shop, 0);
+}
+
+#[test]
 fn a_cancel_ends_a_stored_proposal_that_no_member_has() {
     for world_seed in 0..8 {
         let (mut town, [payer, _, shop, _]) = scene_of(world_seed);
