@@ -90,7 +90,7 @@ impl Trial {
         for id in Vec::from_iter(self.churn.retiring.iter().copied().filter(has_left)) {
             self.churn.retiring.remove(&id);
             self.churn.backups.remove(&id);
-            self.oracle.absolve(id);
+            self.oracle.note_heir(id);
             self.outcome.tally.add("heirs", 1);
             self.world.inherit(id);
             self.oracle.change_disk(id, self.world.node(id).expect("it has just started"));
@@ -182,6 +182,11 @@ impl Trial {
     pub fn replace_disk(&mut self, id: Id, disk: MemoryStore) {
         self.premise.add_loss(id);
         self.oracle.absolve(id);
+        if thistle_membership::has_run(&disk) == Ok(false)
+            && let Some(seat) = self.world.roster().get(&self.world.peer(id).key)
+        {
+            self.oracle.marks.note_empty_disk(id, seat.stage);
+        }
         self.start_on(id, disk);
     }
 

@@ -11,7 +11,8 @@ use thistle_money::{
     Address, Amount, Delivery, Effect, Lock, Note, OneTimeKey, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Request, ShortCertificate, position_of};
+use thistle_protocol::replication::Word;
+use thistle_protocol::{Message, Request, ShortCertificate, ShortId, position_of};
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
@@ -118,15 +119,30 @@ impl Trial {
         self.duels.open.iter().filter(is_conflict).map(|duel| duel.key).collect()
     }
 
-    /// Whether a cheat has paid `owner` by a settle of which no reader can tell that it is unsaved.
-    pub fn has_undecidable_bait(&self, owner: usize) -> bool {
-        let quorum = self.world.network().quorum();
-        let is_unheard = |id| self.premise.is_liar(id) || self.world.node(id).is_none();
-        let halves = self.duels.open.iter().flat_map(|duel| &duel.halves);
-        halves.filter(|half| half.payee == Some(owner)).any(|half| {
-            let settle = Lock { key: half.spends[0].key, tx: half.tx };
-            self.oracle.marks.is_undecidable((settle.address(), half.tx), quorum, is_unheard)
-        })
+    /// How many notes cheats have posted to `owner` whose keys are burnt, and whose settles no reader can tell
+    /// from saved ones.
+    pub fn undecidable_baits(&self, owner: usize) -> u64 {
+        let (quorum, burnt) = (self.world.network().quorum(), self.conflicts());
+        // A node that has retired has said all that it had.
+        let is_unheard = |id| {
+            self.world.is_lying(id) || !self.world.is_running(id) && !self.world.has_retired(id)
+        };
+        let is_undecidable = |half: &&Half| {
+            let address = Lock { key: half.spends[0].key, tx: half.tx }.address();
+            let is_word_held = |speaker| self.is_word_held(address, half.tx, speaker);
+            self.oracle.marks.is_undecidable((address, half.tx), quorum, is_unheard, is_word_held)
+        };
+        let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
+        let is_posted = |half: &&Half| half.payee == Some(owner) && half.note.is_none();
+        duels.flat_map(|duel| &duel.halves).filter(is_posted).filter(is_undecidable).count() as u64
+    }
+
+    /// Whether a member at `address` holds the word of `speaker` for a mark of `tx`.
+    fn is_word_held(&self, address: Address, tx: TxId, speaker: Id) -> bool {
+        let word = Word { tx: ShortId::of(tx), speaker: self.world.peer(speaker).key };
+        let mut members =
+            self.world.group(address).into_iter().filter_map(|id| self.world.node(id));
+        members.any(|node| matches!(node.item(&word.key(address)), Ok(Some(_))))
     }
 
     /// Whatever a cheat has signed since, its final payments can be spent, by a client that knows only the seeds.

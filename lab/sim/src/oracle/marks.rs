@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_money::{Address, TxId};
-use thistle_overlay::Quorum;
+use thistle_overlay::{Quorum, Stage};
 use thistle_world::Id;
 
 use super::Sight;
@@ -17,6 +17,8 @@ struct Mark {
     markers: BTreeSet<Id>,
     /// Those, and the ones whose disks were lost since the network was last whole.
     speakers: BTreeSet<Id>,
+    /// The members of its groups whose disks there are gone, and who cannot deny that they gave it.
+    forgetful: BTreeSet<Id>,
     /// The groups in which it was shown.
     groups: BTreeSet<Vec<Id>>,
     /// No later loss excuses it.
@@ -37,17 +39,22 @@ impl Mark {
 #[derive(Default)]
 pub struct Marks {
     marks: BTreeMap<(Address, TxId), Mark>,
-    /// The nodes that have lost a disk, and so cannot say what they had marked.
-    forgetful: BTreeSet<Id>,
+    /// The nodes whose present disk began empty, and the stage that their seat had then.
+    emptied: BTreeMap<Id, Stage>,
 }
 
 impl Marks {
-    /// `id` has shown its mark of `spend`, as a member of `group`.
-    pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), group: &[Id]) {
+    /// `id` has shown its mark of `spend`, as a member of the group that has these `seats`.
+    pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), seats: &[(Id, Stage)]) {
         let mark = self.marks.entry(spend).or_default();
+        // The group still names such a disk, so nobody can tell that it was lost before this mark.
+        let is_lost =
+            |(id, stage): &&(Id, Stage)| self.emptied.get(id).is_some_and(|it| stage <= it);
+        mark.forgetful.extend(seats.iter().filter(is_lost).map(|(id, _)| *id));
+        let group = Vec::from_iter(seats.iter().map(|(id, _)| *id));
         mark.markers.insert(id);
         mark.speakers.insert(id);
-        mark.groups.insert(group.to_vec());
+        mark.groups.insert(group.clone());
         // With the liars' words, a client could have its certificate or a child its parent.
         // Only in this group: a node may have begun to lie after an earlier one was gone.
         let speaks = |id: &&Id| mark.speakers.contains(id) || sight.premise.is_liar(**id);
@@ -55,11 +62,24 @@ impl Marks {
         mark.is_firm |= words >= sight.world.network().quorum().majority();
     }
 
-    /// The node's disk is gone.
+    /// The node's disk is lost.
     pub fn absolve(&mut self, id: Id) {
-        self.forgetful.insert(id);
+        self.emptied.remove(&id);
         for mark in self.marks.values_mut() {
             mark.markers.remove(&id);
+            mark.forgetful.extend(mark.groups.iter().flatten().find(|member| **member == id));
+        }
+    }
+
+    /// The disk that follows is empty, so it knows nothing of the seat's incarnations up to `stage`.
+    pub fn note_empty_disk(&mut self, id: Id, stage: Stage) {
+        self.emptied.insert(id, stage);
+    }
+
+    /// The node's disk went after it had said all that it had, so it backs only the marks that it gave.
+    pub fn note_heir(&mut self, id: Id) {
+        for mark in self.marks.values_mut() {
+            mark.forgetful.extend(mark.markers.take(&id));
         }
     }
 
@@ -73,18 +93,23 @@ impl Marks {
     }
 
     /// Whether `spend` has too few marks to spread, but enough with the members whose word cannot be had. A saved
-    /// spend gives the same replies.
+    /// spend gives the same replies. Somebody must still hold the mark, or a word for it.
     pub fn is_undecidable(
         &self,
         spend: (Address, TxId),
         quorum: Quorum,
         is_unheard: impl Fn(Id) -> bool,
+        is_word_held: impl Fn(Id) -> bool,
     ) -> bool {
         self.marks.get(&spend).is_some_and(|mark| {
+            let survives =
+                !mark.markers.is_empty() || mark.forgetful.iter().any(|id| is_word_held(*id));
             let may_back = |id: &Id| {
-                mark.markers.contains(id) || self.forgetful.contains(id) || is_unheard(*id)
+                mark.markers.contains(id) || mark.forgetful.contains(id) || is_unheard(*id)
             };
-            !mark.is_due(quorum) && mark.most_in_one_group(may_back) >= quorum.witnesses()
+            survives
+                && !mark.is_due(quorum)
+                && mark.most_in_one_group(may_back) >= quorum.witnesses()
         })
     }
 
@@ -107,10 +132,13 @@ mod tests {
     enum Step {
         Shows(usize),
         LosesDisk(usize),
+        StartsEmpty(usize),
+        Reenters(usize),
+        HasHeir(usize),
         Lies(usize),
         Whole,
     }
-    use Step::{Lies, LosesDisk, Shows, Whole};
+    use Step::{HasHeir, Lies, LosesDisk, Reenters, Shows, StartsEmpty, Whole};
 
     /// The marks after `steps`, which name places in a group of 4.
     fn play(steps: &[Step]) -> (Marks, World) {
@@ -119,11 +147,15 @@ mod tests {
         let (mut premise, mounts) = (Premise::new(&world), Mounts::default());
         let (mut marks, spend) =
             (Marks::default(), (Address(hash("key", &0)), TxId(hash("tx", &0))));
+        let mut seats = Vec::from_iter(group.iter().map(|id| (*id, Stage::FOUNDER)));
         for step in steps {
             let sight = Sight { world: &world, premise: &premise, mounts: &mounts };
             match *step {
-                Shows(place) => marks.hear(sight, group[place], spend, &group),
+                Shows(place) => marks.hear(sight, group[place], spend, &seats),
                 LosesDisk(place) => marks.absolve(group[place]),
+                StartsEmpty(place) => marks.note_empty_disk(group[place], seats[place].1),
+                Reenters(place) => seats[place].1 = seats[place].1.next(0).unwrap(),
+                HasHeir(place) => marks.note_heir(group[place]),
                 Lies(place) => premise.add_liar(group[place]),
                 Whole => marks.make_firm(quorum),
             }
@@ -136,19 +168,46 @@ mod tests {
         marks.due(world.network().quorum()).count() == 1
     }
 
+    /// The group holds the words of the places in `words`.
+    fn is_undecidable_with(steps: &[Step], unheard: &[usize], words: &[usize]) -> bool {
+        let (marks, world) = play(steps);
+        let (spend, quorum) =
+            ((Address(hash("key", &0)), TxId(hash("tx", &0))), world.network().quorum());
+        let is_in = |places: &[usize], id| places.iter().any(|place| world.nodes()[*place] == id);
+        marks.is_undecidable(spend, quorum, |id| is_in(unheard, id), |id| is_in(words, id))
+    }
+
+    fn is_undecidable(steps: &[Step], unheard: &[usize]) -> bool {
+        is_undecidable_with(steps, unheard, &[])
+    }
+
     #[test]
     fn only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable() {
-        let is_undecidable = |steps: &[Step], unheard: &[usize]| {
-            let (marks, world) = play(steps);
-            let spend = (Address(hash("key", &0)), TxId(hash("tx", &0)));
-            let is_unheard = |id| unheard.iter().any(|place| world.nodes()[*place] == id);
-            marks.is_undecidable(spend, world.network().quorum(), is_unheard)
-        };
         assert!(
             is_undecidable(&[Shows(0)], &[1]) && is_undecidable(&[Shows(0), LosesDisk(1)], &[])
         );
         assert!(!is_undecidable(&[Shows(0)], &[]) && !is_undecidable(&[Shows(0)], &[0]));
         assert!(!is_undecidable(&[], &[0, 1]) && !is_undecidable(&[Shows(0), Shows(1)], &[2]));
+    }
+
+    #[test]
+    fn an_earlier_loss_excuses_a_mark_only_while_the_group_names_the_lost_incarnation() {
+        assert!(!is_undecidable(&[LosesDisk(1), Whole, Shows(0)], &[]));
+        assert!(is_undecidable(&[LosesDisk(1), StartsEmpty(1), Shows(0)], &[]));
+        assert!(!is_undecidable(&[LosesDisk(1), StartsEmpty(1), Reenters(1), Shows(0)], &[]));
+    }
+
+    #[test]
+    fn a_mark_that_has_left_no_trace_excuses_nothing() {
+        assert!(!is_undecidable(&[Shows(0), LosesDisk(0)], &[1, 2]));
+        assert!(is_undecidable_with(&[Shows(0), LosesDisk(0)], &[1], &[0]));
+        assert!(!is_undecidable_with(&[Shows(0), LosesDisk(0)], &[], &[0]));
+    }
+
+    #[test]
+    fn a_seat_that_went_to_an_heir_backs_only_a_mark_that_it_gave() {
+        assert!(!is_undecidable(&[Shows(0), HasHeir(1)], &[]));
+        assert!(is_undecidable_with(&[Shows(0), HasHeir(0)], &[1], &[0]));
     }
 
     #[test]

@@ -44,6 +44,8 @@ struct Ballots {
 pub struct Oracle {
     tap: Rc<RefCell<Tap>>,
     groups: BTreeMap<GroupId, Vec<Id>>,
+    /// The same, with each member's incarnation there.
+    seats: BTreeMap<GroupId, Vec<(Id, Stage)>>,
     open: BTreeMap<(Subject, GroupId), Ballots>,
     /// With the group that first saved each, and its speakers' views.
     saved: BTreeMap<Subject, (GroupId, Vec<Vec<Seat>>)>,
@@ -82,6 +84,7 @@ impl Oracle {
         Self {
             tap,
             groups,
+            seats: BTreeMap::new(),
             open,
             saved,
             choices,
@@ -119,10 +122,20 @@ impl Oracle {
 
     /// The node has another disk, and cannot be held to what it said before.
     pub fn absolve(&mut self, id: Id) {
+        self.forget_words(id);
+        self.marks.absolve(id);
+    }
+
+    /// The same for a node that has retired, and so has lost nothing.
+    pub fn note_heir(&mut self, id: Id) {
+        self.forget_words(id);
+        self.marks.note_heir(id);
+    }
+
+    fn forget_words(&mut self, id: Id) {
         self.choices.remove(&id);
         self.diaries.remove(&id);
         self.halves.absolve(id);
-        self.marks.absolve(id);
     }
 
     /// Takes in what was said in the last turn.
@@ -178,8 +191,8 @@ impl Oracle {
     ) -> Checked {
         if !sight.premise.is_liar(id) {
             self.learn_group(sight, id, spend.0, group)?;
-            let members = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
-            self.marks.hear(sight, id, spend, members);
+            let seats = self.seats.get(&group).map_or(&[][..], Vec::as_slice);
+            self.marks.hear(sight, id, spend, seats);
         }
         Ok(())
     }
@@ -253,6 +266,8 @@ impl Oracle {
                 "{id:?} spoke at {address} in a group that it never had"
             );
             if let Some(named) = named {
+                let seat = |it: &Seat| Some((sight.world.id_of(&it.key)?, it.stage));
+                self.seats.insert(group, named.members().iter().filter_map(seat).collect());
                 self.groups.insert(group, members(sight.world, &named));
             }
         }

@@ -14,7 +14,8 @@ use thistle_history::Event;
 use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, TxId, WalletKeys};
 use thistle_store::MemoryStore;
 use thistle_wallet::{
-    Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet, WalletError,
+    Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, SyncReport, Wallet,
+    WalletError,
 };
 use thistle_world::{Id, World};
 
@@ -313,6 +314,8 @@ impl Trial {
             self.install(owner, MemoryStore::new(), true);
             self.balance_all()?;
         }
+        let excused = self.owners.copies.iter().filter(|copy| !copy.wallet.balance().complete);
+        self.outcome.tally.add("undecided_wallets", excused.count() as u64);
         let mut paid = 0;
         for (number, Order { to, amount, is_sent, is_stopped, .. }) in
             self.owners.orders.iter().enumerate()
@@ -342,6 +345,14 @@ impl Trial {
         Ok(())
     }
 
+    /// Whether all that a sync has left open is notes, and no more of them than no wallet could decide.
+    fn doubts_only_baits(&self, owner: usize, report: SyncReport) -> bool {
+        (1..=self.undecidable_baits(owner)).contains(&report.unknown_notes)
+            && report.unfinished == report.unknown_notes
+            && report.stalled_notes == 0
+            && !report.balance.has_stalled_records
+    }
+
     /// Syncs all copies until each shows what is due to its owner.
     fn balance_all(&mut self) -> Checked {
         let end = self.world.now() + REPAIR_LIMIT;
@@ -357,19 +368,21 @@ impl Trial {
                     .position(|sync| !sync.is_finished())
                     .map(|copy| format!("copy {copy} is still syncing"))
             })?;
-            let is_wrong = |copy: &&Copy| {
+            let reports = syncs.into_iter().map(|mut sync| sync.try_take().and_then(Result::ok));
+            let is_wrong = |(copy, report): &(&Copy, Option<SyncReport>)| {
                 let balance = copy.wallet.balance();
-                let is_sure = balance.complete || self.has_undecidable_bait(copy.owner);
+                let is_sure = balance.complete
+                    || report.is_some_and(|it| self.doubts_only_baits(copy.owner, it));
                 (balance.spendable.0, balance.pending, is_sure)
                     != (self.owners.due(copy.owner), Amount::ZERO, true)
             };
             let is_missing = |(number, order): (usize, &Order)| {
                 order.is_sent && self.owners.times_paid(number) == 0
             };
-            let wrong = self.owners.copies.iter().find(is_wrong).map(
-                |Copy { owner, host, wallet, .. }| {
+            let wrong = self.owners.copies.iter().zip(reports).find(is_wrong).map(
+                |(Copy { owner, host, wallet, .. }, report)| {
                     format!(
-                        "owner {owner} on {host:?} has {:?}, not {}",
+                        "owner {owner} on {host:?} has {:?}, not {}, after {report:?}",
                         wallet.balance(),
                         self.owners.due(*owner)
                     )
