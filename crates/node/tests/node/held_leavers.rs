@@ -120,6 +120,13 @@ fn a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_
     assert!(world.run_until(LONG, |world| world.has_retired(leaver)));
 }
 
+#[test]
+#[should_panic(expected = "it is still retiring")] // Known bug: retirement-never-ends
+fn liars_that_say_so_to_the_leaver_alone_do_not_keep_it_from_retiring() {
+    let (world, _, leaver) = retire_between_idle_liars(false);
+    assert!(world.has_retired(leaver), "it is still retiring");
+}
+
 /// It leaves the roster, and stops before the far half of the fleet has released it.
 #[test]
 fn a_leaver_that_far_members_have_forgotten_still_goes() {
