@@ -85,3 +85,9 @@ The third also compared `docs/promises.md` with that of 0.5.0.
 | Linking | No proof. Restored, with [an open bug](bugs/traffic-links-a-payment.md) |
 | Which event completes an old invoice | Events that are out cannot change. But [only those of 0.3.0 or earlier differ](events-without-an-order.md), so the exception no longer covers 0.4.0 |
 | A complete balance; a half that a crash loses | Wider than before |
+
+## The simulator's `balance`, in 13413ceb
+
+A reviewer (a model) found it **WEAKER** than [the open bug](bugs/undecided-note-keeps-a-wallet-incomplete.md) needs. One lone mark excused any incompleteness at all of an owner's copies: with no burn, no posted note or no trace of the mark, and beside a retired member or a disk lost at any time.
+Another model, not the author, closed all six gaps. An earlier loss still counts [while the group names that disk](bugs/oracle-misses-an-earlier-loss.md).
+Seeds 0..300, 60002420 and 60003002 pass, the last with no excuse. Of 2,524 small storms from seed 61000000, only 61002066 fails. It fails the wider check too, and was not excused.

@@ -15,4 +15,4 @@ A forgiven loss counts for that only until the network is whole 2 s later. Every
 
 **Test.** With this rule and no other change, the old seed 48 passes in full. `a_forgiven_loss_excuses_nothing_once_the_network_is_whole_two_seconds_later` holds it to its time.
 
-**Since the payer settles,** an undecided payment keeps no wallet from being complete. The excuse and its test are deleted.
+**In 0.5.0** the excuse and its test were deleted. Such a seed [can fail again](undecided-note-keeps-a-wallet-incomplete.md) since 0.6.0.

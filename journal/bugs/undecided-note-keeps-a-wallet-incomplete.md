@@ -12,6 +12,10 @@ Both [shortcuts](complete-balance-lacks-a-contested-final-payment.md) were built
 
 An owner could dismiss such a note by hand. That would be a new command, and was not built.
 
-**The simulator** lets an owner be incomplete only if a cheat's settle to it has marks that need not spread, and that are `f+1` with its group's liars, lost disks and members that are gone. It takes that from what it overheard, and still requires exact amounts.
+**The simulator** lets a copy be incomplete only if its sync leaves nothing open but unknown notes, and no more than are undecidable. Such a note was posted, and its payer's key is burnt. Its settle has honest marks that need not spread, of which a copy or a word is left,
+and which are `f+1` with their group's liars, lost disks and members that went without retiring. Amounts must be exact.
+
+**It still fails seed 61002066,** which is this bug with no honest mark. With `f = 1`, only a liar claims the settle. One member is down or cut off for 9 s, so the ruling waits. Another loses its disk 0.4 s after that, and the liar later falls silent.
+Those two were in one group, so all others abstain. The check does not excuse a liar's bare word, since that would also pass members that rule too late.
 
 **Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer` and `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
