@@ -16,7 +16,7 @@ const PAID_REQUESTS: Table = Table(110);
 const INDEXED: &[u8] = b"requests-indexed";
 
 /// The requests that a payment may be for. A payer may add a memo to a request that has none.
-fn requests_for(
+pub(crate) fn requests_for(
     address: WalletAddress,
     amount: Amount,
     memo: &str,

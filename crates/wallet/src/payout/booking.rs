@@ -119,7 +119,10 @@ impl<'a> Payout<'a> {
             return Err(Objection::LongName.into());
         }
         let ids = wallet.orders()?.into_iter().map(|order| order.id);
-        let file = File::new(rows, id);
+        let mut file = File::new(rows, id);
+        if leave.ignore_unfinished {
+            file.requests = wallet.read(|books| books.carried_requests(&file))?;
+        }
         Ok(Payout {
             wallet: wallet.clone(),
             file,

@@ -205,6 +205,15 @@ fn a_takeover_corrects_nothing_of_a_cancelled_payout_that_a_retry_has_finished()
     treasury.finish("2027-03-bonus", &[(1, (1, 9, "bonus"))], PLAIN).unwrap();
 }
 
+#[test]
+fn nor_of_one_whose_rows_another_takeover_has_paid() {
+    let (mut treasury, rows) = (Treasury::default(), [(0, (1, 50, "50 GB"))]);
+    treasury.book("2027-03", &rows, PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+    treasury.finish("2027-03-rest", &rows, IGNORE).unwrap();
+    treasury.finish("2027-03-fix", &[(0, (1, 55, "55 GB"))], IGNORE).unwrap_err();
+}
+
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.
 type Edit = Option<(Option<u8>, Option<u64>, Option<&'static str>)>;
 

@@ -10,7 +10,7 @@ use super::plan::{File, Plan};
 use super::rows::Digest;
 use crate::books::Books;
 use crate::history::{Cause, Posting};
-use crate::order::requests_met;
+use crate::order::{requests_for, requests_met};
 use crate::payment::{Destination, Line, Order};
 use crate::{PaymentUri, Wallet, WalletError};
 
@@ -57,6 +57,22 @@ impl Books {
 
     fn may_batch_pay(&self, id: &str) -> Result<bool, StoreError> {
         Ok(self.payout_of(id)?.is_some() && !self.is_taken(id)? && !self.is_taken_over(id)?)
+    }
+
+    /// The rows that an unpaid batch has as requests. A file that is made from a listing may not spell them so.
+    pub(super) fn carried_requests(
+        &self,
+        file: &File,
+    ) -> Result<HashMap<u64, Request>, StoreError> {
+        let mut carried = HashMap::new();
+        for (_, row) in &file.rows {
+            for request in requests_for(row.address, row.amount, &row.memo) {
+                for batch in self.carriers(&request)? {
+                    carried.extend((!self.is_taken(&batch)?).then(|| (row.line, request.clone())));
+                }
+            }
+        }
+        Ok(carried)
     }
 
     /// Belongs in the same turn as the plan's check, so that no payment is missed by both.

@@ -97,9 +97,13 @@ impl<'a> Takeover<'a> {
         } else if let Some(payout) = latest(&|it| it.is_unfinished(past)) {
             Some(Doubt::Spared(payout))
         } else {
+            // A takeover begins with a cancel. A retry or another takeover may have paid those rows since.
+            let is_meant = latest(&|it| {
+                past.once_cancelled.contains(it.name)
+                    && it.rows(|_| true).any(|row| self.new.has_payee(row))
+            })
+            .is_some();
             latest(&|it| {
-                // A takeover begins with a cancel, and a retry may have finished the payout since.
-                let is_meant = past.once_cancelled.contains(it.name);
                 let is_met = |row| is_alike(row) || (is_meant && self.new.has_payee(row));
                 self.rivals.is_empty() && it.rows(|id| past.paid.contains(id)).any(is_met)
             })

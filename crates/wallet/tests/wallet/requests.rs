@@ -254,6 +254,64 @@ fn a_request_that_is_sent_before_last_months_batch_has_ended_counts_as_sent_sinc
     assert_eq!(shop.received(), ["rent"; 2]);
 }
 
+/// Pays a payout of one row, which may be the request "rent". Returns whether it was booked.
+fn pay_rent(
+    town: &mut Town,
+    [copy, shop]: [&Holder; 2],
+    name: &'static str,
+    is_request: bool,
+    leave: Leave,
+) -> bool {
+    let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
+    let requests = is_request.then(|| (rows[0].line, request(shop, "rent").id.unwrap()));
+    town.sync(copy);
+    let began = payouts::heard(copy);
+    town.ask(copy, async move |wallet| {
+        let mut run =
+            Payout::new(&wallet, &rows, Some(name), leave, began).unwrap().with_requests(requests);
+        let Ok(booked) = run.book().await else { return false };
+        run.pay(&booked, || 60 * SECOND, |_| ()).await.is_ok()
+    })
+}
+
+#[test]
+fn a_copy_that_was_idle_knows_that_a_request_was_sent_before_last_months_payout() {
+    // No payment waits for another's change.
+    let mut town = Town::new(1, 7, &[(1, 10); 4]);
+    let (first, idle, shop) = (town.create(1), town.restore(1), town.create(2));
+    assert!(pay_rent(&mut town, [&first, &shop], "2027-01", true, Leave::default()));
+    town.send(&first, named("rent", &shop, 10)).unwrap();
+    let (rows, began) =
+        (payouts::rows([(shop.wallet.address(), 7, "pay".into())]), payouts::heard(&first));
+    town.ask(&first, async move |it| {
+        payouts::run(it, rows, "2027-02".into(), Leave::default(), began).await
+    })
+    .unwrap();
+    town.sync(&first);
+    assert!(
+        pay_rent(&mut town, [&idle, &shop], "2027-03", true, Leave::default()),
+        "it is refused"
+    );
+}
+
+#[test]
+fn a_takeover_knows_a_request_that_it_gives_as_a_plain_row() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
+    let (requests, began) =
+        ([(rows[0].line, request(&shop, "rent").id.unwrap())], payouts::heard(&payer));
+    town.ask(&payer, async move |wallet| {
+        let run = Payout::new(&wallet, &rows, Some("2027-03"), Leave::default(), began);
+        run.unwrap().with_requests(requests).book().await.map(drop).unwrap();
+    });
+    payouts::cancel(&mut town, &payer, "2027-03");
+    town.send(&payer, request(&shop, "rent")).unwrap();
+    let leave = Leave { ignore_unfinished: true, ..Leave::default() };
+    pay_rent(&mut town, [&payer, &shop], "2027-03-fix", false, leave);
+    town.sync(&shop);
+    assert_eq!(shop.received(), ["rent"], "it was paid twice");
+}
+
 #[test]
 #[should_panic(expected = "it passes for a sweep")] // Known bug: send-all-repeats-a-payment-of-the-library
 fn an_amount_that_0_5_0_paid_is_not_taken_for_all() {
