@@ -89,8 +89,7 @@ impl Wallet {
         if result.is_ok() {
             // An idle sync moves no money.
             let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
-            let may_scatter = merges > 0 && log_check == LogCheck::Confirm && self.is_awake();
-            self.tend_some_coins(merges, may_scatter).await?;
+            self.merge_some_dust(merges).await?;
             result = self.archive().await;
         }
         if result.is_ok() && search.has_left_notes() {
@@ -182,13 +181,13 @@ impl Wallet {
     }
 
     /// One round only, so that a sync takes no longer however many coins there are.
-    async fn tend_some_coins(&self, merges: usize, may_scatter: bool) -> Result<(), WalletError> {
+    async fn merge_some_dust(&self, merges: usize) -> Result<(), WalletError> {
         if self.is_watch_only() {
             return Ok(());
         }
         self.merge_dust(merges)?;
-        if may_scatter && self.0.pool.borrow().merges == 0 {
-            self.scatter_coins()?;
+        if self.0.pool.borrow().merges == 0 {
+            return Ok(());
         }
         let running = || self.0.pool.borrow().merges as u64;
         self.wait_while_progressing(|| Ok(running())).await

@@ -1,9 +1,8 @@
-//! Keeping coins fit to pay with: not too many, not all behind one cell, and large enough for the payment that waits.
+//! Keeping coins fit to pay with: not too many, and large enough for the payment that waits.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use thistle_money::{Amount, MAX_INPUTS, Source};
+use thistle_money::{Amount, MAX_INPUTS};
 
 use crate::books::End;
 use crate::choose::{Candidate, covering, total};
@@ -91,30 +90,11 @@ impl Wallet {
         Ok(())
     }
 
-    /// Moves each large coin by itself that was received with another. They need their payer's cell until they are
-    /// spent, so one stall would freeze them all.
-    pub(crate) fn scatter_coins(&self) -> Result<(), WalletError> {
-        let mut leads = BTreeSet::new();
-        for (units, key) in self.usable_coins(End::Largest, 0, MAX_MERGES)? {
-            let coin = self.read(|books| books.unspent(&key))?;
-            if let Some(Source::Lead(lead)) = coin.map(|it| it.input.source)
-                && !leads.insert(lead)
-                && self.read(|books| books.is_credited(&key))?
-            {
-                self.move_coins(&[(units, key)]);
-            }
-        }
-        Ok(())
-    }
-
-    fn merge(&self, coins: &[Candidate]) {
-        if coins.len() > 1 {
-            self.move_coins(coins);
-        }
-    }
-
     /// Turns the coins, which are largest first, into one.
-    fn move_coins(&self, coins: &[Candidate]) {
+    fn merge(&self, coins: &[Candidate]) {
+        if coins.len() < 2 {
+            return;
+        }
         let coins = coins.to_vec();
         self.0.pool.borrow_mut().merges += 1;
         self.spawn(async move |wallet| {
@@ -143,11 +123,8 @@ impl Wallet {
             }
         }
         let change = vec![Amount(total(&fit))];
-        let proposal = if fit.len() >= keys.len().min(2) {
-            self.propose(&fit, Vec::new(), change, false)?
-        } else {
-            None
-        };
+        let proposal =
+            if fit.len() > 1 { self.propose(&fit, Vec::new(), change, false)? } else { None };
         let Some(proposal) = proposal else {
             // The same coins would be tried again at once.
             client.sleep(SILENT_AFTER).await;

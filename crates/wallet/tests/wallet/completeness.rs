@@ -280,18 +280,16 @@ fn a_stall_of_its_payers_cell_freezes_no_coin() {
     assert_eq!(shop.wallet.balance().frozen, Amount::ZERO, "a coin elsewhere is frozen");
 }
 
+/// A move would show the payer that the coins have one owner, and could land in a stall that is not yet listed.
 #[test]
-fn after_a_sync_it_spares_most_coins_of_one_transaction() {
-    let mut town = Town::new(1, 100, &[(1, 1000)]);
+fn a_sync_leaves_the_coins_of_one_transaction_where_they_were_paid() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
-    let parent = payer.wallet.coins().unwrap()[0].key.address();
-    shower(&mut town, &payer, &shop, 12, 1);
-    town.sync(&shop);
-    let coins = shop.wallet.coins().unwrap();
-    assert_eq!((coins.len(), shop.history().len(), shop.wallet.balance()), (12, 12, settled(12)));
-    assert_eq!(town.restore(2).wallet.coins().unwrap(), coins, "they moved again");
-    town.make_stall(parent);
-    let spendable = town.sync(&shop).balance.spendable.0;
-    assert!(spendable > 6, "the wallet is frozen");
-    town.send(&shop, plain(&payer, spendable)).unwrap();
+    let mut payment = Payment::to(fresh_address(&mut town, &shop), Amount(1));
+    payment.recipients.extend(plain(&shop, 1).recipients);
+    let paid = town.send(&payer, payment).unwrap().outputs;
+    assert_eq!(town.sync(&shop).balance, settled(2));
+    for coin in shop.wallet.coins().unwrap() {
+        assert!(paid.iter().any(|it| it.key == coin.key), "it has moved");
+    }
 }
