@@ -176,7 +176,10 @@ fn a_late_burn_takes_nothing_even_from_a_restored_wallet() {
 
 /// Keeps new marks from all nodes but the first `markers`.
 pub fn hush(town: &mut Town, markers: usize) -> Filter {
-    let deaf = town.world.nodes()[markers..].to_vec();
+    hush_members(town, town.world.nodes()[markers..].to_vec())
+}
+
+pub fn hush_members(town: &mut Town, deaf: Vec<Id>) -> Filter {
     town.world.filter(move |envelope| {
         let is_mark = matches!(
             envelope.message,

@@ -175,6 +175,11 @@ fn a_lone_mark_on_a_settle_leaves_a_wallet_complete_whenever_all_members_answer(
     serve_and_look(&mut town, &restored);
 }
 
+fn expect_one_uncredited_note(shop: &Holder) {
+    let amounts = Balance { complete: true, ..shop.wallet.balance() };
+    assert_eq!((amounts, parked(shop)), (settled(0), 1));
+}
+
 #[test]
 #[should_panic(expected = "it is never complete")] // Known bug: undecided-note-keeps-a-wallet-incomplete
 fn so_it_does_in_the_end_beside_two_liars_that_never_answer() {
@@ -185,6 +190,7 @@ fn so_it_does_in_the_end_beside_two_liars_that_never_answer() {
     assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
     town.world.run_for(Duration::from_secs(301));
     town.try_sync(&shop).unwrap();
+    expect_one_uncredited_note(&shop);
     assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(0), 1), "it is never complete");
     serve_and_look(&mut town, &shop);
 }
@@ -210,6 +216,7 @@ fn so_do_two_lone_marks_beside_a_member_that_is_lost_for_good() {
     town.world.run_for(Duration::from_secs(120));
     post(&mut town, &shop, vec![note]);
     let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
+    expect_one_uncredited_note(&shop);
     assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
     serve_and_look(&mut town, &shop);
 }

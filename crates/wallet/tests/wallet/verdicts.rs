@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use thistle_crypto::hash;
 use thistle_liar::{Plot, Tactic};
-use thistle_money::Lock;
+use thistle_money::{Lock, Spend};
 use thistle_world::Id;
 
 use crate::completeness::{has_all_receipts, has_receipts_with, look, stall_a_final_payment};
-use crate::hostile::{burn_under_a_settle, hush, loosen, pay, post, verify, write};
+use crate::hostile::{burn_under_a_settle, hush, hush_members, loosen, pay, post, verify, write};
 use crate::junk::{open_on, parked, rubbish, visit};
 use crate::restoring::inbox;
 use crate::town::{Holder, Town, plain, seeds, settled};
@@ -45,6 +45,7 @@ fn three_denials_are_no_answer() {
     town.world.partition(&[shop.id], &nodes[3..5]);
     let report = town.try_sync(&shop).unwrap();
     assert_eq!((report.unknown_notes, shop.wallet.balance().complete), (1, false), "it is final");
+    assert!(!shop.wallet.lacks_only_undecided_notes(), "its payer is honest");
     assert!(!look(&mut town, &shop).complete);
     behave(&mut town, nodes[0], Tactic::Honest);
     town.world.lift(hush);
@@ -80,6 +81,29 @@ fn nor_for_a_note_beyond_those_that_a_wallet_keeps() {
     }
 }
 
+/// Of its five signers, one is evicted unheard and two deny it.
+#[test]
+fn nor_are_the_answers_of_all_seven() {
+    let mut town = Town::new(1, 8, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    let (spend, note) = loose.promise(&town, &shop, 0);
+    let (conflict, _) = loose.promise(&town, &shop, 1);
+    let signers = town.world.group(spend.address())[..5].to_vec();
+    assert!(write(&mut town, spend.clone()));
+    let others = town.world.nodes().into_iter().filter(|it| !signers.contains(it));
+    let hush = hush_members(&mut town, others.collect());
+    signers[1..3].iter().for_each(|liar| behave(&mut town, *liar, Tactic::Deny));
+    settle(&mut town, &payer, spend.clone());
+    assert!(!write(&mut town, conflict));
+    town.world.crash(signers[0]);
+    town.world.lift(hush);
+    town.world.run_for(Duration::from_secs(120));
+    assert!(!town.world.group(spend.address()).contains(&signers[0]));
+    post(&mut town, &shop, vec![note]);
+    expect_doubt(&mut town, &shop);
+}
+
 #[test]
 fn such_a_note_leaves_other_memos_known_at_a_restored_copy_and_is_credited_in_the_end() {
     let (mut town, _) = deny_a_burnt_payment(0);
@@ -99,6 +123,15 @@ fn expect_doubt(town: &mut Town, shop: &Holder) {
     let is_complete = shop.wallet.balance().complete || look(town, shop).complete;
     assert!(!is_complete, "it lacks a final payment");
     assert_eq!((report.unknown_notes, report.unfinished), (1, 1));
+}
+
+fn settle(town: &mut Town, payer: &Holder, spend: Spend) {
+    let client = town.world.client(payer.id);
+    town.world.block_on(payer.id, async move {
+        let vouches = client.write_with(&spend, Vec::new(), true).await.unwrap().short;
+        let lock = Lock { key: spend.key, tx: spend.signed().unwrap().tx };
+        client.settle(lock, Some(vouches), Duration::from_secs(10)).await.unwrap().saved().unwrap();
+    });
 }
 
 /// A shop that cannot hear two signers of a final payment, which a third denies. So many notes wait before it.
@@ -122,12 +155,7 @@ fn deny_a_burnt_payment(contested_notes: u64) -> (Town, Holder) {
     post(&mut town, &shop, vec![note]);
     assert!(write(&mut town, spend.clone()));
     hush(&mut town, 5);
-    let client = town.world.client(payer.id);
-    town.world.block_on(payer.id, async move {
-        let vouches = client.write_with(&spend, Vec::new(), true).await.unwrap().short;
-        let lock = Lock { key: spend.key, tx: spend.signed().unwrap().tx };
-        client.settle(lock, Some(vouches), Duration::from_secs(10)).await.unwrap().saved().unwrap();
-    });
+    settle(&mut town, &payer, spend);
     assert!(!write(&mut town, conflict));
     assert_eq!(verify(&mut town, &proof), Ok(true));
     behave(&mut town, nodes[0], Tactic::Deny);
