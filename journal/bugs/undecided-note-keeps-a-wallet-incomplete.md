@@ -5,6 +5,7 @@
 **How it shows.** A stranger has one or two members mark a settle that pays the wallet, burns its key, and posts the note. Its markers and the group's unheard members are three: silent liars, or one member that is later [lost for good](evicted-marker-counts-as-a-denier.md).
 While that lasts, the balance is not `complete`, `sync` exits 1 with one of `unknown_notes`, and an invoice with the note's memo is unknown.
 The amounts are right. Payments come and go, and other invoices are answered, also at a restored copy.
+`send all` says that it may not be all. `verify` prints its verdicts and exits 1, as beside a stalled record, since the note may be a coin that it has not checked.
 
 **Why no wallet can fix it.** Take two marks, three denials and two silent members. In one world the silent ones lie, and the note is junk. In the other they are honest markers that are cut off, and one denier is a liar who signed: the payment is final.
 Every reply is the same for as long as the partition lasts, which has no bound. So a wallet that is ever complete in the first world lacks a final payment in the second. With a lost member, the second world has it as a marker, and two liars.

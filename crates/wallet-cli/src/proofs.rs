@@ -55,8 +55,7 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
         genesis.display()
     );
     session.ensure_nothing_waits("verify")?;
-    session.sync(None)?;
-    let balance = session.wallet.balance();
+    let balance = session.sync(None)?.balance;
     if balance.has_stalled_records {
         notice!("INCOMPLETE: {STALLED_RECORDS}.");
     }

@@ -462,16 +462,19 @@ fn print(
 
 /// What `all` stands for. With an id that has been used, that is what it stood for then.
 fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -> Result<Amount> {
-    session.sync(patience.for_sync()).context("no new payment was begun")?;
+    let balance = session.sync(patience.for_sync()).context("no new payment was begun")?.balance;
     if let Some(id) = id
         && let Some(amount) = amount_of(session, id, patience)?
     {
         ensure!(session.wallet.was_whole_balance(id, amount)?, not_all(id, amount));
         return Ok(amount);
     }
-    let balance = session.wallet.balance();
     if balance.has_stalled_records {
         notice!("This may not be all: {STALLED_RECORDS}.");
+    } else if session.wallet.lacks_only_undecided_notes() {
+        notice!(
+            "This may not be all: an announced payment is undecided, and its payer has cheated."
+        );
     } else {
         ensure!(
             balance.complete,

@@ -27,15 +27,14 @@ pub struct Balance {
 impl Wallet {
     /// The balance as of this copy's last look at the network. [`Wallet::checked_balance`] looks again.
     pub fn balance(&self) -> Balance {
-        let (has_stalled_records, complete) = (self.hides_records(), self.is_up_to_date());
         let Shares { at_hand, merging, returning, proposed, frozen } = self.shares();
         let income = self.0.books.borrow().totals.unsettled_units;
         Balance {
             spendable: Amount(at_hand.saturating_add(merging)),
             pending: Amount(returning.saturating_add(proposed).saturating_add(income)),
             frozen: Amount(frozen),
-            has_stalled_records,
-            complete,
+            has_stalled_records: self.hides_records(),
+            complete: self.is_up_to_date() && self.0.moments.are_in_order(),
         }
     }
 

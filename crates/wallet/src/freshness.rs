@@ -157,6 +157,13 @@ impl Wallet {
             && !self.is_hidden(&Scope::Coins)
     }
 
+    /// Whether nothing but cheats' undecided notes keeps this copy from being up to date. They may do so for good.
+    pub fn lacks_only_undecided_notes(&self) -> bool {
+        self.0.claims.has_undecided(None)
+            && self.knows(&Scope::Coins, self.0.freshness.knows_the_past())
+            && !self.hides_records()
+    }
+
     fn is_hidden(&self, scope: &Scope) -> bool {
         self.0.claims.has_undecided(scope.memo())
             || match scope {
@@ -243,6 +250,7 @@ impl Wallet {
     }
 
     async fn confirm(&self, scope: &Scope, patience: Duration) -> Outlook {
+        let start = self.moment();
         let is_confirmed = if self.is_online() {
             self.await_look(scope, patience).await
         } else {
@@ -254,7 +262,12 @@ impl Wallet {
             }
             self.knows(scope, outlook == Outlook::Complete) && !self.is_hidden(scope)
         };
-        if is_confirmed { Outlook::Complete } else { Outlook::Behind }
+        if !is_confirmed {
+            return Outlook::Behind;
+        } else if scope.memo().is_none() {
+            self.0.moments.listed_from(start);
+        }
+        Outlook::Complete
     }
 
     /// A glance passes over stalled cells, so it is repeated if one reopens meanwhile.

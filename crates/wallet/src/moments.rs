@@ -26,13 +26,29 @@ const PAUSE: Duration = Duration::from_secs(2);
 pub(crate) struct Moments {
     /// How many payments this run has learnt of that the log may have ahead of earlier income.
     unordered: Cell<u64>,
+    /// That count as of the last that another copy made, and as of the last listing of the inboxes.
+    foreign: Cell<u64>,
+    listed: Cell<u64>,
     /// How often an order has followed income since the last pause, and when it last did.
     turns: Cell<(u32, Time)>,
 }
 
 impl Moments {
-    pub fn count_unordered(&self) {
+    pub fn count_unordered(&self, is_own: bool) {
         self.unordered.update(|count| count + 1);
+        if !is_own {
+            self.foreign.set(self.unordered.get());
+        }
+    }
+
+    /// All the income from before `then` is in the books.
+    pub fn listed_from(&self, then: Moment) {
+        self.listed.update(|it| it.max(then.unordered));
+    }
+
+    /// Whether the books have the income that came before each payment of another copy.
+    pub fn are_in_order(&self) -> bool {
+        self.foreign.get() <= self.listed.get()
     }
 }
 
@@ -81,7 +97,8 @@ impl Wallet {
         &self,
         mut listed: Moment,
     ) -> Result<Balance, WalletError> {
-        let (mut rounds, mut balance) = (0..MAX_ROUNDS, self.balance());
+        let read = || Balance { complete: self.is_up_to_date(), ..self.balance() };
+        let (mut rounds, mut balance) = (0..MAX_ROUNDS, read());
         while self.must_list_again(&mut listed) {
             if rounds.next().is_none() {
                 self.0.freshness.doubt();
@@ -90,13 +107,14 @@ impl Wallet {
             // Another copy may have moved a note to the log, so an empty listing shows nothing by itself.
             Search::new(self).take_new_notes().await?;
             self.catch_up(Interest::Money).await?;
+            self.0.moments.listed_from(listed);
             if !self.has_received_since(listed)? {
                 break;
             }
-            balance = self.balance();
+            balance = read();
         }
         self.durable().await?;
-        let Balance { complete, has_stalled_records, .. } = self.balance();
+        let Balance { complete, has_stalled_records, .. } = read();
         Ok(Balance { complete: complete && balance.complete, has_stalled_records, ..balance })
     }
 

@@ -16,7 +16,7 @@ pub(crate) const STALL: Duration = Duration::from_secs(10);
 /// What a sync did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
-    /// What the wallet had at one moment of the sync. [`Wallet::balance`] may also count later spending.
+    /// What the wallet had at one moment of the sync. [`Wallet::balance`] may count later spending, and is then incomplete.
     pub balance: Balance,
     /// Incoming payments that this copy learnt are final.
     pub received: u64,
@@ -58,7 +58,7 @@ impl Wallet {
             }
             report.unfinished += unchecked?;
             report.balance = wallet.balance();
-            if report.balance.complete {
+            if wallet.is_up_to_date() {
                 let entries = wallet.entries_made();
                 let collected = wallet.collect_up_to_spending(start).await;
                 report.balance = collected.inspect_err(|_| wallet.0.freshness.doubt())?;

@@ -54,6 +54,7 @@ mod stores;
 mod support;
 mod treasurer;
 mod turnover;
+mod undecided_notes;
 #[cfg(target_os = "linux")]
 mod untold;
 mod upgrade;

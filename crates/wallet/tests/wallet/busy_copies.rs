@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use thistle_protocol::Request;
+use thistle_wallet::Balance;
 use thistle_world::{Links, Verdict};
 
 use crate::completeness::look;
+use crate::ending_notes::fresh_address;
 use crate::freshness::drop_requests;
 use crate::restoring::watch_only;
 use crate::town::{Holder, ROUND_TRIP, Town, plain, request};
@@ -41,8 +43,7 @@ fn sync_beside_a_payer(distance: u32) {
         let start = town.world.now();
         let report = town.try_sync(&far).unwrap();
         let took = town.world.now() - start;
-        let is_right =
-            report.unfinished == 0 && report.balance.complete && far.wallet.balance().complete;
+        let is_right = report.unfinished == 0 && report.balance.complete;
         assert!(
             is_right && took < Duration::from_secs(10),
             "it blames the network, after {took:?}"
@@ -66,7 +67,7 @@ fn shown(
     let (id, payer) = (far.id, near.id);
     town.world.filter(move |it| match request(it) {
         // A server has not yet credited what it is asked to pay back.
-        Some(Request::AwaitSettle(_)) if it.from == payer => Verdict::Drop,
+        Some(Request::AwaitSettle(_)) if is_served && it.from == payer => Verdict::Drop,
         Some(Request::List { .. }) | None => Verdict::Pass,
         Some(Request::Settle { .. } | Request::AwaitSettle(_)) if it.from == id => {
             Verdict::Delay(ROUND_TRIP * 8)
@@ -97,7 +98,10 @@ fn shown(
             true => town.try_sync(&far).unwrap().balance,
             false => look(&mut town, &far),
         };
-        shown.extend(balance.complete.then_some(balance.spendable.0 + balance.pending.0));
+        let total = |it: Balance| it.complete.then_some(it.spendable.0 + it.pending.0);
+        shown.extend(total(balance));
+        let after = total(far.wallet.balance());
+        assert!(after.is_none_or(|it| (1000..=1100).contains(&it)), "it never had {after:?}");
     }
     assert!(shown.iter().all(|it| *it <= 1100), "{shown:?}");
     assert!(far.history().iter().all(|it| it.kind != thistle_wallet::Kind::Lost));
@@ -110,7 +114,8 @@ fn expect_right(rest: Duration, is_served: bool, answers: usize) {
     let all = copies.map(|open| [true, false].map(|it| shown(rest, is_served, open, it)));
     for shown in all.as_flattened() {
         assert!(shown.iter().all(|it| *it >= 1000), "it never had so little: {all:?}");
-        assert!(shown.len() >= answers && (answers == 0 || shown.contains(&1000)), "{all:?}");
+        assert!(shown.len() >= answers, "it is seldom complete: {all:?}");
+        assert!(answers == 0 || shown.contains(&1000), "{all:?}");
     }
 }
 
@@ -131,19 +136,42 @@ fn or_it_is_incomplete_beside_a_ceaseless_payer_that_is_offline() {
 }
 
 #[test]
+#[should_panic(expected = "it is seldom complete")] // Known bug: ceaseless-commands-keep-a-copy-incomplete
+fn a_copy_is_often_complete_beside_such_a_payer() {
+    expect_right(ROUND_TRIP * 4, false, 20);
+}
+
+/// How long the shop takes to pay back what it has just been paid.
+fn pay_back(town: &mut Town, shop: &Holder, bank: &Holder) -> Duration {
+    town.send(bank, plain(shop, 10)).unwrap();
+    town.world.run_for(ROUND_TRIP * 4);
+    let start = town.world.now();
+    town.send(shop, plain(bank, 10)).unwrap();
+    town.world.now() - start
+}
+
+fn trips_under_trade(town: &mut Town, shop: &Holder, bank: &Holder) -> [u128; 6] {
+    [shop, bank].into_iter().for_each(|it| town.go_online(it));
+    [(); 6].map(|()| pay_back(town, shop, bank).as_millis() / ROUND_TRIP.as_millis())
+}
+
+#[test]
 fn only_ceaseless_trade_waits_for_the_inboxes_and_a_silent_one_stops_no_payment() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
     let (shop, bank) = (town.create(1), town.create(2));
-    [&shop, &bank].into_iter().for_each(|it| town.go_online(it));
-    let pay_back = |town: &mut Town| {
-        town.send(&bank, plain(&shop, 10)).unwrap();
-        town.world.run_for(ROUND_TRIP * 4);
-        let start = town.world.now();
-        town.send(&shop, plain(&bank, 10)).unwrap();
-        town.world.now() - start
-    };
-    let trips = [(); 6].map(|()| pay_back(&mut town).as_millis() / ROUND_TRIP.as_millis());
-    assert_eq!(trips, [3, 3, 3, 5, 5, 5]);
+    assert_eq!(trips_under_trade(&mut town, &shop, &bank), [3, 3, 3, 5, 5, 5]);
     drop_requests(&mut town, &shop, |it| matches!(it, Request::List { .. }));
-    assert!(pay_back(&mut town) < Duration::from_secs(3));
+    assert!(pay_back(&mut town, &shop, &bank) < Duration::from_secs(3));
+}
+
+#[test]
+#[should_panic(expected = "it lists them all")] // Known bug: many-addresses-slow-every-payment
+fn it_waits_no_longer_with_many_addresses() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
+    let (shop, bank) = (town.create(1), town.create(2));
+    for _ in 0..300 {
+        fresh_address(&mut town, &shop);
+    }
+    let trips = trips_under_trade(&mut town, &shop, &bank);
+    assert!(trips[3..].iter().all(|it| *it <= 5), "it lists them all: {trips:?}");
 }

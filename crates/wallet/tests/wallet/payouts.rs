@@ -20,7 +20,7 @@ use thistle_world::Links;
 
 use crate::freshness::drop_requests;
 use crate::orders::{ask_and_give_up, assert_shop_has};
-use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, silence};
+use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, settled, silence};
 
 const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -166,7 +166,14 @@ fn waits_after_a_killed_payout() -> (Duration, Duration) {
         (cancels, payments) =
             (cancels.max(middle - start), payments.max(town.world.now() - middle));
     }
-    town.wait_for(&server, 24_000 - 16 * ROWS_PER_BATCH as u64 - 2);
+    let left = settled(24_000 - 16 * ROWS_PER_BATCH as u64 - 2);
+    assert!(
+        town.world.run_until(PATIENCE, |_| server.wallet.balance().spendable == left.spendable)
+    );
+    assert_eq!(
+        (crate::completeness::look(&mut town, &server), server.wallet.balance()),
+        (left, left)
+    );
     (cancels, payments)
 }
 

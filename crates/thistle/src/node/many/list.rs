@@ -98,8 +98,7 @@ fn look(path: &Path) -> Row {
 fn earnings(wallet: &Path) -> Result<BTreeMap<String, Amount>> {
     let mut session = Session::open(wallet)?;
     session.ensure_nothing_waits("nodes list --wallet")?;
-    session.sync(None)?;
-    if !session.wallet.balance().complete {
+    if !session.sync(None)?.balance.complete {
         thistle_program::notice!("Some earnings may be missing: `thistle wallet sync` says why.");
     }
     let mut sums = BTreeMap::<String, Amount>::new();
