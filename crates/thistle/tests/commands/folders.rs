@@ -114,6 +114,7 @@ fn damaged_stores_on_disks_of_their_own_are_rebuilt_there() {
         symlink(disk.path().join(name), folder.path(store)).unwrap();
     }
     used_devnet(&folder);
+    fs::remove_dir_all(folder.path("net/nodes/0/store/spare")).unwrap();
     folder.write("net/nodes/0/store/head", "damaged");
     folder.write("alice/store/head", "damaged");
     let _devnet = folder.devnet("net");

@@ -113,11 +113,13 @@ fn help_has_examples_and_completions_know_the_commands() {
 fn a_node_whose_stores_keep_being_damaged_stops_and_deletes_none() {
     let folder = Folder::new();
     found(&folder, 7);
+    let damage =
+        || ["head", "spare/head"].map(|it| folder.write(&format!("n0/store/{it}"), "damaged"));
     for _ in 0..3 {
-        folder.write("n0/store/head", "damaged");
+        damage();
         folder.start("node run --dir n0", "n0.log").wait_for_line("started");
     }
-    folder.write("n0/store/head", "damaged");
+    damage();
     folder.refuses("node run --dir n0", "damaged again");
     for name in ["store", "store.damaged-1", "store.damaged-2", "store.damaged-3"] {
         assert_eq!(folder.read(&format!("n0/{name}/head")), "damaged");
