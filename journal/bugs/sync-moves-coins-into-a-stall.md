@@ -11,3 +11,5 @@
 **Test.** `a_sync_leaves_the_coins_of_one_transaction_where_they_were_paid`, in `crates/wallet/tests/wallet/completeness.rs`.
 
 **Cost.** Coins of one transaction freeze together again, as in 0.5.0.
+
+The same tester found that a sync of over 192 coins moved none apart (`sync-leaves-coins-together`). That went with the moves.

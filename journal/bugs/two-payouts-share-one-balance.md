@@ -11,3 +11,6 @@
 **Test.** `a_run_leaves_its_money_to_another_for_as_long_as_that_lasts` in `crates/wallet/tests/wallet/refused_payouts.rs`.
 
 **Cost.** No message or write.
+
+**Open after a restart.** A tester of the fix restarted the server in the middle. It then has no run, accepted the second payout, and the first stopped at 6,500 of 8,000 rows. No fix was tried. The waiting batches should count, and perhaps the booked ones of every payout that is not stopped.
+`a_restarted_server_leaves_its_money_to_the_payout_that_it_was_paying` is expected to fail.

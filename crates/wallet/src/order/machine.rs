@@ -126,7 +126,11 @@ impl Machine {
     pub fn start(wallet: &Wallet, placed: Placed) -> Result<Rc<Handle>, WalletError> {
         let (orders, order) = (&wallet.0.orders, &placed.order);
         // One under a request's id first waits for the batches that are under way.
-        let hold = if names_its_request(order.id.as_deref()) {
+        let is_closed = match &order.id {
+            Some(id) => !wallet.read(|books| books.admits_order(id, placed.life))?,
+            None => false,
+        };
+        let hold = if is_closed || names_its_request(order.id.as_deref()) {
             None
         } else {
             wallet.hold_batches_for(order)?

@@ -175,3 +175,22 @@ fn a_new_seed_takes_no_payment_for_a_payout_of_an_earlier_release() {
     let run = run(wallet, rows, "wages".into(), Leave::default(), heard(&first));
     assert_eq!(town.world.block_on(first.id, run).unwrap().1, None);
 }
+
+#[test]
+#[should_panic(expected = "it was not refused")] // Known bug: two-payouts-share-one-balance
+fn a_restarted_server_leaves_its_money_to_the_payout_that_it_was_paying() {
+    let (mut town, [copy, _, shop]) = scene(1, 7);
+    let other = town.create(3).wallet.address();
+    crate::payouts::leave_wages_waiting(&mut town, &copy, &shop);
+    let copy = crate::payouts::open(&mut town, copy.disk);
+    copy.wallet.hold_orders(std::time::Duration::from_secs(120));
+    copy.wallet.go_online();
+    let began = heard(&copy);
+    town.ask(&copy, async move |wallet| {
+        let grants = rows([(other, 3990, String::new())]);
+        let mut run =
+            Payout::new(&wallet, &grants, Some("grants"), Leave::default(), began).unwrap();
+        wallet.refresh().await.unwrap();
+        assert!(run.book().await.is_err(), "it was not refused");
+    });
+}

@@ -214,6 +214,29 @@ fn a_payment_that_is_refused_stops_no_batch_with_its_request() {
 }
 
 #[test]
+fn nor_do_its_ceaseless_repeats_hold_the_batch_up() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    payouts::cancel(&mut town, &payer, "bill");
+    let rows = payouts::rows([(shop.wallet.address(), 10, "bill".to_owned())]);
+    let (id, began) = (request(&shop, "bill").id.unwrap(), payouts::heard(&payer));
+    let payment = named("bill", &shop, 10);
+    town.sync(&payer);
+    let is_paid_first = town.ask(&payer, async move |wallet| {
+        let run = Payout::new(&wallet, &rows, Some("march"), Leave::default(), began).unwrap();
+        let mut run = run.with_requests([(rows[0].line, id)]);
+        let booked = run.book().await.unwrap();
+        let repeat = async {
+            for _ in 0..200 {
+                wallet.send(payment.clone()).await.unwrap_err();
+            }
+            wallet.is_id_taken(booked.ids().next().unwrap()).unwrap()
+        };
+        join(repeat, run.pay(&booked, || 60 * SECOND, |_| ())).await.0
+    });
+    assert!(is_paid_first, "the batch starves");
+}
+
+#[test]
 fn a_request_that_is_sent_before_last_months_batch_has_ended_counts_as_sent_since() {
     let (mut town, [first, second, shop]) = payouts::scene(1, 7);
     let month = |copy: &Holder, name: &'static str| {
