@@ -91,3 +91,16 @@ The third also compared `docs/promises.md` with that of 0.5.0.
 A reviewer (a model) found it **WEAKER** than [the open bug](bugs/undecided-note-keeps-a-wallet-incomplete.md) needs. One lone mark excused any incompleteness at all of an owner's copies: with no burn, no posted note or no trace of the mark, and beside a retired member or a disk lost at any time.
 Another model, not the author, closed all six gaps. An earlier loss still counts [while the group names that disk](bugs/oracle-misses-an-earlier-loss.md).
 Seeds 0..300, 60002420 and 60003002 pass, the last with no excuse. Of 2,524 small storms from seed 61000000, only 61002066 fails. It fails the wider check too, and was not excused.
+
+## From c087c38d to 1131d761
+
+Two reviewers (models) that wrote none of it read every changed test. The second agreed with the narrowed check above, in which an heir's seat also still backs its predecessor's mark.
+
+| Test | Verdict |
+|---|---|
+| Balances under ceaseless trade; two expected failures in `troubling_notes` | Weaker. The old workload and the amounts are required again |
+| `sync_beside_a_payer`, `waits_after_a_killed_payout` | Weaker. Their assertions are back, as [an open bug](bugs/last-balance-stays-incomplete-after-another-copy-pays.md) |
+| Turns with large intents | Stricter, but its seed had changed. The first case is back beside it |
+| Damaged heads and journals, which spares now mend | The old outcome is required without the spare. As strict |
+| Three takeovers that are now refused; the moves of coins | The old ones were wrong. As strict |
+| A liar's lone departure | Rightly an expected failure, since its fix could evict an honest seat |

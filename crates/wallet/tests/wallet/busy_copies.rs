@@ -21,10 +21,16 @@ fn close_town(grants: &[(u32, u64)]) -> Town {
 
 #[test]
 fn a_sync_neither_waits_for_the_later_payments_of_another_copy_nor_counts_them() {
-    [2, 3].into_iter().for_each(sync_beside_a_payer);
+    [2, 3].into_iter().for_each(|distance| sync_beside_a_payer(distance, false));
 }
 
-fn sync_beside_a_payer(distance: u32) {
+#[test]
+#[should_panic(expected = "its last balance is incomplete")] // Known bug: last-balance-stays-incomplete-after-another-copy-pays
+fn the_balance_is_still_complete_after_such_a_sync() {
+    [2, 3].into_iter().for_each(|distance| sync_beside_a_payer(distance, true));
+}
+
+fn sync_beside_a_payer(distance: u32, must_stay_complete: bool) {
     let mut town = close_town(&[(1, 1_000_000)]);
     let (near, shop, mut far) = (town.create(1), town.create(2), town.restore(1));
     town.go_online(&near);
@@ -43,6 +49,10 @@ fn sync_beside_a_payer(distance: u32) {
         let start = town.world.now();
         let report = town.try_sync(&far).unwrap();
         let took = town.world.now() - start;
+        assert!(
+            !must_stay_complete || far.wallet.balance().complete,
+            "its last balance is incomplete"
+        );
         let is_right = report.unfinished == 0 && report.balance.complete;
         assert!(
             is_right && took < Duration::from_secs(10),

@@ -95,7 +95,7 @@ fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
 }
 
 /// Three far copies pay for 20 callers each, with long ids and full memos.
-fn longest_payment(world_seed: u64) -> Duration {
+fn longest_payment(world_seed: u64, round_trips: u32) -> Duration {
     let mut town = Town::new(world_seed, 7, &[(1, 1_000_000); 12]);
     let founder = town.create(1);
     town.crash(&founder);
@@ -105,7 +105,7 @@ fn longest_payment(world_seed: u64) -> Duration {
     for (caller, copy) in (0..60).zip(copies.iter().cycle()) {
         let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
         callers.push(town.world.spawn(copy.id, async move {
-            let (end, mut longest) = (client.now() + ROUND_TRIP * 800, Duration::ZERO);
+            let (end, mut longest) = (client.now() + ROUND_TRIP * round_trips, Duration::ZERO);
             for number in (0..).take_while(|_| client.now() < end) {
                 let (id, start) = (format!("{caller:040}{number:040}"), client.now());
                 let recipients = vec![recipient(to, 1, &id)];
@@ -121,9 +121,18 @@ fn longest_payment(world_seed: u64) -> Duration {
 #[test]
 #[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
 fn copies_with_large_intents_get_their_turns_as_soon() {
+    expect_timely_turns(0..20, 800);
+}
+
+#[test]
+fn they_do_in_one_short_run() {
+    expect_timely_turns(1..2, 400);
+}
+
+fn expect_timely_turns(world_seeds: std::ops::Range<u64>, round_trips: u32) {
     // A turn is due within 5 s, and a payment takes far fewer than 10 round trips.
     let most = Duration::from_secs(5) + ROUND_TRIP * 2 * 10;
-    for longest in (0..20).map(longest_payment) {
+    for longest in world_seeds.map(|seed| longest_payment(seed, round_trips)) {
         assert!(longest < most, "a payment was kept out for {longest:?}");
     }
 }
