@@ -23,6 +23,20 @@ const FLAGS: [&str; 8] = [
     "--window-size=1000,1100",
 ];
 
+/// Swallows a click beside an element until `endAim()`, which says if there was one.
+/// A disabled button gets no click, but the pointer's own events.
+const CATCH_MISSES: &str = "const it = document.querySelector(arguments[0]);
+    const aim = new AbortController();
+    let hasMissed = false;
+    for (const kind of ['pointerdown', 'pointerup', 'click']) addEventListener(kind, (event) => {
+        hasMissed ||= !it.contains(event.target);
+        if (kind !== 'click') return;
+        if (!hasMissed) return aim.abort();
+        event.preventDefault();
+        event.stopImmediatePropagation();
+    }, { capture: true, signal: aim.signal });
+    window.endAim = () => (aim.abort(), hasMissed)";
+
 pub struct Browser {
     fleet: Fleet,
     session: Api,
@@ -84,7 +98,13 @@ impl Browser {
         )
     }
 
+    /// Types into a field, once the page has opened it.
     pub fn fill(&self, selector: &str, text: &str) {
+        let is_open = format!(
+            "((it) => it?.checkVisibility() && !it.matches(':disabled'))(document.querySelector({}))",
+            json!(selector)
+        );
+        self.fleet.wait_until(LIMIT, selector, |_| self.evaluate(&is_open) == true).unwrap();
         let element = self.element(selector);
         self.order(&format!("{element}/clear"), &json!({}));
         self.order(&format!("{element}/value"), &json!({ "text": text }));
@@ -119,9 +139,20 @@ impl Browser {
         }
     }
 
+    /// One click on an element. The page may move between the driver's aim and its press. Such a
+    /// miss is kept from the page, and aimed again.
     pub fn click(&self, selector: &str) {
-        self.find_place(selector);
-        self.order(&format!("{}/click", self.element(selector)), &json!({}));
+        let hits = |_: &Fleet| {
+            self.find_place(selector);
+            self.order("/execute/sync", &json!({ "script": CATCH_MISSES, "args": [selector] }));
+            let path = format!("{}/click", self.element(selector));
+            let (status, answer) = self.session.call(&path, Some(&json!({}))).unwrap();
+            let has_moved = answer["value"]["error"] == "element click intercepted";
+            assert!(status == 200 || has_moved, "{selector}: {answer}");
+            // The click may have loaded another page.
+            self.evaluate("window.endAim?.()") != true && !has_moved
+        };
+        self.fleet.wait_until(LIMIT, &format!("a click hits {selector}"), hits).unwrap();
     }
 
     /// What a person can see of an element.
@@ -221,4 +252,19 @@ impl Drop for Browser {
     fn drop(&mut self) {
         _ = self.delete("");
     }
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_click_reaches_its_button_once_although_the_page_moves() {
+    let market = Market::open(None);
+    let browser = Browser::open(&market);
+    browser.evaluate(
+        "void (document.body.innerHTML = `<p id=gap></p><button id=aim>a</button><br><button id=other>b</button>`,
+            window.clicked = [], document.body.onclick = ({ target }) => clicked.push(target.id),
+            aim.style.height = other.style.height = '50px',
+            setInterval(() => (gap.style.height = gap.offsetHeight ? '0' : '50px'), 200))",
+    );
+    (0..50).for_each(|_| browser.click("#aim"));
+    assert_eq!(browser.evaluate("clicked"), json!(vec!["aim"; 50]));
 }
