@@ -6,8 +6,8 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use thistle_store::origin::{self, Origin};
-use thistle_store::{DiskStore, Store, Table};
+use thistle_store::origin::{self, Anchor, Origin};
+use thistle_store::{DiskStore, Store, StoreError, Table};
 
 struct Site(TempDir);
 
@@ -133,6 +133,47 @@ fn crashes_lost_renames_and_chores_raise_no_alarm() {
 }
 
 #[test]
+#[should_panic(expected = "a false alarm")] // Known bug: two-full-disks-make-a-copy
+fn nor_do_a_lost_rename_a_failed_start_and_a_chore() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 2);
+    site.shell("cp store/head .");
+    sync(&mut open, 1);
+    drop(open);
+    site.shell("cp head store; mv store/synced.3 store/synced.2");
+    drop(DiskStore::open(site.store()).unwrap());
+    site.shell("chown -R $(id -u) store");
+    assert_eq!(site.origin(), Origin::Original, "a false alarm");
+}
+
+#[test]
+#[should_panic(expected = "a false alarm")] // Known bug: two-full-disks-make-a-copy
+fn nor_does_the_draft_of_a_mark_that_a_full_disk_left() {
+    let site = Site::new();
+    site.shell("mkdir store; touch store/origin.new; sleep 1.1");
+    drop(site.start());
+    assert_eq!(site.origin(), Origin::Original, "a false alarm");
+}
+
+#[test]
+#[should_panic(expected = "it goes on")] // Known bug: restore-in-place-over-a-running-node
+fn an_open_store_notices_a_backup_that_is_written_over_it_in_place() {
+    for way in ["cp -a backup/. store", "rm backup/synced.*; cp -a backup/. store"] {
+        let site = Site::new();
+        let mut open = site.start();
+        let mut anchor = Anchor::new(&site.store()).unwrap();
+        sync(&mut open, 1);
+        assert_eq!(anchor.check(), Ok(()));
+        site.shell("cp -a store backup");
+        sync(&mut open, 1);
+        assert_eq!(anchor.check(), Ok(()));
+        site.shell(&format!("rm store/synced.*; {way}"));
+        assert_eq!(anchor.check(), Err(StoreError::Replaced), "it goes on after: {way}");
+    }
+}
+
+#[test]
 fn a_release_that_follows_nothing_can_run_before_and_in_between() {
     let site = Site::new();
     for _ in 0..2 {
@@ -213,6 +254,17 @@ fn nor_does_one_that_has_synced_as_often_by_itself() {
 }
 
 #[test]
+#[should_panic(expected = "the move is refused")] // Known bug: full-disk-spoils-a-move
+fn a_copy_whose_first_start_met_a_full_disk_takes_over_all_the_same() {
+    let site = Site::new();
+    sync(&mut site.start(), 1);
+    site.shell("cp -a store copy; touch copy/copied-at");
+    let copy = site.0.path().join("copy");
+    let _copy = follow(&copy);
+    assert!(origin::supersede(&copy).unwrap(), "the move is refused");
+}
+
+#[test]
 fn a_store_that_is_followed_for_the_first_time_asks_for_a_sync() {
     let site = Site::new();
     sync(&mut DiskStore::open(site.store()).unwrap(), 1);
@@ -242,6 +294,25 @@ fn crash_unfollowed(site: &Site) {
 }
 
 #[test]
+#[should_panic(expected = "the backup")] // Known bug: moved-blesses-a-stale-copy-of-0.5.0
+fn only_an_up_to_date_copy_supersedes_an_original_that_was_not_followed() {
+    for was_followed_before in [false, true] {
+        let site = Site::new();
+        if was_followed_before {
+            sync(&mut site.start(), 2);
+        }
+        crash_unfollowed(&site);
+        site.shell("cp -a store fresh");
+        for (name, takes_over) in [("backup", false), ("fresh", true)] {
+            let copy = site.0.path().join(name);
+            sync(&mut follow(&copy), 3);
+            let _open = follow(&copy);
+            assert_eq!(origin::supersede(&copy).unwrap(), takes_over, "the {name} copy");
+        }
+    }
+}
+
+#[test]
 fn a_backup_that_was_restored_before_the_store_was_ever_followed_shows() {
     for way in ["cp -a backup/. store", "sleep 1.1; cp -r backup/. store"] {
         let site = crashed_unfollowed();
@@ -257,6 +328,14 @@ fn so_does_one_that_was_restored_after_going_back_to_such_a_release() {
     sync(&mut site.start(), 2);
     crash_unfollowed(&site);
     site.shell("cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
+#[should_panic(expected = "it passes")] // Known bug: backup-without-times-passes-at-the-upgrade
+fn so_does_one_of_which_only_the_changed_files_were_written_back_with_no_times() {
+    let site = crashed_unfollowed();
+    site.shell("sleep 1.1; cp backup/journal-0 backup/head store");
     assert_eq!(site.origin(), Origin::Copy, "it passes");
 }
 
@@ -279,7 +358,8 @@ fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
 #[should_panic(expected = "a false alarm")] // Known bug: honest-upgrade-is-called-a-copy
 fn nor_after_a_full_disk_and_a_crash() {
     let site = Site::new();
-    site.shell("mkdir store; touch store/origin.new; sleep 1.1");
     crash_unfollowed(&site);
+    // Release 0.5.0 wrote its mark into the draft that an earlier start had left.
+    site.shell("sleep 1.1; touch store/origin store/head");
     assert_eq!(site.origin(), Origin::Original, "a false alarm");
 }

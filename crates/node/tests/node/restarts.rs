@@ -53,6 +53,24 @@ fn a_node_that_restarts_with_four_jurors_lost_serves_its_working_cell() {
 }
 
 #[test]
+#[should_panic(expected = "it never starts")] // Known bug: lost-jurors-and-lost-stamps-keep-a-node-out
+fn so_does_one_whose_group_has_had_three_new_disks_meanwhile() {
+    let Border { mut scene, node, jury, spends } = border();
+    scene.write(&spends[0]).unwrap();
+    jury[3..].iter().for_each(|juror| scene.world.crash(*juror));
+    scene.world.run_for(LONG);
+    scene.world.crash(node);
+    for mate in &scene.world.nodes()[..3] {
+        scene.world.wipe(*mate);
+        scene.world.run_for(LONG);
+        assert!(serves(&scene.world, *mate, &spends[0]));
+    }
+    scene.world.restart(node);
+    let has_started = scene.world.run_until(LONG, |world| serves(world, node, &spends[0]));
+    assert!(has_started, "it never starts");
+}
+
+#[test]
 fn an_old_disk_serves_nothing_although_its_jury_is_lost() {
     [0, 2].into_iter().for_each(assert_old_disk_stays_out);
 }
