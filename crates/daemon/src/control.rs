@@ -57,11 +57,7 @@ pub fn status(directory: &Path) -> Result<Status, DaemonError> {
 /// Has the node ping the members of its cells, and returns once they have answered or had their
 /// time. Until then [`status`] may not know yet that one has died.
 pub fn probe(directory: &Path) -> Result<(), DaemonError> {
-    match ask(directory, Command::Probe) {
-        // A node that still runs release 0.1.0 hangs up on this command.
-        Err(DaemonError::NoAnswer(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
-        answer => answer,
-    }
+    ask(directory, Command::Probe)
 }
 
 /// Tells the node to give up its seat for good. It exits once others hold its records. Unless it
@@ -72,16 +68,7 @@ pub fn retire(directory: &Path) -> Result<Status, DaemonError> {
 
 /// The same, but the seat stays for another node. A node that is retiring goes on with that.
 pub fn leave(directory: &Path) -> Result<Status, DaemonError> {
-    match ask(directory, Command::Leave) {
-        // A node that still runs a release before 0.5.0 hangs up on this command.
-        Err(DaemonError::NoAnswer(error))
-            if error.kind() == ErrorKind::UnexpectedEof
-                && status(directory).is_ok_and(|it| it.release != env!("CARGO_PKG_VERSION")) =>
-        {
-            Err(DaemonError::OtherRelease)
-        }
-        answer => answer,
-    }
+    ask(directory, Command::Leave)
 }
 
 /// Tells a node on an empty or old store that the one before it will not come back.

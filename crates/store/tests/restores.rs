@@ -133,7 +133,6 @@ fn crashes_lost_renames_and_chores_raise_no_alarm() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")] // Known bug: two-full-disks-make-a-copy
 fn nor_do_a_lost_rename_a_failed_start_and_a_chore() {
     let site = Site::new();
     let mut open = site.start();
@@ -148,7 +147,6 @@ fn nor_do_a_lost_rename_a_failed_start_and_a_chore() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")] // Known bug: two-full-disks-make-a-copy
 fn nor_does_the_draft_of_a_mark_that_a_full_disk_left() {
     let site = Site::new();
     site.shell("mkdir store; touch store/origin.new; sleep 1.1");
@@ -157,7 +155,6 @@ fn nor_does_the_draft_of_a_mark_that_a_full_disk_left() {
 }
 
 #[test]
-#[should_panic(expected = "it goes on")] // Known bug: restore-in-place-over-a-running-node
 fn an_open_store_notices_a_backup_that_is_written_over_it_in_place() {
     for way in ["cp -a backup/. store", "rm backup/synced.*; cp -a backup/. store"] {
         let site = Site::new();
@@ -254,7 +251,6 @@ fn nor_does_one_that_has_synced_as_often_by_itself() {
 }
 
 #[test]
-#[should_panic(expected = "the move is refused")] // Known bug: full-disk-spoils-a-move
 fn a_copy_whose_first_start_met_a_full_disk_takes_over_all_the_same() {
     let site = Site::new();
     sync(&mut site.start(), 1);
@@ -294,7 +290,6 @@ fn crash_unfollowed(site: &Site) {
 }
 
 #[test]
-#[should_panic(expected = "the backup")] // Known bug: moved-blesses-a-stale-copy-of-0.5.0
 fn only_an_up_to_date_copy_supersedes_an_original_that_was_not_followed() {
     for was_followed_before in [false, true] {
         let site = Site::new();

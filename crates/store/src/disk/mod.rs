@@ -6,7 +6,7 @@
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
 //! | `parity/` | what mends a few bad pages in each of those files |
-//! | `spare/` | in a followed store, second copies of the head, the journals and the list of files |
+//! | `spare/` | second copies of the head, the journals and the list of files, if the owner keeps them |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
 //! | `copied-at` | in a copy, how many syncs it had when it was made |
@@ -185,6 +185,8 @@ impl DiskStore {
             _locks: locks,
         };
         store.recover()?;
+        progress::catch_up(path, store.synced)?;
+        store.head.put_right(store.synced)?;
         Ok(store)
     }
 
@@ -224,10 +226,11 @@ impl DiskStore {
             newer.replay(&mut self.recent)?;
             self.synced = newer.last;
         }
-        self.head.put_right(self.synced)
+        Ok(())
     }
 
-    fn keep_spares(&mut self, path: &Path) -> Result<(), StoreError> {
+    /// From now on keeps second copies of the files that have no parity. `path` is the store's folder.
+    pub fn keep_spares(&mut self, path: &Path) -> Result<(), StoreError> {
         _ = private::make_folder(&spare::folder(path));
         self.head.keep_spare(path);
         self.tree.keep_spare();

@@ -91,13 +91,17 @@ pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
     open.keep_spares(store)?;
     open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
     open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
-    if open.progress.is_some() && progress::noticed_at(store)?.is_none() {
+    let is_copy = of(store, 0)? == Origin::Copy;
+    if !is_copy && open.progress.is_some() && progress::noticed_at(store)?.is_none() {
         return Ok(());
     }
     let is_marked_since = is_marked_since(store, open.progress.is_some())?;
     // Any other copy needs its mark, to take over in a move.
-    if !is_marked_since && of(store, 0)? != Origin::Copy {
+    if !is_marked_since && !is_copy {
         void(store)?;
+    }
+    if !is_marked_since {
+        progress::note_copying(store, open.synced)?;
     }
     if open.progress.is_none() {
         open.progress = Some(Progress::start_anew(store, open.synced)?);
@@ -169,20 +173,30 @@ pub fn mend(store: &Path, moves: u64) -> io::Result<bool> {
 pub struct Anchor {
     /// Open, so that no later file gets its inode.
     head: File,
-    path: PathBuf,
+    /// The trace of progress, once there is one. A backup that is written in place keeps the head, but not this.
+    trace: Option<File>,
+    store: PathBuf,
 }
 
 impl Anchor {
     /// The caller has just opened `store`.
     pub fn new(store: &Path) -> io::Result<Self> {
-        let path = store.join(head::NAME);
-        Ok(Self { head: File::open(&path)?, path })
+        let head = File::open(store.join(head::NAME))?;
+        let trace = progress::inspect(store)?.map(|(file, _)| file);
+        Ok(Self { head, trace, store: store.into() })
     }
 
     /// Must precede each [`mark`] and [`mend`], which take whatever lies in the folder.
-    pub fn check(&self) -> Result<(), StoreError> {
+    pub fn check(&mut self) -> Result<(), StoreError> {
         let file = |it: fs::Metadata| (it.dev(), it.ino());
-        let is_there = file(self.head.metadata()?) == file(self.path.metadata()?);
+        let mut is_there =
+            file(self.head.metadata()?) == file(self.store.join(head::NAME).metadata()?);
+        if let Ok(Some((found, _))) = progress::inspect(&self.store) {
+            is_there &=
+                file(found.metadata()?) == file(self.trace.get_or_insert(found).metadata()?);
+        } else if let Some(trace) = &self.trace {
+            is_there &= trace.metadata()?.nlink() > 0;
+        }
         is_there.then_some(()).ok_or(StoreError::Replaced)
     }
 }
@@ -233,8 +247,11 @@ pub fn release(store: &Path, moves: u64) -> io::Result<()> {
 fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
     let folder = store.canonicalize()?.into_os_string().into_vec();
     let draft = store.join(DRAFT);
+    // A mark that is written long after its birth looks restored.
+    if draft.try_exists()? {
+        fs::remove_file(&draft)?;
+    }
     let mut file = private::open_file(&draft)?;
-    file.set_len(0)?;
     let mark = Mark { files: identities(store, &file)?, moves, folder, standing };
     file.write_all(&borsh::to_vec(&mark)?)?;
     file.sync_all()?;

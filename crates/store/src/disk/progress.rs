@@ -9,8 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use super::head::{self, Head};
 use super::identity::FullIdentity;
-use super::{head, private};
+use super::private;
 
 const PREFIX: &str = "synced.";
 const DRAFT: &str = "synced.new";
@@ -80,6 +81,16 @@ pub fn has_reached(store: &Path, synced: u64) -> io::Result<bool> {
     Ok(numbers(store)?.into_iter().any(|number| number >= synced))
 }
 
+/// Makes good a rename that a failure cut off, which would later look like a sync that was not followed.
+pub fn catch_up(store: &Path, synced: u64) -> io::Result<()> {
+    match numbers(store)?[..] {
+        [number] if number < synced => {
+            Rename { store: store.into(), from: path(store, number), synced }.make()
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Whether birth times show that the head is another file than when the store was last followed.
 pub fn has_another_head(store: &Path) -> io::Result<bool> {
     let [number] = numbers(store)?[..] else { return Ok(false) };
@@ -90,9 +101,22 @@ pub fn has_another_head(store: &Path) -> io::Result<bool> {
 
 /// Whether `source` has completed a sync since `copy` was made of it.
 pub fn has_gone_on(source: &Path, copy: &Path) -> io::Result<bool> {
-    let Some(synced) = numbers(source)?.into_iter().max() else { return Ok(false) };
+    // A power cut can leave the head behind, and a release that follows nothing the name.
+    let by_head = Head::open(source).map_err(io::Error::other)?.synced();
+    let synced = numbers(source)?.into_iter().fold(by_head, u64::max);
     let copied_at = fs::read_to_string(copy.join(COPIED_AT)).ok().and_then(|it| it.parse().ok());
-    Ok(Some(synced) > copied_at)
+    Ok(synced > copied_at.unwrap_or(0))
+}
+
+/// Notes that `store` is a copy with `synced` syncs. A copy of a copy shares no more with the original than that did.
+pub fn note_copying(store: &Path, synced: u64) -> io::Result<()> {
+    let mut file = private::open_file(&store.join(COPIED_AT))?;
+    // A full disk leaves it empty.
+    if file.metadata()?.len() == 0 {
+        write!(file, "{synced}")?;
+        file.sync_all()?;
+    }
+    Ok(())
 }
 
 /// When `store` was found to be a copy, unless it is no longer one.
@@ -122,12 +146,6 @@ impl Progress {
 
     /// That of a copy, from now on.
     pub fn start_anew(store: &Path, synced: u64) -> io::Result<Self> {
-        // A copy of a copy shares no more with the original than that did.
-        if !store.join(COPIED_AT).try_exists()? {
-            let mut file = private::open_file(&store.join(COPIED_AT))?;
-            write!(file, "{synced}")?;
-            file.sync_all()?;
-        }
         numbers(store)?.into_iter().try_for_each(|number| fs::remove_file(path(store, number)))?;
         let mut progress = Self { store: store.into(), synced: None };
         progress.begin(synced).map(|()| progress)

@@ -1,6 +1,6 @@
 //! Second copies of the files that change too often to have parity: the head, the journals, and the list of files.
 //!
-//! Only a followed store has the folder. No answer rests on it, so it is not synced, and a failure to write it is
+//! Only a node's stores have the folder. No answer rests on it, so it is not synced, and a failure to write it is
 //! ignored. A frame goes there once it is durable, so one that passes its checksum is of a completed sync.
 
 use std::fs::{self, File};
