@@ -10,6 +10,8 @@
 **Fix, for the first.** A start leaves a head alone that is right.
 
 **What is left.** The second. A store that `cp` wrote, its mark first and its head later, has the same times. Dropping that rule lets the backup pass, which is worse.
+Asking also that `tree/current` was written again, as `cp` would do, was rejected on paper: a restore that deletes `tree/` first would pass.
+`chown` after a crash is the same choice, since it leaves the head's times as `cp -a` does. Its mirror image is [a backup that looks like a crash](backup-without-times-passes-at-the-upgrade.md).
 
 **Tests,** in `crates/store/tests/restores.rs`. `such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores` has the failed start. `nor_after_a_full_disk_and_a_crash` is expected to fail.
 

@@ -303,6 +303,18 @@ fn damage_to_old_left_facts_that_nobody_reads_is_noticed_and_repaired() {
 }
 
 #[test]
+fn the_old_left_facts_outlive_damage_to_any_one_of_their_small_files() {
+    let folder = Folder::new();
+    let directory = NodeDirectory::create(folder.path("n0"), &Config::new(free_address())).unwrap();
+    directory.departed().unwrap().put(&[]).unwrap();
+    for name in ["journal-0", "head", "tree/current"] {
+        let path = directory.departed_path().join(name);
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+        assert!(directory.departed().is_ok(), "the store is lost with its {name}");
+    }
+}
+
+#[test]
 fn a_flipped_bit_that_nobody_reads_is_noticed_and_repaired() {
     let mut trial = Trial::start();
     trial.wave(|| ());

@@ -172,9 +172,22 @@ fn nor_is_that_of_a_node_with_a_mistake_in_its_settings() {
 
 #[test]
 fn nor_that_of_a_node_whose_disk_is_missing() {
+    assert_backup_waits_for_the_disk(|_| ());
+}
+
+#[test]
+fn even_if_its_seat_was_put_into_a_keyring_while_it_ran() {
+    assert_backup_waits_for_the_disk(|folder| {
+        let node = NodeDirectory::open(folder.path("n0")).unwrap();
+        Lease::write(&node, &Keyring::beside(&folder.path("launch")).unwrap(), Some(1)).unwrap();
+    });
+}
+
+fn assert_backup_waits_for_the_disk(while_it_runs: impl Fn(&Folder)) {
     let folder = machine(2);
     let mut run = supervise(&folder, "--log info");
     wait_until("it has started its nodes", || launches(&folder, "n1") > 0);
+    while_it_runs(&folder);
     run.signal(Signal::TERM);
     run.end();
     crate::stores::copy(&folder, "n0", "nodes/n0.bak");

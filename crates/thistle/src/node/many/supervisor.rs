@@ -162,9 +162,17 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
     let (mut slots, mut written) = (BTreeMap::<String, Slot>::new(), Run::default());
     let (mut next_scan, mut found) = (Instant::now(), BTreeSet::from_iter(folder.names()?));
     let mut tenants = folder.read_run().unwrap_or_default().tenants;
+    let tenant = |name: &str| Some((name.to_owned(), Tenant::of(&folder.node(name))?));
     loop {
+        let (is_stopping, is_scan_due) =
+            (stop.load(Ordering::Relaxed), Instant::now() >= next_scan);
+        if is_stopping || is_scan_due {
+            // `node keep` gives a running node a tenancy.
+            let running = slots.iter().filter(|(_, slot)| slot.process.is_some());
+            tenants.extend(running.filter_map(|(name, _)| tenant(name)));
+        }
         slots.iter_mut().for_each(|(name, slot)| slot.reap(name));
-        if stop.load(Ordering::Relaxed) {
+        if is_stopping {
             slots.retain(|_, slot| slot.process.as_mut().map(Process::stop).is_some());
             if slots.is_empty() {
                 _ = folder.write_run(&Run { program, found, tenants, ..Run::default() });
@@ -172,7 +180,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 return Ok(());
             }
         } else {
-            if Instant::now() >= next_scan {
+            if is_scan_due {
                 next_scan = Instant::now() + SCAN_INTERVAL;
                 let names = folder.names().inspect_err(|error| tracing::error!("{error:#}"));
                 found = names.map_or(found, BTreeSet::from_iter);
@@ -185,7 +193,7 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
                 slots.retain(|name, slot| !slot.is_due() || !copies.contains_key(name));
             }
             for (name, slot) in slots.iter_mut().filter(|(_, slot)| slot.is_due()) {
-                tenants.extend(Tenant::of(&folder.node(name)).map(|it| (name.clone(), it)));
+                tenants.extend(tenant(name));
                 slot.start(command(name), name, log.clone());
             }
             if let Ok(name) = fs::read_to_string(folder.restart_file())

@@ -1,0 +1,13 @@
+# A running node accepted a backup that was written over it in place
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** Backups were put back with `rsync -a --inplace --delete` under seven idle nodes. Each logged a mend. After a restart none was a copy, and coins paid twice.
+
+**Cause.** [A running node](running-node-blesses-a-restored-backup.md) watched only its head, which such a restore keeps. It took the backup's `synced.N` for its own, damaged, and mended it.
+
+**Fix.** It watches that file too, and exits if it is deleted or another has its place.
+
+**Test.** `an_open_store_notices_a_backup_that_is_written_over_it_in_place`, in `crates/store/tests/restores.rs`.
+
+**Cost.** One open file, and a look into the folder with each round of chores.
