@@ -77,6 +77,24 @@ fn or_the_head() {
 }
 
 #[test]
+fn but_not_once_a_release_that_keeps_no_spares_has_run() {
+    let (folder, open) = filled();
+    drop(open);
+    let (store, aside) = (folder.path(), tempfile::tempdir().unwrap());
+    fs::rename(store.join("spare"), aside.path().join("spare")).unwrap();
+    let mut open = DiskStore::open(store).unwrap();
+    origin::mark(store, 0).unwrap();
+    open.put(RECORDS, &[COUNT], Vec::new());
+    open.sync().unwrap();
+    drop(open);
+    fs::rename(aside.path().join("spare"), store.join("spare")).unwrap();
+    for name in ["head", "journal-0", "journal-1"] {
+        fs::write(store.join(name), [0; 540]).unwrap();
+    }
+    assert!(matches!(follow(store), Err(StoreError::Damaged(_))), "it has lost a sync unseen");
+}
+
+#[test]
 fn a_frame_that_is_damaged_in_both_places_is_reported() {
     let (folder, open) = filled();
     drop(open);

@@ -62,8 +62,10 @@ fn so_does_one_whose_group_has_had_three_new_disks_meanwhile() {
     scene.world.crash(node);
     for mate in &scene.world.nodes()[..3] {
         scene.world.wipe(*mate);
-        scene.world.run_for(LONG);
-        assert!(serves(&scene.world, *mate, &spends[0]));
+        scene.world.run_for(SOON);
+        scene.world.give_up_old_disk(*mate);
+        assert!(scene.world.run_until(LONG, |world| serves(world, *mate, &spends[0])));
+        scene.world.run_for(SOON);
     }
     scene.world.restart(node);
     let has_started = scene.world.run_until(LONG, |world| serves(world, node, &spends[0]));

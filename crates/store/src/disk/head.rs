@@ -99,8 +99,7 @@ impl Head {
         let copies =
             bytes.chunks(SECTOR_BYTES).map(|sector| Contents::decode(&sector[..COPY_BYTES]));
         // That is as old as the store's last opening. In a followed store the name `synced.N` shows a lost sync.
-        let spare =
-            || Contents::decode(&fs::read(spare::folder(directory).join(NAME)).unwrap_or_default());
+        let spare = || Contents::decode(&spare::head(directory));
         let mut readable = copies.filter(|it| !matches!(it, Err(StoreError::Damaged(_))));
         Ok(Self { file, contents: readable.next().unwrap_or_else(spare)?, is_sound })
     }

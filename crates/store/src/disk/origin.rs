@@ -19,10 +19,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::identity::{self, FullIdentity, Identity};
 use super::progress::{self, Progress};
-use super::{DiskStore, KEEPS_PROGRESS, Lock, head, journal, private};
+use super::{DiskStore, KEEPS_PROGRESS, Lock, head, journal, private, spare};
 use crate::{Store, StoreError};
 
-const NAME: &str = "origin";
+pub(super) const NAME: &str = "origin";
 const DRAFT: &str = "origin.new";
 /// Room for the longest path, and the rest.
 const MOST_BYTES: u64 = 8192;
@@ -252,10 +252,11 @@ fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
         fs::remove_file(&draft)?;
     }
     let mut file = private::open_file(&draft)?;
-    let mark = Mark { files: identities(store, &file)?, moves, folder, standing };
-    file.write_all(&borsh::to_vec(&mark)?)?;
+    let mark = borsh::to_vec(&Mark { files: identities(store, &file)?, moves, folder, standing })?;
+    file.write_all(&mark)?;
     file.sync_all()?;
     fs::rename(draft, store.join(NAME))?;
+    spare::keep_mark(store, &mark);
     progress::forget_copying(store)?;
     File::open(store)?.sync_all()
 }

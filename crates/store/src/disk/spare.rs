@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{private, tree};
+use super::{head, origin, private, tree};
 use crate::encode;
 
 const LIST: &str = "list";
@@ -19,6 +19,22 @@ pub type ListFiles = [(String, Vec<u8>); 2];
 
 pub fn folder(store: &Path) -> PathBuf {
     store.join("spare")
+}
+
+/// The last mark that a release with spares has made.
+fn mark_path(store: &Path) -> PathBuf {
+    folder(store).join(origin::NAME)
+}
+
+pub fn keep_mark(store: &Path, mark: &[u8]) {
+    _ = replace(&mark_path(store), mark);
+}
+
+/// The spare head, or no bytes if an earlier release has run since. That leaves the spares and `synced.N` as
+/// they are, so nothing would show that its syncs are lost.
+pub fn head(store: &Path) -> Vec<u8> {
+    let is_kept_up = fs::read(store.join(origin::NAME)).ok() == fs::read(mark_path(store)).ok();
+    fs::read(folder(store).join(head::NAME)).ok().filter(|_| is_kept_up).unwrap_or_default()
 }
 
 /// Copies the present list of files, if the store keeps spares.
