@@ -11,6 +11,9 @@ A crowded liar's junk comes in for as long as that lasts, and stays. It may crow
 
 **Cause.** A node cannot tell a liar from an honest member with many lone marks, one of which may be of a saved spend. Beyond its room, it does not know who else listed what.
 
+**The attempt that failed.** A seal took nothing from a member for being crowded. Then `a_member_that_hears_only_a_majority_seals_with_all_that_any_of_them_holds` never sealed, with no liar in it.
+And junk still came in, as the lone items that there was room to remember were needed.
+
 **Designs, not built.** Each would close one half.
 
 - Ask the other reporters about each item during the seal, in place of remembering its listers. Junk then stays out while 5 honest members report, but the pause is as long.

@@ -59,6 +59,6 @@ Kept vouches would end it only by letting any payer with one lying member have a
 
 **The proof covers no other spend,** as a second reviewer (a model) found. While the parents stand, run D forbids nothing, and a marker could itself write the spend again.
 So that half is a bug, and no limit. Markers do hand their witnesses to neighbours that copy the mark, which then check the parents. But they keep only the last 1,000 or so, and only in memory.
-A fix keeps each witness on disk until its mark has spread, which costs every payment another row. It has not been tried. Until then the payer must write the spend again.
+A fix keeps each witness on disk until its mark has spread, which costs every payment another row. That alone was tried, and the test below still fails: its other members hear nothing from the parent's group, so they would need the vouches too. Until then the payer must write the spend again.
 
 `two_lone_marks_are_completed_although_a_member_is_lost_for_good` is expected to fail, and `a_marker_that_is_evicted_unheard_is_no_denier` is run B.
