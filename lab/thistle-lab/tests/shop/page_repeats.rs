@@ -104,6 +104,43 @@ fn trying_again_asks_if_an_equal_payment_was_made_meanwhile() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "it is paid a second time unasked")] // Known bug: old-attempt-says-nothing-was-paid
+fn a_form_that_ended_unpaid_asks_if_it_was_paid_elsewhere() {
+    let market = Market::open(None);
+    let ((browser, proxy), api) = (till(&market), &market.shop.full);
+    let end_unpaid = || {
+        proxy.treat(Sends::Answered502);
+        send(&browser, &market.customer, "3");
+        browser.await_text("#send-result", "has not got this payment");
+        proxy.treat(Sends::Passed);
+        let id = browser.evaluate("JSON.parse(sessionStorage.attempt).id");
+        api.post(&format!("/v1/payment/cancel?id={}", id.as_str().unwrap()), &json!({})).unwrap();
+        browser.await_text("#send-result", "Nothing was paid");
+    };
+    end_unpaid();
+    let payment = json!({ "id": "again", "to": address(&market.customer), "amount": 3_000_000 });
+    api.post("/v1/payments", &payment).unwrap();
+    browser.await_text("#history", "Sent −3");
+    let sends = proxy.sends();
+    browser.click("#pay");
+    market.wait_until("it asks", || {
+        assert_eq!(proxy.sends(), sends, "it is paid a second time unasked");
+        !browser.text("#twice").is_empty()
+    });
+    browser.await_text("#send-result", "was made meanwhile");
+    browser.click("#twice");
+    browser.await_text("#send-result", "Sent 3 tokens");
+    market.wait_until("both have rows", || browser.count("#history .sent") == 2);
+
+    // Those that came before it are no reason to ask.
+    end_unpaid();
+    browser.click("#pay");
+    browser.await_text("#send-result", "Sent 3 tokens");
+    market.await_balance(&market.shop, 41_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
 fn a_cancel_is_no_verdict_on_the_equal_payment_that_follows_it() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
