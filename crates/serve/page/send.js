@@ -36,6 +36,11 @@ const CANCELLING = "This payment is to be cancelled. Until the wallet confirms t
 let wallet = "";
 /** @type {Attempt | null} */
 let attempt = null;
+/**
+ * The attempt that has ended unpaid, while the form still holds it. Another tab may have sent it again.
+ * @type {Attempt | null}
+ */
+let unpaid = null;
 /** The wallet lists the attempt as under way, so the form is free for another. */
 let isHandedOver = false;
 let isBusy = false;
@@ -97,6 +102,7 @@ function reopen(open) {
  */
 function conclude(text, style) {
   if (style !== "error" && !isHandedOver) clearForm();
+  unpaid = style === "error" && !isHandedOver ? attempt : null;
   remember(null);
   stopAsking();
   say("send-result", text, style);
@@ -124,7 +130,7 @@ function askAboutTwin({ orders, refused }) {
     stopAsking();
     return say("send-result", "The payment that was waiting was not sent, nor was this one. If you still want it paid, send it now.", "hint");
   }
-  const ended = `The same payment was ${attempt ? "made meanwhile" : "waiting"}, so this one was not sent. The history shows what became of that one.`;
+  const ended = `The same payment was ${attempt || unpaid ? "made meanwhile" : "waiting"}, so this one was not sent. The history shows what became of that one.`;
   say("send-result", isWaiting ? "The same payment is already waiting, so this one was not sent." : ended);
   element("twice").hidden = false;
 }
@@ -161,6 +167,7 @@ async function fillFromRequest(event) {
 /** What was said of one payment must not stand under the next. The history goes on with it. */
 function forgetLastPayment() {
   if (isHandedOver) remember(null);
+  unpaid = null;
   stopAsking();
   say("send-result", "");
   for (const answer of ANSWERS) answer.style.minHeight = "";
@@ -170,13 +177,22 @@ function forgetLastPayment() {
 const termsOf = (request, amount, memo) => ({ to: request.address, amount, memo: memo || request.memo });
 
 /**
- * Null if its request is paid, or if the same payment is waiting, since that may be this one, entered again.
+ * The ids of the payments with an attempt's terms that the wallet has taken since, which may include its own.
+ * @param {Attempt} made
+ */
+async function findLaterTwins(made) {
+  const terms = termsOf(await get("request", { text: made.to }), toUnits(made.amount), made.memo);
+  return (await findTwins(terms, made.since)).filter((id) => !made.besideIds?.includes(id));
+}
+
+/**
+ * Null if its request is paid, or if the same payment is waiting or has replaced the form's last, since that may be this one.
  * @param {boolean} isMeantTwice
  */
 async function newAttempt(isMeantTwice) {
   const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
-  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastEvent()]);
-  const [request, lists, minted, since] = await asked.catch((error) => {
+  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastEvent(), unpaid ? findLaterTwins(unpaid) : []]);
+  const [request, lists, minted, since, laterIds] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   // Not before, since a request that is cut short has filled in no amount.
@@ -204,7 +220,7 @@ async function newAttempt(isMeantTwice) {
     element("twice").hidden = false;
     return null;
   }
-  twinIds = isMeantTwice ? [] : [...new Set([...twinIds, ...besideIds])];
+  twinIds = isMeantTwice ? [] : [...new Set([...twinIds, ...besideIds, ...laterIds])];
   if (twinIds.length) askAboutTwin(lists);
   if (twinIds.length) return null;
   const after_refusal = [...refused, lastRefused].find((it) => it.id === id)?.refusal ?? undefined;
@@ -219,11 +235,10 @@ async function newAttempt(isMeantTwice) {
 async function repeatedAttempt(open, isMeantTwice) {
   if (isMeantTwice) return open;
   try {
-    const terms = termsOf(await get("request", { text: open.to }), toUnits(open.amount), open.memo);
     // The status also waits until the history has all that the wallet knows.
     const complete = (await get("balance")).complete && (await get("status")).complete;
-    const ids = await findTwins(terms, open.since);
-    twinIds = ids.includes(open.id) ? [] : ids.filter((id) => !open.besideIds?.includes(id));
+    const ids = await findLaterTwins(open);
+    twinIds = ids.includes(open.id) ? [] : ids;
     if (!twinIds.length && !complete && !ids.includes(open.id)) {
       say("send-result", (obstacle = BEHIND));
       Object.assign(element("twice"), { textContent: "Send it anyway", hidden: false });
@@ -243,6 +258,7 @@ async function send(isMeantTwice) {
   const isFirst = !attempt;
   const current = await (attempt ? repeatedAttempt(attempt, isMeantTwice) : newAttempt(isMeantTwice));
   if (!current) return;
+  unpaid = null;
   stopAsking();
   remember(current);
   say("send-result", "Sending…", "hint");

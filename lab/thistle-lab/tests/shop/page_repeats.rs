@@ -104,7 +104,6 @@ fn trying_again_asks_if_an_equal_payment_was_made_meanwhile() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "it is paid a second time unasked")] // Known bug: old-attempt-says-nothing-was-paid
 fn a_form_that_ended_unpaid_asks_if_it_was_paid_elsewhere() {
     let market = Market::open(None);
     let ((browser, proxy), api) = (till(&market), &market.shop.full);
