@@ -182,6 +182,22 @@ fn a_wallet_leaves_udp_whenever_that_is_blocked_and_returns_to_it() {
 }
 
 #[test]
+#[should_panic(expected = "it stays off UDP")] // Known bug: silent-gateway-keeps-a-wallet-off-udp
+fn a_wallet_whose_gateway_falls_silent_soon_finds_that_udp_works_again() {
+    for (silence, is_udp_later) in
+        [DROPS, Way::Hangs].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut rig = Rig::new(Some(DROPS), &[WORKS], 0);
+        assert!(rig.ask().is_some());
+        rig.wait(320);
+        rig.gateways[0] = silence;
+        assert!(!is_udp_later || rig.ask().is_none());
+        rig.udp = WORKS;
+        assert!(rig.ask().is_some_and(|ms| ms < 10_000), "it stays off UDP");
+    }
+}
+
+#[test]
 fn gateways_that_refuse_hang_censor_or_serve_another_network_are_passed_over() {
     let mut rig =
         Rig::new(None, &[Way::Refuses, Way::Hangs, Way::Foreign, Way::Reaches(4), WORKS], 0);

@@ -8,7 +8,7 @@ use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Request, position_of};
 use thistle_world::{Links, Plan, Purse, Verdict};
 
-use crate::{Scene, is_burnt, record};
+use crate::{Scene, is_burnt, record, write};
 
 const MESSAGE_TIMES_US: [u64; 7] = [25, 30, 35, 40, 50, 55, 60];
 /// A spend is 19 messages at each member, and the fifth fastest sets the pace.
@@ -127,5 +127,44 @@ fn uneven_pauses_under_two_seconds_evict_nobody_and_delay_no_burn() {
             let record = record(&scene.world, id, address);
             assert!(record.is_some_and(|it| is_burnt(&it)), "a late burn: seed {seed}");
         }
+    }
+}
+
+/// As on full machines: one member reads 25 messages a second, and two others at a time are paused.
+fn is_burn_shown_beside_a_starved_member(seed: u64) -> bool {
+    let links = Links { delay: Duration::from_millis(40), ..Default::default() };
+    let outputs = Purse::outputs(1);
+    let mut scene = Scene::of(Plan { seed, nodes: 24, links, outputs, ..Default::default() });
+    let spends = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let address = spends[0].address();
+    let starved = scene.world.group(address)[6];
+    scene.world.set_message_time(starved, Duration::from_millis(40));
+    let mut paused = Vec::new();
+    (0..80_u32).any(|second| {
+        let [who, how_long, whether, ..] = thistle_crypto::hash("pause", &(seed, second)).0;
+        paused
+            .extract_if(.., |it: &mut (_, u32)| it.1 == second)
+            .for_each(|it| scene.world.resume(it.0));
+        let id = scene.world.group(address)[usize::from(who) % 7];
+        if paused.len() < 2 && whether < 128 && id != starved && !scene.world.is_paused(id) {
+            scene.world.pause(id);
+            paused.push((id, second + 2 + u32::from(how_long) % 8));
+        }
+        for spend in spends.iter().filter(|_| second == 20).cloned() {
+            let client = scene.world.client(scene.client);
+            scene.world.spawn(scene.client, async move { write(&client, &spend).await });
+        }
+        scene.world.run_for(Duration::from_secs(1));
+        let world = &scene.world;
+        let mut running = world.group(address).into_iter().filter(|id| !world.is_paused(*id));
+        running.all(|id| record(world, id, address).is_some_and(|it| is_burnt(&it)))
+    })
+}
+
+#[test]
+#[should_panic(expected = "a late burn")] // Known bug: late-burns-at-full-size
+fn a_starved_member_gets_a_burn_in_time_or_is_replaced() {
+    for seed in 0..200 {
+        assert!(is_burn_shown_beside_a_starved_member(seed), "a late burn: seed {seed}");
     }
 }

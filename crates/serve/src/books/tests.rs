@@ -112,6 +112,20 @@ fn terms_that_follow_a_part_are_told_and_complete_nothing() {
     assert_eq!(field(&page, "invoice")[1]["status"], "underpaid");
 }
 
+/// A watch-only server has told of a part that the log then gets after the terms.
+#[test]
+#[should_panic(expected = "they have other events")] // Known bug: watch-only-has-other-events
+fn books_that_learn_of_a_part_before_and_after_its_terms_have_the_same_events() {
+    let [watcher, other] = [1, 0].map(|made_after| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        sell(&mut books, [0, 1, 2], made_after, Past::Open);
+        (completions(&books), field(&books.page(0, 9, true).unwrap(), "id"))
+    });
+    assert_eq!(watcher.0, other.0);
+    assert_eq!(watcher.1, other.1, "they have other events");
+}
+
 #[test]
 fn an_invoice_whose_terms_give_way_is_not_completed_again() {
     let folder = tempfile::tempdir().unwrap();

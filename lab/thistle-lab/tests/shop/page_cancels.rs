@@ -55,6 +55,38 @@ fn a_cancel_that_finds_no_server_is_repeated_until_it_arrives() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
+#[should_panic(expected = "a reload drops the cancel unasked")] // Known bug: reload-strands-a-kept-cancel
+fn a_page_that_keeps_a_cancel_asks_before_a_reload_and_delivers_it_after_lock() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    // The driver answers the browser's question by itself, so this looks at whether the page wants it.
+    let asks =
+        || browser.evaluate("!dispatchEvent(new Event('beforeunload', { cancelable: true }))");
+    market.strike_three(FaultKind::Pause);
+    send(&browser, &market.customer, "3");
+    browser.await_text("#send-result", "The wallet has this payment");
+    assert_eq!(asks(), false);
+    proxy.lead_to(None);
+    browser.click("#orders button");
+    browser.await_text("#order-result", "has not reached the wallet");
+    assert_eq!(asks(), true, "a reload drops the cancel unasked");
+
+    browser.click("#lock");
+    browser.await_text("#locking", "Keep this page open");
+    assert_eq!(browser.text("#wallet"), "");
+    assert_eq!(browser.evaluate("'token' in sessionStorage"), false);
+    proxy.lead_to(Some(&market.shop.full));
+    let waiting = || market.shop.full.get("/v1/payments").unwrap()["orders"][0]["waiting"].take();
+    market.wait_until("the cancel arrives", || waiting() == "refusal");
+    market.wait_until("it is locked", || !browser.text("#unlock").is_empty());
+    market.strike_three(FaultKind::Resume);
+    browser.enter_token(&market.shop.full);
+    browser.await_text("#refused", "cancelled");
+    market.await_balance(&market.shop, 50_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
 fn an_order_that_the_history_has_as_sent_has_no_second_row() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);

@@ -323,3 +323,26 @@ fn a_cancel_that_the_wallet_never_stored_outlasts_a_reload() {
     phone.await_text("#refused", "cancelled");
     phone.await_balance("50");
 }
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+#[should_panic(expected = "the second tab has no cancel")] // Known bug: second-tab-loses-a-cancel
+fn such_a_cancel_moves_to_another_tab_with_the_wallet() {
+    let phone = Phone::with_money();
+    phone.strike_three(FaultKind::Pause);
+    send(&phone, &phone.market.shop, "6");
+    phone.await_text("#orders", "Waiting −6");
+    phone.evaluate("void (Worker.prototype.postMessage = () => {})");
+    phone.click("#orders button");
+    let second = phone.order("/window/new", &json!({ "type": "tab" }))["handle"].take();
+    phone.order("/window", &json!({ "handle": second }));
+    phone.visit();
+    phone.submit("#elsewhere");
+    phone.strike_three(FaultKind::Resume);
+    phone.enter(PASSPHRASE);
+    phone.market.wait_until("it is cancelled", || {
+        assert!(!phone.text("#history").contains("−6"), "the second tab has no cancel");
+        phone.text("#refused").contains("cancelled")
+    });
+    phone.await_balance("50");
+}
