@@ -24,8 +24,8 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(24);
 const LONGEST_ROUND: usize = 4;
-/// The pause between tests of UDP while a gateway is used. It doubles, and a return to UDP that
-/// soon fails does not shorten it.
+/// The pause between tests of UDP while a gateway is used. It doubles while that works, and a
+/// return to UDP that soon fails does not shorten it.
 const FIRST_PROBE_GAP: Duration = Duration::from_secs(5);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(300);
 /// So long without a doubt resets both.
@@ -169,6 +169,10 @@ impl Pilot {
             if !self.is_relayed {
                 (self.probe_rounds, self.probe_at) = (0, now);
             }
+        }
+        if self.is_relayed && now - since.max(judged_at) >= FIRST_PATIENCE {
+            // A silent gateway stays in use until another opens, and none may.
+            self.probe_at = self.probe_at.min(now + FIRST_PROBE_GAP);
         }
         let rounds = self.doubts / self.dialer.count().clamp(1, LONGEST_ROUND);
         let patience = back_off(FIRST_PATIENCE, rounds as u32, LONGEST_PATIENCE);

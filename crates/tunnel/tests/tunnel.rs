@@ -182,7 +182,6 @@ fn a_wallet_leaves_udp_whenever_that_is_blocked_and_returns_to_it() {
 }
 
 #[test]
-#[should_panic(expected = "it stays off UDP")] // Known bug: silent-gateway-keeps-a-wallet-off-udp
 fn a_wallet_whose_gateway_falls_silent_soon_finds_that_udp_works_again() {
     for (silence, is_udp_later) in
         [DROPS, Way::Hangs].into_iter().flat_map(|it| [(it, false), (it, true)])
