@@ -13,7 +13,8 @@ use thistle_gateway::{Gateway, Gauge};
 use thistle_overlay::Roster;
 use thistle_program::home;
 use thistle_protocol::Network;
-use thistle_runtime::{Driver, RuntimeError, names};
+use thistle_runtime::names::{self, NameError};
+use thistle_runtime::{Driver, RuntimeError};
 
 use crate::{Config, DaemonError};
 
@@ -21,7 +22,23 @@ use crate::{Config, DaemonError};
 const INTERVAL: Duration = Duration::from_millis(200);
 
 /// A named seed, and its node's address if it answered.
-type Introduction = (PublicKey, Option<SocketAddr>);
+type Introduction = (PublicKey, Result<SocketAddr, NameError>);
+
+/// Where each named seed's node is, while it answers. One that stands aside is no member, but wallets still ask it.
+#[derive(Default)]
+struct NamedNodes(BTreeMap<PublicKey, SocketAddr>);
+
+impl NamedNodes {
+    /// Returns whether that has changed anything.
+    fn note(&mut self, (seed, node): Introduction) -> bool {
+        match node {
+            Ok(node) => self.0.insert(seed, node) != Some(node),
+            // Nobody was asked, and the gateway still reaches the seed where its name last led.
+            Err(NameError::Unresolved(_)) => false,
+            Err(NameError::Family(_) | NameError::Silent(_)) => self.0.remove(&seed).is_some(),
+        }
+    }
+}
 
 pub struct NodeGateway {
     gateway: Gateway,
@@ -30,8 +47,7 @@ pub struct NodeGateway {
     /// The node's address and the roster's version when it was last told, and when it may be again.
     told: Option<(IpAddr, u64)>,
     due: Instant,
-    /// Where each named seed's node is, while it answers. One that stands aside is no member, but wallets still ask it.
-    named: BTreeMap<PublicKey, Option<SocketAddr>>,
+    named: NamedNodes,
     introductions: Receiver<Introduction>,
 }
 
@@ -43,7 +59,7 @@ impl NodeGateway {
         let blame = |cause| DaemonError::Gateway { address: settings.listen, cause };
         let gateway = Gateway::start(settings, network, ip, names::system).map_err(blame)?;
         let introductions = start_asking(ip, network.clone()).map_err(blame)?;
-        let (file, named, due) = (network.clone(), BTreeMap::new(), Instant::now());
+        let (file, named, due) = (network.clone(), NamedNodes::default(), Instant::now());
         Ok(Some(Self { gateway, ip, file, told: None, due, named, introductions }))
     }
 
@@ -55,7 +71,7 @@ impl NodeGateway {
         match self.gateway.set_names(&file).and_then(|()| start_asking(self.ip, file.clone())) {
             Ok(introductions) => {
                 (self.file, self.introductions, self.told) = (file, introductions, None);
-                self.named.clear();
+                self.named.0.clear();
             }
             Err(error) => tracing::warn!(%error, "the gateway cannot follow the new named seeds"),
         }
@@ -66,8 +82,8 @@ impl NodeGateway {
     }
 
     pub fn follow(&mut self, home: IpAddr, roster: &Roster) {
-        for (seed, node) in self.introductions.try_iter() {
-            if self.named.insert(seed, node).flatten() != node {
+        for introduction in self.introductions.try_iter() {
+            if self.named.note(introduction) {
                 self.told = None;
             }
         }
@@ -75,8 +91,7 @@ impl NodeGateway {
         if self.told != state && self.due <= Instant::now() {
             (self.told, self.due) = (state, Instant::now() + INTERVAL);
             let members = roster.live().iter().map(|seat| seat.address);
-            self.gateway
-                .set_members(home, members.chain(self.named.values().flatten().copied()).collect());
+            self.gateway.set_members(home, members.chain(self.named.0.values().copied()).collect());
         }
     }
 }
@@ -103,11 +118,26 @@ fn ask_names(
         loop {
             let mut round = names::introductions(&client, file, names::system);
             while let Some((seed, node)) = round.next().await {
-                if answers.send((seed.key, node.ok().map(|node| node.address))).is_err() {
+                if answers.send((seed.key, node.map(|node| node.address))).is_err() {
                     return;
                 }
             }
             client.sleep(names::INTERVAL).await;
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_named_node_is_forgotten_when_its_seed_is_silent_and_not_when_the_resolver_fails() {
+        let (seed, node) = (PublicKey([1; 32]), SocketAddr::from(([192, 0, 2, 1], 7400)));
+        let mut named = NamedNodes::default();
+        assert!(named.note((seed, Ok(node))));
+        assert!(!named.note((seed, Err(io::Error::other("no answer").into()))));
+        assert_eq!(named.0.get(&seed), Some(&node));
+        assert!(named.note((seed, Err(NameError::Silent(node)))) && named.0.is_empty());
+    }
 }
