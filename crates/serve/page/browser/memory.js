@@ -19,6 +19,16 @@ function save() {
   sessionStorage.unsaved = text;
 }
 
+/** Gives up what the wallet has yet to store, for the tab that takes it over. */
+export function takeUnsaved() {
+  const text = sessionStorage.getItem("unsaved");
+  delete sessionStorage.unsaved;
+  return text;
+}
+
+/** @param {string} text What the last tab gave up. */
+export const keepUnsaved = (text) => sessionStorage.setItem("unsaved", text);
+
 /**
  * The Worker takes calls in order, so this is on disk before the call that it is about.
  * @param {string} key

@@ -326,7 +326,6 @@ fn a_cancel_that_the_wallet_never_stored_outlasts_a_reload() {
 
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
-#[should_panic(expected = "the second tab has no cancel")] // Known bug: second-tab-loses-a-cancel
 fn such_a_cancel_moves_to_another_tab_with_the_wallet() {
     let phone = Phone::with_money();
     phone.strike_three(FaultKind::Pause);
