@@ -31,6 +31,8 @@ const warnings = new Map();
 /** @param {string} id */
 export const isCancelling = (id) => kept.has(id);
 
+export const hasCancels = () => kept.size > 0;
+
 /** @param {(id: string, isPaid: boolean) => void} listener */
 export const onCancelOutcome = (listener) => listeners.push(listener);
 
@@ -132,6 +134,11 @@ export function followCancels({ orders, count, refused }) {
   for (const id of warnings.keys()) {
     if (!kept.has(id) && count === orders.length && !orders.some((it) => it.id === id)) warn(id, "");
   }
+}
+
+/** Ends once the wallet has them all. */
+export async function awaitCancels() {
+  while (hasCancels()) await pause(RETRY_MS);
 }
 
 /** @param {string} address The wallet that is unlocked. Cancels for any other wait for that one. */

@@ -1,7 +1,7 @@
 // The elements of index.html. Text from the network goes in through textContent alone.
 
 /**
- * @typedef {"connection" | "untold" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note"} MessageId
+ * @typedef {"connection" | "locking" | "untold" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note"} MessageId
  * @typedef {"unlock" | "receive" | "send" | "find"} FormId
  * @typedef {Record<MessageId | "wallet" | "jumps" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history", HTMLElement>
  *   & Record<FormId, HTMLFormElement>

@@ -2,7 +2,7 @@
 
 import { toTokens } from "./amounts.js";
 import { get, host, lock, sentence } from "./api.js";
-import { followCancels, resumeCancels } from "./cancels.js";
+import { awaitCancels, followCancels, hasCancels, resumeCancels } from "./cancels.js";
 import { element, failure, say } from "./elements.js";
 import { showHistory } from "./history.js";
 import { findLostOrders, getOrders, showOrders } from "./orders.js";
@@ -101,4 +101,13 @@ export function showWallet(wallet) {
   follow(wallet);
 }
 
-element("lock").addEventListener("click", () => lock());
+/** A page that has locked repeats no cancel, so it first only hides the wallet and drops the stored token. */
+async function lockAfterCancels() {
+  delete sessionStorage.token;
+  element("lock").hidden = element("wallet").hidden = true;
+  if (hasCancels()) say("locking", "The wallet has yet to get a cancellation. Keep this page open: it goes on trying, and then locks.");
+  await awaitCancels();
+  lock();
+}
+
+element("lock").addEventListener("click", lockAfterCancels);

@@ -1,6 +1,7 @@
 // The page of `thistle wallet serve`: the wallet is behind HTTP, and a token unlocks it.
 
 import { get, lock, setHost, takeLockReason } from "./api.js";
+import { hasCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { RETRY_MS, showWallet } from "./page.js";
 
@@ -47,6 +48,10 @@ async function resume() {
   }
 }
 
+// The page comes from the server, so a reload while that is down ends the repeats.
+addEventListener("beforeunload", (event) => {
+  if (hasCancels() && sessionStorage.token) event.preventDefault();
+});
 onSubmit("unlock", unlock);
 say("unlock-result", takeLockReason());
 if (token) resume();

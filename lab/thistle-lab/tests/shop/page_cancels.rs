@@ -55,7 +55,6 @@ fn a_cancel_that_finds_no_server_is_repeated_until_it_arrives() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "a reload drops the cancel unasked")] // Known bug: reload-strands-a-kept-cancel
 fn a_page_that_keeps_a_cancel_asks_before_a_reload_and_delivers_it_after_lock() {
     let market = Market::open(None);
     let (browser, proxy) = till(&market);
