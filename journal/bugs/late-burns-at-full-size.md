@@ -10,6 +10,12 @@
 
 **The probe is mended.** It now remembers each member's last answer since the network healed, and a denial undoes a proof. In the same scene, run once each, the old probe gave up on all 3 burns after 61 s, and the new one had every member's proof after 5.6 s. That this caused the failures at the full size is likely, but only another such run can show it.
 
-**Test.** None fails. `uneven_pauses_under_two_seconds_evict_nobody_and_delay_no_burn`, in `crates/node/tests/node/overload.rs`, pauses 1 to 7 members of a group for 1.5 to 2 s at a time, with 10 to 150 ms between. In virtual time, with 16 nodes, nobody is evicted and every member has the burn within 60 s. It models no other load, no lost datagrams and no blocked disk.
+**Pauses alone do not show it.** `uneven_pauses_under_two_seconds_evict_nobody_and_delay_no_burn`, in `crates/node/tests/node/overload.rs`, pauses 1 to 7 members of a group for 1.5 to 2 s at a time, with 10 to 150 ms between. In virtual time, with 16 nodes, nobody is evicted and every member has the burn within 60 s. It models no other load, no lost datagrams and no blocked disk.
 
-**Why none is expected to fail.** The check that showed it is the history's rule `burn`, and it is unchanged. The one scene in which we could make that fail was the probe's fault, and now passes. What is left of the trigger is 159 full machines, which no test has.
+**A starved member does.** In virtual time, with 24 nodes, one member reads only 25 messages a second, and up to two others at a time are paused for 2 to 9 s. In 2 of 30 seeds no moment of the 60 s had the burn at every running member.
+In two such runs of an earlier form of the scene, which were traced, only the starved member lacked it. It was in the group at every look, and did not serve.
+With no pauses, or once they had ended, every member had the burn within 3 s in 39 of 39 runs, since a member that could not keep up was evicted. Whether the full size had this cause is not known.
+
+**Why it is open.** The promise counts from the healing, and this scene never heals. A member cannot show what it has had no time to read, so only a quicker eviction would help, and running nodes were being evicted too readily already.
+
+**Test.** `a_starved_member_gets_a_burn_in_time_or_is_replaced`, beside the other, is expected to fail.
