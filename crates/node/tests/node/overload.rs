@@ -150,8 +150,8 @@ fn is_burn_shown_beside_a_starved_member(seed: u64) -> bool {
             scene.world.pause(id);
             paused.push((id, second + 2 + u32::from(how_long) % 8));
         }
-        for spend in spends.iter().filter(|_| second == 20).cloned() {
-            let client = scene.world.client(scene.client);
+        for spend in spends.iter().filter(|_| second == 20) {
+            let (client, spend) = (scene.world.client(scene.client), spend.clone());
             scene.world.spawn(scene.client, async move { write(&client, &spend).await });
         }
         scene.world.run_for(Duration::from_secs(1));

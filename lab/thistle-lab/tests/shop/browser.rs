@@ -215,7 +215,9 @@ impl Browser {
 
     pub fn await_text(&self, selector: &str, wanted: &str) {
         let shown = self.fleet.wait_until(LIMIT, wanted, |_| self.text(selector).contains(wanted));
-        assert!(shown.is_ok(), "{selector} lacks {wanted:?} in: {}", self.text("body"));
+        shown.unwrap_or_else(|error| {
+            panic!("{selector} lacks {wanted:?} in: {}\n{error:#}", self.text("body"))
+        });
     }
 
     pub fn unlock(&self, api: &Api) {
