@@ -24,7 +24,7 @@ use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, settl
 
 const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(60);
-const TAKE_OVER: Leave = Leave { again: false, ignore_unfinished: true };
+pub const TAKE_OVER: Leave = Leave { again: false, ignore_unfinished: true };
 
 pub type Outcome = Result<(Results, Option<Failure>), PayoutError>;
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 use thistle_client::spare_inbox;
 use thistle_crypto::hash;
 use thistle_money::{Address, WalletAddress};
-use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError};
+use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError, Row};
 use thistle_wallet::{Cancelled, OrderState, Payment, WalletError, address_of};
 
 use crate::payouts::{cancel, heard, leave_wages_waiting, open, rows, run, scene};
-use crate::town::{named, recipient, seed, seeds};
+use crate::town::{Town, named, recipient, seed, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -193,4 +193,31 @@ fn a_restarted_server_leaves_its_money_to_the_payout_that_it_was_paying() {
         wallet.refresh().await.unwrap();
         assert!(run.book().await.is_err(), "it was not refused");
     });
+}
+
+#[test]
+#[should_panic(expected = "it was not refused")] // Known bug: two-payouts-share-one-balance
+fn also_for_the_batches_that_it_had_yet_to_order_until_the_payout_is_cancelled() {
+    let (mut town, [copy, _, shop]) = scene(1, 7);
+    let [other, late] = [3, 4].map(|name| town.create(name).wallet.address());
+    let wages = rows([(shop.wallet.address(), 30, "wages".into()), (late, 1000, "late".into())]);
+    leave_wages_waiting(&mut town, &copy, &shop);
+    let copy = open(&mut town, copy.disk);
+    copy.wallet.hold_orders(Duration::from_secs(120));
+    copy.wallet.go_online();
+    let book = |town: &mut Town, rows: Vec<Row>, id| {
+        let began = heard(&copy);
+        town.ask(&copy, async move |wallet| {
+            wallet.refresh().await.unwrap();
+            Payout::new(&wallet, &rows, Some(id), Leave::default(), began)?.book().await.map(drop)
+        })
+    };
+    book(&mut town, wages, "wages").unwrap();
+    let grants = rows([(other, 3000, String::new())]);
+    let refusal = book(&mut town, grants.clone(), "grants").expect_err("it was not refused");
+    assert!(
+        matches!(refusal, PayoutError::Refused(Objection::Promised { left, .. }) if left.0 == 2970)
+    );
+    cancel(&mut town, &copy, "wages");
+    book(&mut town, grants, "grants").unwrap();
 }

@@ -13,7 +13,7 @@ use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
 use crate::copies::kill_after;
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
-use crate::payouts;
+use crate::payouts::{self, TAKE_OVER};
 use crate::town::{Holder, Town, named, recipient};
 
 /// Release 0.5.0 kept none.
@@ -317,22 +317,77 @@ fn a_copy_that_was_idle_knows_that_a_request_was_sent_before_last_months_payout(
     );
 }
 
-#[test]
-fn a_takeover_knows_a_request_that_it_gives_as_a_plain_row() {
-    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+/// Books the row "rent", as a request with this memo, and cancels its payout.
+fn cancel_rent(town: &mut Town, payer: &Holder, shop: &Holder, memo: &str) {
     let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
     let (requests, began) =
-        ([(rows[0].line, request(&shop, "rent").id.unwrap())], payouts::heard(&payer));
-    town.ask(&payer, async move |wallet| {
+        ([(rows[0].line, request(shop, memo).id.unwrap())], payouts::heard(payer));
+    town.ask(payer, async move |wallet| {
         let run = Payout::new(&wallet, &rows, Some("2027-03"), Leave::default(), began);
         run.unwrap().with_requests(requests).book().await.map(drop).unwrap();
     });
-    payouts::cancel(&mut town, &payer, "2027-03");
+    payouts::cancel(town, payer, "2027-03");
+}
+
+#[test]
+fn a_takeover_knows_a_request_that_it_gives_as_a_plain_row() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    cancel_rent(&mut town, &payer, &shop, "rent");
     town.send(&payer, request(&shop, "rent")).unwrap();
-    let leave = Leave { ignore_unfinished: true, ..Leave::default() };
-    pay_rent(&mut town, [&payer, &shop], "2027-03-fix", false, leave);
+    pay_rent(&mut town, [&payer, &shop], "2027-03-fix", false, TAKE_OVER);
     town.sync(&shop);
     assert_eq!(shop.received(), ["rent"], "it was paid twice");
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: api-listing-forgets-requests
+fn nor_does_a_copy_that_never_ran_the_first_file_pay_it_again() {
+    for (memo, id) in [("rent", None), ("", None), ("rent", Some("own")), ("", Some("own"))] {
+        let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+        cancel_rent(&mut town, &first, &shop, memo);
+        let payment = request(&shop, memo);
+        town.send(&first, Payment { id: id.map(str::to_owned).or(payment.id), ..payment }).unwrap();
+        pay_rent(&mut town, [&second, &shop], "2027-03-fix", false, TAKE_OVER);
+        town.sync(&shop);
+        assert_eq!(shop.received(), [memo], "it was paid twice");
+        let again = Leave { again: true, ..TAKE_OVER };
+        assert!(pay_rent(&mut town, [&second, &shop], "2027-03-fix", false, again));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: api-listing-forgets-requests
+fn nor_if_the_request_is_paid_once_the_takeover_is_booked() {
+    let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+    cancel_rent(&mut town, &first, &shop, "rent");
+    town.sync(&second);
+    let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
+    let (payment, began) = (request(&shop, "rent"), payouts::heard(&second));
+    town.ask(&second, async move |wallet| {
+        let mut run = Payout::new(&wallet, &rows, Some("2027-03-fix"), TAKE_OVER, began).unwrap();
+        let booked = run.book().await.unwrap();
+        wallet.send(payment).await.unwrap();
+        run.pay(&booked, || 60 * SECOND, |_| ()).await.unwrap();
+    });
+    pay_rent(&mut town, [&second, &shop], "2027-03-fix", false, TAKE_OVER);
+    town.sync(&shop);
+    assert_eq!(shop.received(), ["rent"], "it was paid twice");
+}
+
+#[test]
+fn a_takeover_pays_a_plain_row_beside_payments_that_are_not_its_own() {
+    let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+    town.send(&first, named("rent", &shop, 10)).unwrap();
+    assert!(pay_rent(&mut town, [&first, &shop], "2027-02", false, Leave::default()));
+    cancel_rent(&mut town, &first, &shop, "rent");
+    town.send(&first, named("tip", &shop, 9)).unwrap();
+    town.send(&first, request(&shop, "water")).unwrap();
+    assert!(
+        pay_rent(&mut town, [&second, &shop], "2027-03-fix", false, TAKE_OVER),
+        "it is refused"
+    );
+    town.sync(&shop);
+    assert_eq!(shop.received().len(), 5);
 }
 
 #[test]
