@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use thistle_money::{OneTimeKey, WalletAddress};
+use thistle_money::{OneTimeKey, PaymentUri};
 use thistle_program::files::{nobody_answers, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
@@ -30,9 +30,9 @@ pub struct ProveArgs {
 pub struct CheckArgs {
     /// The proof, which begins with `thistleproof`
     proof: String,
-    /// Pass only a payment to this address. A proof of release 0.3.0 or earlier needs it
+    /// Pass only a payment to this address, or for this request. A proof of release 0.3.0 or earlier needs it
     #[arg(long, value_name = "ADDRESS")]
-    to: Option<WalletAddress>,
+    to: Option<PaymentUri>,
     #[command(flatten)]
     file: NetworkFile,
 }
@@ -105,7 +105,8 @@ pub fn note(session: &mut Session, args: &ProveArgs, format: Format) -> Result<(
 pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     let proof: PaymentProof = args.proof.trim().parse()?;
     let (mut driver, mut host) = Driver::host(&read_network(&args.file.network)?)?;
-    let (client, checked, to) = (host.client(), proof.clone(), args.to);
+    let (client, checked, to) =
+        (host.client(), proof.clone(), args.to.as_ref().map(|it| it.address));
     let is_final =
         driver.block_on(&mut host, async move { checked.check_for(&client, to).await })?;
     if host.client().lost_since().is_some() {
@@ -118,6 +119,14 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
         Some(memo) => format!("Memo: {memo:?}"),
         None => "The payment is from an earlier release, so its memo is not proved.".to_owned(),
     };
+    if let Some(request) = &args.to {
+        // What an earlier release has not proved, the answer says.
+        let paid_memo = proof.memo.as_ref().unwrap_or(&request.memo);
+        ensure!(
+            request.memo_for(amount, paid_memo).is_ok_and(|it| it == *paid_memo),
+            "the payment of {amount} tokens has another amount or memo than the request. {memo}"
+        );
+    }
     let state = match is_final {
         true => "The payment is final.",
         false => "It is NOT final: the payer has not finished it, and can still destroy it.",

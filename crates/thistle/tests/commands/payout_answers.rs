@@ -205,6 +205,25 @@ fn a_file_that_is_cut_from_the_results_still_has_its_requests() {
 }
 
 #[test]
+fn a_proof_is_checked_against_the_request_that_the_results_have() {
+    let Scene { folder, .. } = &Scene::new();
+    let request = save_rent(folder, 1);
+    let paid = folder.json(&format!("{PAYOUT} pay.csv --id march"));
+    let key = paid["results"][0]["key"].as_str().unwrap();
+    let proof = folder.run(&format!("wallet --dir alice prove {key}"));
+    let check = |to: &str| {
+        format!("wallet check-proof {} --network net/network.toml --to {}", proof.trim(), to.trim())
+    };
+    let ask = |terms| folder.run(&format!("wallet --dir {terms}"));
+    folder.run(&check(&request));
+    folder.run(&check(&ask("bob address --amount 5")));
+    for other in ["bob address --amount 6 --memo rent", "bob address --amount 5 --memo water"] {
+        folder.refuses(&check(&ask(other)), "another amount or memo than the request");
+    }
+    assert!(!folder.output(&check(&ask("alice address --amount 5 --memo rent"))).status.success());
+}
+
+#[test]
 fn a_monthly_request_is_on_no_more_rows_than_before() {
     let Scene { folder, .. } = &Scene::new();
     let month = |number: u8, rows| {
