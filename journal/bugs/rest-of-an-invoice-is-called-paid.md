@@ -10,6 +10,10 @@
 
 **Test.** `the_rest_of_an_invoice_is_paid_after_an_equal_first_part` in `lab/thistle-lab/tests/shop/fates.rs`, expected to fail.
 
-**Considered.** Undoing that fix, even for invoices alone, pays requests twice, which is worse than a refusal. An `x-` field could say how much the shop has had. It must not change the request's id, or a copy of 0.5.0 would pay again, so the stored order and the API would have to carry it. That was not tried.
+**Considered.** Undoing that fix, even for invoices alone, pays requests twice, which is worse than a refusal.
+
+**Why no rule can mend it.** Take two invoices for 10, each with 5 received and the same `uri` for the rest. Of one, this wallet paid the first half. Of the other a friend did, and this wallet has since paid the `uri` under an id of its own.
+The wallet has the same log and the same text in both, and must pay in the first alone. The sum that the shop has had is the same too. The shop cannot vary the memo, which 0.5.0 matches exactly.
+So the request must name the payments that the shop has counted, without changing its id. The stored order and the API would have to carry those names, which is a new format.
 
 **Tried.** A field that named the equal parts, and did change the id. [It was undone](../request-tags.md).

@@ -15,6 +15,8 @@
 **What cannot be fixed.** Release 0.5.0 logs the same bytes for `all` and for the amount that it stood for. So `all` still repeats what that release paid, and says how much that was.
 It does so too in a folder that read the intent before its upgrade.
 
+No other trace tells them apart. Give 5 from a balance of 105, or sweep 5 while a deposit of 100 arrives: the intent, its coins and the history can be the same. The sweep's repeat must succeed, so the other's does.
+
 **Tried before.** A guess from the history. It denied true repeats and advised a second sweep, which is worse.
 
 `an_amount_that_0_5_0_paid_is_not_taken_for_all` in `crates/wallet/tests/wallet/requests.rs` is expected to fail.
