@@ -120,9 +120,7 @@ impl<'a> Payout<'a> {
         }
         let ids = wallet.orders()?.into_iter().map(|order| order.id);
         let mut file = File::new(rows, id);
-        if leave.ignore_unfinished {
-            file.requests = wallet.read(|books| books.carried_requests(&file))?;
-        }
+        wallet.read(|books| books.doubt_plain_rows(&mut file, leave))?;
         Ok(Payout {
             wallet: wallet.clone(),
             file,
@@ -168,6 +166,7 @@ impl<'a> Payout<'a> {
     pub async fn vet(&mut self) -> Result<(), PayoutError> {
         self.wallet.0.keys.spending()?;
         self.learn().await?;
+        self.wallet.read(|books| books.doubt_plain_rows(&mut self.file, self.leave))?;
         if self.wallet.orders()?.is_empty() {
             return Ok(());
         }
@@ -221,6 +220,7 @@ impl<'a> Payout<'a> {
         let mut dues;
         loop {
             self.consult().await?;
+            wallet.read(|books| books.doubt_plain_rows(&mut self.file, self.leave))?;
             let past = self.past()?;
             let plan = Plan::new(&self.file, &past);
             let rivals = self.check(&plan, &past)?;
@@ -230,7 +230,7 @@ impl<'a> Payout<'a> {
             }
             let totals = plan.unpaid().map(|it| (it.booking.id.clone(), total([it].into_iter())));
             dues = wallet.0.orders.due_batches.add(totals.collect());
-            if !self.file.requests.is_empty() {
+            if self.file.may_have_requests() {
                 wallet.write(|books| books.note_carriers(&self.file, &plan))?;
             }
             let seen = wallet.read(|books| books.seen_by(&plan.payout))?;

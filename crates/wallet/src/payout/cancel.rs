@@ -82,6 +82,12 @@ impl Books {
         Ok(self.name_cancels_from(name, 1)?.pop().filter(|it| it.name == name))
     }
 
+    /// Whether a user has ever cancelled the name, even with no answer.
+    pub(super) fn was_cancelled(&self, name: &str) -> Result<bool, StoreError> {
+        Ok(self.standing(&Name::Given(name.to_owned()))?.cancels > 0
+            || self.name_cancel(name)?.is_some())
+    }
+
     /// The cancels that this copy has stored, and the log lacks.
     fn unlogged_cancels(&self) -> Result<Vec<Stored>, StoreError> {
         let mut unlogged = Vec::new();

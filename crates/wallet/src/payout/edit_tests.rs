@@ -214,6 +214,33 @@ fn nor_of_one_whose_rows_another_takeover_has_paid() {
     treasury.finish("2027-03-fix", &[(0, (1, 55, "55 GB"))], IGNORE).unwrap_err();
 }
 
+#[test]
+fn nor_if_another_unfinished_payout_has_as_many_rows() {
+    for (payer, other) in
+        ["2027-03", "2027-03-rest"].into_iter().flat_map(|it| [(it, "2027-04"), (it, "bonus")])
+    {
+        let (mut treasury, rows) = (Treasury::default(), [(0, (1, 50, "50 GB"))]);
+        treasury.book("2027-03", &rows, PLAIN).unwrap();
+        treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+        treasury.finish(payer, &rows, IGNORE).unwrap();
+        treasury.book(other, &[(1, (1, 52, "52 GB"))], PLAIN).unwrap();
+        treasury.finish("2027-03-fix", &[(0, (1, 55, "55 GB"))], IGNORE).unwrap_err();
+        if other == "2027-04" {
+            treasury.finish("2027-04-fix", &[(1, (1, 53, "53 GB"))], IGNORE).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_cancel_of_long_ago_stops_no_correction() {
+    let mut treasury = Treasury::default();
+    treasury.finish("first", &[(0, (1, 50, "50 GB"))], PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("first".into()));
+    treasury.finish("second", &[(1, (1, 51, "51 GB"))], PLAIN).unwrap();
+    treasury.book("third", &[(2, (1, 52, "52 GB"))], PLAIN).unwrap();
+    treasury.finish("third-fix", &[(2, (1, 53, "53 GB"))], IGNORE).unwrap();
+}
+
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.
 type Edit = Option<(Option<u8>, Option<u64>, Option<&'static str>)>;
 

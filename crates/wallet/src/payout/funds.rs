@@ -1,22 +1,57 @@
-//! Whether the wallet can afford a plan, beside other runs and the orders that paying it would wake.
+//! Whether the wallet can afford a plan, beside other runs and the orders that wait.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use thistle_money::Amount;
+use thistle_store::StoreError;
 
 use super::objection::Objection;
 use super::plan::{Plan, total};
-use crate::books::Placed;
+use super::rows::Booking;
+use crate::books::{Books, Placed};
 use crate::{Wallet, WalletError};
+
+impl Books {
+    /// The units of this copy's orders, and then of the other batches of their payouts. A restart leaves
+    /// only the batches that were ordered, and no run.
+    fn waiting_totals(&self) -> Result<Vec<(String, u64)>, StoreError> {
+        let (mut totals, mut ordered, mut payouts) = (Vec::new(), HashSet::new(), HashSet::new());
+        for Placed { order, life, .. } in self.placed_orders()? {
+            if let Some(id) = &order.id
+                && self.admits_order(id, life)?
+            {
+                totals.push((id.clone(), order.total()));
+                ordered.insert(id.clone());
+                payouts.extend(self.payout_of(id)?);
+            }
+        }
+        if !payouts.is_empty() {
+            for (_, Booking { payout, id, rows }) in self.bookings()? {
+                if payouts.contains(&payout)
+                    && !ordered.contains(&id)
+                    && !self.has_batch_paid(&id)?
+                {
+                    totals.push((
+                        id,
+                        rows.iter().fold(0, |sum, (it, _)| it.units.saturating_add(sum)),
+                    ));
+                }
+            }
+        }
+        Ok(totals)
+    }
+}
 
 impl Wallet {
     /// What the plan's unpaid batches need, but for those that are proposed: the funds are without their coins.
     pub(super) fn needed_for(&self, plan: &Plan) -> Amount {
-        total(plan.unpaid().filter(|it| !self.is_proposed(&it.booking.id)))
+        let proposed = self.proposed_ids();
+        total(plan.unpaid().filter(|it| !proposed.contains(&it.booking.id)))
     }
 
-    fn is_proposed(&self, id: &str) -> bool {
-        self.0.pool.borrow().proposals().any(|it| it.built.plan.ids().any(|it| it == id))
+    fn proposed_ids(&self) -> HashSet<String> {
+        let pool = self.0.pool.borrow();
+        pool.proposals().flat_map(|it| it.built.plan.ids()).map(str::to_owned).collect()
     }
 
     /// Why it cannot pay what the plan has `needed`, once the `rivals` are closed.
@@ -36,21 +71,25 @@ impl Wallet {
         let is_other = |id: &String| {
             !rivals.contains(id) && plan.batches.iter().all(|it| it.booking.id != *id)
         };
+        let proposed = self.proposed_ids();
+        let is_owed = |id: &String| -> Result<bool, WalletError> {
+            Ok(is_other(id)
+                && !proposed.contains(id)
+                && !(self.is_id_taken(id)?
+                    || self.is_batch_stopped(id)?
+                    || self.is_being_cancelled(id)?))
+        };
         let (mut left, runs) = (funds, self.0.orders.due_batches.all());
-        for (id, total) in BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned())) {
-            if is_other(&id)
-                && !(self.is_id_taken(&id)? || self.is_batch_stopped(&id)? || self.is_proposed(&id))
-            {
+        let running = BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned()));
+        for (id, total) in &running {
+            if is_owed(id)? {
                 left.0 = left.0.saturating_sub(total.0);
             }
         }
-        for Placed { order, life, .. } in self.read(|books| books.placed_orders())? {
-            if let Some(id) = order.id.as_ref().filter(|id| !self.is_awake() && is_other(id))
-                && self.read(|books| books.admits_order(id, life))?
-                && !self.is_being_cancelled(id)?
-            {
+        for (id, total) in self.read(Books::waiting_totals)? {
+            if !running.contains_key(&id) && is_owed(&id)? {
                 // One that the wallet cannot afford will be refused.
-                left.0 = left.0.checked_sub(order.total()).unwrap_or(left.0);
+                left.0 = left.0.checked_sub(total).unwrap_or(left.0);
             }
         }
         Ok((needed > left).then_some(Objection::Promised { needed, left }))

@@ -124,9 +124,10 @@ pub enum Objection {
     )]
     MayCorrect { rows: Problems, doubt: Doubt },
     #[error(
-        "{} of its rows would pay a request a second time:\n{rows}\n{}. To pay them once more, add \
-         --again",
+        "{} of its rows {} pay a request a second time:\n{rows}\n{}. Only if they are still owed, \
+         add --again",
         .rows.len(),
+        if *.is_certain { "would" } else { "may" },
         if *.are_booked {
             "To leave them out, `cancel` the payout, put the other rows that --dry-run does not show as \
              paid in a file of their own, and pay it with a new --id and --ignore-unfinished"
@@ -134,7 +135,7 @@ pub enum Objection {
             "Leave them out"
         }
     )]
-    PaidRequests { rows: Problems, are_booked: bool },
+    PaidRequests { rows: Problems, are_booked: bool, is_certain: bool },
     #[error(
         "a payout of Thistle 0.2.0 or earlier is unfinished, and {rows} of its rows wait in this folder, \
          as `history` shows. If they are still owed, finish that one first, with its file and its --id. \
@@ -207,6 +208,11 @@ pub enum Doubt {
          that payout, and if these rows are new, pay them without --ignore-unfinished"
     )]
     Finished(Name),
+    #[error(
+        "They may be meant for {0}, which has paid all its rows, while the rows that would be closed are \
+         another payout's. Look at both with --status"
+    )]
+    Astray(Name),
 }
 
 fn repeat_advice(is_begun: bool, may_be_cancelled: bool) -> &'static str {

@@ -38,7 +38,7 @@ pub struct Past {
     /// Ids that an earlier release may have paid, in a slot that does not answer.
     pub silent: HashSet<String>,
     pub cancelled: HashSet<Name>,
-    /// Those, and the ones that were run again since.
+    /// Those whose name or batch a user has ever cancelled, even with no answer.
     pub once_cancelled: HashSet<Name>,
     pub sent: Sent,
     /// How many pages of an earlier release are unread, and not waived.
@@ -87,12 +87,15 @@ impl Past {
             all.iter().filter(|(_, date, is_old, _)| *is_old || date.0 != IN_THE_LOG).count();
         for (.., booking) in all {
             past.add_fate(books, &booking.id)?;
+            for name in booking.payout.given().into_iter().chain([booking.id.as_str()]) {
+                if !past.once_cancelled.contains(&booking.payout) && books.was_cancelled(name)? {
+                    past.once_cancelled.insert(booking.payout.clone());
+                }
+            }
             past.bookings.push(booking);
         }
         for name in past.bookings.iter().map(|it| &it.payout).collect::<HashSet<_>>() {
-            let standing = books.standing(name)?;
-            past.cancelled.extend(standing.is_stopped.then(|| name.clone()));
-            past.once_cancelled.extend((standing.cancels > 0).then(|| name.clone()));
+            past.cancelled.extend(books.standing(name)?.is_stopped.then(|| name.clone()));
         }
         Ok(past)
     }

@@ -10,6 +10,7 @@ use super::register::Book;
 use super::rows::{Booking, Digest, MAX_NAME_BYTES, Mark, Name, ROWS_PER_BATCH, Row};
 use super::sent::Request;
 use crate::Payment;
+use crate::order::requests_for;
 
 /// A longer file is booked in several entries.
 const BATCHES_PER_ENTRY: usize = 800;
@@ -28,7 +29,9 @@ pub struct File<'a> {
     pub expired: HashSet<u64>,
     /// The lines that are requests with an amount.
     pub requests: HashMap<u64, Request>,
-    name: Name,
+    /// The lines that may be requests, whose file was made from a listing.
+    pub doubtful: HashSet<u64>,
+    pub name: Name,
 }
 
 impl<'a> File<'a> {
@@ -44,7 +47,23 @@ impl<'a> File<'a> {
             rows_per_batch: ROWS_PER_BATCH,
             expired,
             requests: HashMap::new(),
+            doubtful: HashSet::new(),
             name,
+        }
+    }
+
+    pub fn may_have_requests(&self) -> bool {
+        !self.requests.is_empty() || !self.doubtful.is_empty()
+    }
+
+    /// The request that the row is, or those that it may be.
+    pub fn requests_of(&self, row: &Row) -> Vec<Request> {
+        match self.requests.get(&row.line) {
+            Some(request) => vec![request.clone()],
+            None if self.doubtful.contains(&row.line) => {
+                requests_for(row.address, row.amount, &row.memo).collect()
+            }
+            None => Vec::new(),
         }
     }
 

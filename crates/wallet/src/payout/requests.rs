@@ -37,37 +37,50 @@ pub fn check(
     others: &Others,
     followed: &HashSet<&Name>,
 ) -> Result<(), Objection> {
-    let asked = file.rows.iter().filter_map(|(mark, row)| {
-        let request = file.requests.get(&row.line)?;
-        Some((row.line, (request, terms_of(request, *mark, row))))
+    let asked = file.rows.iter().filter(|_| file.may_have_requests()).map(|(mark, row)| {
+        let requests = file.requests_of(row).into_iter();
+        (row.line, Vec::from_iter(requests.map(|it| (terms_of(&it, *mark, row), it))))
     });
     let asked: BTreeMap<_, _> = asked.collect();
     let months = others.all.iter().filter(|it| followed.contains(it.name));
-    let habits = habits(&asked.values().map(|(_, terms)| *terms).collect(), months, past);
+    let habits = habits(&asked.values().flatten().map(|(terms, _)| *terms).collect(), months, past);
     let last_month = others.last_months(&plan.payout, followed).flat_map(|it| &it.bookings);
     let last_month = last_month.filter_map(|it| past.sent.batches.get(&it.id)).min();
 
+    let is_sent = |(terms, request): &(Terms, Request)| {
+        let last_paid = habits.get(terms).map(|it| it.last_paid);
+        let excused = last_paid.map(|it| last_month.map_or(it, |at| it.max(*at)));
+        past.sent.requests.get(request).copied() > excused
+    };
     let mut lines = HashMap::<_, Vec<_>>::new();
-    asked.iter().for_each(|(line, (it, _))| lines.entry(*it).or_default().push(*line));
+    for line in asked.keys() {
+        file.requests.get(line).inspect(|it| lines.entry(*it).or_default().push(*line));
+    }
 
     let (mut problems, mut are_booked) = (Vec::new(), false);
     for batch in plan.unpaid() {
         for (_, Row { line, .. }) in batch.present() {
-            let Some((request, terms)) = asked.get(line) else { continue };
-            let (habit, lines) = (habits.get(terms), &lines[request]);
-            let excused =
-                habit.map(|it| it.last_paid).map(|it| last_month.map_or(it, |at| it.max(*at)));
-            let first_repeat = lines.get(habit.map_or(1, |it| it.most_rows));
-            if past.sent.requests.get(*request).copied() > excused {
+            let Some(requests) = asked.get(line) else { continue };
+            let same = file.requests.get(line).map(|it| &lines[it]);
+            if requests.iter().any(is_sent) {
                 are_booked |= batch.place.is_some();
-                let problem = "its request has a payment of its own, as `history` shows";
+                let problem = match same {
+                    Some(_) => "its request has a payment of its own, as `history` shows",
+                    None => {
+                        "it may be a request, and `history` has a single payment of its amount to its address"
+                    }
+                };
                 problems.push((*line, problem.to_owned()));
-            } else if batch.place.is_none() && first_repeat.is_some_and(|first| line >= first) {
-                problems.push((*line, format!("its request is on row {} too", lines[0])));
+            } else if let Some(same) = same.filter(|_| batch.place.is_none()) {
+                let usual = habits.get(&requests[0].0).map_or(1, |it| it.most_rows);
+                if same.get(usual).is_some_and(|first_repeat| line >= first_repeat) {
+                    problems.push((*line, format!("its request is on row {} too", same[0])));
+                }
             }
         }
     }
-    Problems::of(problems).refuse(|rows| Objection::PaidRequests { rows, are_booked })
+    let is_certain = problems.iter().all(|(line, _)| file.requests.contains_key(line));
+    Problems::of(problems).refuse(|rows| Objection::PaidRequests { rows, are_booked, is_certain })
 }
 
 fn habits<'a>(

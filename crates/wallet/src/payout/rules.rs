@@ -56,7 +56,7 @@ pub fn check(
             .refuse(|rows| Objection::Repeats { rows, is_begun, may_be_cancelled })?;
         requests::check(file, plan, past, &others, &followed)?;
         if is_takeover {
-            takeover.check(&followed)?;
+            takeover.check(&plan.payout, &followed)?;
         }
     }
     if !leave.ignore_unfinished {

@@ -1,6 +1,7 @@
 //! The payments outside any payout that pay rows' requests: those before a run's check, and those after it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
 
 use thistle_money::NetworkId;
@@ -8,6 +9,7 @@ use thistle_store::{StoreError, StoreExt, Table};
 
 use super::plan::{File, Plan};
 use super::rows::Digest;
+use super::rules::Leave;
 use crate::books::Books;
 use crate::history::{Cause, Posting};
 use crate::order::{requests_for, requests_met};
@@ -23,7 +25,7 @@ const DECIDED_AFTER: Table = Table(131);
 /// Keeps some batches from being proposed, until it is [ended](Wallet::end_hold).
 pub(crate) type Hold = Option<Rc<BTreeSet<String>>>;
 
-/// The batches that have a request.
+/// The batches that have a request, or may have.
 type Carriers = BTreeSet<String>;
 
 /// The id of a payment request with an amount.
@@ -59,30 +61,57 @@ impl Books {
         Ok(self.payout_of(id)?.is_some() && !self.is_taken(id)? && !self.is_taken_over(id)?)
     }
 
-    /// The rows that an unpaid batch has as requests. A file that is made from a listing may not spell them so.
-    pub(super) fn carried_requests(
-        &self,
-        file: &File,
-    ) -> Result<HashMap<u64, Request>, StoreError> {
-        let mut carried = HashMap::new();
-        for (_, row) in &file.rows {
-            for request in requests_for(row.address, row.amount, &row.memo) {
-                for batch in self.carriers(&request)? {
-                    carried.extend((!self.is_taken(&batch)?).then(|| (row.line, request.clone())));
+    /// Finds the rows that may be requests. A listing gives only their terms, and so does the log.
+    pub(super) fn doubt_plain_rows(&self, file: &mut File, leave: Leave) -> Result<(), StoreError> {
+        // A takeover's file is made from a listing, and so may be that of a payout which was cancelled.
+        let is_cancelled = self.standing(&file.name)?.is_stopped;
+        let mut listed = HashSet::new();
+        if leave.ignore_unfinished || is_cancelled {
+            for (_, booking) in self.bookings()? {
+                let is_own = booking.payout == file.name || file.brought(&booking);
+                let is_listed = if is_own { is_cancelled } else { leave.ignore_unfinished };
+                if is_listed && !self.has_batch_paid(&booking.id)? {
+                    listed.extend(booking.rows.iter().map(|(it, _)| (it.payee, it.units)));
                 }
             }
         }
-        Ok(carried)
+        let knows_any = !self.range::<Carriers>(CARRIERS, &[], 1)?.is_empty();
+        let mut carried = HashMap::new();
+        for (mark, row) in &file.rows {
+            let mut is_doubtful = listed.contains(&(mark.payee, mark.units));
+            for request in knows_any
+                .then(|| requests_for(row.address, row.amount, &row.memo))
+                .into_iter()
+                .flatten()
+            {
+                is_doubtful |= match carried.entry(request) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        let is_carried = !self.open_carriers(new.key())?.is_empty();
+                        *new.insert(is_carried)
+                    }
+                };
+            }
+            file.doubtful.extend(is_doubtful.then_some(row.line));
+        }
+        Ok(())
+    }
+
+    fn open_carriers(&self, request: &Request) -> Result<Carriers, StoreError> {
+        let mut open = Carriers::new();
+        for batch in self.carriers(request)? {
+            open.extend(self.may_batch_pay(&batch)?.then_some(batch));
+        }
+        Ok(open)
     }
 
     /// Belongs in the same turn as the plan's check, so that no payment is missed by both.
     pub(super) fn note_carriers(&mut self, file: &File, plan: &Plan) -> Result<(), StoreError> {
         for batch in plan.unpaid().filter(|it| it.place.is_some()) {
-            for request in batch.present().filter_map(|(_, row)| file.requests.get(&row.line)) {
-                let mut carriers = Carriers::from([batch.booking.id.clone()]);
-                for known in self.carriers(request)? {
-                    carriers.extend(self.may_batch_pay(&known)?.then_some(known));
-                }
+            let requests = batch.present().flat_map(|(_, row)| file.requests_of(row));
+            for request in &BTreeSet::from_iter(requests) {
+                let mut carriers = self.open_carriers(request)?;
+                carriers.insert(batch.booking.id.clone());
                 self.store.save(CARRIERS, request.as_bytes(), &carriers);
             }
         }
@@ -94,10 +123,11 @@ impl Wallet {
     /// What has paid the file's requests, or is paying them, under any id.
     pub(super) fn sent(&self, file: &File) -> Result<Sent, WalletError> {
         let (network, mut sent) = (self.0.keys.network, Sent::default());
-        if file.requests.is_empty() {
+        if !file.may_have_requests() {
             return Ok(sent);
         }
-        let asked: BTreeSet<_> = file.requests.values().collect();
+        let asked: BTreeSet<_> =
+            file.rows.iter().flat_map(|(_, row)| file.requests_of(row)).collect();
         let mut enter = |paid: Request, place| {
             if asked.contains(&paid) {
                 sent.requests.insert(paid, place);
@@ -106,7 +136,7 @@ impl Wallet {
         let waiting = [self.orders()?, self.unnamed_orders()?].concat();
         self.write(|books| {
             // An earlier release may have lost whom an id has paid.
-            for request in file.requests.values() {
+            for request in &asked {
                 if books.has_batch_paid(request)? {
                     enter(request.clone(), 0);
                 }
@@ -132,6 +162,13 @@ impl Wallet {
                 *place = decided.unwrap_or(u64::MAX).min(*place);
             }
             for order in &waiting {
+                // Another copy may have cancelled it.
+                if let Some(placed) = books.placed(&order.id)?
+                    && !books.is_taken(&order.id)?
+                    && !books.admits_order(&order.id, placed.life)?
+                {
+                    continue;
+                }
                 let lines = Vec::from_iter(order.recipients.iter().flat_map(|it| it.line(network)));
                 let paid = requests_sent_by(Some(&order.id), &lines, network);
                 paid.into_iter().for_each(|it| enter(it, u64::MAX));

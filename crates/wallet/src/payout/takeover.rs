@@ -48,10 +48,10 @@ impl<'a> Takeover<'a> {
         ours.flat_map(|it| self.others.followed_by(it.name)).collect()
     }
 
-    pub fn check(&self, followed: &HashSet<&Name>) -> Result<(), Objection> {
+    pub fn check(&self, name: &Name, followed: &HashSet<&Name>) -> Result<(), Objection> {
         let mut rows = Vec::from_iter(self.new.rows());
         rows.sort_by_key(|(_, row)| row.line);
-        let (doubt, mut closed) = (self.doubt(rows.len(), followed), self.replaced.clone());
+        let (doubt, mut closed) = (self.doubt(name, rows.len(), followed), self.replaced.clone());
         cross_off(&mut rows, &mut closed, Some);
         if doubt.is_none() {
             let (amounts, memos): (HashSet<_>, HashSet<_>) =
@@ -77,23 +77,35 @@ impl<'a> Takeover<'a> {
     }
 
     /// Why a changed row, in a file of so many, may stand for one that is not closed.
-    fn doubt(&self, rows: usize, followed: &HashSet<&Name>) -> Option<Doubt> {
+    fn doubt(&self, name: &Name, rows: usize, followed: &HashSet<&Name>) -> Option<Doubt> {
         let (past, closed, is_alike) = (self.past, self.replaced.len(), self.new.likeness());
         let latest = |is_wanted: &dyn Fn(&Other) -> bool| {
             let mut present = self.others.all.iter().filter(|it| !followed.contains(it.name));
             present.rfind(|it| is_wanted(it)).map(|it| it.name.clone())
         };
         // If it closes nothing, it may be meant for any payout.
+        let is_met = |it| self.new.has_payee(it) || is_alike(it);
         let has = |other: &Other, ids: &HashSet<String>| {
-            let is_met = |it| self.new.has_payee(it) || is_alike(it);
             other.has(|id| ids.contains(id)) && (closed == 0 || other.rows(|_| true).any(is_met))
         };
         if let Some(payout) = latest(&|it| has(it, &past.silent)) {
             Some(Doubt::Silent(payout))
         } else if let Some(payout) = latest(&|it| has(it, &past.unreported)) {
             Some(Doubt::Unreported(payout))
+        } else if closed > 0 && rows != closed {
+            Some(Doubt::Miscounted { rows, closed })
         } else if closed > 0 {
-            (rows != closed).then_some(Doubt::Miscounted { rows, closed })
+            // The payout that is meant may have been finished, and another have as many unpaid rows.
+            let present = self.others.all.iter().rev().filter(|it| !followed.contains(it.name));
+            let met =
+                present.filter(|it| !it.is_of_another_month(name) && it.rows(|_| true).any(is_met));
+            let has_unpaid = |it: &&Other| it.has(|id| !past.paid.contains(id));
+            let mut earlier = met.skip_while(has_unpaid);
+            let finished = earlier.next()?;
+            // It may have taken over from those just before it.
+            let mut line = earlier.take_while(has_unpaid).chain([finished]);
+            line.any(|it| past.once_cancelled.contains(it.name))
+                .then(|| Doubt::Astray(finished.name.clone()))
         } else if let Some(payout) = latest(&|it| it.is_unfinished(past)) {
             Some(Doubt::Spared(payout))
         } else {

@@ -8,7 +8,7 @@ use thistle_money::{Address, WalletAddress};
 use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError, Row};
 use thistle_wallet::{Cancelled, OrderState, Payment, WalletError, address_of};
 
-use crate::payouts::{cancel, heard, leave_wages_waiting, open, rows, run, scene};
+use crate::payouts::{TAKE_OVER, cancel, heard, leave_wages_waiting, open, rows, run, scene};
 use crate::town::{Town, named, recipient, seed, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -177,7 +177,6 @@ fn a_new_seed_takes_no_payment_for_a_payout_of_an_earlier_release() {
 }
 
 #[test]
-#[should_panic(expected = "it was not refused")] // Known bug: two-payouts-share-one-balance
 fn a_restarted_server_leaves_its_money_to_the_payout_that_it_was_paying() {
     let (mut town, [copy, _, shop]) = scene(1, 7);
     let other = town.create(3).wallet.address();
@@ -196,7 +195,6 @@ fn a_restarted_server_leaves_its_money_to_the_payout_that_it_was_paying() {
 }
 
 #[test]
-#[should_panic(expected = "it was not refused")] // Known bug: two-payouts-share-one-balance
 fn also_for_the_batches_that_it_had_yet_to_order_until_the_payout_is_cancelled() {
     let (mut town, [copy, _, shop]) = scene(1, 7);
     let [other, late] = [3, 4].map(|name| town.create(name).wallet.address());
@@ -220,4 +218,32 @@ fn also_for_the_batches_that_it_had_yet_to_order_until_the_payout_is_cancelled()
     );
     cancel(&mut town, &copy, "wages");
     book(&mut town, grants, "grants").unwrap();
+}
+
+#[test]
+fn a_correction_heeds_a_cancel_that_had_no_answer_or_named_a_batch() {
+    for is_of_batch in [false, true] {
+        let (mut town, [first, job, shop]) = scene(1, 7);
+        let to = shop.wallet.address();
+        leave_wages_waiting(&mut town, &first, &shop);
+        let first = open(&mut town, first.disk);
+        let name =
+            if is_of_batch { first.wallet.orders().unwrap().remove(0).id } else { "wages".into() };
+        if !is_of_batch {
+            town.world.isolate(first.id);
+        }
+        let wallet = first.wallet.clone();
+        drop(town.world.spawn(first.id, async move { wallet.cancel_by_name(&name).await }));
+        town.world.run_for(PATIENCE);
+        town.crash(&first);
+        town.sync(&job);
+        let wages = rows([(to, 30, "wages".into())]);
+        let retry = run(job.wallet.clone(), wages, "wages".into(), Leave::default(), heard(&job));
+        assert_eq!(town.world.block_on(job.id, retry).unwrap().1, None);
+        town.sync(&job);
+        let (first, fix) = (open(&mut town, first.disk), rows([(to, 33, "more wages".into())]));
+        let takeover = run(first.wallet.clone(), fix, "wages-fix".into(), TAKE_OVER, heard(&first));
+        let refusal = town.world.block_on(first.id, takeover).expect_err("it was paid twice");
+        assert!(refusal.to_string().contains("nothing to take over"), "{refusal}");
+    }
 }

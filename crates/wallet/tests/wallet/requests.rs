@@ -214,6 +214,23 @@ fn a_payment_that_is_refused_stops_no_batch_with_its_request() {
 }
 
 #[test]
+fn nor_is_one_that_another_copy_has_cancelled_taken_for_its_payment() {
+    let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+    town.world.isolate(first.id);
+    ask_and_give_up(&mut town, &first, named("bill", &shop, 10));
+    town.crash(&first);
+    payouts::cancel(&mut town, &second, "bill");
+    let first = payouts::open(&mut town, first.disk);
+    let rows = payouts::rows([(shop.wallet.address(), 10, "bill".to_owned())]);
+    let (id, began) = (request(&shop, "bill").id.unwrap(), payouts::heard(&first));
+    let vetted = town.ask(&first, async move |wallet| {
+        let run = Payout::new(&wallet, &rows, Some("march"), Leave::default(), began).unwrap();
+        run.with_requests([(rows[0].line, id)]).vet().await
+    });
+    assert_eq!(vetted, Ok(()), "it is called paid");
+}
+
+#[test]
 fn nor_do_its_ceaseless_repeats_hold_the_batch_up() {
     let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
     payouts::cancel(&mut town, &payer, "bill");
@@ -317,8 +334,8 @@ fn a_copy_that_was_idle_knows_that_a_request_was_sent_before_last_months_payout(
     );
 }
 
-/// Books the row "rent", as a request with this memo, and cancels its payout.
-fn cancel_rent(town: &mut Town, payer: &Holder, shop: &Holder, memo: &str) {
+/// Books the row "rent", as a request with this memo.
+fn book_rent(town: &mut Town, payer: &Holder, shop: &Holder, memo: &str) {
     let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
     let (requests, began) =
         ([(rows[0].line, request(shop, memo).id.unwrap())], payouts::heard(payer));
@@ -326,6 +343,10 @@ fn cancel_rent(town: &mut Town, payer: &Holder, shop: &Holder, memo: &str) {
         let run = Payout::new(&wallet, &rows, Some("2027-03"), Leave::default(), began);
         run.unwrap().with_requests(requests).book().await.map(drop).unwrap();
     });
+}
+
+fn cancel_rent(town: &mut Town, payer: &Holder, shop: &Holder, memo: &str) {
+    book_rent(town, payer, shop, memo);
     payouts::cancel(town, payer, "2027-03");
 }
 
@@ -340,7 +361,6 @@ fn a_takeover_knows_a_request_that_it_gives_as_a_plain_row() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")] // Known bug: api-listing-forgets-requests
 fn nor_does_a_copy_that_never_ran_the_first_file_pay_it_again() {
     for (memo, id) in [("rent", None), ("", None), ("rent", Some("own")), ("", Some("own"))] {
         let (mut town, [first, second, shop]) = payouts::scene(1, 7);
@@ -356,7 +376,6 @@ fn nor_does_a_copy_that_never_ran_the_first_file_pay_it_again() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")] // Known bug: api-listing-forgets-requests
 fn nor_if_the_request_is_paid_once_the_takeover_is_booked() {
     let (mut town, [first, second, shop]) = payouts::scene(1, 7);
     cancel_rent(&mut town, &first, &shop, "rent");
@@ -372,6 +391,65 @@ fn nor_if_the_request_is_paid_once_the_takeover_is_booked() {
     pay_rent(&mut town, [&second, &shop], "2027-03-fix", false, TAKE_OVER);
     town.sync(&shop);
     assert_eq!(shop.received(), ["rent"], "it was paid twice");
+}
+
+#[test]
+fn a_takeover_says_that_a_plain_row_only_may_be_a_paid_request() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    cancel_rent(&mut town, &payer, &shop, "");
+    town.send(&payer, request(&shop, "")).unwrap();
+    let rows = payouts::rows([(shop.wallet.address(), 10, "April".to_owned())]);
+    let run =
+        payouts::run(payer.wallet.clone(), rows, "rest".into(), TAKE_OVER, payouts::heard(&payer));
+    let refusal = town.world.block_on(payer.id, run).unwrap_err().to_string();
+    assert!(
+        refusal.contains("may pay a request") && refusal.contains("it may be a request"),
+        "{refusal}"
+    );
+}
+
+/// A payout's request is sent, and the payout is then repeated with a plain row.
+fn repeat_from_a_listing(is_cancelled: bool, is_elsewhere: bool) {
+    let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+    book_rent(&mut town, &first, &shop, "rent");
+    if is_cancelled {
+        payouts::cancel(&mut town, &first, "2027-03");
+    }
+    town.send(&first, request(&shop, "rent")).unwrap();
+    let copy = if is_elsewhere { &second } else { &first };
+    for _ in 0..2 {
+        pay_rent(&mut town, [copy, &shop], "2027-03", false, Leave::default());
+    }
+    town.sync(&shop);
+    assert_eq!(shop.received(), ["rent"], "it was paid twice");
+}
+
+#[test]
+fn a_repeat_pays_no_sent_request_that_it_gives_as_a_plain_row() {
+    for (is_cancelled, is_elsewhere) in [(true, false), (false, false), (true, true)] {
+        repeat_from_a_listing(is_cancelled, is_elsewhere);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: repeat-from-a-listing-pays-a-request-again
+fn nor_with_no_cancel_at_a_copy_that_never_ran_the_first_file() {
+    repeat_from_a_listing(false, true);
+}
+
+#[test]
+fn a_plain_row_that_replaces_none_is_paid_and_repeated_beside_an_equal_payment() {
+    for leave in [Leave::default(), TAKE_OVER] {
+        let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+        town.send(&first, named("rent", &shop, 10)).unwrap();
+        let (rows, began) =
+            (payouts::rows([(shop.wallet.address(), 10, "rent".into())]), payouts::heard(&first));
+        town.ask(&first, async move |wallet| {
+            let mut run = Payout::new(&wallet, &rows, Some("2027-03"), leave, began).unwrap();
+            run.book().await.map(drop).unwrap();
+        });
+        assert!(pay_rent(&mut town, [&second, &shop], "2027-03", false, leave), "it is refused");
+    }
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# A correction of a finished payout closed another in its place, and paid again
+
+**Found by** an independent tester (a model) of payouts. Release 0.5.0 has it too.
+
+**How it showed.** March was cancelled, listed and corrected, and a retry finished it. April's run was interrupted. The correction closed April, and paid March again.
+
+**Cause.** A takeover that closed rows only counted them, and did not look at finished payouts.
+
+**Fix.** It looks at the last wholly paid payout that shares a cell with it, but for those of other months. Changed rows are refused if that was ever cancelled, or may have taken over from one that was.
+
+**Tests.** `nor_if_another_unfinished_payout_has_as_many_rows` and `a_cancel_of_long_ago_stops_no_correction` in `crates/wallet/src/payout/edit_tests.rs`.
+
+**Cost.** After a payout that was cancelled and then finished or taken over, a correction of the next one needs `--again`, unless their names are different months.
+
+**Considered.** Looking at every payout that was ever cancelled. With names that are no months, one cancel would refuse all later corrections, and teach `--again`.
+So a file that is kept until yet another payout of its month has paid those people still passes as the correction of an unfinished one with as many rows. Its dry run names what it closes.
+Refusing beside any finished payout, cancelled or not, would also stop the scripts that [pass the option in every run](../counting-rows.md).
