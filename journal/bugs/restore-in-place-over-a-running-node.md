@@ -11,3 +11,5 @@
 **Test.** `an_open_store_notices_a_backup_that_is_written_over_it_in_place`, in `crates/store/tests/restores.rs`.
 
 **Cost.** One open file, and a look into the folder with each round of chores.
+
+**What is left.** [A backup from before the upgrade that leaves the mark alone](old-backup-under-a-new-mark.md) still passes at the next start.

@@ -335,6 +335,15 @@ fn so_does_one_of_which_only_the_changed_files_were_written_back_with_no_times()
 }
 
 #[test]
+#[should_panic(expected = "it passes")] // Known bug: old-backup-under-a-new-mark
+fn and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_mark() {
+    let site = crashed_unfollowed();
+    sync(&mut site.start(), 1);
+    site.shell("rm -r store/synced.* store/spare backup/origin; cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
 fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
     let site = crashed_unfollowed();
     site.shell("mv store elsewhere; mv elsewhere store");
