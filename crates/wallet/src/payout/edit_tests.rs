@@ -232,6 +232,17 @@ fn nor_if_another_unfinished_payout_has_as_many_rows() {
 }
 
 #[test]
+#[should_panic(expected = "a row was paid twice")] // Known bug: takeover-closes-another-month-and-pays-again
+fn nor_once_yet_another_payout_has_paid_those_people() {
+    let mut treasury = Treasury::default();
+    treasury.finish("first", &[(0, (1, 50, "50 GB"))], PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("first".into()));
+    treasury.finish("second", &[(1, (1, 51, "51 GB"))], PLAIN).unwrap();
+    treasury.book("third", &[(2, (1, 52, "52 GB"))], PLAIN).unwrap();
+    treasury.finish("first-fix", &[(0, (1, 53, "53 GB"))], IGNORE).unwrap_err();
+}
+
+#[test]
 fn a_cancel_of_long_ago_stops_no_correction() {
     let mut treasury = Treasury::default();
     treasury.finish("first", &[(0, (1, 50, "50 GB"))], PLAIN).unwrap();
