@@ -2,7 +2,7 @@
 //!
 //! The store's own folder may be a mount point that we do not own, so each entry in it is closed.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -24,14 +24,37 @@ pub fn open_file(path: &Path) -> io::Result<File> {
         .truncate(false)
         .mode(0o600)
         .open(path)?;
-    close(path)?;
+    // Not by its path, which another thread may have deleted by now.
+    closed(&file.metadata()?).map_or(Ok(()), |mode| file.set_permissions(mode))?;
     Ok(file)
 }
 
 /// An older release, or a copying tool, may have left it open.
 pub fn close(path: &Path) -> io::Result<()> {
-    match fs::metadata(path)?.permissions().mode() {
-        mode if mode & OTHERS == 0 => Ok(()),
-        mode => fs::set_permissions(path, Permissions::from_mode(mode & !OTHERS)),
+    closed(&fs::metadata(path)?).map_or(Ok(()), |mode| fs::set_permissions(path, mode))
+}
+
+/// The permissions that would close an entry, if it is open.
+fn closed(entry: &Metadata) -> Option<Permissions> {
+    let mode = entry.permissions().mode();
+    (mode & OTHERS != 0).then(|| Permissions::from_mode(mode & !OTHERS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As a merge prunes the parity of a file that it has replaced, while a flush writes that.
+    #[test]
+    fn a_file_opens_although_another_thread_deletes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("parity");
+        std::thread::scope(|scope| {
+            let opener = scope.spawn(|| (0..20_000).try_for_each(|_| open_file(&path).map(drop)));
+            while !opener.is_finished() {
+                _ = fs::remove_file(&path);
+            }
+            opener.join().unwrap().unwrap();
+        });
     }
 }
