@@ -119,6 +119,10 @@ async fn look_up(
     id: &str,
     patience: Duration,
 ) -> Result<Outcome, WalletError> {
+    // Only another copy can end what a watch-only one has seen under way.
+    if wallet.is_watch_only() && matches!(wallet.order(id)?, OrderState::UnderWay(_)) {
+        _ = client.timeout(patience, wallet.peek_id(id)).await;
+    }
     let logged = match wallet.order(id)? {
         OrderState::Paid(_)
         | OrderState::UnderWay(_)

@@ -462,3 +462,31 @@ fn payer_watcher_and_stranger_can_each_tell_a_payment_and_none_denies_one_in_an_
     assert_eq!(known.unwrap(), Some(seen));
     assert!(errors.iter().all(|it| matches!(it, Some(Error::Unavailable))), "{errors:?}");
 }
+
+#[test]
+fn a_watcher_that_has_seen_a_payment_under_way_looks_again() {
+    let scene = Scene::new(7);
+    let network = scene.folder.path(NETWORK);
+    let (alice, words) = Handle::create(scene.folder.path("alice"), &network, "").wait().unwrap();
+    scene.folder.run(&format!("wallet --dir net/treasury send {} 1000", alice.address()));
+    take(&alice, Cursor::START, 1);
+    let view_key = words.view_key().unwrap();
+    let [early, late] = ["early", "late"].map(|name| {
+        Handle::watch(scene.folder.path(name), &network, &view_key, "").wait().unwrap()
+    });
+    let bob = scene.create("bob").0.address();
+    for id in ["one", "two", "three", "four", "five"] {
+        let outcome = |watcher: &Handle| watcher.outcome(id).wait().unwrap();
+        let payment = alice.pay(Pay::new(id, bob, Amount(5)));
+        wait_until("it has begun", || {
+            let glance = early.with_patience(Duration::from_millis(500)).outcome(id).wait();
+            matches!(glance, Ok(Outcome::UnderWay(_) | Outcome::Paid(_)))
+        });
+        payment.wait().unwrap();
+        wait_until("its end is logged", || {
+            late.sync().wait().unwrap();
+            matches!(outcome(&late), Outcome::Paid(_))
+        });
+        assert!(matches!(outcome(&early), Outcome::Paid(_)), "{id} is still under way");
+    }
+}
