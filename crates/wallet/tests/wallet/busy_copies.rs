@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use thistle_protocol::Request;
+use thistle_protocol::{Message, Reply, Request};
 use thistle_wallet::Balance;
 use thistle_world::{Links, Verdict};
 
@@ -10,7 +10,7 @@ use crate::completeness::look;
 use crate::ending_notes::fresh_address;
 use crate::freshness::drop_requests;
 use crate::restoring::watch_only;
-use crate::town::{Holder, ROUND_TRIP, Town, plain, request};
+use crate::town::{Holder, ROUND_TRIP, Town, plain, request, settled};
 
 /// One in which only the copy that is asked will be far away.
 fn close_town(grants: &[(u32, u64)]) -> Town {
@@ -184,4 +184,46 @@ fn it_waits_no_longer_with_many_addresses() {
     }
     let trips = trips_under_trade(&mut town, &shop, &bank);
     assert!(trips[3..].iter().all(|it| *it <= 5), "it lists them all: {trips:?}");
+}
+
+/// The shop has 1,000, pays 900, is paid 100 and only then pays the 100 that has waited for the change.
+#[test]
+#[should_panic(expected = "it never had")] // Known bug: waiting-order-claims-to-follow-its-income
+fn an_order_that_has_waited_since_its_listing_leaves_readers_to_list_again() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
+    let (shop, bank, far) = (town.create(1), town.create(2), town.restore(1));
+    trips_under_trade(&mut town, &shop, &bank);
+    let unwritten = drop_requests(&mut town, &shop, |it| matches!(it, Request::Write { .. }));
+    let sends = [900, 100].map(|units| {
+        let send = town.start(&shop, plain(&bank, units));
+        town.world.run_for(ROUND_TRIP * 5);
+        send
+    });
+    town.world.run_for(Duration::from_secs(5));
+    town.try_sync(&far).unwrap();
+    assert_eq!(far.wallet.balance(), settled(100));
+    let id = shop.id;
+    town.world.filter(move |it| match &it.message {
+        Message::Reply { body: Reply::Notes(_), .. } if it.to == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    town.send(&bank, plain(&shop, 100)).unwrap();
+    town.world.lift(unwritten);
+    for send in sends {
+        town.world.finish(send).unwrap();
+    }
+    town.ask(&far, async |wallet| wallet.read_archive().await).unwrap();
+    let balance = far.wallet.balance();
+    assert!(!balance.complete || balance == settled(100), "it never had {balance:?}");
+}
+
+#[test]
+#[should_panic(expected = "it never had")] // Known bug: last-balance-lacks-income-before-an-own-payment
+fn a_complete_balance_has_the_income_that_came_before_its_own_payment() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
+    let (shop, bank) = (town.create(1), town.create(2));
+    town.send(&bank, plain(&shop, 100)).unwrap();
+    town.send(&shop, plain(&bank, 100)).unwrap();
+    let balance = shop.wallet.balance();
+    assert!(!balance.complete || balance == settled(1000), "it never had {balance:?}");
 }

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use thistle_client::Reading;
 use thistle_crypto::{SecretKey, hash};
+use thistle_liar::{Plot, Tactic};
 use thistle_money::{
     Amount, Assembled, Delivery, Effect, Input, Note, OneTimeKey, Output, Source, Spend,
     Transaction,
 };
 use thistle_protocol::Request;
 use thistle_wallet::Balance;
-use thistle_world::{Filter, Verdict};
+use thistle_world::{Filter, Id, Verdict, World};
 
 use crate::completeness::{are_apart, has_receipts_with, look, records};
 use crate::crowds::serve_and_look;
@@ -195,16 +196,15 @@ fn so_it_does_in_the_end_beside_two_liars_that_never_answer() {
     serve_and_look(&mut town, &shop);
 }
 
-/// The members abstain for good, since the one that is gone may have been a third marker.
-#[test]
-#[should_panic(expected = "it is never complete")] // Known bug: undecided-note-keeps-a-wallet-incomplete
-fn so_do_two_lone_marks_beside_a_member_that_is_lost_for_good() {
+/// A shop with a cheat's note, whose settle only two members had marked when its key burnt. The `fault` is given
+/// its group, with those two first.
+fn with_two_lone_marks(fault: impl FnOnce(&mut World, &[Id])) -> (Town, Holder) {
     let mut town = Town::new(1, 8, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);
     let [(spend, note), (conflict, _)] = [0, 1].map(|variant| loose.promise(&town, &shop, variant));
     let group = town.world.group(spend.address());
-    let (markers, lost) = (group[..2].to_vec(), group[2]);
+    let markers = group[..2].to_vec();
     town.world.filter(move |it| match request(it) {
         Some(Request::Settle { vouches: Some(_), .. }) if !markers.contains(&it.to) => {
             Verdict::Drop
@@ -212,13 +212,49 @@ fn so_do_two_lone_marks_beside_a_member_that_is_lost_for_good() {
         _ => Verdict::Pass,
     });
     assert!(!pay(&mut town, spend) && !write(&mut town, conflict));
-    town.world.crash(lost);
+    fault(&mut town.world, &group);
     town.world.run_for(Duration::from_secs(120));
     post(&mut town, &shop, vec![note]);
+    (town, shop)
+}
+
+fn expect_complete((mut town, shop): (Town, Holder)) {
     let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
     expect_one_uncredited_note(&shop);
     assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
     serve_and_look(&mut town, &shop);
+}
+
+/// The members abstain for good, since the one that is gone may have been a third marker.
+#[test]
+#[should_panic(expected = "it is never complete")] // Known bug: undecided-note-keeps-a-wallet-incomplete
+fn so_do_two_lone_marks_beside_a_member_that_is_lost_for_good() {
+    expect_complete(with_two_lone_marks(|world, group| world.crash(group[2])));
+}
+
+/// Only liars have spoken for the settle. The others hear their words, some then lose their disks, and the liars
+/// fall silent.
+fn with_the_words_of_liars(lost_disks: usize) -> (Town, Holder) {
+    with_two_lone_marks(|world, group| {
+        world.run_for(Duration::from_secs(10));
+        group[2..][..lost_disks].iter().for_each(|member| world.wipe(*member));
+        world.run_for(Duration::from_secs(30));
+        for liar in &group[..2] {
+            world.corrupt(*liar, Plot::new(1, Vec::new()).only(Tactic::Silent));
+        }
+    })
+}
+
+#[test]
+fn so_do_the_words_of_liars() {
+    expect_complete(with_the_words_of_liars(0));
+}
+
+/// It is the simulator's seed 61002066, with `f = 2`.
+#[test]
+#[should_panic(expected = "it is never complete")] // Known bug: undecided-note-keeps-a-wallet-incomplete
+fn so_do_the_words_of_liars_beside_a_lost_disk() {
+    expect_complete(with_the_words_of_liars(1));
 }
 
 /// A shop that has a note for a spend with one mark and four denials, and with or without another input
