@@ -33,7 +33,17 @@ pub(crate) const MAX_READY_COINS: usize = 128;
 const MAX_LINES_OF_SEVERAL_COINS: usize = 64;
 
 /// How long an order waits for [the income before it](crate::moments). Junk or a silent inbox must stop no payment.
+/// An order that then waits as long again no longer follows its income, since more may have come.
 const INCOME_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What an order knows of the income before it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Income {
+    Unknown,
+    Sought,
+    /// A look that ended then has credited it all.
+    Credited(Time),
+}
 
 /// The transaction that counts, and the order's position in it. `Ok(None)` if there is none, and the id
 /// must be looked at again.
@@ -44,8 +54,7 @@ struct Request {
     units: u64,
     life: Life,
     waiting: Rc<Cell<Waiting>>,
-    /// Whether all earlier income is credited. `None` while a look is finding out.
-    follows_income: Rc<Cell<Option<bool>>>,
+    income: Rc<Cell<Income>>,
     reply: oneshot::Sender<Outcome>,
 }
 
@@ -94,17 +103,18 @@ impl Wallet {
         waiting: Rc<Cell<Waiting>>,
     ) -> Outcome {
         let (reply, outcome) = oneshot::channel();
-        let follows_income = Rc::new(Cell::new(Some(false)));
+        let income = Rc::new(Cell::new(Income::Unknown));
         if self.count_turn() {
-            let answer = Rc::clone(&follows_income);
-            answer.set(None);
+            let answer = Rc::clone(&income);
+            answer.set(Income::Sought);
             self.spawn(async move |wallet| {
-                answer.set(Some(wallet.has_all_receipts(INCOME_PATIENCE).await));
+                let has_all = wallet.has_all_receipts(INCOME_PATIENCE).await;
+                answer.set(if has_all { Income::Credited(wallet.now()) } else { Income::Unknown });
                 wallet.coins_changed();
                 Ok(())
             });
         }
-        let request = Request { units: order.total(), order, life, waiting, follows_income, reply };
+        let request = Request { units: order.total(), order, life, waiting, income, reply };
         self.0.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
         outcome.await.unwrap_or(Ok(None))
@@ -283,7 +293,7 @@ impl Wallet {
             } else if request.order.id.as_ref().is_some_and(|id| unchecked.contains(id)) {
                 request.waiting.set(Waiting::Network);
                 overtaken.push(request);
-            } else if request.follows_income.get().is_none() {
+            } else if request.income.get() == Income::Sought {
                 overtaken.push(request);
             } else if request.units <= budget - batch.units {
                 if self.can_reach_recipients(&request.order) {
@@ -343,7 +353,9 @@ impl Wallet {
         }
         let change = choose::change(left, pieces, typical, || client.random_u64());
         batch.requests.iter().for_each(|request| request.waiting.set(Waiting::Saving));
-        let follows_income = batch.requests.iter().all(|it| it.follows_income.get() == Some(true));
+        let follows_income = batch.requests.iter().all(
+            |it| matches!(it.income.get(), Income::Credited(at) if self.since(at) < INCOME_PATIENCE),
+        );
         let (orders, replies): (Vec<_>, Vec<_>) = (batch.requests.into_iter())
             .map(|request| ((request.order, request.life), request.reply))
             .unzip();

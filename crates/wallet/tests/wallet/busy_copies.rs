@@ -188,7 +188,6 @@ fn it_waits_no_longer_with_many_addresses() {
 
 /// The shop has 1,000, pays 900, is paid 100 and only then pays the 100 that has waited for the change.
 #[test]
-#[should_panic(expected = "it never had")] // Known bug: waiting-order-claims-to-follow-its-income
 fn an_order_that_has_waited_since_its_listing_leaves_readers_to_list_again() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
     let (shop, bank, far) = (town.create(1), town.create(2), town.restore(1));
