@@ -16,7 +16,9 @@ An owner could dismiss such a note by hand. That would be a new command, and was
 **The simulator** lets a copy be incomplete only if its sync leaves nothing open but unknown notes, and no more than are undecidable. Such a note was posted, and its payer's key is burnt. Its settle has honest marks that need not spread, of which a copy or a word is left,
 and which are `f+1` with their group's liars, lost disks and members that went without retiring. Amounts must be exact.
 
-**It still fails seed 61002066,** which is this bug with no honest mark. With `f = 1`, only a liar claims the settle. One member is down or cut off for 9 s, so the ruling waits. Another loses its disk 0.4 s after that, and the liar later falls silent.
-Those two were in one group, so all others abstain. The check does not excuse a liar's bare word, since that would also pass members that rule too late.
+**Seed 61002066 failed at 71622af5,** and plays another storm now. Of 2,524 small storms, it was the only one. It is this bug with no honest mark. With `f = 1`, only a liar claims the settle. One member is down or cut off for 9 s, so the ruling waits. Another loses its disk 0.4 s after that, and the liar later falls silent.
+Those two were in one group, so all others abstain. They must: had the two been honest markers, and a denier the liar, the settle would be saved.
+The check does not excuse a liar's bare word, since that would also pass members that rule too late. So a search can fail on such a seed again, with exact amounts and only `unknown_notes` unfinished.
 
-**Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer` and `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
+**Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer`, `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good` and `so_do_the_words_of_liars_beside_a_lost_disk`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
+The last is that seed's case. `so_do_the_words_of_liars` is the same without the lost disk, and passes.
