@@ -6,6 +6,7 @@
 
 **Cause.** Income is in the inboxes and spending in the log. No reader can order the two while both keep changing, and such a payer does not order them either.
 
-**What was tried.** To let the answer stand after 4 rounds gave balances that were too low. Every command could list its inboxes before it pays, but that would not help beside 0.5.0, and was not built.
+**What was tried.** To let the answer stand after 4 rounds gave balances that were too low.
+To have every command list its inboxes before it pays passed the test below. But each payment then took a round trip more, which failed 5 tests of `round_trips.rs`, and a payer on 0.5.0 gives no such help. It was taken back.
 
 **Test.** `a_copy_is_often_complete_beside_such_a_payer`, in `crates/wallet/tests/wallet/busy_copies.rs`, is expected to fail.

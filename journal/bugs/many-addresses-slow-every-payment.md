@@ -6,6 +6,9 @@
 
 **Cause.** Under ceaseless trade, each order waits up to 2 s for a listing of both inboxes of every address.
 
-**Why it stays.** Without the listing, balances are [seldom complete](ceaseless-commands-keep-a-copy-incomplete.md) under such trade, and without the whole fix they are wrong. We prefer late payments to either, and tried no other fix.
+**Why it stays.** Without the listing, balances are [seldom complete](ceaseless-commands-keep-a-copy-incomplete.md) under such trade, and without the whole fix they are wrong. We prefer late payments to either.
+
+**What was tried.** To trust the pushes, and flag an order with no listing, passed the test below. But `so_it_has_while_a_servers_trade_never_pauses` then showed a complete 900 for a wallet that never had under 1,000.
+A fix needs one question for many inboxes, which is a change of protocol.
 
 **Test.** `it_waits_no_longer_with_many_addresses`, in `crates/wallet/tests/wallet/busy_copies.rs`, is expected to fail.

@@ -18,4 +18,6 @@ The balance was incomplete because a look paused 2 ms for each note, and queued 
 **Tests.** Those in `crates/wallet/tests/wallet/waiting_notes.rs`, and `thousands_of_inherited_notes_leave_a_served_balance_complete`.
 Coins cost a look a question each too. `so_has_one_with_very_many_that_is_far_away`, in `moments.rs`, shows that, and is expected to fail.
 
+**What was tried for the rest.** With no bound on a balance's wait while answers keep coming, that test passes. But any caller's look counts as answers, and a look beside ceaseless trade may never end, so a polled server would have no time limit at all. It was taken back.
+
 **Cost.** Each note still costs every look a question or two, and a server that is polled no longer keeps that to 500 a second. So enough of them outlast the wait for a list of events, and later for a served balance. `sync` has no such limit, nor has an invoice with another memo.

@@ -25,7 +25,8 @@ pub struct Balance {
 }
 
 impl Wallet {
-    /// The balance as of this copy's last look at the network. [`Wallet::checked_balance`] looks again.
+    /// The balance as of this copy's last look at the network, less what it has paid since.
+    /// [`Wallet::checked_balance`] looks again.
     pub fn balance(&self) -> Balance {
         let Shares { at_hand, merging, returning, proposed, frozen } = self.shares();
         let income = self.0.books.borrow().totals.unsettled_units;
