@@ -99,7 +99,7 @@ Two reviewers (models) that wrote none of it read every changed test. The second
 | Test | Verdict |
 |---|---|
 | Balances under ceaseless trade; two expected failures in `troubling_notes` | Weaker. The old workload and the amounts are required again |
-| `sync_beside_a_payer`, `waits_after_a_killed_payout` | Weaker. Their assertions are back. The second passes again, and the first is [an open bug](bugs/last-balance-stays-incomplete-after-another-copy-pays.md) |
+| `sync_beside_a_payer`, `waits_after_a_killed_payout` | Weaker. Their assertions are back, as [an open bug](bugs/last-balance-stays-incomplete-after-another-copy-pays.md) |
 | Turns with large intents | Stricter, but its seed had changed. The first case is back beside it |
 | Damaged heads and journals, which spares now mend | The old outcome is required without the spare. As strict |
 | Three takeovers that are now refused; the moves of coins | The old ones were wrong. As strict |

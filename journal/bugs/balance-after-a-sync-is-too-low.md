@@ -11,4 +11,4 @@ Exempting online wallets, whose income is pushed, failed: they showed a complete
 
 **Test.** `or_it_is_incomplete_beside_a_ceaseless_payer_that_is_offline`, in `crates/wallet/tests/wallet/busy_copies.rs`.
 
-**Cost.** Beside a copy that never stops paying, only the report and `checked_balance` are complete, even if no income came. An online wallet that nobody asks [lists its inboxes by itself](last-balance-stays-incomplete-after-another-copy-pays.md).
+**Cost.** Beside a copy that never stops paying, only the report and `checked_balance` are complete, even if no income came. An online wallet that nobody asks lists its inboxes within 10 minutes.

@@ -1,19 +1,16 @@
-# The last balance stays incomplete after another copy pays (partly open)
+# The last balance stays incomplete after another copy pays (open)
 
 **Found by** a reviewer (a model) of changed tests. Two had been eased to fit [a fix](balance-after-a-sync-is-too-low.md).
 
-**How it showed.** Once a copy had read another's payment, `Wallet::balance` was incomplete until its inboxes were next listed. An idle online wallet did that every 10 minutes. A checked balance and a sync's report were complete.
+**How it shows.** Once a copy has read another's payment, `Wallet::balance` is incomplete until its inboxes are next listed. An idle online wallet does that every 10 minutes. A checked balance and a sync's report are complete.
 
-**Cause.** Income may have come before that payment, and nothing prompted a listing.
+**Cause.** Income may have come before that payment, and nothing prompts a listing.
 
-**Fix.** An online wallet now looks for that income by itself, after 0.1 s. It does not take the payment as cause for a whole search, which would take the payer's turn at the log.
+**What was tried.** An online wallet got one more task, which called `has_all_receipts` while its books were out of order, with the pauses of `stay_up_to_date`. The second test below then passed, as did the wallet's other tests.
+It was taken out, since it came too late to be tried under load. It costs up to a listing of all inboxes for each payment of another copy, which needs measuring with two paying servers and many addresses.
+To take the payment as cause for doubt is shorter, but a whole search takes the payer's turn at the log. The earlier fix stays, since a wrong `complete` was worse.
 
-**Test.** `a_server_does_not_wait_behind_another_copys_killed_payout` has its old assertion again.
+That does not help the first test, in which another copy pays during each round of a sync. A sync must end with the log, since [ending with a listing](complete-balance-below-all-the-wallet-ever-had.md) gave a wrong answer.
+That reading brings a payment which is newer than the listing, and all replies are the same whether or not income came between the two. It would take a second kind of reading, which folds no payment.
 
-**Cost.** Up to one listing of all inboxes for each payment of another copy that a server reads. While each look brings more, the pauses grow to 30 s.
-
-**Still open.** If another copy pays during each round of a sync, the report is complete and the last balance is not.
-A sync must end with the log, since the payer may have moved a note there, and [ending with a listing](complete-balance-below-all-the-wallet-ever-had.md) gave a wrong answer. That reading brings a payment which is newer than the listing.
-All replies are the same whether or not income came between the two. So the books cannot be called complete. It would take a second kind of reading, which folds no payment, and that was not built.
-
-`the_balance_is_still_complete_after_such_a_sync`, in `crates/wallet/tests/wallet/busy_copies.rs`, is expected to fail.
+**Tests.** `the_balance_is_still_complete_after_such_a_sync` and `a_server_is_complete_by_itself_after_another_copys_killed_payout` have the assertions that were dropped, and are expected to fail.

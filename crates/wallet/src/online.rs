@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join5};
+use futures_util::future::{try_join, try_join4};
 use thistle_client::Watch;
 use thistle_money::Note;
 use thistle_protocol::Time;
@@ -55,8 +55,7 @@ impl Wallet {
         self.wake();
         self.0.online.rounds.set(Some(self.spawn(async |wallet| {
             let (stalls, notes) = (wallet.follow_stalls(), wallet.keep_notes_posted());
-            let (past, order) = (wallet.stay_up_to_date(), wallet.stay_in_order());
-            try_join5(past, order, stalls, wallet.learn_zones(), notes).await.map(drop)
+            try_join4(wallet.stay_up_to_date(), stalls, wallet.learn_zones(), notes).await.map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();
@@ -119,33 +118,11 @@ impl Wallet {
                     return Err(error);
                 }
             }
-            self.rest_from_looking(since).await;
+            self.client().sleep((self.since(since) / 16).clamp(MIN_LOOK_GAP, MAX_LOOK_GAP)).await;
             if !is_in_doubt()? {
                 in_doubt_since = None;
             }
         }
-    }
-
-    /// Looks for the income that came before each payment of another copy. A search would take that copy's turn.
-    async fn stay_in_order(&self) -> Result<(), WalletError> {
-        let is_in_order = || self.0.moments.are_in_order();
-        loop {
-            self.until(|| Ok(!is_in_order())).await?;
-            let since = self.now();
-            loop {
-                // A caller whose look has brought the payment looks again by itself.
-                self.rest_from_looking(since).await;
-                if is_in_order() {
-                    break;
-                } else if self.is_up_to_date() {
-                    self.has_all_receipts(MAX_LOOK_GAP).await;
-                }
-            }
-        }
-    }
-
-    async fn rest_from_looking(&self, since: Time) {
-        self.client().sleep((self.since(since) / 16).clamp(MIN_LOOK_GAP, MAX_LOOK_GAP)).await;
     }
 
     async fn round(&self) -> Result<(), WalletError> {
@@ -158,7 +135,8 @@ impl Wallet {
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         let look =
             async { self.catch_up(Interest::Watchers).await.and(search.check_spending().await) };
-        look.await.inspect_err(|_| self.0.freshness.doubt())
+        look.await.inspect_err(|_| self.0.freshness.doubt())?;
+        if self.0.moments.are_in_order() { Ok(()) } else { search.run(LogCheck::Read).await }
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.
