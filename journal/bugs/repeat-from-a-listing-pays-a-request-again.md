@@ -1,6 +1,6 @@
 # A payout that is repeated with the rows of a JSON listing pays a request again
 
-**Open** for a payout that is not cancelled, at a copy that never ran the first file. Release 0.5.0 has it everywhere.
+**Open** for a payout that is not cancelled, at a copy that never ran the first file, or was killed while its booking was on the way (a tester of the fix showed that). Release 0.5.0 has it everywhere.
 
 **Found by** an independent tester (a model) of payouts.
 

@@ -252,6 +252,22 @@ fn a_cancel_of_long_ago_stops_no_correction() {
     treasury.finish("third-fix", &[(2, (1, 53, "53 GB"))], IGNORE).unwrap();
 }
 
+#[test]
+#[should_panic(expected = "a row was paid twice")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
+fn a_payout_that_was_corrected_before_it_was_booked_pays_no_more() {
+    let mut treasury = Treasury::default();
+    treasury.finish("2027-03-fix", &[(0, (1, 55, ""))], IGNORE).unwrap();
+    treasury.finish("2027-03", &[(0, (1, 50, ""))], PLAIN).unwrap_err();
+}
+
+#[test]
+#[should_panic(expected = "April is refused")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
+fn and_the_next_month_follows_its_correction() {
+    let mut treasury = Treasury::default();
+    treasury.finish("2027-03-fix", &[(0, (1, 55, "March"))], IGNORE).unwrap();
+    treasury.finish("2027-04", &[(1, (1, 55, "April"))], PLAIN).expect("April is refused");
+}
+
 /// What becomes of a row. `None` drops it, and otherwise each cell may change.
 type Edit = Option<(Option<u8>, Option<u64>, Option<&'static str>)>;
 

@@ -438,6 +438,31 @@ fn nor_with_no_cancel_at_a_copy_that_never_ran_the_first_file() {
 }
 
 #[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
+fn nor_does_the_takeover_of_a_payout_that_was_never_booked() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    payouts::cancel(&mut town, &payer, "2027-03");
+    town.send(&payer, request(&shop, "rent")).unwrap();
+    pay_rent(&mut town, [&payer, &shop], "2027-03-fix", false, TAKE_OVER);
+    town.sync(&shop);
+    assert_eq!(shop.received(), ["rent"], "it was paid twice");
+}
+
+#[test]
+#[should_panic(expected = "it is refused")] // Known bug: plain-payroll-is-refused-after-a-cancel
+fn a_cancelled_payout_of_plain_rows_goes_on_beside_an_earlier_equal_payment() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    town.send(&payer, named("February", &shop, 30)).unwrap();
+    payouts::leave_wages_waiting(&mut town, &payer, &shop);
+    let payer = payouts::open(&mut town, payer.disk);
+    payouts::cancel(&mut town, &payer, "wages");
+    let (rows, began) =
+        (payouts::rows([(shop.wallet.address(), 30, "wages".into())]), payouts::heard(&payer));
+    let run = payouts::run(payer.wallet.clone(), rows, "wages".into(), Leave::default(), began);
+    town.world.block_on(payer.id, run).expect("it is refused");
+}
+
+#[test]
 fn a_plain_row_that_replaces_none_is_paid_and_repeated_beside_an_equal_payment() {
     for leave in [Leave::default(), TAKE_OVER] {
         let (mut town, [first, second, shop]) = payouts::scene(1, 7);
