@@ -1,9 +1,13 @@
 //! A joiner copies before it displaces a member, unless what it lacks cannot be had.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_crypto::Hash;
+use thistle_money::Address;
 use thistle_protocol::Message;
-use thistle_protocol::replication::{Message as Copying, Query};
+use thistle_protocol::replication::{Answer, Key, Kind, Message as Copying, Query};
 use thistle_world::{Id, Plan, Verdict, World};
 
 use crate::standbys::{age, aged, are_held, is_saved_at, stop_copying_history};
@@ -95,6 +99,86 @@ fn nor_do_members_that_answer_and_never_let_it_finish() {
             }
             _ => Verdict::Pass,
         });
+    });
+}
+
+/// A joiner that cannot become ready: two members answer no question, and a third no comparison.
+struct Starved {
+    scene: Scene,
+    joiner: Id,
+    third: Id,
+    /// The answers with which the third could go on for ever, each about a range of one key.
+    lies: Rc<RefCell<Vec<Copying>>>,
+}
+
+impl Starved {
+    fn new() -> Self {
+        let (mut scene, _) = age(Scene::new(7), 3000);
+        let world = &mut scene.world;
+        let (joiner, purchase) = world.buy_ticket(scene.client, world.purse(0));
+        let admission = world.finish(purchase);
+        let (third, silent) = (world.nodes()[0], world.nodes()[1..3].to_vec());
+        let lies = Rc::new(RefCell::new(Vec::new()));
+        let (prepared, mut its_log, mut count) = (lies.clone(), None, 0u64);
+        world.filter(move |envelope| match envelope.message {
+            Message::Replication(_) if silent.contains(&envelope.from) => Verdict::Drop,
+            Message::Replication(Copying::Query(id, Query::Range { .. }))
+                if (envelope.from, envelope.to) == (joiner, third) =>
+            {
+                count += 1;
+                let mut address = Address(Hash([0; 32]));
+                address.0.0[24..].copy_from_slice(&count.to_be_bytes());
+                let through = Some(Key { address, kind: Kind::Spend });
+                let body = Answer::Range { entries: Vec::new(), through };
+                let lie = its_log.map(|(log, drops)| Copying::Answer { id, log, drops, body });
+                prepared.borrow_mut().extend(lie);
+                Verdict::Drop
+            }
+            Message::Replication(Copying::Answer { log, drops, .. }) if envelope.from == third => {
+                its_log = Some((log, drops));
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        });
+        world.start_with(joiner, admission);
+        Self { scene, joiner, third, lies }
+    }
+
+    /// Does `meanwhile` every 2 s, until the joiner is a member.
+    fn enters(mut self, mut meanwhile: impl FnMut(&mut Self)) {
+        let has_entered = (0..150).any(|_| {
+            meanwhile(&mut self);
+            self.scene.world.run_until(SOON / 5, |world| is_member(world, self.joiner))
+        });
+        assert!(has_entered, "the joiner is kept out");
+    }
+}
+
+#[test]
+fn nor_do_both_kinds_together() {
+    Starved::new().enters(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "the joiner is kept out")] // Known bug: any-progress-keeps-a-joiner-out
+fn nor_does_a_member_whose_ranges_never_end() {
+    Starved::new().enters(|Starved { scene, joiner, third, lies }| {
+        for lie in lies.take() {
+            scene.world.send(*third, *joiner, Message::Replication(lie));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the joiner is kept out")] // Known bug: any-progress-keeps-a-joiner-out
+fn nor_do_steady_payments() {
+    let starved = Starved::new();
+    let (mut coin, mut name) = (starved.scene.world.purse(1), 100);
+    starved.enters(|Starved { scene, .. }| {
+        let spend;
+        (spend, coin) = coin.pay(name);
+        name += 1;
+        scene.write(&spend).unwrap();
     });
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use thistle_membership::wire;
 use thistle_overlay::GroupId;
 use thistle_protocol::{Level, Levels, Message, Refusal, Reply, Request, Unknown};
-use thistle_world::{Id, Plan, Purse, Verdict, World};
+use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
@@ -14,6 +14,11 @@ const NEXT: Level = Level(Levels::SPOKEN.highest.0 + 1);
 
 fn has_switched(world: &World, node: Id) -> bool {
     world.node(node).unwrap().status().level.unwrap().active == NEXT
+}
+
+fn says_due(message: &Message) -> bool {
+    let Message::Membership(bytes) = message else { return false };
+    matches!(wire::Message::decode(bytes), Some(wire::Message::Pong { levels, .. }) if levels.due == NEXT)
 }
 
 #[test]
@@ -25,8 +30,7 @@ fn a_switched_node_answers_only_once_it_has_heard_a_majority_that_has_switched()
     let held_back = Rc::new(RefCell::new(nodes[4..].to_vec()));
     let deaf = held_back.clone();
     scene.world.filter(move |envelope| {
-        let Message::Membership(bytes) = &envelope.message else { return Verdict::Pass };
-        let is_due = matches!(wire::Message::decode(bytes), Some(wire::Message::Pong { levels, .. }) if levels.due == NEXT);
+        let is_due = says_due(&envelope.message);
         if is_due && deaf.borrow().contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
     });
     let (spend, _) = scene.world.purse(0).pay(1);
@@ -47,6 +51,48 @@ fn a_switched_node_answers_only_once_it_has_heard_a_majority_that_has_switched()
     assert!(scene.world.run_until(SOON, |world| nodes[..5].iter().all(|it| is_serving(world, it))));
     let reply = scene.ask(nodes[0], Request::Read(spend.address()));
     assert!(matches!(reply, Reply::Record(Some(record)) if record.is_marked()));
+}
+
+/// One member has heard that the level is due, and then two others have died. Returns the living,
+/// and the filter that keeps that word from all others.
+fn split_switch(size: usize) -> (Scene, Vec<Id>, Filter) {
+    let mut plan = Plan { nodes: size, outputs: Purse::outputs(1), ..Plan::default() };
+    plan.config.membership.levels.highest = NEXT;
+    let mut scene = Scene::of(plan);
+    let (mut nodes, world) = (scene.world.nodes(), &mut scene.world);
+    let first = nodes[0];
+    let late = world.filter(move |envelope| match says_due(&envelope.message) {
+        true if envelope.to != first => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    assert!(world.run_until(3 * SOON, |world| has_switched(world, first)));
+    world.run_for(SOON / 100);
+    nodes.drain(size - 2..).for_each(|node| world.crash(node));
+    (scene, nodes, late)
+}
+
+#[test]
+#[should_panic(expected = "5 of 7 members run")] // Known bug: split-switch-holds-payments
+fn a_switch_that_one_member_has_made_holds_no_payment_beside_two_dead_ones() {
+    let (mut scene, _, late) = split_switch(7);
+    // The others count again, and find the level due no more.
+    scene.world.run_for(2 * SOON);
+    scene.world.lift(late);
+    let (spend, _) = scene.world.purse(0).pay(1);
+    scene.write(&spend).expect("5 of 7 members run");
+}
+
+/// A wallet refuses to pay from coins in a listed cell.
+#[test]
+#[should_panic(expected = "a cell is listed")] // Known bug: split-switch-holds-payments
+fn nor_does_it_have_a_cell_listed_as_stalled_after_a_power_cut() {
+    let (Scene { mut world, .. }, living, late) = split_switch(9);
+    living.iter().for_each(|node| world.crash(*node));
+    living.iter().for_each(|node| world.restart(*node));
+    world.lift(late);
+    let is_listed = |world: &World| world.honest_nodes().any(|(_, it)| !it.stalls().is_empty());
+    assert!(!world.run_until(12 * SOON, is_listed), "a cell is listed");
+    assert!(living.iter().all(|node| has_switched(&world, *node)));
 }
 
 #[test]
