@@ -1,6 +1,6 @@
 # The figures of 0.5.0
 
-Every run behind [the manual's page](../docs/performance.md), which has the method. Each cell has the runs in order, and none was dropped.
+The method is that of [the manual's page](../docs/performance.md). Each cell has the runs in order, and none was dropped.
 The measured commit, `2c9aa57f`, lacks the pardon of a draw and the last fixes. The VM's processors waited for the host's for 12 / 3 / 7 s in the runs of 0.4.0, and 10 / 8 / 4 s in those of 0.5.0.
 Both releases took about a quarter more CPU for `sparse` than [on an earlier VM](waking-less.md), so compare only within a row.
 
@@ -75,5 +75,15 @@ On another VM of the same kind.
 
 ## Single runs
 
-`overload`, `idle` and `busy` ran once for each release, on a third VM, and the manual has those runs. In `busy` its processors waited 24 s for the host's, with either release.
+`overload`, `idle` and `busy` ran once for each release, on a third VM. In `busy` its processors waited 24 s for the host's, with either release.
 `half`, `payroll`, `shop` and `walk` were not run.
+
+| Load | Figure | Goal | 0.4.0 | 0.5.0 | Verdict |
+|---|---|---|---|---|---|
+| `overload`: bare spends on 7 nodes, with no log or notes | The best rate, a second | | 12,422 | 6,229 | **Half as many** |
+| | Node CPU for each, µs | | 585 | 1,149 | **More** |
+| | The share that is kept when twice as many are offered | 0.9 | 0.83 | 0.69 | **Missed** |
+| `busy`: 6,000 payments a second for 12 s on 100 nodes, which builds a backlog | p50, s | | 2.1 | 3.3 | **Slower** |
+| | p99, s | 0.25 | 9.6 | 9.4 | **Missed** |
+| | Node CPU for each, ms | 2.5 | 4.6 | 4.8 | **Missed** |
+| `idle`: 200 nodes | A node's CPU, ms a second | A third | 0.62 | 0.41 | **Missed** |

@@ -104,3 +104,14 @@ Two reviewers (models) that wrote none of it read every changed test. The second
 | Damaged heads and journals, which spares now mend | The old outcome is required without the spare. As strict |
 | Three takeovers that are now refused; the moves of coins | The old ones were wrong. As strict |
 | A liar's lone departure | Rightly an expected failure, since its fix could evict an honest seat |
+
+## From 1131d761 to 405a812c
+
+A reviewer (a model) that wrote none of it read every changed test. None was deleted, and no passing test became an expected failure.
+
+| Test | Verdict |
+|---|---|
+| [`Browser::click` and `Browser::fill`](bugs/browser-tests-miss-their-button.md) | Accepted. A cover that passes is no longer noticed, and a field need not be open at once |
+| `nor_after_a_full_disk_and_a_crash` | As strict. A fix removed its trigger from our own marks, so it sets the times that 0.5.0 leaves |
+| `nor_that_of_a_node_whose_disk_is_missing`, `a_takeover_knows_a_request_that_it_gives_as_a_plain_row`, `so_do_two_lone_marks…` | As strict: only moved into helpers |
+| `sync_beside_a_payer`, `waits_after_a_killed_payout` | Their dropped assertions are back, but only as expected failures |
