@@ -159,7 +159,15 @@ impl Browser {
     pub fn text(&self, selector: &str) -> String {
         // In one step, since the page may replace the element at any time.
         let script = "const it = document.querySelector(arguments[0]); return it?.checkVisibility() ? it.innerText : ''";
-        let text = self.order("/execute/sync", &json!({ "script": script, "args": [selector] }));
+        let question = json!({ "script": script, "args": [selector] });
+        let mut text = Value::Null;
+        // A page that reloads by itself cuts a script off.
+        let answers = |_: &Fleet| {
+            text = self.session.call("/execute/sync", Some(&question)).unwrap().1["value"].take();
+            text.is_string()
+        };
+        let answered = self.fleet.wait_until(LIMIT, selector, answers);
+        answered.unwrap_or_else(|error| panic!("{text}\n{error:#}"));
         Vec::from_iter(text.as_str().unwrap().split_whitespace()).join(" ")
     }
 

@@ -337,6 +337,7 @@ fn such_a_cancel_moves_to_another_tab_with_the_wallet() {
     phone.order("/window", &json!({ "handle": second }));
     phone.visit();
     phone.submit("#elsewhere");
+    phone.await_text("#unlock", "Passphrase");
     phone.strike_three(FaultKind::Resume);
     phone.enter(PASSPHRASE);
     phone.market.wait_until("it is cancelled", || {
