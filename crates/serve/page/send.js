@@ -185,14 +185,32 @@ async function findLaterTwins(made) {
   return (await findTwins(terms, made.since)).filter((id) => !made.besideIds?.includes(id));
 }
 
+/** The status also waits until the history has all that the wallet knows. */
+const isUpToDate = async () => (await get("balance")).complete && (await get("status")).complete;
+
+function askWhileBehind() {
+  say("send-result", (obstacle = BEHIND));
+  Object.assign(element("twice"), { textContent: "Send it anyway", hidden: false });
+  return null;
+}
+
+/**
+ * Whether the form's last attempt, if that ended unpaid, may have been paid unseen, and the ids under which it was seen.
+ * @returns {Promise<[boolean, string[]]>}
+ */
+async function lookForUnpaid() {
+  const last = unpaid;
+  return last ? [!(await isUpToDate()), await findLaterTwins(last)] : [false, []];
+}
+
 /**
  * Null if its request is paid, or if the same payment is waiting or has replaced the form's last, since that may be this one.
  * @param {boolean} isMeantTwice
  */
 async function newAttempt(isMeantTwice) {
   const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
-  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastEvent(), unpaid ? findLaterTwins(unpaid) : []]);
-  const [request, lists, minted, since, laterIds] = await asked.catch((error) => {
+  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastEvent(), lookForUnpaid()]);
+  const [request, lists, minted, since, [isBehind, laterIds]] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   // Not before, since a request that is cut short has filled in no amount.
@@ -223,6 +241,7 @@ async function newAttempt(isMeantTwice) {
   twinIds = isMeantTwice ? [] : [...new Set([...twinIds, ...besideIds, ...laterIds])];
   if (twinIds.length) askAboutTwin(lists);
   if (twinIds.length) return null;
+  if (isBehind && !isMeantTwice) return askWhileBehind();
   const after_refusal = [...refused, lastRefused].find((it) => it.id === id)?.refusal ?? undefined;
   return { ...fields, id, isRequest, after_refusal };
 }
@@ -235,15 +254,10 @@ async function newAttempt(isMeantTwice) {
 async function repeatedAttempt(open, isMeantTwice) {
   if (isMeantTwice) return open;
   try {
-    // The status also waits until the history has all that the wallet knows.
-    const complete = (await get("balance")).complete && (await get("status")).complete;
+    const complete = await isUpToDate();
     const ids = await findLaterTwins(open);
     twinIds = ids.includes(open.id) ? [] : ids;
-    if (!twinIds.length && !complete && !ids.includes(open.id)) {
-      say("send-result", (obstacle = BEHIND));
-      Object.assign(element("twice"), { textContent: "Send it anyway", hidden: false });
-      return null;
-    }
+    if (!twinIds.length && !complete && !ids.includes(open.id)) return askWhileBehind();
     if (!twinIds.length) return open;
     askAboutTwin(await get("payments", { limit: 1000 }));
     return null;

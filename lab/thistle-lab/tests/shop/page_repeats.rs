@@ -133,6 +133,7 @@ fn a_form_that_ended_unpaid_asks_if_it_was_paid_elsewhere() {
 
     // Those that came before it are no reason to ask.
     end_unpaid();
+    market.await_balance(&market.shop, 44_000_000);
     browser.click("#pay");
     browser.await_text("#send-result", "Sent 3 tokens");
     market.await_balance(&market.shop, 41_000_000);

@@ -106,6 +106,30 @@ fn a_wallet_that_is_behind_sends_no_second_try() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
+fn nor_a_form_that_ended_unpaid() {
+    let market = Market::open(None);
+    let ((browser, proxy), api) = (till(&market), &market.shop.full);
+    lose_three_tokens(&market, &browser, &proxy);
+    let id = browser.evaluate("JSON.parse(sessionStorage.attempt).id");
+    api.post(&format!("/v1/payment/cancel?id={}", id.as_str().unwrap()), &json!({})).unwrap();
+    browser.await_text("#send-result", "Nothing was paid");
+    market.strike_three(FaultKind::Pause);
+    market.wait_until("it is behind", || api.get("/v1/balance").unwrap()["complete"] == false);
+    let sends = proxy.sends();
+    browser.click("#pay");
+    market.wait_until("it says why not", || {
+        assert_eq!(proxy.sends(), sends, "it is sent blind");
+        browser.text("#send-result").contains("not up to date")
+    });
+    assert_eq!(browser.text("#twice"), "Send it anyway");
+    market.strike_three(FaultKind::Resume);
+    market.await_balance(&market.shop, 50_000_000);
+    browser.click("#twice");
+    market.await_balance(&market.shop, 47_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
 fn a_copy_that_lists_receipts_later_hides_no_equal_payment() {
     let market = Market::open(None);
     let (browser, proxy) = till(&market);
