@@ -70,11 +70,14 @@ export function sentence(message) {
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }
 
+export let isLocked = false;
+
 /**
  * Forgets the token or the keys, and everything on the screen.
  * @param {string} reason What the unlock form then says.
  */
 export function lock(reason = "") {
+  isLocked = true;
   delete sessionStorage.token;
   if (reason) sessionStorage.lockReason = reason;
   location.reload();

@@ -1,7 +1,7 @@
 // Cancels, which the tab keeps and repeats until the wallet has them. A reload does not lose one.
 
 import { toTokens } from "./amounts.js";
-import { cancelPayment, ends, host } from "./api.js";
+import { cancelPayment, ends, get, host } from "./api.js";
 import { failure, say } from "./elements.js";
 import { markLateCancel } from "./history.js";
 
@@ -136,9 +136,14 @@ export function followCancels({ orders, count, refused }) {
   }
 }
 
-/** Ends once the wallet has them all. */
+/** Ends once the wallet has them all. In an outage it confirms none, so it is enough that it answers throughout a round of repeats. */
 export async function awaitCancels() {
-  while (hasCancels()) await pause(RETRY_MS);
+  let reachedMs = 0;
+  while (hasCancels() && reachedMs < MOST_OPEN * SILENCE_MS) {
+    const answer = await get("payments", { limit: 1 }).catch(failure);
+    reachedMs = answer instanceof Error ? 0 : reachedMs + RETRY_MS;
+    await pause(RETRY_MS);
+  }
 }
 
 /** @param {string} address The wallet that is unlocked. Cancels for any other wait for that one. */

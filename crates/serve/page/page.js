@@ -105,7 +105,7 @@ export function showWallet(wallet) {
 async function lockAfterCancels() {
   delete sessionStorage.token;
   element("lock").hidden = element("wallet").hidden = true;
-  if (hasCancels()) say("locking", "The wallet has yet to get a cancellation. Keep this page open: it goes on trying, and then locks.");
+  if (hasCancels()) say("locking", "The wallet has yet to confirm a cancellation. Keep this page open: it goes on trying, and then locks.");
   await awaitCancels();
   lock();
 }

@@ -1,6 +1,6 @@
 // The page of `thistle wallet serve`: the wallet is behind HTTP, and a token unlocks it.
 
-import { get, lock, setHost, takeLockReason } from "./api.js";
+import { get, isLocked, lock, setHost, takeLockReason } from "./api.js";
 import { hasCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { RETRY_MS, showWallet } from "./page.js";
@@ -50,7 +50,7 @@ async function resume() {
 
 // The page comes from the server, so a reload while that is down ends the repeats.
 addEventListener("beforeunload", (event) => {
-  if (hasCancels() && sessionStorage.token) event.preventDefault();
+  if (hasCancels() && !isLocked) event.preventDefault();
 });
 onSubmit("unlock", unlock);
 say("unlock-result", takeLockReason());

@@ -74,6 +74,7 @@ fn a_page_that_keeps_a_cancel_asks_before_a_reload_and_delivers_it_after_lock() 
     browser.await_text("#locking", "Keep this page open");
     assert_eq!(browser.text("#wallet"), "");
     assert_eq!(browser.evaluate("'token' in sessionStorage"), false);
+    assert_eq!(asks(), true, "a reload after Lock drops the cancel unasked");
     proxy.lead_to(Some(&market.shop.full));
     let waiting = || market.shop.full.get("/v1/payments").unwrap()["orders"][0]["waiting"].take();
     market.wait_until("the cancel arrives", || waiting() == "refusal");
@@ -82,6 +83,24 @@ fn a_page_that_keeps_a_cancel_asks_before_a_reload_and_delivers_it_after_lock() 
     browser.enter_token(&market.shop.full);
     browser.await_text("#refused", "cancelled");
     market.await_balance(&market.shop, 50_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn lock_does_not_wait_for_the_network_to_confirm_a_cancel() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    proxy.treat(Sends::Answered502);
+    send(&browser, &market.customer, "3");
+    browser.await_text("#send-result", "has not got this payment");
+    proxy.treat(Sends::Passed);
+    market.strike_three(FaultKind::Pause);
+    browser.click("#give-up");
+    browser.click("#lock");
+    market.wait_until("it is locked", || !browser.text("#unlock").is_empty());
+    market.strike_three(FaultKind::Resume);
+    browser.enter_token(&market.shop.full);
+    browser.await_text("#send-result", "Nothing was paid");
 }
 
 #[test]
