@@ -6,7 +6,7 @@ import { showDoor } from "./elements.js";
 import { callEngine, startEngine } from "./engine.js";
 import { keepBundle, updateIfReloaded } from "./install.js";
 import { showFirstDoor } from "./keys.js";
-import { keepUnsaved, memory, takeUnsaved } from "./memory.js";
+import { getUnsaved, keepUnsaved, memory } from "./memory.js";
 import "./scanner.js";
 
 /** So long out of sight, it lets go of its keys and its gateway. */
@@ -32,7 +32,7 @@ async function awaitTurn() {
   showDoor(null);
   tabs.onmessage = ({ data }) => {
     if (data !== "yield") return;
-    tabs.postMessage({ unsaved: takeUnsaved() });
+    tabs.postMessage({ unsaved: getUnsaved() });
     lock();
   };
 }

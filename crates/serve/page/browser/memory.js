@@ -19,14 +19,10 @@ function save() {
   sessionStorage.unsaved = text;
 }
 
-/** Gives up what the wallet has yet to store, for the tab that takes it over. */
-export function takeUnsaved() {
-  const text = sessionStorage.getItem("unsaved");
-  delete sessionStorage.unsaved;
-  return text;
-}
+/** What the wallet has yet to store. This tab keeps it too, since the one that takes over may be closed while locked. */
+export const getUnsaved = () => sessionStorage.getItem("unsaved");
 
-/** @param {string} text What the last tab gave up. */
+/** @param {string} text What the last tab passed on. */
 export const keepUnsaved = (text) => sessionStorage.setItem("unsaved", text);
 
 /**

@@ -189,6 +189,10 @@ impl Browser {
         self.order("/goog/cdp/execute", &json!({ "cmd": command, "params": parameters }));
     }
 
+    pub fn tab(&self) -> Value {
+        self.session.get("/window").unwrap()["value"].take()
+    }
+
     /// Closes the tab, with all that it has stored, and opens an empty one.
     pub fn replace_tab(&self) {
         let fresh = self.order("/window/new", &json!({ "type": "tab" }))["handle"].take();

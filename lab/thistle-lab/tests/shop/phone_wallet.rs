@@ -308,41 +308,77 @@ fn a_private_window_makes_no_wallet() {
     });
 }
 
+fn cancel_unheard(phone: &Phone) {
+    phone.strike_three(FaultKind::Pause);
+    send(phone, &phone.market.shop, "6");
+    phone.await_text("#orders", "Waiting −6");
+    phone.evaluate("void (Worker.prototype.postMessage = () => {})");
+    phone.click("#orders button");
+}
+
+/// Gives the handles of the tab that was in front, and of the new one.
+fn visit_in_a_new_tab(phone: &Phone) -> [serde_json::Value; 2] {
+    let first = phone.tab();
+    let second = phone.order("/window/new", &json!({ "type": "tab" }))["handle"].take();
+    phone.order("/window", &json!({ "handle": second }));
+    phone.visit();
+    phone.await_text("#elsewhere", "Use it here");
+    [first, second]
+}
+
+fn unlock_and_see_it_cancelled(phone: &Phone) {
+    // Only then has the last Worker ended.
+    phone.await_text("#unlock", "Passphrase");
+    phone.strike_three(FaultKind::Resume);
+    phone.enter(PASSPHRASE);
+    phone.market.wait_until("it is cancelled", || {
+        assert!(!phone.text("#history").contains("−6"), "this tab has no cancel");
+        phone.text("#refused").contains("cancelled")
+    });
+    phone.await_balance("50");
+}
+
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
 fn a_cancel_that_the_wallet_never_stored_outlasts_a_reload() {
     let phone = Phone::with_money();
-    phone.strike_three(FaultKind::Pause);
-    send(&phone, &phone.market.shop, "6");
-    phone.await_text("#orders", "Waiting −6");
-    phone.evaluate("void (Worker.prototype.postMessage = () => {})");
-    phone.click("#orders button");
+    cancel_unheard(&phone);
     phone.order("/refresh", &json!({}));
-    phone.strike_three(FaultKind::Resume);
-    phone.enter(PASSPHRASE);
-    phone.await_text("#refused", "cancelled");
-    phone.await_balance("50");
+    unlock_and_see_it_cancelled(&phone);
 }
 
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
 fn such_a_cancel_moves_to_another_tab_with_the_wallet() {
     let phone = Phone::with_money();
-    phone.strike_three(FaultKind::Pause);
-    send(&phone, &phone.market.shop, "6");
-    phone.await_text("#orders", "Waiting −6");
-    phone.evaluate("void (Worker.prototype.postMessage = () => {})");
-    phone.click("#orders button");
-    let second = phone.order("/window/new", &json!({ "type": "tab" }))["handle"].take();
-    phone.order("/window", &json!({ "handle": second }));
-    phone.visit();
+    cancel_unheard(&phone);
+    visit_in_a_new_tab(&phone);
+    phone.submit("#elsewhere");
+    unlock_and_see_it_cancelled(&phone);
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+fn such_a_cancel_outlasts_a_tab_that_is_closed_while_locked() {
+    let phone = Phone::with_money();
+    cancel_unheard(&phone);
+    let [first, _] = visit_in_a_new_tab(&phone);
     phone.submit("#elsewhere");
     phone.await_text("#unlock", "Passphrase");
-    phone.strike_three(FaultKind::Resume);
-    phone.enter(PASSPHRASE);
-    phone.market.wait_until("it is cancelled", || {
-        assert!(!phone.text("#history").contains("−6"), "the second tab has no cancel");
-        phone.text("#refused").contains("cancelled")
-    });
-    phone.await_balance("50");
+    phone.replace_tab();
+    phone.order("/window", &json!({ "handle": first }));
+    unlock_and_see_it_cancelled(&phone);
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+#[should_panic(expected = "this tab has no cancel")] // Known bug: waiting-tab-loses-a-cancel
+fn such_a_cancel_reaches_a_tab_that_was_waiting_already() {
+    let phone = Phone::with_money();
+    let [first, second] = visit_in_a_new_tab(&phone);
+    phone.order("/window", &json!({ "handle": first }));
+    cancel_unheard(&phone);
+    phone.order("/refresh", &json!({}));
+    phone.order("/window", &json!({ "handle": second }));
+    unlock_and_see_it_cancelled(&phone);
 }
