@@ -344,6 +344,48 @@ fn and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_m
 }
 
 #[test]
+#[should_panic(expected = "it passes")] // Known bug: backup-from-the-upgrade-passes
+fn a_tool_that_skips_files_of_the_same_size_and_time_brings_back_the_mark_of_0_5_0() {
+    let site = crashed_unfollowed();
+    // The mark as that release wrote it, which ends with the plain path and one byte.
+    let old = site.0.path().join("backup/origin");
+    let folder = site.store().canonicalize().unwrap().into_os_string().into_encoded_bytes();
+    let bytes = std::fs::read(&old).unwrap();
+    let at = bytes.windows(folder.len()).position(|it| it == folder).unwrap();
+    let length = (folder.len() as u32).to_le_bytes();
+    std::fs::write(old, [&bytes[..at - 4], &length, &folder, &[0]].concat()).unwrap();
+
+    sync(&mut site.start(), 1);
+    site.shell("[ $(wc -c <store/origin) != $(wc -c <backup/origin) ] || rm backup/origin");
+    site.shell("rm -r store/synced.* store/spare; cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
+#[should_panic(expected = "it passes")] // Known bug: backup-just-after-a-start-passes
+fn a_backup_shows_whose_head_has_the_time_of_its_mark() {
+    let site = crashed_unfollowed();
+    site.shell("touch -t 202001010000 backup/origin backup/head; cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
+#[should_panic(expected = "it passes")] // Known bug: restore-that-renames-passes
+fn so_does_one_that_is_put_back_by_a_tool_that_tracks_renames() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 2);
+    site.shell("cp -a store backup");
+    sync(&mut open, 1);
+    drop(open);
+    site.shell(
+        "if cmp -s store/synced.3 backup/synced.2; then mv store/synced.3 store/synced.2; fi",
+    );
+    site.shell("cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
 fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
     let site = crashed_unfollowed();
     site.shell("mv store elsewhere; mv elsewhere store");
@@ -365,5 +407,23 @@ fn nor_after_a_full_disk_and_a_crash() {
     crash_unfollowed(&site);
     // Release 0.5.0 wrote its mark into the draft that an earlier start had left.
     site.shell("sleep 1.1; touch store/origin store/head");
+    assert_eq!(site.origin(), Origin::Original, "a false alarm");
+}
+
+#[test]
+#[should_panic(expected = "a false alarm")] // Known bug: draft-and-going-back-make-a-copy
+fn nor_after_a_full_disk_and_a_move_that_0_5_0_ends() {
+    let site = Site::new();
+    sync(&mut site.start(), 2);
+    site.shell("mv store old; cp -a old store");
+    // The draft that a full disk left. It already has what 0.5.0 will write into it.
+    origin::mark(&site.store(), 0).unwrap();
+    site.shell("mv store/origin store/origin.new; cp old/origin store; sleep 0.1");
+    assert_eq!(site.origin(), Origin::Copy);
+    if site.store().join("origin.new").exists() {
+        site.shell("mv store/origin.new store/origin");
+    } else {
+        origin::mark(&site.store(), 0).unwrap();
+    }
     assert_eq!(site.origin(), Origin::Original, "a false alarm");
 }
