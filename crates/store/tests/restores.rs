@@ -344,7 +344,6 @@ fn and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_m
 }
 
 #[test]
-#[should_panic(expected = "it passes")] // Known bug: backup-from-the-upgrade-passes
 fn a_tool_that_skips_files_of_the_same_size_and_time_brings_back_the_mark_of_0_5_0() {
     let site = crashed_unfollowed();
     // The mark as that release wrote it, which ends with the plain path and one byte.

@@ -245,7 +245,8 @@ pub fn release(store: &Path, moves: u64) -> io::Result<()> {
 }
 
 fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
-    let folder = store.canonicalize()?.into_os_string().into_vec();
+    // With a last slash it is longer than a mark of 0.5.0, so no restore skips it for its equal size and second.
+    let folder = store.canonicalize()?.join("").into_os_string().into_vec();
     let draft = store.join(DRAFT);
     // A mark that is written long after its birth looks restored.
     if draft.try_exists()? {

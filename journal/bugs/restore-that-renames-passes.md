@@ -1,0 +1,16 @@
+# A restore by a tool that tracks renames passes (open)
+
+**Found by** an independent tester (a model) of the fixes to stores.
+
+**How it shows.** Seven running nodes are backed up, and pay 1,000 tokens. `rclone sync --track-renames` (1.60, which writes in place) puts the backups back, after a crash or while they run. None counts as a copy, and the tokens are paid again. Without that option all seven do.
+
+**Cause.** `synced.N` has the same bytes under every name. So the tool renames the live file to the backup's number, and the store is just as it was at the backup.
+
+**No fix was built.** These were weighed by reading.
+
+| Idea | Why not |
+|---|---|
+| Write the number into the file before each rename | Its reader refuses further bytes, so that changes a format. And a power cut could then tear the file at any sync, which makes an honest store a copy. |
+| A running node compares the name with its own count | It does nothing for a stopped one. |
+
+**Test.** `so_does_one_that_is_put_back_by_a_tool_that_tracks_renames`, in `crates/store/tests/restores.rs`, is expected to fail.
