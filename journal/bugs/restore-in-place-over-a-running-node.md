@@ -12,4 +12,4 @@
 
 **Cost.** One open file, and a look into the folder with each round of chores.
 
-**What is left.** [A backup from before the upgrade that leaves the mark alone](old-backup-under-a-new-mark.md) still passes at the next start.
+**What is left.** [A backup from before the upgrade that leaves the mark alone](old-backup-under-a-new-mark.md) still passes at the next start, and so does [a tool that tracks renames](restore-that-renames-passes.md).
