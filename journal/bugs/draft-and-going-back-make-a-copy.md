@@ -1,4 +1,4 @@
-# A draft from a full disk makes a moved store a copy after going back (open)
+# A draft from a full disk made a moved store a copy after going back
 
 **Found by** an independent tester (a model) of the fixes to stores.
 
@@ -7,6 +7,8 @@ No money is at risk. By reading, another `node moved --original-is-gone` ends it
 
 **Cause.** 0.5.0 writes its mark into the copied draft, which was born before `copied-at`. So the mark seems to be from before the copy.
 
-**No fix was built.** Deleting the draft whenever a store is followed should do. It was found too late for this release to test a change to every start.
+**Fix.** Each start deletes the draft, as each mark already did.
 
-**Test.** `nor_after_a_full_disk_and_a_move_that_0_5_0_ends`, in `crates/store/tests/restores.rs`, is expected to fail.
+**Test.** `nor_after_a_full_disk_and_a_move_that_0_5_0_ends`, in `crates/store/tests/restores.rs`.
+
+**Cost.** One look at the folder in each start.

@@ -410,7 +410,6 @@ fn nor_after_a_full_disk_and_a_crash() {
 }
 
 #[test]
-#[should_panic(expected = "a false alarm")] // Known bug: draft-and-going-back-make-a-copy
 fn nor_after_a_full_disk_and_a_move_that_0_5_0_ends() {
     let site = Site::new();
     sync(&mut site.start(), 2);

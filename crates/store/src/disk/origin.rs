@@ -88,6 +88,7 @@ pub fn can_be_told(folder: &Path) -> io::Result<bool> {
 /// Voids the mark of `open`, whose folder is `store`, if its files were restored. From then on each sync
 /// leaves a trace that no backup can undo, and a spare copy.
 pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
+    remove_draft(store)?;
     open.keep_spares(store)?;
     open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
     open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
@@ -248,10 +249,7 @@ fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
     // With a last slash it is longer than a mark of 0.5.0, so no restore skips it for its equal size and second.
     let folder = store.canonicalize()?.join("").into_os_string().into_vec();
     let draft = store.join(DRAFT);
-    // A mark that is written long after its birth looks restored.
-    if draft.try_exists()? {
-        fs::remove_file(&draft)?;
-    }
+    remove_draft(store)?;
     let mut file = private::open_file(&draft)?;
     let mark = borsh::to_vec(&Mark { files: identities(store, &file)?, moves, folder, standing })?;
     file.write_all(&mark)?;
@@ -260,4 +258,10 @@ fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
     spare::keep_mark(store, &mark);
     progress::forget_copying(store)?;
     File::open(store)?.sync_all()
+}
+
+/// A mark that is written long after its birth looks restored, and 0.5.0 would write into an old draft.
+fn remove_draft(store: &Path) -> io::Result<()> {
+    let draft = store.join(DRAFT);
+    if draft.try_exists()? { fs::remove_file(draft) } else { Ok(()) }
 }
