@@ -15,5 +15,5 @@
 **Considered.** Looking at every payout that was ever cancelled. With names that are no months, one cancel would refuse all later corrections, and teach `--again`.
 So a file that is kept until yet another payout of its month has paid those people still passes as the correction of an unfinished one with as many rows. Its dry run names what it closes.
 That is **open**: `nor_once_yet_another_payout_has_paid_those_people` is expected to fail. It differs from `a_cancel_of_long_ago_stops_no_correction` only in what its user meant.
-A tester of the fix showed that the later payout may be a single row, to somebody else, that shares an amount with the correction.
+A tester of the fix showed that the later payout may be a single row, to somebody else, that shares an amount with the correction. That is [fixed](small-payout-hides-the-finished-month.md) if the closed payout is named for another month.
 Refusing beside any finished payout, cancelled or not, would also stop the scripts that [pass the option in every run](../counting-rows.md).

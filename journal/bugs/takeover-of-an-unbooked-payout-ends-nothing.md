@@ -1,16 +1,17 @@
 # The takeover of a payout that was never booked ends nothing
 
-**Open.** No fix was tried, for lack of time.
+**Open** if the correction changes an address, or its name does not begin with the old one, or that is no month. Release 0.5.0 has it everywhere.
 
 **Found by** an independent tester (a model) of the fixes to payouts.
 
-**How it shows.** A payout times out in an outage before its booking, and is corrected by the manual's three steps. Then:
+**How it showed.** A payout with no memos timed out before its booking. The manual's three steps corrected each amount. A retry of the old job then paid too.
 
-- A retry of the old job pays too, if the correction changed each amount and the rows have no memos.
-- A takeover from the JSON listing pays a request that `send` has paid meanwhile.
-- The next month's equal rows are refused, since no payout has last month's plain name. `--again` pays them.
+**Cause.** The log has only the cancel of a name, and none of its rows. So the takeover closes nothing.
 
-**Cause.** The log has only the cancel of a name, and none of its rows. So the takeover closes nothing, and has no row to compare with.
+**Fix.** The first booking of a cancelled month is refused if a payout whose name begins with its own has paid just its addresses.
 
-**Tests,** all expected to fail: `a_payout_that_was_corrected_before_it_was_booked_pays_no_more` and the one after it in `crates/wallet/src/payout/edit_tests.rs`,
-and `nor_does_the_takeover_of_a_payout_that_was_never_booked` in `crates/wallet/tests/wallet/requests.rs`.
+**Cost.** Such a payout needs `--again` after a bonus to the very same people, if that is so named.
+
+**Considered.** Any payout of the month would refuse a weekly payroll after a cancel. A whole fix needs a record that ends a name.
+
+**Tests.** `a_payout_that_was_corrected_before_it_was_booked_pays_no_more` in `crates/wallet/src/payout/edit_tests.rs`. The one after it is expected to fail.

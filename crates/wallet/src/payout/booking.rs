@@ -246,6 +246,10 @@ impl<'a> Payout<'a> {
             let Some(book) = plan.entry(&past, &rivals, seen) else {
                 return Ok(Booked { plan, taken_over, _dues: dues });
             };
+            if self.file.may_have_requests() {
+                // The log keeps no requests, so their notes must outlast a kill.
+                wallet.flush()?;
+            }
             wallet.record(&log::Record::Payout(Record::Book(book))).await?;
             let mut closed = BTreeSet::new();
             for id in rivals {

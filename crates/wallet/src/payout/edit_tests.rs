@@ -243,6 +243,29 @@ fn nor_once_yet_another_payout_has_paid_those_people() {
 }
 
 #[test]
+fn no_small_payout_lets_a_correction_close_another_month() {
+    let mut treasury = Treasury::default();
+    treasury.finish("2027-03", &[(0, (1, 50, ""))], PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+    treasury.finish("2027-03-late", &[(1, (2, 55, ""))], PLAIN).unwrap();
+    treasury.book("2027-04", &[(2, (1, 52, ""))], PLAIN).unwrap();
+    let error = treasury.finish("2027-03-fix", &[(0, (1, 55, ""))], IGNORE).unwrap_err();
+    assert!(!error.to_string().contains("late"), "{error}");
+    treasury.finish("2027-04-fix", &[(2, (1, 53, ""))], IGNORE).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it is refused")] // Known bug: correction-is-refused-after-an-earlier-takeover
+fn a_second_payout_of_a_month_is_corrected_too() {
+    let mut treasury = Treasury::default();
+    treasury.book("2027-03", &[(0, (1, 50, "March"))], PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+    treasury.finish("2027-03-fix", &[(0, (1, 55, "March"))], IGNORE).unwrap();
+    treasury.book("2027-03-late", &[(1, (2, 80, "March"))], PLAIN).unwrap();
+    treasury.finish("2027-03-late-fix", &[(1, (2, 85, "March"))], IGNORE).expect("it is refused");
+}
+
+#[test]
 fn a_cancel_of_long_ago_stops_no_correction() {
     let mut treasury = Treasury::default();
     treasury.finish("first", &[(0, (1, 50, "50 GB"))], PLAIN).unwrap();
@@ -252,16 +275,29 @@ fn a_cancel_of_long_ago_stops_no_correction() {
     treasury.finish("third-fix", &[(2, (1, 53, "53 GB"))], IGNORE).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "a row was paid twice")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
-fn a_payout_that_was_corrected_before_it_was_booked_pays_no_more() {
+/// March is cancelled before its booking, a takeover pays this row, and March is run again.
+fn retry_after(name: &str, row: Debt) -> Result<(), Objection> {
     let mut treasury = Treasury::default();
-    treasury.finish("2027-03-fix", &[(0, (1, 55, ""))], IGNORE).unwrap();
-    treasury.finish("2027-03", &[(0, (1, 50, ""))], PLAIN).unwrap_err();
+    treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+    treasury.finish(name, &[row], IGNORE).unwrap();
+    treasury.finish("2027-03", &[(0, (1, 50, ""))], PLAIN)
 }
 
 #[test]
-#[should_panic(expected = "April is refused")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
+fn a_payout_that_was_corrected_before_it_was_booked_pays_no_more() {
+    retry_after("2027-03-fix", (0, (1, 55, ""))).unwrap_err();
+    retry_after("2027-03-late", (1, (2, 55, ""))).unwrap();
+    retry_after("2027-02", (1, (1, 55, ""))).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a row was paid twice")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
+fn nor_if_its_correction_has_another_address_or_name() {
+    retry_after("fix-2027-03", (0, (2, 55, ""))).unwrap_err();
+}
+
+#[test]
+#[should_panic(expected = "April is refused")] // Known bug: next-month-is-refused-after-an-unbooked-takeover
 fn and_the_next_month_follows_its_correction() {
     let mut treasury = Treasury::default();
     treasury.finish("2027-03-fix", &[(0, (1, 55, "March"))], IGNORE).unwrap();

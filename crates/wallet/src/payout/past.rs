@@ -94,6 +94,11 @@ impl Past {
             }
             past.bookings.push(booking);
         }
+        if let Some(id) = id
+            && books.was_cancelled(id)?
+        {
+            past.once_cancelled.insert(Name::Given(id.to_owned()));
+        }
         for name in past.bookings.iter().map(|it| &it.payout).collect::<HashSet<_>>() {
             past.cancelled.extend(books.standing(name)?.is_stopped.then(|| name.clone()));
         }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use super::months::Month;
 use super::objection::{Objection, Problems};
 use super::others::{Other, Others};
 use super::past::Past;
 use super::plan::{Batch, File, Plan};
-use super::repeats::Due;
+use super::repeats::{Due, Tally};
 use super::rows::Mark;
 use super::takeover::Takeover;
 use super::{edits, requests};
@@ -54,6 +55,7 @@ pub fn check(
         let may_be_cancelled = others.all.iter().any(is_cancelled);
         Problems::of(new.repeats(&others, &followed, &rivals, is_takeover))
             .refuse(|rows| Objection::Repeats { rows, is_begun, may_be_cancelled })?;
+        ensure_no_correction_has_paid(plan, &due, &others, past)?;
         requests::check(file, plan, past, &others, &followed)?;
         if is_takeover {
             takeover.check(&plan.payout, &followed)?;
@@ -77,6 +79,34 @@ fn ensure_no_new_row_has_expired(file: &File, plan: &Plan, past: &Past) -> Resul
     let late = new.map(|(_, row)| row.line).filter(|line| file.expired.contains(line));
     Problems::of(late.map(|line| (line, "its request has expired".to_owned())))
         .refuse(|rows| Objection::Expired { rows })
+}
+
+/// A payout that was cancelled before its booking left its takeover nothing to close.
+fn ensure_no_correction_has_paid(
+    plan: &Plan,
+    due: &Due,
+    others: &Others,
+    past: &Past,
+) -> Result<(), Objection> {
+    let is_unbooked = plan.batches.iter().all(|it| it.place.is_none());
+    let is_open = is_unbooked && past.once_cancelled.contains(&plan.payout);
+    let Some(name) = plan.payout.given().filter(|it| is_open && Month::of(it).is_some()) else {
+        return Ok(());
+    };
+    let is_correction = |other: &&Other| {
+        let mut paid = Tally::of(other.rows(|id| past.paid.contains(id)).map(|it| it.payee));
+        other.name.given().is_some_and(|it| it != name && it.starts_with(name))
+            && other.rows(|_| true).count() == due.rows().count()
+            && due.rows().all(|(mark, _)| paid.take(&mark.payee))
+    };
+    let Some(other) = others.all.iter().rfind(is_correction) else { return Ok(()) };
+    let problem = format!(
+        "{} has paid its address, and may have corrected this cancelled payout",
+        other.name
+    );
+    let lines = BTreeSet::from_iter(due.rows().map(|(_, row)| row.line));
+    Problems::of(lines.into_iter().map(|line| (line, problem.clone())))
+        .refuse(|rows| Objection::Repeats { rows, is_begun: false, may_be_cancelled: true })
 }
 
 /// The open ids of the payouts that have yet to pay a row which `is_met`.

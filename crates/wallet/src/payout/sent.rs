@@ -36,6 +36,8 @@ pub type Request = String;
 pub struct Sent {
     /// The last single payment of each of the file's requests. One that is under way comes after all.
     pub requests: HashMap<Request, u64>,
+    /// The same, of the payments that have the request's id or its very memo.
+    pub exact: HashMap<Request, u64>,
     /// The last place before each batch that has paid was decided. Payments end in any order.
     pub batches: HashMap<String, u64>,
 }
@@ -75,24 +77,38 @@ impl Books {
                 }
             }
         }
+        // A payout that was never booked has left no rows to compare with.
+        if (leave.ignore_unfinished || is_cancelled) && self.has_unbooked_cancel(&file.name)? {
+            for (mark, row) in &file.rows {
+                for request in requests_for(row.address, row.amount, &row.memo) {
+                    listed
+                        .extend(self.has_batch_paid(&request)?.then_some((mark.payee, mark.units)));
+                }
+            }
+        }
         let knows_any = !self.range::<Carriers>(CARRIERS, &[], 1)?.is_empty();
         let mut carried = HashMap::new();
         for (mark, row) in &file.rows {
-            let mut is_doubtful = listed.contains(&(mark.payee, mark.units));
-            for request in knows_any
-                .then(|| requests_for(row.address, row.amount, &row.memo))
-                .into_iter()
-                .flatten()
-            {
-                is_doubtful |= match carried.entry(request) {
-                    Entry::Occupied(known) => *known.get(),
+            let mut carriers = Vec::new();
+            let requests = knows_any.then(|| requests_for(row.address, row.amount, &row.memo));
+            for request in requests.into_iter().flatten() {
+                carriers.push(match carried.entry(request) {
+                    Entry::Occupied(known) => Carriers::clone(known.get()),
                     Entry::Vacant(new) => {
-                        let is_carried = !self.open_carriers(new.key())?.is_empty();
-                        *new.insert(is_carried)
+                        let open = self.open_carriers(new.key())?;
+                        new.insert(open).clone()
                     }
-                };
+                });
             }
-            file.doubtful.extend(is_doubtful.then_some(row.line));
+            if listed.contains(&(mark.payee, mark.units))
+                || carriers.iter().any(|it| !it.is_empty())
+            {
+                file.doubtful.insert(row.line);
+            }
+            // A batch that only may have a request is noted for both.
+            if matches!(&carriers[..], [with_memo, bare] if !bare.is_subset(with_memo)) {
+                file.of_any_memo.insert(row.line);
+            }
         }
         Ok(())
     }
@@ -107,7 +123,7 @@ impl Books {
 
     /// Belongs in the same turn as the plan's check, so that no payment is missed by both.
     pub(super) fn note_carriers(&mut self, file: &File, plan: &Plan) -> Result<(), StoreError> {
-        for batch in plan.unpaid().filter(|it| it.place.is_some()) {
+        for batch in plan.unpaid() {
             let requests = batch.present().flat_map(|(_, row)| file.requests_of(row));
             for request in &BTreeSet::from_iter(requests) {
                 let mut carriers = self.open_carriers(request)?;
@@ -128,9 +144,11 @@ impl Wallet {
         }
         let asked: BTreeSet<_> =
             file.rows.iter().flat_map(|(_, row)| file.requests_of(row)).collect();
-        let mut enter = |paid: Request, place| {
-            if asked.contains(&paid) {
-                sent.requests.insert(paid, place);
+        // Of the requests that one line may be for, the first has its id or its memo.
+        let mut enter = |paid: Vec<Request>, place| {
+            for (at, request) in paid.into_iter().enumerate().filter(|(_, it)| asked.contains(it)) {
+                sent.exact.extend((at == 0).then(|| (request.clone(), place)));
+                sent.requests.insert(request, place);
             }
         };
         let waiting = [self.orders()?, self.unnamed_orders()?].concat();
@@ -138,7 +156,7 @@ impl Wallet {
             // An earlier release may have lost whom an id has paid.
             for request in &asked {
                 if books.has_batch_paid(request)? {
-                    enter(request.clone(), 0);
+                    enter(vec![request.clone()], 0);
                 }
             }
             let mut place = 0;
@@ -152,8 +170,7 @@ impl Wallet {
                     sent.batches.extend(id.map(|id| (id, place)));
                 } else if let Some((keys, _)) = to {
                     let line = Line { to: Destination::Wallet(keys), amount: output.amount, memo };
-                    let paid = requests_sent_by(id.as_deref(), &[line], network);
-                    paid.into_iter().for_each(|it| enter(it, place));
+                    enter(requests_sent_by(id.as_deref(), &[line], network), place);
                 }
                 Ok(())
             })?;
@@ -169,9 +186,9 @@ impl Wallet {
                 {
                     continue;
                 }
-                let lines = Vec::from_iter(order.recipients.iter().flat_map(|it| it.line(network)));
-                let paid = requests_sent_by(Some(&order.id), &lines, network);
-                paid.into_iter().for_each(|it| enter(it, u64::MAX));
+                for line in order.recipients.iter().flat_map(|it| it.line(network)) {
+                    enter(requests_sent_by(Some(&order.id), &[line], network), u64::MAX);
+                }
             }
             Ok(())
         })?;

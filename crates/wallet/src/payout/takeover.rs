@@ -102,10 +102,15 @@ impl<'a> Takeover<'a> {
             let has_unpaid = |it: &&Other| it.has(|id| !past.paid.contains(id));
             let mut earlier = met.skip_while(has_unpaid);
             let finished = earlier.next()?;
-            // It may have taken over from those just before it.
-            let mut line = earlier.take_while(has_unpaid).chain([finished]);
-            line.any(|it| past.once_cancelled.contains(it.name))
-                .then(|| Doubt::Astray(finished.name.clone()))
+            // It may have taken over from those just before it. If another month would be closed, any may be meant.
+            let strays =
+                latest(&|it| it.is_of_another_month(name) && it.has(|id| self.rivals.contains(id)))
+                    .is_some();
+            let mut line =
+                [finished].into_iter().chain(earlier.take_while(|it| strays || has_unpaid(it)));
+            let cancelled = line.find(|it| past.once_cancelled.contains(it.name))?;
+            let meant = if has_unpaid(&cancelled) { finished } else { cancelled };
+            Some(Doubt::Astray(meant.name.clone()))
         } else if let Some(payout) = latest(&|it| it.is_unfinished(past)) {
             Some(Doubt::Spared(payout))
         } else {

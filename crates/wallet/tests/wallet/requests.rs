@@ -438,21 +438,92 @@ fn nor_with_no_cancel_at_a_copy_that_never_ran_the_first_file() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")] // Known bug: takeover-of-an-unbooked-payout-ends-nothing
 fn nor_does_the_takeover_of_a_payout_that_was_never_booked() {
+    take_over_unbooked_rent(request);
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: takeover-of-an-unbooked-payout-pays-a-request-again
+fn nor_if_its_request_was_sent_under_another_id() {
+    take_over_unbooked_rent(|shop, memo| named(memo, shop, 10));
+}
+
+fn take_over_unbooked_rent(payment: fn(&Holder, &str) -> Payment) {
     let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
     payouts::cancel(&mut town, &payer, "2027-03");
-    town.send(&payer, request(&shop, "rent")).unwrap();
+    town.send(&payer, payment(&shop, "rent")).unwrap();
     pay_rent(&mut town, [&payer, &shop], "2027-03-fix", false, TAKE_OVER);
     town.sync(&shop);
     assert_eq!(shop.received(), ["rent"], "it was paid twice");
 }
 
 #[test]
-#[should_panic(expected = "it is refused")] // Known bug: plain-payroll-is-refused-after-a-cancel
 fn a_cancelled_payout_of_plain_rows_goes_on_beside_an_earlier_equal_payment() {
+    repeat_wages_after_a_payment("February");
+}
+
+#[test]
+#[should_panic(expected = "it is refused")] // Known bug: plain-payroll-is-refused-after-a-cancel
+fn and_beside_one_with_no_memo() {
+    repeat_wages_after_a_payment("");
+}
+
+#[test]
+fn a_request_that_this_copy_knows_to_have_no_memo_is_paid_by_any() {
     let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
-    town.send(&payer, named("February", &shop, 30)).unwrap();
+    cancel_rent(&mut town, &payer, &shop, "");
+    town.send(&payer, named("urgent", &shop, 10)).unwrap();
+    assert!(!pay_rent(&mut town, [&payer, &shop], "2027-03-fix", false, TAKE_OVER));
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")] // Known bug: repeat-from-a-listing-pays-a-request-again
+fn and_so_is_one_that_another_copy_knows() {
+    let (mut town, [first, second, shop]) = payouts::scene(1, 7);
+    cancel_rent(&mut town, &first, &shop, "");
+    town.send(&first, named("urgent", &shop, 10)).unwrap();
+    let is_paid = pay_rent(&mut town, [&second, &shop], "2027-03-fix", false, TAKE_OVER);
+    assert!(!is_paid, "it was paid twice");
+}
+
+#[test]
+fn a_run_that_is_killed_at_its_booking_has_noted_its_requests() {
+    let has_ended = (0..400).step_by(3).any(|messages| {
+        let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+        town.sync(&payer);
+        let rows = payouts::rows([(shop.wallet.address(), 10, "rent".to_owned())]);
+        let requests = [(rows[0].line, request(&shop, "rent").id.unwrap())];
+        let (wallet, began) = (payer.wallet.clone(), payouts::heard(&payer));
+        let was_cut = kill_after(&mut town, &payer, messages, |it| {
+            it.world.spawn(payer.id, async move {
+                let run = Payout::new(&wallet, &rows, Some("2027-03"), Leave::default(), began);
+                run.unwrap().with_requests(requests).book().await.is_ok()
+            })
+        });
+        let payer = payouts::open(&mut town, payer.disk.clone());
+        town.read_archive(&payer).unwrap();
+        let is_booked = !pay_tip(&mut town, &payer, &shop);
+        town.send(&payer, request(&shop, "rent")).unwrap();
+        let is_paid = pay_rent(&mut town, [&payer, &shop], "2027-03", false, Leave::default());
+        assert!(!(is_booked && is_paid), "it was paid twice: {messages}");
+        !was_cut
+    });
+    assert!(has_ended);
+}
+
+/// Whether another payout may pay the shop, which it may not while one is unfinished.
+fn pay_tip(town: &mut Town, payer: &Holder, shop: &Holder) -> bool {
+    let rows = payouts::rows([(shop.wallet.address(), 1, "tip".to_owned())]);
+    let began = payouts::heard(payer);
+    let run = payouts::run(payer.wallet.clone(), rows, "tip".into(), Leave::default(), began);
+    town.world.block_on(payer.id, run).is_ok()
+}
+
+fn repeat_wages_after_a_payment(memo: &str) {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    let mut payment = named("by hand", &shop, 30);
+    payment.recipients[0].memo = memo.to_owned();
+    town.send(&payer, payment).unwrap();
     payouts::leave_wages_waiting(&mut town, &payer, &shop);
     let payer = payouts::open(&mut town, payer.disk);
     payouts::cancel(&mut town, &payer, "wages");
