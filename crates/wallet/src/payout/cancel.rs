@@ -11,7 +11,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use thistle_store::{StoreError, StoreExt, Table};
 
-use super::months::Month;
 use super::register::{Cancel, IN_THE_LOG, Record};
 use super::rows::{Digest, MAX_NAME_BYTES, Name};
 use crate::books::Books;
@@ -87,20 +86,6 @@ impl Books {
     pub(super) fn was_cancelled(&self, name: &str) -> Result<bool, StoreError> {
         Ok(self.standing(&Name::Given(name.to_owned()))?.cancels > 0
             || self.name_cancel(name)?.is_some())
-    }
-
-    /// Whether this copy has cancelled a name of this one's month, under which nothing is booked.
-    pub(super) fn has_unbooked_cancel(&self, name: &Name) -> Result<bool, StoreError> {
-        let month = |name: &str| Month::of(name).map(|it| (it.year, it.number));
-        let Some(ours) = name.given().and_then(month) else { return Ok(false) };
-        let mut cancels = self.name_cancels()?;
-        cancels.retain(|it| month(&it.name) == Some(ours));
-        if !cancels.is_empty() {
-            for (_, booking) in self.bookings()? {
-                cancels.retain(|it| booking.payout.given() != Some(&it.name));
-            }
-        }
-        Ok(!cancels.is_empty())
     }
 
     /// The cancels that this copy has stored, and the log lacks.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::{StoreError, StoreExt, Table};
 
+use super::months::Month;
 use super::rows::{Booking, Digest, Name};
 use crate::books::{Books, IdState};
 use crate::order::{Life, Refusal, Stop};
@@ -267,6 +268,25 @@ impl Books {
     pub(super) fn standing(&self, payout: &Name) -> Result<Standing, StoreError> {
         let Some(name) = payout.given() else { return Ok(Standing::default()) };
         Ok(self.store.load(NAMES, name.as_bytes())?.unwrap_or_default())
+    }
+
+    /// Whether a name of this one's month is cancelled, under which nothing is booked.
+    pub(super) fn has_unbooked_cancel(&self, payout: &Name) -> Result<bool, StoreError> {
+        let month = |name: &str| Month::of(name).map(|it| (it.year, it.number));
+        let Some(ours) = payout.given().and_then(month) else { return Ok(false) };
+        let mut names = Vec::new();
+        self.store.scan(NAMES, &[], &mut |name, _| {
+            let name = str::from_utf8(name).ok().filter(|it| month(it) == Some(ours));
+            names.extend(name.map(|it| Name::Given(it.to_owned())));
+            std::ops::ControlFlow::Continue(())
+        })?;
+        for name in &names {
+            let standing = self.standing(name)?;
+            if standing.is_stopped && standing.batches.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn change_standing(
