@@ -119,10 +119,6 @@ async fn look_up(
     id: &str,
     patience: Duration,
 ) -> Result<Outcome, WalletError> {
-    // Only another copy can end what a watch-only one has seen under way.
-    if wallet.is_watch_only() && matches!(wallet.order(id)?, OrderState::UnderWay(_)) {
-        _ = client.timeout(patience, wallet.peek_id(id)).await;
-    }
     let logged = match wallet.order(id)? {
         OrderState::Paid(_)
         | OrderState::UnderWay(_)
@@ -136,6 +132,10 @@ async fn look_up(
         {
             return Ok(Outcome::Paid(receipt));
         }
+    }
+    // Only another copy can end what a watch-only one has seen under way.
+    if wallet.is_watch_only() && matches!(wallet.order(id)?, OrderState::UnderWay(_)) {
+        _ = client.timeout(patience, wallet.peek_id(id)).await;
     }
     Ok(match (wallet.order(id)?, logged) {
         (OrderState::Paid(receipt), _) => Outcome::Paid(receipt),
