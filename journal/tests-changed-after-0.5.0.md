@@ -115,3 +115,13 @@ A reviewer (a model) that wrote none of it read every changed test. None was del
 | `nor_after_a_full_disk_and_a_crash` | As strict. A fix removed its trigger from our own marks, so it sets the times that 0.5.0 leaves |
 | `nor_that_of_a_node_whose_disk_is_missing`, `a_takeover_knows_a_request_that_it_gives_as_a_plain_row`, `so_do_two_lone_marks…` | As strict: only moved into helpers |
 | `sync_beside_a_payer`, `waits_after_a_killed_payout` | Their dropped assertions are back, but only as expected failures |
+
+## From 405a812c to 9c5a56ca
+
+Another such reviewer read these.
+
+| Test | Verdict |
+|---|---|
+| `Browser::text` | Accepted. It asks again after an error of the driver, and one that lasts still fails |
+| `a_page_that_keeps_a_cancel…`, `a_cancel_that_the_wallet_never_stored…` | Stricter |
+| `a_form_that_ended_unpaid…`, `such_a_cancel_moves…`, `a_switched_node_answers…` | As strict |

@@ -1,6 +1,6 @@
 # A cancelled payout of plain rows is refused beside an earlier equal payment
 
-**Open** if that payment has no memo, the row's memo, or the id of a request for the row. No release had it.
+**Open.** No release had it. It is the price of closing a double payment.
 
 **Found by** an independent tester (a model) of the fixes to payouts.
 
@@ -8,10 +8,8 @@
 
 **Cause.** [Two](api-listing-forgets-requests.md) [fixes](repeat-from-a-listing-pays-a-request-again.md) doubt such rows, since the log does not say which were requests. A request may leave the memo to its payer, so any memo counted.
 
-**Fix.** A payment with another memo and another id counts only if this copy has seen the row as such a request.
+**An attempt that was undone.** A payment with another memo and another id counted only if this copy had seen the row as such a request. The tester's payroll then passed. But a double payment that 0.5.0 has came back: a request with no memo, sent under an id and a memo of the payer's own, and then paid from a JSON listing at another copy. A reviewer (a model) held that to be worse than a refusal.
 
-**Cost.** [A double payment](repeat-from-a-listing-pays-a-request-again.md) that 0.5.0 has is back: a request with no memo, sent under an id and a memo of the payer's own, and then paid from a JSON listing.
+The two cannot be told apart without a record of a booking's requests, which is a new format of the log.
 
-**What is left** cannot be told from a paid request without a record of a booking's requests.
-
-**Tests.** `a_cancelled_payout_of_plain_rows_goes_on_beside_an_earlier_equal_payment` and `a_request_that_this_copy_knows_to_have_no_memo_is_paid_by_any` in `crates/wallet/tests/wallet/requests.rs`. `and_beside_one_with_no_memo` is expected to fail.
+**Tests.** `a_cancelled_payout_of_plain_rows_goes_on_beside_an_earlier_equal_payment` and `and_beside_one_with_no_memo`, in `crates/wallet/tests/wallet/requests.rs`, are expected to fail. `and_so_is_one_that_another_copy_knows` failed under the attempt.

@@ -1,6 +1,6 @@
 # A payout that is repeated with the rows of a JSON listing pays a request again
 
-**Open** for a payout that is not cancelled, at a copy that never ran the first file. Also for a request with no memo that was sent under an id and a memo of the payer's own, unless this copy has booked it on a row with a memo ([why](plain-payroll-is-refused-after-a-cancel.md)). Release 0.5.0 has it everywhere.
+**Open** for a payout that is not cancelled, at a copy that never ran the first file. Release 0.5.0 has it everywhere.
 
 **Found by** an independent tester (a model) of payouts.
 
@@ -16,4 +16,4 @@
 
 **What is left.** The log has the same booking for a request and for a plain row. To doubt every booked row would refuse the plain repeat of a killed payout, if its payee was ever sent that amount:
 `a_plain_row_that_replaces_none_is_paid_and_repeated_beside_an_equal_payment` forbids that. A fix needs a new record, with a booking's requests.
-`nor_with_no_cancel_at_a_copy_that_never_ran_the_first_file` and `and_so_is_one_that_another_copy_knows` are expected to fail.
+`nor_with_no_cancel_at_a_copy_that_never_ran_the_first_file` is expected to fail.

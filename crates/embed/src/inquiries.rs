@@ -119,7 +119,7 @@ async fn look_up(
     id: &str,
     patience: Duration,
 ) -> Result<Outcome, WalletError> {
-    let logged = match wallet.order(id)? {
+    let mut logged = match wallet.order(id)? {
         OrderState::Paid(_)
         | OrderState::UnderWay(_)
         | OrderState::Refused(SendError::IdClosed) => None,
@@ -135,7 +135,7 @@ async fn look_up(
     }
     // Only another copy can end what a watch-only one has seen under way.
     if wallet.is_watch_only() && matches!(wallet.order(id)?, OrderState::UnderWay(_)) {
-        _ = client.timeout(patience, wallet.peek_id(id)).await;
+        logged = client.timeout(patience, wallet.peek_id(id)).await.and_then(Result::ok).or(logged);
     }
     Ok(match (wallet.order(id)?, logged) {
         (OrderState::Paid(receipt), _) => Outcome::Paid(receipt),

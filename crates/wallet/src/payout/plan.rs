@@ -31,8 +31,6 @@ pub struct File<'a> {
     pub requests: HashMap<u64, Request>,
     /// The lines that may be requests, whose file was made from a listing.
     pub doubtful: HashSet<u64>,
-    /// Those of them that this copy has seen as a request which leaves the memo to its payer.
-    pub of_any_memo: HashSet<u64>,
     pub name: Name,
 }
 
@@ -50,7 +48,6 @@ impl<'a> File<'a> {
             expired,
             requests: HashMap::new(),
             doubtful: HashSet::new(),
-            of_any_memo: HashSet::new(),
             name,
         }
     }

@@ -47,10 +47,10 @@ pub fn check(
     let last_month = others.last_months(&plan.payout, followed).flat_map(|it| &it.bookings);
     let last_month = last_month.filter_map(|it| past.sent.batches.get(&it.id)).min();
 
-    let is_sent = |(terms, request): &(Terms, Request), sent: &HashMap<Request, u64>| {
+    let is_sent = |(terms, request): &(Terms, Request)| {
         let last_paid = habits.get(terms).map(|it| it.last_paid);
         let excused = last_paid.map(|it| last_month.map_or(it, |at| it.max(*at)));
-        sent.get(request).copied() > excused
+        past.sent.requests.get(request).copied() > excused
     };
     let mut lines = HashMap::<_, Vec<_>>::new();
     for line in asked.keys() {
@@ -62,9 +62,7 @@ pub fn check(
         for (_, Row { line, .. }) in batch.present() {
             let Some(requests) = asked.get(line) else { continue };
             let same = file.requests.get(line).map(|it| &lines[it]);
-            let is_known = same.is_some() || file.of_any_memo.contains(line);
-            let sent = if is_known { &past.sent.requests } else { &past.sent.exact };
-            if requests.iter().any(|it| is_sent(it, sent)) {
+            if requests.iter().any(is_sent) {
                 are_booked |= batch.place.is_some();
                 let problem = match same {
                     Some(_) => "its request has a payment of its own, as `history` shows",

@@ -36,8 +36,6 @@ pub type Request = String;
 pub struct Sent {
     /// The last single payment of each of the file's requests. One that is under way comes after all.
     pub requests: HashMap<Request, u64>,
-    /// The same, of the payments that have the request's id or its very memo.
-    pub exact: HashMap<Request, u64>,
     /// The last place before each batch that has paid was decided. Payments end in any order.
     pub batches: HashMap<String, u64>,
 }
@@ -89,26 +87,21 @@ impl Books {
         let knows_any = !self.range::<Carriers>(CARRIERS, &[], 1)?.is_empty();
         let mut carried = HashMap::new();
         for (mark, row) in &file.rows {
-            let mut carriers = Vec::new();
-            let requests = knows_any.then(|| requests_for(row.address, row.amount, &row.memo));
-            for request in requests.into_iter().flatten() {
-                carriers.push(match carried.entry(request) {
-                    Entry::Occupied(known) => Carriers::clone(known.get()),
-                    Entry::Vacant(new) => {
-                        let open = self.open_carriers(new.key())?;
-                        new.insert(open).clone()
-                    }
-                });
-            }
-            if listed.contains(&(mark.payee, mark.units))
-                || carriers.iter().any(|it| !it.is_empty())
+            let mut is_doubtful = listed.contains(&(mark.payee, mark.units));
+            for request in knows_any
+                .then(|| requests_for(row.address, row.amount, &row.memo))
+                .into_iter()
+                .flatten()
             {
-                file.doubtful.insert(row.line);
+                is_doubtful |= match carried.entry(request) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => {
+                        let is_carried = !self.open_carriers(new.key())?.is_empty();
+                        *new.insert(is_carried)
+                    }
+                };
             }
-            // A batch that only may have a request is noted for both.
-            if matches!(&carriers[..], [with_memo, bare] if !bare.is_subset(with_memo)) {
-                file.of_any_memo.insert(row.line);
-            }
+            file.doubtful.extend(is_doubtful.then_some(row.line));
         }
         Ok(())
     }
@@ -144,11 +137,9 @@ impl Wallet {
         }
         let asked: BTreeSet<_> =
             file.rows.iter().flat_map(|(_, row)| file.requests_of(row)).collect();
-        // Of the requests that one line may be for, the first has its id or its memo.
-        let mut enter = |paid: Vec<Request>, place| {
-            for (at, request) in paid.into_iter().enumerate().filter(|(_, it)| asked.contains(it)) {
-                sent.exact.extend((at == 0).then(|| (request.clone(), place)));
-                sent.requests.insert(request, place);
+        let mut enter = |paid: Request, place| {
+            if asked.contains(&paid) {
+                sent.requests.insert(paid, place);
             }
         };
         let waiting = [self.orders()?, self.unnamed_orders()?].concat();
@@ -156,7 +147,7 @@ impl Wallet {
             // An earlier release may have lost whom an id has paid.
             for request in &asked {
                 if books.has_batch_paid(request)? {
-                    enter(vec![request.clone()], 0);
+                    enter(request.clone(), 0);
                 }
             }
             let mut place = 0;
@@ -170,7 +161,8 @@ impl Wallet {
                     sent.batches.extend(id.map(|id| (id, place)));
                 } else if let Some((keys, _)) = to {
                     let line = Line { to: Destination::Wallet(keys), amount: output.amount, memo };
-                    enter(requests_sent_by(id.as_deref(), &[line], network), place);
+                    let paid = requests_sent_by(id.as_deref(), &[line], network);
+                    paid.into_iter().for_each(|it| enter(it, place));
                 }
                 Ok(())
             })?;
@@ -186,9 +178,9 @@ impl Wallet {
                 {
                     continue;
                 }
-                for line in order.recipients.iter().flat_map(|it| it.line(network)) {
-                    enter(requests_sent_by(Some(&order.id), &[line], network), u64::MAX);
-                }
+                let lines = Vec::from_iter(order.recipients.iter().flat_map(|it| it.line(network)));
+                let paid = requests_sent_by(Some(&order.id), &lines, network);
+                paid.into_iter().for_each(|it| enter(it, u64::MAX));
             }
             Ok(())
         })?;

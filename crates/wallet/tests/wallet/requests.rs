@@ -458,6 +458,7 @@ fn take_over_unbooked_rent(payment: fn(&Holder, &str) -> Payment) {
 }
 
 #[test]
+#[should_panic(expected = "it is refused")] // Known bug: plain-payroll-is-refused-after-a-cancel
 fn a_cancelled_payout_of_plain_rows_goes_on_beside_an_earlier_equal_payment() {
     repeat_wages_after_a_payment("February");
 }
@@ -477,7 +478,6 @@ fn a_request_that_this_copy_knows_to_have_no_memo_is_paid_by_any() {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")] // Known bug: repeat-from-a-listing-pays-a-request-again
 fn and_so_is_one_that_another_copy_knows() {
     let (mut town, [first, second, shop]) = payouts::scene(1, 7);
     cancel_rent(&mut town, &first, &shop, "");
