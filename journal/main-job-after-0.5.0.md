@@ -71,3 +71,15 @@ A run wants about 14 cores. The driver fails unless each node that did not retir
 ## Two long checks
 
 `long-split` and `copies-one-home` each passed once. The latter's rare failure led to [a bug](bugs/working-cell-listed-beside-a-stall.md), and it passed once more after the fix.
+
+## Near the release
+
+All ran on an overloaded machine.
+
+| Check | Commit | Result |
+|---|---|---|
+| `checks/run --long`, with upgrades from all five releases | `a2b3897b` | 65 of 65 runs kept every promise |
+| The 88 scripts of the testers of 0.5.0, without their controls | `9c5a56ca` | 86 right. The others show [two](bugs/small-stall-freezes-a-whole-wallet.md) [open bugs](bugs/one-event-has-two-bodies.md) |
+| Clients under load and faults, recorded and checked by an independent tester (a model) | `c50e5545` | 14 records and about 810,000 checks: nothing lost or paid twice, and no false answer. It found [a crash](bugs/parity-race-ends-a-node.md) and [a delay](bugs/watch-only-lookup-lags.md). Times were not judged |
+
+Later commits changed payouts, the page, a store's marks and watch-only lookups.

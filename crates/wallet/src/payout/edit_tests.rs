@@ -297,6 +297,15 @@ fn nor_if_its_correction_has_another_address_or_name() {
 }
 
 #[test]
+#[should_panic(expected = "March is refused")] // Known bug: advance-blocks-a-cancelled-month
+fn an_advance_from_before_its_cancel_is_no_correction() {
+    let mut treasury = Treasury::default();
+    treasury.finish("2027-03-advance", &[(0, (1, 20, "advance"))], PLAIN).unwrap();
+    treasury.past.once_cancelled.insert(Name::Given("2027-03".into()));
+    treasury.finish("2027-03", &[(1, (1, 50, "March"))], PLAIN).expect("March is refused");
+}
+
+#[test]
 #[should_panic(expected = "April is refused")] // Known bug: next-month-is-refused-after-an-unbooked-takeover
 fn and_the_next_month_follows_its_correction() {
     let mut treasury = Treasury::default();

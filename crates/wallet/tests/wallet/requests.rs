@@ -448,6 +448,15 @@ fn nor_if_its_request_was_sent_under_another_id() {
     take_over_unbooked_rent(|shop, memo| named(memo, shop, 10));
 }
 
+#[test]
+#[should_panic(expected = "it is refused")] // Known bug: cancelled-single-payment-blocks-a-payout
+fn the_cancel_of_a_single_payment_puts_no_row_in_doubt() {
+    let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
+    town.send(&payer, request(&shop, "rent")).unwrap();
+    payouts::cancel(&mut town, &payer, "water-2027-03");
+    assert!(pay_rent(&mut town, [&payer, &shop], "2027-03", false, TAKE_OVER), "it is refused");
+}
+
 fn take_over_unbooked_rent(payment: fn(&Holder, &str) -> Payment) {
     let (mut town, [payer, _, shop]) = payouts::scene(1, 7);
     payouts::cancel(&mut town, &payer, "2027-03");
