@@ -290,6 +290,8 @@ impl Wallet {
                 && !self.read(|books| books.admits_order(id, request.life))?
             {
                 let _ = request.reply.send(Ok(None));
+            } else if self.read(|books| books.pays_reserved(&request.order))? {
+                let _ = request.reply.send(Err(Refusal::Reserved));
             } else if request.order.id.as_ref().is_some_and(|id| unchecked.contains(id)) {
                 request.waiting.set(Waiting::Network);
                 overtaken.push(request);

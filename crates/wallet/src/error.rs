@@ -82,6 +82,9 @@ pub enum InvalidPayment {
     /// The idempotency key is empty or too long.
     #[error("a payment's id is 1 to {MAX_ID_BYTES} bytes")]
     Id,
+    /// Only a payout may use the id.
+    #[error("this id has the form of a payout's own payments; choose another")]
+    BatchId,
     /// The request follows a refusal that its id never had.
     #[error("the refusal that this request names is not one of its id's; copy the name whole")]
     Refusal,
@@ -145,6 +148,12 @@ pub enum SendError {
          was paid; to pay it all the same, give it an id of your own"
     )]
     RequestPaid,
+    /// An unpaid row of a payout has a payment request with these terms.
+    #[error(
+        "an unpaid row of a payout has this request. Nothing was paid; finish that payout, or amend it to \
+         drop the row first"
+    )]
+    Reserved,
     /// The id was cancelled or refused, and the request does not follow that refusal.
     #[error(
         "this id was cancelled or refused, here or at another copy of the wallet. Nothing was paid. \

@@ -76,9 +76,13 @@ impl Wallet {
 
     /// Does what this copy can to keep an intent with the id out of the log, and has its order look again.
     pub(crate) fn take_back(&self, id: &str) {
-        self.unqueue(|order| order.id.as_deref() == Some(id));
+        self.take_back_all(|it| it == id);
+    }
+
+    pub(crate) fn take_back_all(&self, is_meant: impl Fn(&str) -> bool) {
+        self.unqueue(|order| order.id.as_deref().is_some_and(&is_meant));
         let pool = self.0.pool.borrow();
-        let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(|it| it == id));
+        let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(&is_meant));
         proposals.for_each(|proposal| proposal.appending.withdraw());
     }
 

@@ -18,6 +18,7 @@ use thistle_store::{StoreExt, Table};
 use crate::books::{Books, Fate};
 use crate::finality::has_moved_on;
 use crate::log::Record;
+use crate::payout::is_batch;
 use crate::plan::{Built, Plan, bare_coin};
 use crate::settles::Unsettled;
 use crate::telling::Telling;
@@ -240,11 +241,8 @@ impl Wallet {
             self.0.pool.borrow_mut().forget(&input.key);
         }
         self.change(|books| books.keep_open(&built, author == Author::EarlierRelease))?;
-        if author != Author::ThisRun {
+        if author != Author::ThisRun || built.plan.ids().any(is_batch) {
             self.give_way_to(&built.plan.orders)?;
-        }
-        if !self.is_watch_only() {
-            self.heed_decided(&built.plan.orders, author == Author::ThisRun)?;
         }
         self.track(built, author)
     }

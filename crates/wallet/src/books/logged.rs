@@ -11,6 +11,7 @@ use super::{Books, HEAD};
 use crate::INVOICE_PREFIX;
 use crate::history::{Direction, Posting};
 use crate::order::{Life, Stop};
+use crate::payout::Batch;
 use crate::plan::{Built, Plan};
 use crate::trade::Row;
 
@@ -64,7 +65,12 @@ impl Books {
     /// Whether an order in this life of its id could be paid by the next entry.
     pub fn admits_order(&self, id: &str, life: Life) -> Result<bool, StoreError> {
         let is_open = matches!(self.id_state(id)?, IdState::Open(open) if open <= life);
-        Ok(is_open && !life.is_closed() && self.payout_bar(id)?.is_none())
+        Ok(is_open
+            && !life.is_closed()
+            && match Batch::of(id) {
+                Some(batch) => self.admits_batch(&batch)?,
+                None => self.payout_bar(id)?.is_none(),
+            })
     }
 
     /// Whether the plan would count as the next entry. `lives` are those of its ids.
@@ -79,7 +85,7 @@ impl Books {
                 return Ok(false);
             }
         }
-        Ok(true)
+        self.admits_together(&plan.orders)
     }
 
     /// Uses the transaction's coins and ids for good.

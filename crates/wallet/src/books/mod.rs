@@ -17,6 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::sync::Notify;
 use thistle_crypto::{Hash, hash};
 use thistle_log::Cursor;
+use thistle_money::NetworkId;
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
 pub(crate) use coins::End;
@@ -30,7 +31,7 @@ use crate::history::Posting;
 use crate::keyring::Keyring;
 use crate::migrate::Import;
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// That of 0.5.0. Later ones only add tables and kinds of rows.
 const FIRST_WITH_LOG: u32 = 3;
 
@@ -117,6 +118,9 @@ pub(crate) struct Books {
     /// How far the log has been folded.
     pub cursor: Cursor,
     pub is_watch_only: bool,
+    pub network: NetworkId,
+    /// The fold has had the fence.
+    pub is_fenced: bool,
     /// How many rows [`UNCHECKED`] has outside stalled cells.
     pub doubted_coins: u64,
     /// The highest number of an address that this run has seen in an open record.
@@ -138,6 +142,7 @@ impl Books {
                 let totals = Totals { owner, restoring, ..Totals::default() };
                 store.save(HEAD, b"format", &FORMAT);
                 store.save(HEAD, b"totals", &totals);
+                Books::allow_fence(&mut *store);
                 store.sync()?;
                 totals
             }
@@ -162,11 +167,14 @@ impl Books {
             unreported: Vec::new(),
             is_new: format.is_none(),
             is_watch_only: keys.is_watch_only(),
+            network: keys.network,
+            is_fenced: false,
             frost: frost::Frost::default(),
             doubted_coins: 0,
             expected_addresses: 0,
             stop_observer: None,
         };
+        books.load_fence()?;
         books.load_frost()?;
         books.drop_credited_from_pending()?;
         if let Some(format @ 1..FORMAT) = format {

@@ -46,6 +46,10 @@ impl Books {
         Ok(())
     }
 
+    pub fn forget_order(&mut self, id: &str) {
+        self.store.delete(ORDERS, id.as_bytes());
+    }
+
     pub fn placed(&self, id: &str) -> Result<Option<Placed>, StoreError> {
         self.store.load(ORDERS, id.as_bytes())
     }

@@ -28,7 +28,7 @@ pub struct StopsHeard(pub u64);
 
 impl StopsHeard {
     /// Stands for when release 0.5.0 folded another copy's refusal, which it did not count.
-    pub(super) const UNCOUNTED: Self = Self(1);
+    pub(crate) const UNCOUNTED: Self = Self(1);
 }
 
 pub(super) type Observer = Box<dyn Fn(StopsHeard)>;

@@ -22,6 +22,7 @@ impl Wallet {
             may_void_proposals |= match &record {
                 Record::Intent(intent) => !self.0.pool.borrow().is_proposed(&intent.transaction),
                 Record::Stopped { .. } | Record::Payout(_) | Record::Old(_) => true,
+                Record::Fence | Record::Ended { is_burnt: true, .. } => true,
                 _ => false,
             };
             self.fold_record(record)?;
@@ -44,6 +45,7 @@ impl Wallet {
                     self.change(|books| books.log_burn(&transaction))?;
                 }
                 self.write(|books| books.log_end(&transaction))?;
+                self.write(|books| books.fold_end(&transaction, is_burnt))?;
                 self.close_transfer(&transaction, is_burnt).map(drop)
             }
             Record::Stopped { id, life, stop, nonce } => {
@@ -70,13 +72,17 @@ impl Wallet {
                 books.record_lost(coin, unix_ms)
             }),
             Record::Payout(record) => self.write(|books| books.fold_payout(record)),
-            Record::Old(record) => self.fold_old(record),
+            Record::Old(record) => {
+ self.fold_old(record)?;
+ self.write(|books| if books.is_fenced { books.adopt_late() } else { Ok(()) })
+}
+            Record::Fence => self.write(|books| books.fold_fence()),
         }
     }
 
     fn fold_intent(&self, intent: &Intent) -> Result<(), WalletError> {
         let own = self.0.pool.borrow_mut().conclude(&intent.transaction);
-        let plan = intent.plan()?;
+        let plan = self.plan_of(intent)?;
         if !self.read(|books| books.admits(&plan, &intent.lives(&plan)))? {
             return Ok(());
         }
@@ -94,9 +100,13 @@ impl Wallet {
             if own.is_some() && built.plan.ids().next().is_some() {
                 books.note_own_intent(&built.id());
             }
-            built.plan.orders.iter().try_for_each(|order| books.fold_logged_order(order))
+            built.plan.orders.iter().try_for_each(|order| books.fold_order(order, built.id()))
         })?;
         self.open_transfer(built, if own.is_some() { Author::ThisRun } else { Author::Another })
+    }
+
+    pub(crate) fn plan_of(&self, intent: &Intent) -> Result<Plan, WalletError> {
+        self.read(|books| intent.plan(books))?.ok_or(WalletError::NewerFormat)
     }
 
     pub(crate) fn rebuild(&self, plan: Plan, transaction: TxId) -> Result<Rc<Built>, WalletError> {

@@ -5,6 +5,7 @@
 //! income   how it says that a payment has come in
 //! tight    the short forms of both
 //! fold     what each record does to the books, and whether it counts
+//! fence    the record that stops copies of earlier releases, ahead of any that they cannot read
 //! chores   facts that wait on disk for the next head
 //! reading  how a copy catches up, and what it makes of entries that may not be decided
 //! ```
@@ -13,6 +14,7 @@
 //! else writes. So a writer may draft from old knowledge, and an entry may come twice.
 
 mod chores;
+mod fence;
 mod fold;
 mod income;
 mod reading;

@@ -40,11 +40,9 @@ impl Interest<'_> {
             (_, Record::Dropped(_)) => false,
             (_, Record::Attached { name, .. }) if name.0.starts_with(Refusal::NOTE_PREFIX) => false,
             (_, Record::Old(record)) => record.is_news(),
-            (Self::Archive, Record::Stopped { .. } | Record::Payout(_)) => false,
+            (Self::Archive, Record::Stopped { .. } | Record::Payout(_) | Record::Fence) => false,
             (Self::Archive | Self::Everything, _) => true,
-            (Self::Id(wanted), Record::Intent(intent)) => {
-                intent.plan().map_or(true, |plan| plan.ids().any(|id| id == wanted))
-            }
+            (Self::Id(wanted), Record::Intent(intent)) => intent.has_id(wanted),
             (Self::Id(wanted), Record::Stopped { id, .. }) => id.0 == wanted,
             (Self::Id(_), other) => matches!(other, Record::Payout(_)),
             (Self::Money, Record::Intent(_) | Record::Lost { .. }) => true,
@@ -181,7 +179,7 @@ impl Wallet {
                 result = Err(WalletError::Undecided);
                 continue;
             };
-            let plan = intent.plan()?;
+            let plan = self.plan_of(&intent)?;
             let client = self.client();
             let found = join_all(plan.inputs.iter().map(|it| finality(&client, it.key))).await;
             let is_unpaid = self.is_watch_only() && found.iter().all(|it| *it == Finality::NotYet);

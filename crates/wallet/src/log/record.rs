@@ -5,9 +5,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{Input, Note, TxId};
+use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
 use super::{Income, TightPlan};
+use crate::books::Books;
 use crate::order::{Life, Remark, Stop};
 use crate::plan::{Built, Plan};
 use crate::{WalletError, migrate, payout};
@@ -57,6 +59,8 @@ pub(crate) enum Record {
     Payout(payout::Record),
     /// What an earlier release left.
     Old(migrate::Record),
+    /// Every copy runs release 0.7.0 or later. See [`Wallet::upgrade`](crate::Wallet::upgrade).
+    Fence,
 }
 
 impl Record {
@@ -98,15 +102,21 @@ pub(crate) struct Intent {
 
 impl Intent {
     pub fn new(built: &Built, lives: impl IntoIterator<Item = Life>) -> Self {
+        let plan = TightPlan::new(&built.plan).expect("a new plan has counters, and adds up");
         Self {
-            plan: TightPlan::new(&built.plan).expect("a new plan has counters, and adds up"),
+            plan: plan.without_items(),
             transaction: built.id(),
             numbers: lives.into_iter().map(|life| Number(life.number())).collect(),
         }
     }
 
-    pub fn plan(&self) -> Result<Plan, WalletError> {
-        self.plan.clone().plan().ok_or(WalletError::NewerFormat)
+    /// The `books` have the lines of the items that it names.
+    pub fn plan(&self, books: &Books) -> Result<Option<Plan>, StoreError> {
+        Ok(self.plan.clone().with_items(books)?.plan())
+    }
+
+    pub fn has_id(&self, id: &str) -> bool {
+        self.plan.has_id(id)
     }
 
     /// Adds one for each order that has an id.

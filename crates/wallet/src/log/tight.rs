@@ -8,13 +8,20 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{Amount, Coin, Input, OneTimeKey, Origin, Source, Steering, Trail, ViewKeys};
+use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
 use super::Arrival;
+use crate::books::Books;
+use crate::payout::Batch;
 use crate::payment::{Destination, Line, Order};
 use crate::plan::Plan;
 
 type TightLine = (Destination, Amount, Text);
+
+fn tight_line(Line { to, amount, memo }: Line) -> TightLine {
+    (to, amount, Text(memo))
+}
 
 /// A [`Plan`] with counters. Its last change is what the rest leaves of its inputs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,8 +39,7 @@ impl TightPlan {
     pub fn new(plan: &Plan) -> Option<Self> {
         let Plan { entropy, unix_ms, inputs, orders, change, steering } = plan.clone();
         let counters = steering.to_bytes()?;
-        let line = |Line { to, amount, memo }| (to, amount, Text(memo));
-        let order = |Order { id, lines }| (id.map(Text), lines.into_iter().map(line).collect());
+        let order = |Order { id, lines }| (id.map(Text), lines.into_iter().map(tight_line).collect());
         let tight = Self {
             entropy,
             unix_ms: Number(unix_ms),
@@ -43,6 +49,27 @@ impl TightPlan {
             change: change.split_last().map(|(_, others)| List(others.to_vec())),
         };
         (tight.clone().plan()?.change == change).then_some(tight)
+    }
+
+    /// Leaves out the lines of each payout's batch, whose id names them.
+    pub fn without_items(mut self) -> Self {
+        self.batches().for_each(|(_, lines)| lines.0.clear());
+        self
+    }
+
+    pub fn with_items(mut self, books: &Books) -> Result<Self, StoreError> {
+        for (batch, lines) in self.batches() {
+            *lines = books.lines_of(&batch)?.into_iter().map(tight_line).collect();
+        }
+        Ok(self)
+    }
+
+    fn batches(&mut self) -> impl Iterator<Item = (Batch, &mut List<TightLine>)> {
+        self.orders.0.iter_mut().filter_map(|(id, lines)| Some((Batch::of(&id.as_ref()?.0)?, lines)))
+    }
+
+    pub fn has_id(&self, wanted: &str) -> bool {
+        self.orders.0.iter().any(|(id, _)| id.as_ref().is_some_and(|id| id.0 == wanted))
     }
 
     /// `None` if it pays more than its inputs hold.

@@ -16,6 +16,7 @@ use super::requests::is_of_request;
 use super::{Asking, Life, Refusal, Stop};
 use crate::books::{Fate, IdState};
 use crate::log::Record;
+use crate::payout::Batch;
 use crate::{
     MAX_ID_BYTES, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
 };
@@ -28,6 +29,7 @@ const FINISH_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) fn is_derived(id: &str) -> bool {
     let batch = id.strip_prefix("payout-").and_then(|rest| rest.split_once('-'));
     PaymentUri::is_payment_id(id)
+        || Batch::of(id).is_some()
         || batch.is_some_and(|(digest, number)| {
             <[u8; 16]>::from_hex(digest).is_ok() && number.parse::<usize>().is_ok()
         })

@@ -25,11 +25,9 @@ use thistle_client::sync::Notify;
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
-use super::requests::names_its_request;
 use super::{Asking, Life, Refusal, Stop, Waiting};
 use crate::books::{Fate, IdState, Placed};
 use crate::payment::Order;
-use crate::payout::Hold;
 use crate::{Receipt, SendError, Wallet, WalletError};
 
 /// An online wallet whose look takes longer than this syncs instead.
@@ -119,22 +117,11 @@ pub(super) struct Machine {
     earlier_reason: Option<Refusal>,
     /// It has ended by a refusal that is older than its callers.
     is_outdated: bool,
-    hold: Hold,
 }
 
 impl Machine {
     pub fn start(wallet: &Wallet, placed: Placed) -> Result<Rc<Handle>, WalletError> {
         let (orders, order) = (&wallet.0.orders, &placed.order);
-        // One under a request's id first waits for the batches that are under way.
-        let is_closed = match &order.id {
-            Some(id) => !wallet.read(|books| books.admits_order(id, placed.life))?,
-            None => false,
-        };
-        let hold = if is_closed || names_its_request(order.id.as_deref()) {
-            None
-        } else {
-            wallet.hold_batches_for(order)?
-        };
         let handle = Rc::new(Handle {
             digest: order.id.as_ref().map(|_| order.digest()),
             life: placed.life,
@@ -161,7 +148,6 @@ impl Machine {
             has_reached_log: false,
             earlier_reason: None,
             is_outdated: false,
-            hold,
         };
         wallet.spawn(async move |_| {
             let answer = machine.run().await;
@@ -237,7 +223,6 @@ impl Machine {
         // The order reaches the disk before it can be paid.
         let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
         try_join(consulted, wallet.durable()).await?;
-        wallet.until(|| Ok(self.handle.is_doomed() || !wallet.is_batch_held(id)?)).await?;
         let is_request_paid =
             Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await?;
         if is_request_paid {
@@ -253,7 +238,7 @@ impl Machine {
             }
             IdState::Taken { .. } => return Ok(Stage::Ended(Err(Refusal::IdReused))),
         };
-        // The log has stopped the whole payout. A refusal of this id would stop its next run too.
+        // The id is a batch's of an earlier release, and needs no refusal of its own.
         if let Some(refusal) = wallet.read(|books| books.payout_bar(id))? {
             self.handle.withdraw();
             return Ok(Stage::Ended(Err(refusal)));
@@ -275,9 +260,7 @@ impl Machine {
     async fn pay(&mut self) -> Result<Stage, WalletError> {
         let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
         assert!(!self.handle.is_doomed(), "a refused order is never queued");
-        let hold = if self.hold.is_none() { wallet.hold_batches_for(order)? } else { None };
         let outcome = wallet.enqueue(order.clone(), *life, self.handle.waiting.clone()).await;
-        wallet.end_hold(hold);
         Ok(match outcome {
             Ok(Some((built, position))) => {
                 wallet.await_order(&built.id(), position).await;
@@ -404,7 +387,6 @@ impl Drop for Machine {
             orders.by_id.borrow_mut().remove(id);
             self.wallet.0.progress.notify_all();
         }
-        self.wallet.end_hold(self.hold.take());
         self.handle.callers.take();
         self.handle.ended.notify_all();
     }

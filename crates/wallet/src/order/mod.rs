@@ -24,26 +24,26 @@ mod state;
 mod used;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, OneTimeKey, TxId};
+use thistle_money::{OneTimeKey, TxId};
 
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
 pub(crate) use remarks::Remark;
-pub(crate) use requests::{requests_for, requests_met};
+pub(crate) use requests::requests_met;
 pub(crate) use state::Refusal;
 pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{Fingerprint, IdPeek, IdUse};
 
 use crate::books::{Fate, IdState, Placed, Unpaid};
-use crate::live::Live;
+use crate::payout::Batch;
 use crate::payment::Order;
 use crate::transfer::Transfer;
-use crate::{Payment, Receipt, SendError, Wallet, WalletError};
+use crate::{InvalidPayment, Payment, Receipt, SendError, Wallet, WalletError};
 use machine::{Handle, Machine};
 
 /// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
@@ -57,10 +57,6 @@ pub(crate) struct Orders {
     recipients: Cell<usize>,
     cancels: cancel::Cancels,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
-    /// The batches that stand still, since an order may pay a request of theirs.
-    pub held_batches: Live<BTreeSet<String>>,
-    /// The batches that each run of a payout is going to order, with their totals.
-    pub due_batches: Live<Vec<(String, Amount)>>,
 }
 
 impl Orders {
@@ -78,13 +74,6 @@ impl Wallet {
             !self.is_id_stalled(id) && waiting != Some(Waiting::Stalled)
         };
         orders.keys().filter(is_moving).count() as u64
-    }
-
-    /// The ids of this copy's orders that begin so.
-    pub(crate) fn ids_under_way(&self, prefix: &str) -> Vec<String> {
-        let orders = self.0.orders.by_id.borrow();
-        let ids = orders.range(prefix.to_owned()..).map(|(id, _)| id);
-        ids.take_while(|id| id.starts_with(prefix)).cloned().collect()
     }
 
     /// Pays, and returns once the spends are saved and the recipients told. Any number of calls may run at once.
@@ -125,6 +114,9 @@ impl Wallet {
         let Some(id) = order.id.clone() else {
             return self.request(order, Life::FIRST, asking).await;
         };
+        if Batch::of(&id).is_some() {
+            return Err(SendError::Invalid(InvalidPayment::BatchId));
+        }
         let life = self.life_of_request(&id, refusal)?;
         // An earlier release may have paid it, so an id whose old slot is stalled waits for that cell.
         let is_paid = self.receipt(&id)?.is_some();
@@ -411,6 +403,10 @@ impl Wallet {
         self.hear_uncounted_stops()?;
         for placed in self.read(|books| books.placed_orders())? {
             let id = placed.order.id.as_deref().expect("only orders with ids are stored");
+            if self.read(|books| books.is_waiting_batch(id))? {
+                self.change(|books| books.forget_order(id))?;
+                continue;
+            }
             let is_cancelled = self.is_being_cancelled(id)?;
             let handle = Machine::start(self, placed)?;
             if is_cancelled {

@@ -134,6 +134,7 @@ pub(crate) enum Refusal {
     Stalled,
     Closed,
     RequestPaid,
+    Reserved,
 }
 
 impl Refusal {
@@ -167,6 +168,7 @@ impl From<Refusal> for SendError {
             Refusal::Closed => Self::IdClosed,
             Refusal::IdReused => Self::IdReused,
             Refusal::RequestPaid => Self::RequestPaid,
+            Refusal::Reserved => Self::Reserved,
             Refusal::Burnt => Self::Burnt,
         }
     }

@@ -107,7 +107,7 @@ impl Wallet {
         for record in open {
             match record {
                 Record::Intent(intent) => {
-                    let orders = intent.plan()?.orders;
+                    let orders = self.plan_of(&intent)?.orders;
                     let order = orders.iter().find(|order| order.id.as_deref() == Some(id));
                     return Ok(IdUse::Proposed(order.map(|order| Amount(order.total()))));
                 }

@@ -1,23 +1,25 @@
-//! Cancelling what a user names: an id, and the batches of any payout with that name.
+//! Cancelling what a user names: an id, and any payout with that name.
 //!
 //! No copy can tell which of the two a user means, since an order may wait unseen at another. So one
 //! entry stops both, "paid" is said only of the payment, and "not paid" only if it holds for both.
 //! The cancel is on disk before it sends anything, and until it is in the log this copy's batches stand still.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
+use thistle_payout_rules::{MAX_NAME_BYTES, Name, Objection};
+use thistle_store::short::{List, Number};
 use thistle_store::{StoreError, StoreExt, Table};
 
-use super::register::{Cancel, IN_THE_LOG, Record};
-use super::rows::{Digest, MAX_NAME_BYTES, Name};
+use super::batch::ROWS_PER_BATCH;
+use super::booking::PayoutError;
+use super::items::{Item, State, key_of};
+use super::record::{Cancel, Change, Record};
 use crate::books::Books;
-use crate::order::{Stop, cancel_of, is_derived};
-use crate::payment::Order;
-use crate::search::Search;
-use crate::{OpenOrder, OrderState, Payment, Wallet, WalletError, log};
+use crate::log::{self, Interest};
+use crate::order::{Stop, cancel_of};
+use crate::{OpenOrder, OrderState, Wallet, WalletError};
 
 /// Name to [`Stored`], for cancels that have yet to end.
 const NAME_CANCELS: Table = Table(54);
@@ -45,6 +47,15 @@ pub enum Cancelled {
     /// No payment has this id, and the batches that are booked under this name are stopped. But an earlier
     /// release may have paid some, or left some waiting here, and nothing shows their name.
     MayBeOldPayout,
+}
+
+/// What [`Wallet::end_payout`] has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ended {
+    /// How many rows it has dropped.
+    pub dropped: usize,
+    /// How many are paid or committed.
+    pub paid: usize,
 }
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -82,12 +93,6 @@ impl Books {
         Ok(self.name_cancels_from(name, 1)?.pop().filter(|it| it.name == name))
     }
 
-    /// Whether a user has ever cancelled the name, even with no answer.
-    pub(super) fn was_cancelled(&self, name: &str) -> Result<bool, StoreError> {
-        Ok(self.standing(&Name::Given(name.to_owned()))?.cancels > 0
-            || self.name_cancel(name)?.is_some())
-    }
-
     /// The cancels that this copy has stored, and the log lacks.
     fn unlogged_cancels(&self) -> Result<Vec<Stored>, StoreError> {
         let mut unlogged = Vec::new();
@@ -99,24 +104,15 @@ impl Books {
         Ok(unlogged)
     }
 
-    /// Whether an order of this id must wait for one of those. Its booking may have yet to be imported.
-    pub fn is_payout_being_cancelled(&self, id: &str) -> Result<bool, StoreError> {
-        if Digest::in_id(id).is_none() {
-            return Ok(false);
-        }
-        let payout = self.payout_of(id)?;
-        if payout.is_none() && self.import.is_needless {
-            return Ok(false);
-        }
-        let is_meant =
-            |it: &Stored| payout.as_ref().is_none_or(|own| own.given() == Some(&it.name));
-        Ok(self.unlogged_cancels()?.iter().any(is_meant))
+    /// The names of those.
+    pub(super) fn names_being_cancelled(&self) -> Result<Vec<String>, StoreError> {
+        Ok(self.unlogged_cancels()?.into_iter().map(|it| it.name).collect())
     }
 }
 
 impl Wallet {
-    /// [Cancels](Wallet::cancel) the id, and stops the payout that has it for a name until a later run
-    /// books that again. It goes on without its caller, and after a restart.
+    /// [Cancels](Wallet::cancel) the id, and holds the payout that has it for a name until a later run
+    /// opens that. It goes on without its caller, and after a restart.
     pub async fn cancel_by_name(&self, name: &str) -> Result<Cancelled, WalletError> {
         let cancel = self.store_name_cancel(name, self.client().random_bytes())?;
         self.run(async move |wallet| {
@@ -136,14 +132,14 @@ impl Wallet {
 
     /// The batches under way that a logged cancel of this name came too late for.
     pub fn committed_batches(&self, name: &str) -> Result<Vec<OpenOrder>, WalletError> {
-        let standing = self.read(|books| books.standing(&Name::Given(name.to_owned())))?;
         let mut committed = Vec::new();
-        for (id, _) in standing.batches.iter().filter(|_| standing.is_stopped) {
-            if self.is_id_taken(id)?
-                && !self.is_cancelling_name(name)?
-                && let OrderState::UnderWay(order) = self.order(id)?
-            {
-                committed.push(order);
+        if let Some(payout) = self.find_payout(name)?.filter(|it| it.held_since.is_some())
+            && !self.is_cancelling_name(name)?
+        {
+            for id in self.batches_of(&payout.name)? {
+                if let OrderState::UnderWay(order) = self.order(&id)? {
+                    committed.push(order);
+                }
             }
         }
         Ok(committed)
@@ -152,7 +148,7 @@ impl Wallet {
     /// Has `observer` told the name and the nonce of each such cancel as it is stored, and the name alone as it ends.
     /// It must not call the wallet. What it records outlives the store, for [`Wallet::recall_cancel`].
     pub fn observe_cancels(&self, observer: impl Fn(&str, Option<[u8; 16]>) + 'static) {
-        self.0.name_cancels.0.replace(Some(Box::new(observer)));
+        self.0.payouts.cancels.0.replace(Some(Box::new(observer)));
     }
 
     /// Stores a cancel that the observer has recorded, unless the store still has it or has seen it end. It goes
@@ -214,7 +210,7 @@ impl Wallet {
     }
 
     fn tell_of_cancel(&self, name: &str, nonce: Option<[u8; 16]>) {
-        if let Some(observer) = &*self.0.name_cancels.0.borrow() {
+        if let Some(observer) = &*self.0.payouts.cancels.0.borrow() {
             observer(name, nonce);
         }
     }
@@ -229,8 +225,7 @@ impl Wallet {
         self.store_cancel(name, cancel_of(name))?;
         self.tell_of_cancel(name, Some(nonce));
         self.change(|books| books.store.save(NAME_CANCELS, name.as_bytes(), &cancel))?;
-        let batches = self.read(|books| books.standing(&Name::Given(name.to_owned())))?.batches;
-        batches.iter().for_each(|(id, _)| self.halt_order(id));
+        Name::new(name).iter().for_each(|name| self.take_back_batches(key_of(name)));
         Ok(cancel)
     }
 
@@ -268,85 +263,57 @@ impl Wallet {
 
     /// What a payout had paid when it was stopped.
     async fn fate_of_payout(&self, name: &str) -> Result<Cancelled, WalletError> {
-        // A derived id is a payment's own, and the way to cancel a batch whose booking is in a gap.
-        let may_be_hidden = !is_derived(name);
-        let is_surveyed = !may_be_hidden || self.survey_old_coins().await?;
-        let booked = self.read(|books| books.standing(&Name::Given(name.to_owned())))?.batches;
-        let mut old = Vec::new();
-        for (id, _) in booked.iter().filter(|(_, place)| *place != IN_THE_LOG) {
-            old.extend(self.read(|books| books.may_have_paid_unseen(id))?.then(|| id.clone()));
+        let old = self.stop_old_payout(name).await?;
+        let (mut decided, mut unpaid) = (old.paid, old.stopped);
+        if let Some(payout) = self.find_payout(name)? {
+            decided.extend(self.batches_of(&payout.name)?);
+            unpaid += (payout.unpaid as usize).div_ceil(ROWS_PER_BATCH);
         }
-        let is_silent = !self.consult_all(&old).await?.is_empty();
-        let (mut batches, has_nameless) = self.stop_unbooked(name).await?;
-        batches.extend(booked.into_iter().map(|(id, _)| id));
-        let mut late = Vec::new();
-        for id in &batches {
-            match self.read(|books| books.has_batch_paid(id))? {
-                true => late.push(self.goes_through(id)),
-                false => {
-                    self.finish_stop(id).await?;
-                    self.await_halted_order(id).await?;
-                }
-            }
-        }
-        let paid = try_join_all(late).await?.into_iter().filter(|is_paid| *is_paid).count();
-        self.explain_old_joins().await?;
+        let late = try_join_all(decided.iter().map(|id| self.goes_through(id))).await?;
+        let paid = late.into_iter().filter(|is_paid| *is_paid).count();
         self.durable().await?;
-        let doubts = self.read(Books::old_doubts)?;
-        let may_be_old = has_nameless || doubts.lost_plans > 0 || !is_surveyed;
-        Ok(match (paid, batches.len()) {
-            _ if is_silent || (may_be_hidden && doubts.unread > 0) => Cancelled::MayMissBatches,
-            (1.., _) if has_nameless => Cancelled::MayBeOldPayout,
-            (0, _) if may_be_hidden && may_be_old => Cancelled::MayBeOldPayout,
+        Ok(match (paid, decided.len() + unpaid) {
+            _ if old.may_miss_batches => Cancelled::MayMissBatches,
+            (1.., _) if old.has_nameless => Cancelled::MayBeOldPayout,
+            (0, _) if old.may_be_nameless => Cancelled::MayBeOldPayout,
             (0, batches) => Cancelled::Unpaid { batches },
             (paid, batches) => Cancelled::PayoutPaid { paid, batches },
         })
     }
 
-    /// Decides any stop of the batch that is stored here. One of an earlier run would wait for the wallet to wake.
-    pub(super) async fn finish_stop(&self, id: &str) -> Result<(), WalletError> {
-        if self.read(|books| books.cancel(id))?.is_some() {
-            self.unless_id_stalled(id, self.is_paid(id.to_owned())).await.transpose()?;
+    /// Drops the payout's unpaid rows for good. If there is none with this id, it makes an empty one, which no
+    /// file matches. [Cancel](Wallet::cancel_by_name) it first, since this does not go on after a restart.
+    pub async fn end_payout(&self, id: &str) -> Result<Ended, PayoutError> {
+        let (name, mut dropped) = (Name::new(id)?, 0);
+        self.0.keys.spending()?;
+        self.persist(async |_| self.catch_up(Interest::Everything).await).await?;
+        if !self.may_upgrade()? {
+            return Err(Objection::NeedsUpgrade.into());
         }
-        Ok(())
-    }
-
-    /// A batch that release 0.2.0 left in another folder shows only in its coins. So this has the log say of
-    /// each coin that it is spent, or that no such batch may spend it. False if some coin stays in doubt.
-    async fn survey_old_coins(&self) -> Result<bool, WalletError> {
-        if self.0.keys.is_new_seed {
-            return Ok(true);
-        }
-        let survey = async {
-            match self.0.freshness.has_searched() {
-                true => self.import_old().await?,
-                false => Search::new(self).collect().await?,
-            }
-            // This folder's own drafts hold their coins.
-            Ok(self.check_old_coins().await? || !self.drafted_orders()?.is_empty())
-        };
-        let is_whole = match survey.await {
-            Err(WalletError::Unavailable) => false,
-            is_whole => is_whole?,
-        };
+        self.upgrade().await?;
         self.await_archive().await?;
-        Ok(is_whole && !self.read(|books| Ok(books.frost.hides_a_doubt))?)
-    }
-
-    /// Stops the batches that release 0.2.0 left waiting here under the name. Returns those and its paid
-    /// ones, and whether a payout of that release may have the name unseen.
-    async fn stop_unbooked(&self, name: &str) -> Result<(BTreeSet<String>, bool), WalletError> {
-        let network = self.0.keys.network;
-        let order = |OpenOrder { id, recipients, .. }| {
-            Order::new(&Payment { id: Some(id), recipients }, network).ok()
-        };
-        let waiting: Vec<_> = self.drafted_orders()?.into_iter().filter_map(order).collect();
-        let files = self.read(|books| books.old_files(network, &[name.to_owned()], &waiting))?;
-        let named = files.iter().filter(|it| it.payout.given() == Some(name));
-        let ids: BTreeSet<_> =
-            named.flat_map(|it| &it.batches).map(|(_, it)| it.id.clone()).collect();
-        let stops = waiting.into_iter().filter_map(|it| it.id).filter(|id| ids.contains(id));
-        try_join_all(stops.map(|id| self.cancel(id))).await?;
-        Ok((ids, files.iter().any(|it| it.is_nameless())))
+        loop {
+            let payout = self.standing(&name)?;
+            let items = self.read(|books| books.items(payout.number))?;
+            if payout.born.is_some() && payout.unpaid == 0 {
+                let paid = items.iter().filter(|it| it.state != State::Dropped).count();
+                self.durable().await?;
+                return Ok(Ended { dropped, paid });
+            }
+            let unpaid = (0..).zip(&items).filter(|(_, item)| item.state == State::Unpaid);
+            let change = Change {
+                payout: name.clone(),
+                version: payout.version,
+                seen: self.read(Books::last_place)?,
+                drops: unpaid.map(|(number, _)| Number(number)).collect(),
+                supplies: List(Vec::new()),
+                rows: List(Vec::new()),
+                ties: Vec::new(),
+                opens: false,
+            };
+            self.record(&log::Record::Payout(Record::Change(change))).await?;
+            let count = |items: &[Item]| items.iter().filter(|it| it.state == State::Dropped).count();
+            dropped += count(&self.read(|books| books.items(books.standing_or_new(&name)?.number))?) - count(&items);
+        }
     }
 }

@@ -1,64 +1,31 @@
-//! Whether the wallet can afford a plan, beside other runs and the orders that wait.
+//! Whether the wallet can afford some batches, beside other runs and the orders that wait.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use thistle_money::Amount;
-use thistle_store::StoreError;
+use thistle_payout_rules::Objection;
 
-use super::objection::Objection;
-use super::plan::{Plan, total};
-use super::rows::Booking;
-use crate::books::{Books, Placed};
+use super::batch::Batch;
+use super::items::Key;
 use crate::{Wallet, WalletError};
 
-impl Books {
-    /// The units of this copy's orders, and then of the other batches of their payouts. A restart leaves
-    /// only the batches that were ordered, and no run.
-    fn waiting_totals(&self) -> Result<Vec<(String, u64)>, StoreError> {
-        let (mut totals, mut ordered, mut payouts) = (Vec::new(), HashSet::new(), HashSet::new());
-        for Placed { order, life, .. } in self.placed_orders()? {
-            if let Some(id) = &order.id
-                && self.admits_order(id, life)?
-            {
-                totals.push((id.clone(), order.total()));
-                ordered.insert(id.clone());
-                payouts.extend(self.payout_of(id)?);
-            }
-        }
-        if !payouts.is_empty() {
-            for (_, Booking { payout, id, rows }) in self.bookings()? {
-                if payouts.contains(&payout)
-                    && !ordered.contains(&id)
-                    && !self.has_batch_paid(&id)?
-                {
-                    totals.push((
-                        id,
-                        rows.iter().fold(0, |sum, (it, _)| it.units.saturating_add(sum)),
-                    ));
-                }
-            }
-        }
-        Ok(totals)
-    }
-}
-
 impl Wallet {
-    /// What the plan's unpaid batches need, but for those that are proposed: the funds are without their coins.
-    pub(super) fn needed_for(&self, plan: &Plan) -> Amount {
+    /// What the batches need, but for those that are proposed: the funds are without their coins.
+    pub(super) fn needed_for(&self, dues: &[(String, Amount)]) -> Amount {
         let proposed = self.proposed_ids();
-        total(plan.unpaid().filter(|it| !proposed.contains(&it.booking.id)))
+        let dues = dues.iter().filter(|(id, _)| !proposed.contains(id));
+        Amount(dues.fold(0, |sum, (_, total)| total.0.saturating_add(sum)))
     }
 
-    fn proposed_ids(&self) -> HashSet<String> {
+    pub(super) fn proposed_ids(&self) -> HashSet<String> {
         let pool = self.0.pool.borrow();
         pool.proposals().flat_map(|it| it.built.plan.ids()).map(str::to_owned).collect()
     }
 
-    /// Why it cannot pay what the plan has `needed`, once the `rivals` are closed.
+    /// Why it cannot pay what this payout has `needed`.
     pub(super) fn lack_for(
         &self,
-        plan: &Plan,
-        rivals: &BTreeSet<String>,
+        payout: Key,
         needed: Amount,
     ) -> Result<Option<Objection>, WalletError> {
         let (funds, frozen) = (self.funds(), self.balance().frozen);
@@ -68,28 +35,21 @@ impl Wallet {
                 _ => Objection::Frozen { needed, funds, frozen },
             }));
         }
-        let is_other = |id: &String| {
-            !rivals.contains(id) && plan.batches.iter().all(|it| it.booking.id != *id)
-        };
-        let proposed = self.proposed_ids();
-        let is_owed = |id: &String| -> Result<bool, WalletError> {
-            Ok(is_other(id)
-                && !proposed.contains(id)
-                && !(self.is_id_taken(id)?
-                    || self.is_batch_stopped(id)?
-                    || self.is_being_cancelled(id)?))
-        };
-        let (mut left, runs) = (funds, self.0.orders.due_batches.all());
-        let running = BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned()));
-        for (id, total) in &running {
-            if is_owed(id)? {
+        let (mut left, proposed, runs) = (funds, self.proposed_ids(), self.0.payouts.dues.all());
+        for (id, total) in BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned())) {
+            if Batch::of(&id).is_some_and(|it| it.payout != payout)
+                && !(proposed.contains(&id) || self.is_id_taken(&id)? || self.is_batch_stopped(&id)?)
+            {
                 left.0 = left.0.saturating_sub(total.0);
             }
         }
-        for (id, total) in self.read(Books::waiting_totals)? {
-            if !running.contains_key(&id) && is_owed(&id)? {
+        for placed in self.read(|books| books.placed_orders())? {
+            if let Some(id) = placed.order.id.as_ref().filter(|id| !proposed.contains(*id))
+                && self.read(|books| books.admits_order(id, placed.life))?
+                && !self.is_being_cancelled(id)?
+            {
                 // One that the wallet cannot afford will be refused.
-                left.0 = left.0.checked_sub(total).unwrap_or(left.0);
+                left.0 = left.0.checked_sub(placed.order.total()).unwrap_or(left.0);
             }
         }
         Ok((needed > left).then_some(Objection::Promised { needed, left }))

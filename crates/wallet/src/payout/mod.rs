@@ -1,112 +1,54 @@
-//! Payouts: the rows of a file, each paid once, whichever copies run it and wherever they are killed.
-//!
-//! A run binds its rows to payments' ids in one entry of the log, and then pays those ids. The entry
-//! counts only if no other booking came between it and its checks, so no two runs plan unseen by each other.
+//! Payouts: named lists of *items*, each of which pays at most once, whichever copies run it and wherever
+//! they are killed.
 //!
 //! ```text
-//! rows      rows, names and batches' ids
-//! register  the fold: bookings, takeovers, cancels and reports
-//! unbooked  what releases up to 0.2.0 paid, which booked nothing
-//! sent      the single payments of rows' requests
-//! past      all that, as the rules need it
-//! plan      gives each row the id that pays it
-//! rules     refuses what may be a second payment (edits, repeats, takeover, requests, others, months)
-//! funds     refuses what the wallet cannot afford
-//! booking   a run, up to its first payment
-//! paying    its batches
-//! results   what became of each row
-//! cancel    stopping a payout by its name
-//! again     asking for it again, in a request
+//! record   what the log says of payouts
+//! items    how they are stored
+//! batch    the id by which an intent names items
+//! fold     which records count: the promise rests on this file alone
+//! rows     the rows in the log, and their way there
+//! past     the books, as the guard in `thistle-payout-rules` needs them
+//! funds    refuses what the wallet cannot afford
+//! booking  a run, up to its first payment
+//! paying   its batches
+//! results  what became of each row
+//! listing  all payouts
+//! cancel   holding a payout by its name, and ending it
+//! old      the payouts of releases up to 0.6.0, and how they become items
 //! ```
 
-mod again;
+mod batch;
 mod booking;
 mod cancel;
-#[cfg(test)]
-mod edit_tests;
-mod edits;
-#[cfg(test)]
-mod fold_tests;
+mod fold;
 mod funds;
-mod months;
-mod objection;
-mod others;
+mod items;
+mod listing;
+pub(crate) mod old;
 mod past;
 mod paying;
-mod plan;
-#[cfg(test)]
-mod races;
-mod register;
-mod repeats;
-mod requests;
+mod record;
 mod results;
 mod rows;
-mod rules;
-mod sent;
-mod takeover;
-#[cfg(test)]
-mod tests;
-mod unbooked;
 
-use std::collections::HashMap;
-
-pub use booking::{Booked, Payout, PayoutError, TakenOver};
-pub use cancel::Cancelled;
-pub(crate) use cancel::Cancels;
-pub use objection::{Doubt, Objection, Problems};
+pub(crate) use batch::Batch;
+pub use batch::{ROWS_PER_BATCH, is_batch};
+pub use booking::{Aim, Booked, Dropped, Edits, Payout, PayoutError};
+pub use cancel::{Cancelled, Ended};
+pub use listing::Overview;
 pub use paying::Failure;
-pub(crate) use register::Record;
-pub use results::{Rehearsal, Results, RowResult, Status, Survey};
-pub use rows::{Digest, MAX_NAME_BYTES, Name, ROWS_PER_BATCH, Row};
-pub use rules::Leave;
-pub(crate) use sent::Hold;
+pub(crate) use record::Record;
+pub use results::{Rehearsal, Results, RowResult, Status};
+pub use thistle_payout_rules::{Digest, MAX_NAME_BYTES, Name, Objection, Problems, Request, Row};
 
-use crate::{Wallet, WalletError};
-
-impl Wallet {
-    /// Whether the log has given this id its one transaction, as far as this copy has read.
-    pub fn is_id_taken(&self, id: &str) -> Result<bool, WalletError> {
-        self.read(|books| books.is_taken(id))
-    }
-
-    /// Whether some payout has booked this id, as far as this copy has read.
-    pub fn is_batch_booked(&self, id: &str) -> Result<bool, WalletError> {
-        Ok(self.read(|books| books.payout_of(id))?.is_some())
-    }
-
-    /// Whether this is the id of a batch whose payout is cancelled or taken over.
-    pub fn is_batch_stopped(&self, id: &str) -> Result<bool, WalletError> {
-        Ok(self.read(|books| books.payout_bar(id))?.is_some())
-    }
-
-    /// How many batches of the payout with this `--id` have paid, and how many it has, as far as this copy has read.
-    pub fn paid_batches(&self, name: &str) -> Result<(usize, usize), WalletError> {
-        self.read(|books| {
-            let (batches, mut paid) = (books.standing(&Name::Given(name.to_owned()))?.batches, 0);
-            for (id, _) in &batches {
-                paid += usize::from(books.has_batch_paid(id)?);
-            }
-            Ok((paid, batches.len()))
-        })
-    }
-
-    /// The payouts that have rows left to pay and are not cancelled, as far as this copy has read.
-    pub fn unstopped_payouts(&self) -> Result<Vec<Name>, WalletError> {
-        let mut names = Vec::new();
-        for (id, (payout, _)) in self.read(|books| books.booked_ids())? {
-            if !names.contains(&payout)
-                && self.read(|books| books.may_have_paid_unseen(&id))?
-                && !self.is_batch_stopped(&id)?
-            {
-                names.push(payout);
-            }
-        }
-        Ok(names)
-    }
-
-    /// The `--id` of the payout that each payment's id belongs to, as far as this copy has read.
-    pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError> {
-        let booked = self.read(|books| books.booked_ids())?.into_iter();
-        Ok(booked.filter_map(|(id, (payout, _))| Some((id, payout.given()?.to_owned()))).collect())
-    }
+/// What this copy is doing with payouts. None of it is stored.
+#[derive(Default)]
+pub(crate) struct Payouts {
+    cancels: cancel::Cancels,
+    /// The batches that each run is going to pay, with their totals.
+    dues: crate::live::Live<Vec<(String, thistle_money::Amount)>>,
+    /// The payouts that a run is paying.
+    paying: crate::live::Live<Name>,
+    /// How many entries had been folded when old payouts were last listed as items.
+    previewed: std::cell::Cell<Option<u64>>,
 }

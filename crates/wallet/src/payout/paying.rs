@@ -1,19 +1,21 @@
-//! Paying a plan's batches.
+//! Paying an open payout's items. Only a run proposes intents for them, and it stores none of its batches.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
-use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
 use futures_util::{StreamExt, stream};
+use thistle_payout_rules::{Name, Problems};
 
+use super::batch::Batch;
 use super::booking::{Booked, Payout};
-use super::objection::{Objection, Problems};
-use super::past::Past;
-use super::plan::{Batch, Plan};
+use super::items::{Item, Key, State, key_of};
 use super::results::{Results, Status};
+use crate::books::Fate;
+use crate::order::{Life, Refusal};
 use crate::payment::Order;
-use crate::{Asking, OrderState, SendError, StopsHeard, Waiting, WalletError};
+use crate::{SendError, Waiting, Wallet, WalletError};
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
@@ -23,23 +25,19 @@ const TELLING_PLACE_TIME: Duration = Duration::from_secs(1);
 /// Why some rows are not paid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
-    /// Another payout has ended this one.
-    #[error(transparent)]
-    TakenOver(Objection),
-    /// A cancel or a refusal came after the run began, or from another copy.
+    /// A cancel or an amendment came after the run began.
     #[error(
-        "the payout is unfinished: some rows were cancelled or refused, here or at another copy of the \
-         wallet. Only if they are still owed, run the same command again: that pays them, and no row twice"
+        "the payout is unfinished: it was cancelled or amended, here or at another copy of the wallet. \
+         Only if its rows are still owed, run the same command again: that pays them, and no row twice"
     )]
     Withdrawn,
     /// A batch got no receipt.
     #[error("the payout is unfinished: {}. {REPEAT}", explain(.0))]
     Batch(SendError),
-    /// A batch was refused for some of its rows.
+    /// The run has skipped these rows.
     #[error(
-        "the payout is unfinished: some rows cannot be kept out of the network's stalled cells for now, and \
-         hold up their batches:\n{0}\nRun the same command again once those have reopened, or take the \
-         payout over without these rows"
+        "the payout is unfinished: some rows cannot be kept out of the network's stalled cells for now:\n{0}\n\
+         Run the same command again once those have reopened, or correct these rows with --amend"
     )]
     Unreachable(Problems),
     /// The money has left, and some notes are in no inbox yet.
@@ -66,131 +64,201 @@ fn explain(error: &SendError) -> String {
         SendError::Stalled => {
             "some rows cannot be kept out of the network's stalled cells for now".to_owned()
         }
-        SendError::IdInUse => {
-            "a batch's id is in a stalled cell, where its refusal has yet to be recorded".to_owned()
-        }
         error => format!("for a batch of its rows, {error}"),
     }
 }
 
-/// What came of asking for some batches.
-#[derive(Default)]
-pub(super) struct Sent {
-    /// The ids that this run has paid.
-    new: HashSet<String>,
-    error: Option<SendError>,
+/// A run's turn at paying its payout. What it has not had decided when this ends, it takes back.
+struct Turn {
+    wallet: Wallet,
+    name: Rc<Name>,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.wallet.take_back_batches(key_of(&self.name));
+        self.wallet.0.progress.notify_all();
+    }
+}
+
+impl Wallet {
+    /// Does what this copy can to keep the payout's batches out of the log.
+    pub(super) fn take_back_batches(&self, payout: Key) {
+        self.take_back_all(|id| Batch::of(id).is_some_and(|it| it.payout == payout));
+    }
+
+    fn can_reach(&self, item: &Item) -> bool {
+        self.client().stalls().is_empty()
+            || self.can_reach_recipients(&Order {
+                id: None,
+                lines: item.terms.iter().map(|it| it.line()).collect(),
+            })
+    }
 }
 
 impl Payout<'_> {
-    /// Pays the batches that have not paid, and tells `progress` the rows of each. It gives up once none has
+    /// Pays the rows that are unpaid, and tells `progress` how many each batch had. It gives up once none has
     /// ended within `patience` of the one before. There is a failure unless every row is paid.
     pub async fn pay(
         &self,
-        Booked { plan, .. }: &Booked<'_>,
+        booked: &Booked,
         patience: impl Fn() -> Duration,
         progress: impl Fn(usize),
     ) -> Result<(Results, Option<Failure>), WalletError> {
-        let sent = self.send(plan.batches.iter(), patience, progress).await?;
-        let past = self.past()?;
-        let results =
-            self.results(plan, &past, |_| false, |it| sent.new.contains(&it.booking.id))?;
+        let (wallet, new) = (&self.wallet, RefCell::default());
+        wallet.wake();
+        let refusal = match self.pay_unpaid(booked.version, &new, &patience, progress).await {
+            Ok(refusal) => self.finish_batches(&patience).await.map(|()| refusal)?,
+            Err(WalletError::Unavailable) => None,
+            Err(error) => return Err(error),
+        };
+        wallet.durable().await?;
+        let (proposed, new) = (wallet.proposed_ids(), new.into_inner());
+        let proposed = Vec::from_iter(proposed.iter().filter_map(|id| Batch::of(id)));
+        let is_in_doubt = |number| {
+            proposed.iter().any(|it| it.payout == key_of(&self.name) && it.items.contains(&number))
+        };
+        let results = self.list(&booked.lines, Status::Unknown, is_in_doubt, &new)?;
         let unknown = results.rows.iter().filter(|row| row.status == Status::Unknown).count();
-        let failure = match sent.error {
-            _ if results.rows.iter().all(|row| row.status.is_paid()) => None,
-            _ if plan.is_taken_over(&past) => {
-                Some(Failure::TakenOver(Objection::TakenOver(plan.payout.clone())))
+        let unreachable = self.unreachable(booked)?;
+        let failure = match refusal {
+            _ if results.are_all_paid() => None,
+            _ if results.has_burnt => Some(Failure::Batch(SendError::Burnt)),
+            None | Some(Refusal::Burnt) if self.is_stopped(booked.version)? => {
+                Some(refusal.map_or(Failure::Withdrawn, |it| Failure::Batch(it.into())))
             }
-            Some(SendError::Withdrawn | SendError::Outdated) => Some(Failure::Withdrawn),
-            Some(SendError::Stalled) => Some(self.explain_stall(plan, &past)),
-            Some(error) => Some(Failure::Batch(error)),
+            None | Some(Refusal::Stalled) if !unreachable.is_empty() && unknown == 0 => {
+                Some(Failure::Unreachable(unreachable))
+            }
+            Some(refusal) => Some(Failure::Batch(refusal.into())),
             None if unknown > 0 && unknown == results.untold => Some(Failure::Untold(unknown)),
             None => Some(Failure::Silence),
         };
         Ok((results, failure))
     }
 
-    fn explain_stall(&self, plan: &Plan, past: &Past) -> Failure {
-        let unpaid = plan.unpaid().filter(|it| !past.paid.contains(&it.booking.id));
-        let cut_off = unpaid.flat_map(Batch::present).filter(|(_, row)| {
-            let lines = Vec::from_iter(row.recipient().line(self.wallet.0.keys.network));
-            !self.wallet.can_reach_recipients(&Order { id: None, lines })
-        });
-        let problem = "both inboxes of its recipient are in stalled cells";
-        let rows = Problems::of(cut_off.map(|(_, row)| (row.line, problem.to_owned())));
-        if rows.is_empty() {
-            Failure::Batch(SendError::Stalled)
-        } else {
-            Failure::Unreachable(rows)
-        }
-    }
-
-    /// Gets a receipt for each batch that the file has whole, by paying it unless its id has paid.
-    pub(super) async fn send<'b>(
+    /// Returns why the last batch was refused. `new` gets the ids that this run has had decided.
+    async fn pay_unpaid(
         &self,
-        batches: impl Iterator<Item = &'b Batch<'b>> + Clone,
+        version: u32,
+        new: &RefCell<HashSet<String>>,
         patience: impl Fn() -> Duration,
         progress: impl Fn(usize),
-    ) -> Result<Sent, WalletError> {
-        let (wallet, client) = (&self.wallet, self.wallet.client());
-        let due = batches.filter(|it| it.is_whole());
-        let refusals = due.clone().map(|it| self.followed_refusal(&it.booking.id));
-        let refusals: Vec<_> = refusals.collect::<Result<_, _>>()?;
-        let send = async |(batch, refusal)| (batch, self.send_batch(batch, refusal).await);
-        let mut sends =
-            stream::iter(due.clone().zip(refusals)).map(send).buffer_unordered(BATCHES_IN_FLIGHT);
-        let mut sent = Sent::default();
+    ) -> Result<Option<Refusal>, WalletError> {
+        let (wallet, runs) = (&self.wallet, &self.wallet.0.payouts.paying);
+        let is_free = || Ok(runs.all().iter().all(|it| **it != self.name));
+        wallet.in_time(patience(), wallet.until(is_free)).await??;
+        let _turn = Turn { wallet: wallet.clone(), name: runs.add(self.name.clone()) };
+        let (mut tried, mut refusal) = (Vec::new(), None);
+        // Another copy, or a cell that stalls, may leave a batch's items to be cut anew.
         loop {
-            let Some(next) = client.timeout(patience(), sends.next()).await else {
-                return Ok(sent);
-            };
-            let Some((batch, answer)) = next else { break };
-            progress(batch.rows.len());
-            match answer {
-                Ok(is_new) => sent.new.extend(is_new.then(|| batch.booking.id.clone())),
-                Err(error) => sent.error = Some(error),
+            let mut batches = self.due_batches(version)?;
+            batches.retain(|it| !tried.contains(it));
+            if batches.is_empty() {
+                return Ok(refusal);
             }
+            let pay = async |batch: &Batch| {
+                self.pay_batch(batch, new).await.map(|answer| (batch.items.len(), answer))
+            };
+            let mut answers = stream::iter(&batches).map(pay).buffer_unordered(BATCHES_IN_FLIGHT);
+            while let Some(answer) = self.unless_still(patience(), answers.next()).await? {
+                let (rows, answer) = answer?;
+                progress(rows);
+                refusal = answer.or(refusal);
+            }
+            drop(answers);
+            tried.extend(batches);
         }
-        let mut telling = Vec::new();
-        for id in due.map(|it| &it.booking.id) {
-            telling.extend(wallet.transfer_of(id)?.filter(|it| it.is_saved()).map(|_| id));
-        }
-        let is_moving = |id: &&String| matches!(wallet.order(id), Ok(OrderState::UnderWay(it)) if it.waiting == Waiting::Telling);
-        let told = wallet.until(|| Ok(!telling.iter().any(is_moving)));
-        client.timeout(patience(), told).await.transpose()?;
-        wallet.durable().await?;
-        Ok(sent)
     }
 
-    /// Says whether it was this run that paid.
-    async fn send_batch(
+    async fn unless_still<T>(
         &self,
-        batch: &Batch<'_>,
-        refusal: Option<String>,
-    ) -> Result<bool, SendError> {
-        let (wallet, id) = (&self.wallet, &batch.booking.id);
-        // A program's run follows only the refusals that it names.
-        let asking = Asking { is_command: self.began > StopsHeard::default(), ..refusal.into() };
-        let send = async {
-            let mut backoff = wallet.client().backoff();
-            loop {
-                match wallet.send_as(batch.payment(), &asking).await {
-                    // Earlier batches have yet to tell their recipients.
-                    Err(SendError::Busy) => backoff.wait().await,
-                    answer => return answer.map(|receipt| !receipt.repeated),
+        patience: Duration,
+        step: impl Future<Output = T>,
+    ) -> Result<T, WalletError> {
+        let client = self.wallet.client();
+        client.timeout_when_still(patience, step).await.ok_or(WalletError::Unavailable)
+    }
+
+    fn is_stopped(&self, version: u32) -> Result<bool, WalletError> {
+        let payout = self.wallet.standing(&self.name)?;
+        Ok(payout.version != version
+            || payout.held_since.is_some()
+            || self.wallet.is_cancelling_name(self.name.as_str())?)
+    }
+
+    fn items(&self) -> Result<Vec<Item>, WalletError> {
+        let number = self.wallet.standing(&self.name)?.number;
+        self.wallet.read_items(|books| books.items(number))
+    }
+
+    fn due_batches(&self, version: u32) -> Result<Vec<Batch>, WalletError> {
+        let items = if self.is_stopped(version)? { Vec::new() } else { self.items()? };
+        let due = (0..).zip(&items).filter(|(_, it)| it.state == State::Unpaid && self.wallet.can_reach(it));
+        let due = due.map(|(number, item)| (number, item.mark.units));
+        Ok(Batch::cut(key_of(&self.name), version, due).into_iter().map(|(it, _)| it).collect())
+    }
+
+    fn unreachable(&self, booked: &Booked) -> Result<Problems, WalletError> {
+        let items = self.items()?;
+        let cut_off = booked.lines.iter().filter(|(number, _)| {
+            let item = &items[*number as usize];
+            item.state == State::Unpaid && !self.wallet.can_reach(item)
+        });
+        let problem = "both inboxes of its recipient are in stalled cells";
+        Ok(Problems::of(cut_off.map(|(_, line)| (*line, problem.to_owned()))))
+    }
+
+    /// Ends once the batch is paid, is refused, or can no longer count.
+    async fn pay_batch(
+        &self,
+        batch: &Batch,
+        new: &RefCell<HashSet<String>>,
+    ) -> Result<Option<Refusal>, WalletError> {
+        let (wallet, id) = (&self.wallet, batch.to_string());
+        while !self.is_stopped(batch.version)?
+            && wallet.read(|books| books.admits_order(&id, Life::FIRST))?
+        {
+            let lines = wallet.read(|books| books.lines_of(batch))?;
+            let order = Order { id: Some(id.clone()), lines };
+            wallet.get_ready_to_pay(order.total())?;
+            wallet.look_up_inboxes(&order);
+            let waiting = Rc::new(Waiting::Network.into());
+            let (built, position) = match wallet.enqueue(order, Life::FIRST, waiting).await {
+                Ok(Some(decided)) => decided,
+                Ok(None) => continue,
+                Err(refusal) => return Ok(Some(refusal)),
+            };
+            let transaction = built.id();
+            new.borrow_mut().insert(id);
+            wallet.await_saved(&transaction).await;
+            let told = wallet.await_order(&transaction, position);
+            wallet.client().timeout_when_still(TELLING_PLACE_TIME, told).await;
+            let is_burnt = wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
+            return Ok(is_burnt.then_some(Refusal::Burnt));
+        }
+        Ok(None)
+    }
+
+    /// Finishes the payout's decided batches, whoever proposed them, as long as one ends within `patience`.
+    pub(super) async fn finish_batches(
+        &self,
+        patience: impl Fn() -> Duration,
+    ) -> Result<(), WalletError> {
+        let (wallet, mut waits) = (&self.wallet, stream::FuturesUnordered::new());
+        for id in wallet.batches_of(&self.name)? {
+            let Some(transfer) = wallet.transfer_of(&id)? else { continue };
+            waits.push(async move {
+                let transaction = transfer.built.id();
+                wallet.finish_transfer(&transaction);
+                wallet.await_saved(&transaction).await;
+                // Its notes may never be taken.
+                if wallet.waiting_of(&transfer) != Waiting::Stalled {
+                    wallet.await_id(&transaction, &id).await;
                 }
-            }
-        };
-        let saved = async {
-            loop {
-                wallet.client().sleep(TELLING_PLACE_TIME).await;
-                if let Some(transfer) = wallet.transfer_of(id)?.filter(|it| it.is_saved()) {
-                    wallet.client().sleep(TELLING_PLACE_TIME).await;
-                    return Ok(transfer.is_of_this_run());
-                }
-            }
-        };
-        let (send, saved) = (pin!(send), pin!(saved));
-        let (is_new, _) = select(send, saved).await.factor_first();
-        Ok(is_new? && !self.waiting.contains(id))
+            });
+        }
+        while let Ok(Some(())) = self.unless_still(patience(), waits.next()).await {}
+        Ok(())
     }
 }

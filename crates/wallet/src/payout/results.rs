@@ -5,35 +5,34 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use thistle_crypto::Hash;
 use thistle_money::OneTimeKey;
+use thistle_payout_rules::{self as rules, Objection, Plan, Request, Row};
 
-use super::booking::{Payout, PayoutError, READS_IN_FLIGHT, TakenOver};
-use super::objection::Objection;
-use super::past::Past;
-use super::plan::{Batch, Plan, total};
-use super::register::{Knowledge, Record};
-use super::{edits, rules};
+use super::booking::{Aim, Booked, Edits, Payout, PayoutError};
+use super::items::{State, key_of};
+use super::past::Known;
+use super::record::Record;
 use crate::history::Direction;
-use crate::payment::Order;
-use crate::{Finality, OrderState, WalletError, finality, log};
+use crate::{Finality, OrderState, SendError, WalletError, finality, log};
+
+pub(super) const READS_IN_FLIGHT: usize = 512;
 
 /// What is known of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
-    /// Not started, refused, or closed by a takeover.
+    /// No payment has it.
     Unpaid,
     /// It may yet go through, or its recipient has not been told.
     Unknown,
     /// By this run.
     Paid,
-    /// By an earlier run, or left waiting by one and paid since.
+    /// By an earlier run, or by another copy.
     AlreadyPaid,
     /// Paid by an earlier release, and waiting for its recipient to sync.
     Uncollected,
     /// The payment is final.
     Collected,
-    /// Not yet paid, but a cancel came too late for it. Only a dry run says so.
+    /// Not yet paid, but too far to be cancelled or amended. Only a run that pays nothing says so.
     Committed,
 }
 
@@ -66,6 +65,8 @@ pub struct RowResult {
     pub status: Status,
     /// The key that it was paid to.
     pub key: Option<OneTimeKey>,
+    /// The request that its item has, even if the file has only a bare address.
+    pub request: Option<Request>,
 }
 
 /// The results of a run.
@@ -73,124 +74,121 @@ pub struct RowResult {
 pub struct Results {
     /// In the order of their lines.
     pub rows: Vec<RowResult>,
-    /// The batches whose rows are all paid or committed.
-    paid: Vec<String>,
+    /// With no file: the payout's own row for each of those.
+    pub listing: Vec<Row>,
+    /// With no file: how many more rows it has, of which an earlier release kept only hashes.
+    pub unlisted: usize,
+    /// The payout's version, if they show all of it paid.
+    paid_at: Option<u32>,
     /// How many rows are saved, and unknown only because their recipients have not been told.
     pub(super) untold: usize,
+    pub(super) has_burnt: bool,
 }
 
 impl Results {
-    /// Whether they show a batch that a takeover must leave out.
+    /// Whether they show a row that an amendment must keep.
     pub fn has_spent(&self) -> bool {
-        !self.paid.is_empty()
+        self.rows.iter().any(|row| row.status.is_paid() || row.status == Status::Committed)
+    }
+
+    /// Whether every row is paid, and the unlisted ones too.
+    pub fn are_all_paid(&self) -> bool {
+        self.paid_at.is_some()
     }
 }
 
 /// What a run would do, as far as this copy knows.
 pub struct Rehearsal {
-    /// A row that is booked, and not known to be paid, is unknown.
+    /// An unpaid row of an open payout is unknown, since any copy may be paying it.
     pub results: Results,
-    /// The payouts that it would end.
-    pub takes_over: Vec<TakenOver>,
-    /// Why the balance does not cover the rows that are not under way.
+    /// How it would change the payout.
+    pub edits: Edits,
+    /// Why the balance does not cover the unpaid rows.
     pub lack: Option<Objection>,
     /// Why the payout cannot go on, although its rows are listed.
     pub obstacle: Option<Objection>,
 }
 
-/// What the network says of a file's rows.
-pub struct Survey {
-    /// A row that cannot be told from another of the payout is unknown.
-    pub results: Results,
-    /// How the file differs from the payout, if a run would refuse it for that.
-    pub obstacle: Option<Objection>,
-}
-
 impl<'a> Payout<'a> {
     /// Checks the file and lists its rows, without the network.
-    pub fn rehearse(&self) -> Result<Rehearsal, PayoutError> {
-        let mut past = self.past()?;
-        // Only the network can tell which ids those paid.
-        past.lost_plans = 0;
-        let is_unlogged = self.wallet.read(|books| books.old_doubts())?.is_unlogged;
-        let plan = Plan::new(&self.file, &past);
-        let is_begun = plan.batches.iter().any(|it| it.place.is_some());
-        let (rivals, obstacle) = match rules::check(&self.file, &plan, &past, self.leave) {
-            Err(taken_over @ Objection::TakenOver(_)) => (BTreeSet::new(), Some(taken_over)),
-            // Only a takeover replaces a booked request, and that is made from this list.
-            Err(stale @ (Objection::Expired { .. } | Objection::PaidRequests { .. }))
-                if is_begun =>
-            {
-                (BTreeSet::new(), Some(stale))
-            }
+    pub fn rehearse(&self, aim: Aim) -> Result<Rehearsal, PayoutError> {
+        let (wallet, payout) = (&self.wallet, self.wallet.standing(&self.name)?);
+        let (plan, obstacle) = match self.check(aim) {
+            // An amendment is made from this list.
+            Err(PayoutError::Refused(objection)) if aim != Aim::Amend => match self.compare() {
+                Ok(plan) => (plan, Some(objection)),
+                Err(_) => return Err(objection.into()),
+            },
             checked => (checked?, None),
         };
-        let is_in_doubt = |it: &Batch| match it.place {
-            Some(_) => past.is_open(&it.booking.id),
-            None => is_unlogged,
-        };
-        let mut results = self.results(&plan, &past, is_in_doubt, |_| false)?;
-        self.show_committed(&plan, &past, &mut results)?;
-        let needed = total(plan.unpaid().filter(|it| !self.waiting.contains(&it.booking.id)));
-        let lack = self.wallet.lack_for(&plan, &rivals, needed)?;
-        Ok(Rehearsal { results, takes_over: TakenOver::list(&past, &rivals), lack, obstacle })
+        self.rehearse_old(&plan)?;
+        let is_open = |_| payout.held_since.is_none();
+        let lines = self.lines(&payout, &plan);
+        let mut results = self.list(&lines, Status::Committed, is_open, &HashSet::new())?;
+        let is_unlogged = wallet.read(|books| books.old_doubts())?.is_unlogged;
+        let status = if is_unlogged { Status::Unknown } else { Status::Unpaid };
+        let new = |row: &&Row| RowResult { line: row.line, status, key: None, request: row.request };
+        results.rows.extend(plan.adds.iter().map(new));
+        results.rows.sort_by_key(|row| row.line);
+        results.paid_at = results.paid_at.filter(|_| plan.adds.is_empty());
+        let needed = wallet.needed_for(&self.dues(&payout, &plan)?);
+        let lack = wallet.lack_for(key_of(&self.name), needed)?.filter(|_| aim == Aim::Pay);
+        Ok(Rehearsal { results, edits: self.edits(&payout, &plan)?, lack, obstacle })
     }
 
-    /// A batch may wait for a stalled cell for ever. The others can be corrected once it is told from them.
-    fn show_committed(
-        &self,
-        plan: &Plan,
-        past: &Past,
-        results: &mut Results,
-    ) -> Result<(), WalletError> {
-        let mut lines = HashSet::new();
-        for batch in plan.batches.iter().filter(|it| it.is_paid && it.is_whole()) {
-            let id = &batch.booking.id;
-            let is_due = past.is_cancelled(&plan.payout) || !past.unreported.contains(id);
-            if let Some(transfer) = self.wallet.transfer_of(id)?.filter(|_| is_due)
-                && let Ok(ours) = Order::new(&batch.payment(), self.wallet.0.keys.network)
-                && transfer
-                    .built
-                    .plan
-                    .orders
-                    .iter()
-                    .any(|it| it.id == ours.id && it.digest() == ours.digest())
-            {
-                lines.extend(batch.present().map(|(_, row)| row.line));
-                results.paid.push(id.clone());
+    /// Matches the file with a payout that exists, and judges nothing.
+    fn compare(&self) -> Result<Plan<'a>, PayoutError> {
+        match &self.file {
+            _ if self.wallet.standing(&self.name)?.born.is_none() => {
+                Err(Objection::Unknown(self.name.clone()).into())
             }
+            Some(file) => Ok(rules::compare(&Known(&self.wallet), &self.name, file)?),
+            None => Ok(Plan::default()),
         }
-        let rows = results.rows.iter_mut().filter(|row| row.status == Status::Unknown);
-        rows.filter(|row| lines.contains(&row.line)).for_each(|row| row.status = Status::Committed);
-        Ok(())
+    }
+
+    /// Each row as this copy knows it now, for a run that pays nothing.
+    pub fn results(&self, booked: &Booked) -> Result<Results, WalletError> {
+        self.list(&booked.lines, Status::Committed, |_| !booked.is_held, &HashSet::new())
     }
 
     /// Which rows are paid, and which of those are collected. It begins no payment. A
     /// row is unknown if no answer has come within `patience` of the one before.
-    pub async fn status(&mut self, patience: impl Fn() -> Duration) -> Result<Survey, PayoutError> {
+    pub async fn status(&mut self, patience: impl Fn() -> Duration) -> Result<Results, PayoutError> {
         let wallet = self.wallet.clone();
-        let is_settled = match wallet.client().timeout(patience(), self.learn()).await {
-            Some(Ok(())) => true,
-            Some(Err(WalletError::Undecided)) => false,
-            Some(Err(error)) => return Err(error.into()),
-            None => return Err(WalletError::Unavailable.into()),
+        let is_settled = match wallet.in_time(patience(), self.learn()).await? {
+            Ok(()) => true,
+            Err(WalletError::Undecided) => false,
+            Err(error) => return Err(error.into()),
         };
-        let past = self.past()?;
-        let plan = Plan::new(&self.file, &past);
-        let is_booked = |it: &Batch| it.place.is_some() && it.present().next().is_some();
-        let obstacle = edits::check(&self.file, &plan, &past).err();
-        if !past.has_doubts && is_settled && !plan.batches.iter().any(is_booked) {
-            return Err(obstacle.unwrap_or(Objection::NoRowBooked(plan.payout)).into());
+        let has_doubts = !is_settled || wallet.read(|books| books.old_doubts())?.are_any();
+        let plan = match (self.compare(), &self.file) {
+            (Err(PayoutError::Refused(Objection::Unknown(_))), Some(file)) if has_doubts => {
+                let (status, key) = (Status::Unknown, None);
+                let rows = file.rows().iter().map(|(_, it)| (it.line, it.request));
+                let mut rows = Vec::from_iter(rows.map(|(line, request)| RowResult { line, status, key, request }));
+                rows.sort_by_key(|row| row.line);
+                return Ok(Results { rows, ..Results::default() });
+            }
+            (plan, _) => plan?,
+        };
+        let lines = self.lines(&wallet.standing(&self.name)?, &plan);
+        if !wallet.is_watch_only() {
+            self.finish_batches(&patience).await?;
         }
-        if !wallet.is_watch_only() && self.wakes_nothing_else(&plan)? {
-            // Repeating an id that has paid only gets its receipt.
-            self.send(plan.batches.iter().filter(|it| it.is_paid), &patience, |_| ()).await?;
-        }
-        let is_in_doubt = |it: &Batch| !is_settled || (it.place.is_none() && past.has_doubts);
-        let mut results = self.results(&plan, &past, is_in_doubt, |_| false)?;
-        let client = wallet.client();
+        let mut results = self.list(&lines, Status::Unknown, |_| !is_settled, &HashSet::new())?;
+        self.ask_after_collection(&mut results, patience).await?;
+        Ok(results)
+    }
+
+    async fn ask_after_collection(
+        &self,
+        results: &mut Results,
+        patience: impl Fn() -> Duration,
+    ) -> Result<(), WalletError> {
+        let (wallet, client) = (&self.wallet, self.wallet.client());
         let ask = async |key| (key, finality(&client, key).await);
-        let old = self.keys_to_collect(&results)?;
+        let old = self.keys_to_collect(results)?;
         let mut asks = stream::iter(old.iter().copied()).map(ask).buffer_unordered(READS_IN_FLIGHT);
         let (mut answers, mut since) = (HashMap::new(), (wallet.now(), patience()));
         while let Some(left) = since.1.checked_sub(wallet.since(since.0))
@@ -210,13 +208,7 @@ impl<'a> Payout<'a> {
                 None => Status::Unknown,
             };
         }
-        if obstacle.is_some() {
-            let doubtful = edits::doubtful_lines(&plan);
-            for row in results.rows.iter_mut().filter(|row| doubtful.contains(&row.line)) {
-                (row.status, row.key) = (Status::Unknown, None);
-            }
-        }
-        Ok(Survey { results, obstacle })
+        Ok(())
     }
 
     /// The rows' keys that an earlier release has paid. Any other row is final as soon as it is paid.
@@ -238,77 +230,84 @@ impl<'a> Payout<'a> {
         Ok(keys)
     }
 
-    /// Any request wakes all that the wallet has under way, even one that repeats a paid batch of the plan.
-    pub(super) fn wakes_nothing_else(&self, plan: &Plan) -> Result<bool, WalletError> {
-        let wallet = &self.wallet;
-        let paid: HashSet<_> =
-            plan.batches.iter().filter(|it| it.is_paid).map(|it| &it.booking.id).collect();
-        let waiting = [wallet.unnamed_orders()?, wallet.orders()?].concat();
-        Ok(wallet.read(|books| books.placed_orders())?.is_empty()
-            && (wallet.is_awake() || waiting.iter().all(|it| paid.contains(&it.id))))
-    }
-
-    /// Notes that the user has been shown these results. Until then a takeover assumes that a paid row may
-    /// be taken for unpaid. Other copies learn it from the log.
+    /// Notes that the user has been shown these results. Until they have seen all rows paid, the guard
+    /// assumes that they may take a paid one for unpaid.
     pub fn note_reported(&self, results: &Results) -> Result<(), WalletError> {
-        self.wallet.write(|books| {
-            let mut ids = Vec::new();
-            for id in &results.paid {
-                if books.knowledge_of(id)? != Some(Knowledge::Reported) {
-                    books.raise_knowledge(id, Knowledge::Reported)?;
-                    ids.push(id.clone());
-                }
-            }
-            if !ids.is_empty() {
-                books.log_later(log::Record::Payout(Record::Reported(ids)));
-            }
-            Ok(())
-        })
+        let wallet = &self.wallet;
+        if let Some(version) = results.paid_at
+            && wallet.is_upgraded()?
+            && !wallet.standing(&self.name)?.is_reported
+        {
+            let reported = Record::Reported { payout: self.name.clone(), version };
+            wallet.change(|books| books.log_later(log::Record::Payout(reported)))?;
+        }
+        Ok(())
     }
 
-    /// `is_in_doubt` says which batches are unknown although nothing here has started them.
-    pub(super) fn results(
+    /// The results of these items, by their lines. One whose intent is not final has the status `committed`.
+    /// `is_in_doubt` says which unpaid ones are unknown, and `new` has the batches that this run has paid.
+    pub(super) fn list(
         &self,
-        plan: &Plan,
-        past: &Past,
-        is_in_doubt: impl Fn(&Batch) -> bool,
-        is_new: impl Fn(&Batch) -> bool,
+        lines: &[(u32, u64)],
+        committed: Status,
+        is_in_doubt: impl Fn(u32) -> bool,
+        new: &HashSet<String>,
     ) -> Result<Results, WalletError> {
-        let mut results = Results::default();
-        for batch in plan.batches.iter().filter(|it| it.present().next().is_some()) {
-            let id = &batch.booking.id;
-            let paid = if is_new(batch) { Status::Paid } else { Status::AlreadyPaid };
-            let saved = self.wallet.saved_order(id)?;
-            let status = match self.wallet.order(id)? {
-                _ if saved.is_some() => Status::Unknown,
-                _ if past.closed.contains(id) && !past.silent.contains(id) => Status::Unpaid,
-                OrderState::UnderWay(_) => Status::Unknown,
-                // An earlier release has archived its rows, and no receipt.
-                _ if batch.is_paid && !past.unreported.contains(id) => Status::AlreadyPaid,
-                _ if past.paid.contains(id) || is_in_doubt(batch) => Status::Unknown,
-                _ => Status::Unpaid,
+        let (wallet, payout) = (&self.wallet, self.wallet.standing(&self.name)?);
+        let items = wallet.read_items(|books| books.items(payout.number))?;
+        let (mut results, mut batches, mut are_paid) = (Results::default(), HashMap::new(), true);
+        for (number, line) in lines.iter().copied() {
+            let item = &items[number as usize];
+            let (status, key) = match &item.state {
+                State::Dropped if self.file.is_none() => continue,
+                State::Unpaid if is_in_doubt(number) => (Status::Unknown, None),
+                State::Unpaid | State::Dropped => (Status::Unpaid, None),
+                State::Taken { batch, position, .. } => {
+                    let (status, keys) = match batches.entry(batch) {
+                        Entry::Occupied(known) => known.into_mut(),
+                        Entry::Vacant(unknown) => unknown.insert(self.fate_of(batch, committed, new)?),
+                    };
+                    results.has_burnt |= *status == Status::Unpaid;
+                    let key = keys.get(*position as usize);
+                    results.untold += usize::from(key == Some(&None));
+                    (if key == Some(&None) { Status::Unknown } else { *status }, key.copied().flatten())
+                }
             };
-            // Someone may have used the id for another payment.
-            let ours = || Order::new(&batch.payment(), self.wallet.0.keys.network).ok();
-            let is_ours = |digest: &Hash| {
-                is_new(batch)
-                    || !batch.is_whole()
-                    || ours().is_some_and(|it| it.digest() == *digest)
-            };
-            let keys = saved.filter(|(digest, _)| is_ours(digest)).map(|(_, keys)| keys);
-            let first = results.rows.len();
-            for (position, row) in batch.rows.iter().enumerate() {
-                let Some(row) = row else { continue };
-                let key = keys.as_ref().and_then(|keys| *keys.get(position)?);
-                results.untold += usize::from(keys.is_some() && key.is_none());
-                let status = if key.is_some() { paid } else { status };
-                results.rows.push(RowResult { line: row.line, status, key });
-            }
-            if results.rows[first..].iter().all(|row| row.status.is_paid()) {
-                results.paid.push(id.clone());
+            are_paid &= status.is_paid();
+            match (&self.file, &item.terms) {
+                (None, None) => results.unlisted += 1,
+                (file, terms) => {
+                    let request = terms.as_ref().and_then(|it| it.request);
+                    results.rows.push(RowResult { line, status, key, request });
+                    let own = terms.iter().filter(|_| file.is_none());
+                    results.listing.extend(own.map(|it| it.row(line, wallet.0.keys.network)));
+                }
             }
         }
         results.rows.sort_by_key(|row| row.line);
+        // An amendment may have added rows since the lines were matched.
+        let is_whole = payout.unpaid == 0 && payout.born.is_some();
+        results.paid_at = (are_paid && is_whole).then_some(payout.version);
         Ok(results)
+    }
+
+    /// The status of a decided batch. If it is saved, also the key of each recipient who has been told.
+    fn fate_of(
+        &self,
+        batch: &str,
+        committed: Status,
+        new: &HashSet<String>,
+    ) -> Result<(Status, Vec<Option<OneTimeKey>>), WalletError> {
+        let paid = if new.contains(batch) { Status::Paid } else { Status::AlreadyPaid };
+        if let Some((_, keys)) = self.wallet.saved_order(batch)? {
+            return Ok((paid, keys));
+        }
+        let status = match self.wallet.order(batch)? {
+            OrderState::Refused(SendError::Burnt) => Status::Unpaid,
+            OrderState::UnderWay(_) => committed,
+            // An earlier release has archived its rows, and no receipt.
+            _ => paid,
+        };
+        Ok((status, Vec::new()))
     }
 }

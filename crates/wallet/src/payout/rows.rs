@@ -1,180 +1,146 @@
-//! A payout's rows, and how they are bound to payments' ids.
+//! The rows in the log, and their way there.
 //!
-//! These encodings, and the ids, stay in the overlay for ever: add variants at the end, and change
-//! nothing.
+//! A copy's entries keep their order, so one large entry would hold up its payments and cancels. Rows go in
+//! small records instead. Equal rows are cut alike, so a run that was killed finds what it had logged.
 
 use std::collections::HashSet;
-use std::sync::LazyLock;
+use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, WalletAddress};
+use thistle_crypto::hash;
+use thistle_money::PublicKeys;
+use thistle_store::short::Text;
+use thistle_store::{StoreError, StoreExt, Table};
 
-use crate::{Payee, Recipient};
+use super::items::Terms;
+use super::record::{Payee, Record, RowsHash, TightRow};
+use crate::books::{Books, HEAD, missing};
+use crate::{Wallet, WalletError, log};
 
-/// The most rows that one id pays.
-pub const ROWS_PER_BATCH: usize = 500;
-/// The longest `--id`.
-pub const MAX_NAME_BYTES: usize = 1000;
+/// A [`RowsHash`] to the [`Terms`] of its rows.
+const ROWS: Table = Table(148);
+/// A payee's keys to its number, and back.
+const NUMBERS: Table = Table(149);
+const PAYEES: Table = Table(150);
+const PAYEE_COUNT: &[u8] = b"payout-payees";
 
-/// One payment of a payout.
-#[derive(Clone, Debug)]
-pub struct Row {
-    /// Where its file has it, from 1. No two rows of a payout have the same.
-    pub line: u64,
-    /// Who is paid.
-    pub address: WalletAddress,
-    /// What they get.
-    pub amount: Amount,
-    /// Shown to the recipient.
-    pub memo: String,
+/// Each byte goes to 21 members, so this takes 1.4 s at 2 Mbit/s.
+const MAX_RECORD_BYTES: usize = 16 << 10;
+const MAX_RECORDS_UNDER_WAY: usize = 64;
+/// How much longer than one record's upload this copy's other entries should wait.
+const MOST_DELAY: Duration = Duration::from_secs(1);
+
+/// The rows of one record.
+pub(super) struct Part {
+    pub hash: RowsHash,
+    rows: Vec<Terms>,
 }
 
-impl Row {
-    pub(super) fn contents(&self) -> Contents<'_> {
-        (self.address, self.amount, &self.memo)
-    }
-
-    pub(super) fn recipient(&self) -> Recipient {
-        let (payee, memo) = (Payee::Address(self.address), self.memo.clone());
-        Recipient { payee, amount: self.amount, memo }
-    }
+fn hash_of(rows: &[Terms]) -> RowsHash {
+    *hash("thistle/payout-rows", &rows).0.first_chunk().expect("a hash is longer")
 }
 
-/// The digest of an `--id` and a file's rows, whatever their order and dialect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Digest([u8; 16]);
-
-/// A row's address, amount and memo.
-pub type Contents<'a> = (WalletAddress, Amount, &'a str);
-
-impl Digest {
-    /// How each batch's id begins.
-    pub(crate) const ID_PREFIX: &str = "payout-";
-
-    /// The rows must be in ascending order.
-    pub fn of(id: Option<&str>, sorted: &[Contents]) -> Digest {
-        hash("thistle/payout", &(id, sorted)).into()
-    }
-
-    /// The id that pays a batch which the file with this digest brought. Release 0.2.0 gave the same
-    /// file the same ids, so what it began is finished and not repeated.
-    pub fn batch_id(self, number: usize) -> String {
-        format!("{}{}-{number}", Self::ID_PREFIX, hex::encode(self.0))
-    }
-
-    /// The digest in a batch's id.
-    pub fn in_id(id: &str) -> Option<Digest> {
-        let (digits, _) = id.strip_prefix(Self::ID_PREFIX)?.split_once('-')?;
-        hex::FromHex::from_hex(digits).ok().map(Digest)
-    }
-
-    /// Whether these ids, each with its count of rows, run from this file's first batch to a last one.
-    /// A full batch may be the last too, but nothing shows that.
-    pub fn is_whole_file<'a>(self, batches: impl Iterator<Item = (&'a String, usize)>) -> bool {
-        let (ids, sizes): (HashSet<_>, Vec<_>) = batches.unzip();
-        (0..ids.len()).all(|number| ids.contains(&self.batch_id(number)))
-            && sizes.iter().any(|rows| *rows < ROWS_PER_BATCH)
-    }
-}
-
-impl From<Hash> for Digest {
-    fn from(whole: Hash) -> Digest {
-        Digest(start_of(whole.0))
-    }
-}
-
-fn start_of<const N: usize>(bytes: [u8; 32]) -> [u8; N] {
-    *bytes.first_chunk().expect("no longer than a hash")
-}
-
-/// Enough of a row to know it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
-    /// The start of a hash of its address.
-    pub payee: [u8; 12],
-    /// Its amount.
-    pub units: u64,
-    /// The start of a hash of its memo.
-    pub memo: [u8; 4],
-}
-
-impl Mark {
-    /// The mark of a row.
-    pub fn of((address, amount, memo): Contents) -> Mark {
-        Mark {
-            payee: start_of(hash("thistle/payout-payee", &address).0),
-            units: amount.0,
-            memo: memo_mark(memo),
+impl Part {
+    pub fn cut(rows: impl IntoIterator<Item = Terms>) -> Vec<Part> {
+        let (mut parts, mut room) = (Vec::<Vec<Terms>>::new(), 0);
+        for terms in rows {
+            let bytes = borsh::object_length(&terms).expect("memory takes any encoding");
+            if bytes > room {
+                parts.push(Vec::new());
+                room = MAX_RECORD_BYTES;
+            }
+            room = room.saturating_sub(bytes);
+            parts.last_mut().expect("no row is empty").push(terms);
         }
-    }
-
-    /// False if its memo is empty.
-    pub fn has_memo(self) -> bool {
-        static NO_MEMO: LazyLock<[u8; 4]> = LazyLock::new(|| memo_mark(""));
-        self.memo != *NO_MEMO
+        parts.into_iter().map(|rows| Part { hash: hash_of(&rows), rows }).collect()
     }
 }
 
-fn memo_mark(memo: &str) -> [u8; 4] {
-    start_of(hash("thistle/payout-memo", &memo).0)
-}
-
-/// Which payout a batch is part of.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Name {
-    /// Its `--id`.
-    Given(String),
-    /// It had no `--id`, and goes by its first file.
-    Unnamed(Digest),
-    /// Only its digest is known: release 0.2.0 paid it, or an earlier release booked it in a gap.
-    Forgotten(Digest),
-}
-
-impl Name {
-    /// The name of the payout that a file with this digest begins.
-    pub fn new(id: Option<&str>, digest: Digest) -> Name {
-        // An empty one is a script's unset variable.
-        match id.filter(|id| !id.trim().is_empty()) {
-            Some(id) => Name::Given(id.to_owned()),
-            None => Name::Unnamed(digest),
+impl Books {
+    pub(super) fn keep_rows(&mut self, rows: Vec<TightRow>) -> Result<(), StoreError> {
+        let mut kept = Vec::new();
+        for TightRow { to, amount, memo: Text(memo), request } in rows {
+            let to = match to {
+                Payee::New(keys) => self.number_payee(&keys).map(|()| keys)?,
+                Payee::Known(number) => (self.store.load(PAYEES, &number.to_be_bytes())?)
+                    .ok_or_else(|| missing("payees"))?,
+            };
+            kept.push(Terms { to, amount, memo, request });
         }
+        self.store.save(ROWS, &hash_of(&kept), &kept);
+        Ok(())
     }
 
-    /// Its `--id`, if it is known to have one.
-    pub fn given(&self) -> Option<&str> {
-        let Name::Given(id) = self else { return None };
-        Some(id)
+    fn number_of_payee(&self, keys: &PublicKeys) -> Result<Option<u32>, StoreError> {
+        self.store.load(NUMBERS, &thistle_store::encode(keys))
     }
-}
 
-impl std::fmt::Display for Name {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Name::Given(id) => write!(formatter, "the payout with --id {id:?}"),
-            Name::Unnamed(_) => write!(formatter, "a payout without --id"),
-            Name::Forgotten(_) => write!(
-                formatter,
-                "a payout made with Thistle 0.2.0 or earlier, or booked in a stalled cell"
-            ),
+    fn number_payee(&mut self, keys: &PublicKeys) -> Result<(), StoreError> {
+        if self.number_of_payee(keys)?.is_none() {
+            let number: u32 = self.store.load(HEAD, PAYEE_COUNT)?.unwrap_or(0);
+            self.store.save(NUMBERS, &thistle_store::encode(keys), &number);
+            self.store.save(PAYEES, &number.to_be_bytes(), keys);
+            self.store.save(HEAD, PAYEE_COUNT, &(number + 1));
         }
+        Ok(())
+    }
+
+    /// `None` if the log lacks some.
+    pub(super) fn logged_rows(&self, parts: &[RowsHash]) -> Result<Option<Vec<Terms>>, StoreError> {
+        let found = parts.iter().map(|hash| self.store.load::<Vec<Terms>>(ROWS, hash));
+        Ok(found.collect::<Result<Option<Vec<_>>, _>>()?.map(|parts| parts.concat()))
+    }
+
+    /// Those that the log lacks, each once.
+    pub(super) fn unlogged(&self, parts: Vec<Part>) -> Result<Vec<Part>, StoreError> {
+        let (mut lacking, mut seen) = (Vec::new(), HashSet::new());
+        for part in parts {
+            if seen.insert(part.hash) && self.store.get(ROWS, &part.hash)?.is_none() {
+                lacking.push(part);
+            }
+        }
+        Ok(lacking)
+    }
+
+    pub(super) fn record_of(&self, part: &Part) -> Result<Record, StoreError> {
+        let tight = |Terms { to, amount, memo, request }| {
+            let to = self.number_of_payee(&to)?.map_or(Payee::New(to), Payee::Known);
+            Ok(TightRow { to, amount, memo: Text(memo), request })
+        };
+        part.rows.iter().cloned().map(tight).collect::<Result<_, _>>().map(Record::Rows)
     }
 }
 
-/// Rows that are bound for good to one payment's id, which pays all of them once, or none.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Booking {
-    /// Whose rows they are.
-    pub payout: Name,
-    /// The payment's id.
-    pub id: String,
-    /// In the order of payment, each with its line in the file, or 0 if that is not known.
-    pub rows: Vec<(Mark, u32)>,
-}
+impl Wallet {
+    /// Logs the parts, as many at a time as the link carries in about a second. It fails once no record
+    /// has been decided within `patience`.
+    pub(super) async fn log_rows(
+        &self,
+        mut parts: &[Part],
+        patience: impl Fn() -> Duration,
+    ) -> Result<(), WalletError> {
+        let (mut window, mut quickest) = (1, Duration::MAX);
+        while !parts.is_empty() {
+            let (start, mut appended) = (self.now(), Vec::new());
+            for part in parts.split_off(..window.min(parts.len())).unwrap_or_default() {
+                let record = self.read(|books| books.record_of(part))?;
+                appended.push(self.append(&log::Record::Payout(record))?);
+            }
+            for entry in &appended {
+                self.in_time(patience(), entry.outcome()).await??;
+            }
+            let taken = self.since(start);
+            quickest = quickest.min(taken);
+            let fitting = (quickest + MOST_DELAY).div_duration_f64(taken) * window as f64;
+            window = (fitting as usize).clamp(1, MAX_RECORDS_UNDER_WAY.min(4 * window));
+        }
+        Ok(())
+    }
 
-impl Booking {
-    /// Whether it was made from the history, after its rows were paid.
-    pub fn is_copied(&self) -> bool {
-        self.rows.iter().all(|(_, line)| *line == 0)
+    pub(super) async fn in_time<T>(
+        &self,
+        patience: Duration,
+        step: impl Future<Output = T>,
+    ) -> Result<T, WalletError> {
+        self.client().timeout(patience, step).await.ok_or(WalletError::Unavailable)
     }
 }

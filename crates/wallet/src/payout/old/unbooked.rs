@@ -24,8 +24,16 @@ impl OldFile {
     /// Whether it may have any name, since it may lack batches.
     pub fn is_nameless(&self) -> bool {
         let sizes = self.batches.iter().map(|(_, it)| (&it.id, it.rows.len()));
-        matches!(self.payout, Name::Forgotten(_)) && !self.digest.is_whole_file(sizes)
+        matches!(self.payout, Name::Forgotten(_)) && !is_whole_file(self.digest, sizes)
     }
+}
+
+/// Whether these ids, each with its count of rows, run from this file's first batch to a last one.
+/// A full batch may be the last too, but nothing shows that.
+fn is_whole_file<'a>(file: Digest, batches: impl Iterator<Item = (&'a String, usize)>) -> bool {
+    let (ids, sizes): (std::collections::HashSet<_>, Vec<_>) = batches.unzip();
+    (0..ids.len()).all(|number| ids.contains(&file.batch_id(number)))
+        && sizes.iter().any(|rows| *rows < crate::payout::ROWS_PER_BATCH)
 }
 
 fn contents(lines: &[Line], network: NetworkId) -> impl Iterator<Item = Contents<'_>> {

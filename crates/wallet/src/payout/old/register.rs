@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::{StoreError, StoreExt, Table};
 
-use super::months::Month;
 use super::rows::{Booking, Digest, Name};
 use crate::books::{Books, IdState};
-use crate::order::{Life, Refusal, Stop};
+use crate::order::Refusal;
+use crate::payout::Record;
 use crate::payment::{Line, Order};
 use crate::{StopsHeard, WalletError};
 
@@ -24,21 +24,9 @@ const CLOSED: Table = Table(84);
 const UNBOOKED: Table = Table(85);
 /// A paid id to [`Knowledge`]. This copy writes it ahead of the log, so no entry's count depends on it.
 const KNOWLEDGE: Table = Table(86);
-/// The nonces of the cancels that have counted.
-const CANCELS_DONE: Table = Table(87);
 
 /// The place of what the log itself has booked: after every page of an earlier release.
 pub(super) const IN_THE_LOG: u64 = u64::MAX;
-
-/// An entry of the log. Add variants at the end, and change nothing.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Record {
-    Book(Book),
-    /// Closes the name as an id, and stops the batches of its payout until that is booked again.
-    Cancel(Cancel),
-    /// A run has shown its user that these batches are paid.
-    Reported(Vec<String>),
-}
 
 /// It counts whole or not at all.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,15 +37,6 @@ pub(crate) struct Book {
     /// The batches that it takes over. None may have paid.
     pub closes: Vec<String>,
     pub bookings: Vec<Booking>,
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Cancel {
-    pub name: String,
-    /// An old backup may still hold the cancel, and must not stop a payout that has been run again.
-    pub nonce: [u8; 16],
-    /// False if the id must stay open, or if what an earlier release did with it is not known yet.
-    pub closes_id: bool,
 }
 
 /// A page of the register that releases 0.3.0 and 0.4.0 kept.
@@ -102,13 +81,13 @@ pub(super) enum Knowledge {
 }
 
 impl Books {
-    pub fn fold_payout(&mut self, record: Record) -> Result<(), StoreError> {
+    pub fn fold_old_payout(&mut self, record: Record) -> Result<(), StoreError> {
         match record {
             Record::Book(book) => self.fold_book(book),
-            Record::Cancel(cancel) => self.fold_cancel(&cancel),
-            Record::Reported(ids) => {
+            Record::ReportedBatches(ids) => {
                 ids.iter().try_for_each(|id| self.raise_knowledge(id, Knowledge::Reported))
             }
+            _ => Ok(()),
         }
     }
 
@@ -129,16 +108,9 @@ impl Books {
         self.change_standing(&book.payout, |it| it.is_stopped = false)
     }
 
-    fn fold_cancel(&mut self, cancel: &Cancel) -> Result<(), StoreError> {
-        if self.has_counted(&cancel.nonce)? {
-            return Ok(());
-        }
-        self.store.save(CANCELS_DONE, &cancel.nonce, &());
-        if cancel.closes_id {
-            self.log_stop(&cancel.name, Life::FIRST, Stop::Close)?;
-        }
+    pub fn fold_old_cancel(&mut self, name: &str) -> Result<(), StoreError> {
         let heard = self.hear_stop()?;
-        self.change_standing(&Name::Given(cancel.name.clone()), |it| {
+        self.change_standing(&Name::Given(name.to_owned()), |it| {
             (it.cancels, it.is_stopped, it.heard) = (it.cancels + 1, true, Some(heard));
         })
     }
@@ -244,7 +216,7 @@ impl Books {
         if Digest::in_id(id).is_none() {
             return Ok(None);
         }
-        if self.is_taken_over(id)? {
+        if self.is_fenced || self.is_taken_over(id)? {
             return Ok(Some(Refusal::Closed));
         }
         let Some(payout) = self.payout_of(id)? else { return Ok(None) };
@@ -270,25 +242,6 @@ impl Books {
         Ok(self.store.load(NAMES, name.as_bytes())?.unwrap_or_default())
     }
 
-    /// Whether a name of this one's month is cancelled, under which nothing is booked.
-    pub(super) fn has_unbooked_cancel(&self, payout: &Name) -> Result<bool, StoreError> {
-        let month = |name: &str| Month::of(name).map(|it| (it.year, it.number));
-        let Some(ours) = payout.given().and_then(month) else { return Ok(false) };
-        let mut names = Vec::new();
-        self.store.scan(NAMES, &[], &mut |name, _| {
-            let name = str::from_utf8(name).ok().filter(|it| month(it) == Some(ours));
-            names.extend(name.map(|it| Name::Given(it.to_owned())));
-            std::ops::ControlFlow::Continue(())
-        })?;
-        for name in &names {
-            let standing = self.standing(name)?;
-            if standing.is_stopped && standing.batches.is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     pub(super) fn change_standing(
         &mut self,
         payout: &Name,
@@ -299,10 +252,6 @@ impl Books {
         change(&mut standing);
         self.store.save(NAMES, name.as_bytes(), &standing);
         Ok(())
-    }
-
-    pub(super) fn has_counted(&self, nonce: &[u8; 16]) -> Result<bool, StoreError> {
-        Ok(self.store.get(CANCELS_DONE, nonce)?.is_some())
     }
 
     pub(super) fn is_taken_over(&self, id: &str) -> Result<bool, StoreError> {
@@ -357,12 +306,12 @@ impl Books {
     }
 
     /// Whether an intent has the id.
-    pub(super) fn is_taken(&self, id: &str) -> Result<bool, StoreError> {
+    pub fn is_taken(&self, id: &str) -> Result<bool, StoreError> {
         Ok(matches!(self.id_state(id)?, IdState::Taken { .. }))
     }
 
     /// An intent counts as paid even while it waits, unless it has ended burnt.
-    pub(super) fn has_batch_paid(&self, id: &str) -> Result<bool, StoreError> {
+    pub fn has_batch_paid(&self, id: &str) -> Result<bool, StoreError> {
         match self.id_state(id)? {
             IdState::Taken { transaction, .. } => Ok(!self.is_burn_logged(&transaction)?),
             IdState::Open(_) => Ok(self.knowledge_of(id)?.is_some()),

@@ -1,0 +1,134 @@
+//! What a copy knows of all payouts, as far as it has read the log.
+
+use std::collections::HashMap;
+
+use thistle_money::Amount;
+use thistle_payout_rules::Name;
+
+use super::batch::{Batch, ROWS_PER_BATCH};
+use super::items::{Standing, State};
+use crate::books::Books;
+use crate::{Wallet, WalletError};
+
+/// A payout in short.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Overview {
+    /// Its id.
+    pub name: Name,
+    /// It pays nothing more until a run opens it.
+    pub is_held: bool,
+    /// All but the dropped ones.
+    pub rows: usize,
+    /// The rows that an amendment can still drop.
+    pub unpaid: usize,
+    /// Those whose payments are decided, and not final.
+    pub committed: usize,
+    /// Those whose payments are final.
+    pub paid: usize,
+    /// Those that will never be paid.
+    pub dropped: usize,
+    /// Of all its `rows`.
+    pub total: Amount,
+    /// Of the `unpaid` ones.
+    pub unpaid_total: Amount,
+    /// As [`Payout::last_refusal`](super::Payout::last_refusal).
+    pub refusal: Option<String>,
+}
+
+impl Wallet {
+    /// All payouts, oldest first.
+    pub fn payouts(&self) -> Result<Vec<Overview>, WalletError> {
+        let all = self.read_items(Books::standings)?;
+        all.iter().filter(|it| it.born.is_some()).map(|it| self.overview(it)).collect()
+    }
+
+    /// The payout with this id.
+    pub fn payout(&self, id: &str) -> Result<Option<Overview>, WalletError> {
+        self.find_payout(id)?.filter(|it| it.born.is_some()).map(|it| self.overview(&it)).transpose()
+    }
+
+    pub(super) fn find_payout(&self, id: &str) -> Result<Option<Standing>, WalletError> {
+        let Ok(name) = Name::new(id) else { return Ok(None) };
+        self.read_items(|books| books.standing_of(&name))
+    }
+
+    fn overview(&self, payout: &Standing) -> Result<Overview, WalletError> {
+        let (mut committed, mut dropped, mut total, mut unpaid_total) = (0, 0, 0_u64, 0_u64);
+        for item in self.read_items(|books| books.items(payout.number))? {
+            match &item.state {
+                State::Dropped => dropped += 1,
+                State::Unpaid => unpaid_total = unpaid_total.saturating_add(item.mark.units),
+                State::Taken { batch, .. } => {
+                    committed += usize::from(self.is_committed(batch)?);
+                    total = total.saturating_add(item.mark.units);
+                }
+            }
+        }
+        let (rows, unpaid) = (payout.items as usize - dropped, payout.unpaid as usize);
+        Ok(Overview {
+            name: payout.name.clone(),
+            is_held: payout.held_since.is_some(),
+            rows,
+            unpaid,
+            committed,
+            paid: rows - unpaid - committed,
+            dropped,
+            total: Amount(total.saturating_add(unpaid_total)),
+            unpaid_total: Amount(unpaid_total),
+            refusal: self.name_hold(payout),
+        })
+    }
+
+    /// The ids that have taken the payout's items.
+    pub(super) fn batches_of(&self, name: &Name) -> Result<Vec<String>, WalletError> {
+        self.read_items(|books| books.batches(books.standing_or_new(name)?.number))
+    }
+
+    /// Whether the log has given this id its one transaction.
+    pub fn is_id_taken(&self, id: &str) -> Result<bool, WalletError> {
+        self.read(|books| books.is_taken(id))
+    }
+
+    /// Whether this is the id of a batch, and its payout has come as far as that batch's version.
+    pub fn is_batch_booked(&self, id: &str) -> Result<bool, WalletError> {
+        self.read(|books| match Batch::of(id) {
+            Some(batch) => {
+                Ok(books.standing_by_key(&batch.payout)?.is_some_and(|it| it.version >= batch.version))
+            }
+            None => Ok(books.payout_of(id)?.is_some()),
+        })
+    }
+
+    /// Whether this is the id of a batch that no later intent can pay.
+    pub fn is_batch_stopped(&self, id: &str) -> Result<bool, WalletError> {
+        self.read(|books| {
+            let Some(batch) = Batch::of(id) else { return Ok(books.payout_bar(id)?.is_some()) };
+            let Some(payout) = books.standing_by_key(&batch.payout)? else { return Ok(false) };
+            let is_open = payout.version == batch.version && payout.held_since.is_none();
+            Ok(payout.version > batch.version || is_open && !books.admits_batch(&batch)?)
+        })
+    }
+
+    /// How many batches of the payout with this id have been decided, and how many it has with its unpaid rows.
+    pub fn paid_batches(&self, id: &str) -> Result<(usize, usize), WalletError> {
+        let Some(payout) = self.find_payout(id)? else { return Ok((0, 0)) };
+        let paid = self.batches_of(&payout.name)?.len();
+        Ok((paid, paid + (payout.unpaid as usize).div_ceil(ROWS_PER_BATCH)))
+    }
+
+    /// The payouts that are open, and have rows left to pay.
+    pub fn unstopped_payouts(&self) -> Result<Vec<Name>, WalletError> {
+        let all = self.read_items(Books::standings)?.into_iter();
+        Ok(all.filter(|it| it.unpaid > 0 && it.held_since.is_none()).map(|it| it.name).collect())
+    }
+
+    /// The id of the payout that each payment's id belongs to, if its user gave it one.
+    pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError> {
+        let mut names = HashMap::new();
+        for Standing { name, .. } in self.read_items(Books::standings)? {
+            let ids = self.batches_of(&name)?.into_iter().filter(|_| name.is_given());
+            names.extend(ids.map(|id| (id, name.as_str().to_owned())));
+        }
+        Ok(names)
+    }
+}

@@ -1,0 +1,76 @@
+//! What the log says of payouts.
+//!
+//! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_money::{Amount, PublicKeys};
+use thistle_payout_rules::{Name, Place, Request};
+use thistle_store::short::{List, Number, Text};
+
+use super::old;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// Of releases 0.5.0 and 0.6.0. It is void after the fence.
+    Book(old::Book),
+    /// Closes the name as an id, and holds its payout.
+    Cancel(Cancel),
+    /// Of those releases too.
+    ReportedBatches(Vec<String>),
+    /// They do nothing until a change names them.
+    Rows(List<TightRow>),
+    Change(Change),
+    /// A run has shown its user that all is paid at this version.
+    Reported { payout: Name, version: u32 },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Cancel {
+    pub name: String,
+    /// An old backup may still hold the cancel, and must not stop a payout that has been run again.
+    pub nonce: [u8; 16],
+    /// False if the id must stay open, or if what an earlier release did with it is not known yet.
+    pub closes_id: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TightRow {
+    pub to: Payee,
+    pub amount: Amount,
+    pub memo: Text,
+    pub request: Option<Request>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Payee {
+    New(PublicKeys),
+    /// Addresses are numbered as the log's rows first bring them.
+    Known(u32),
+}
+
+/// The start of a hash of the rows of one [`Record::Rows`].
+pub(crate) type RowsHash = [u8; 16];
+
+/// Creates, amends or opens a payout. It counts whole or not at all.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Change {
+    pub payout: Name,
+    /// The payout's version, and the fold's place, when its writer checked it.
+    pub version: u32,
+    pub seen: Place,
+    pub drops: List<Number<u32>>,
+    /// Items of an earlier release that lack their terms. The first of the `rows` are those.
+    pub supplies: List<Number<u32>>,
+    /// The others become new items.
+    pub rows: List<RowsHash>,
+    pub ties: Vec<Tie>,
+    pub opens: bool,
+}
+
+/// New items that release 0.2.0 paid under this id, if the log says that it has paid.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tie {
+    pub batch: String,
+    pub first: u32,
+    pub count: u32,
+}
