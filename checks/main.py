@@ -22,6 +22,8 @@ from user import drive
 from verdict import Verdict
 
 EXAMPLES_PER_RULE = 3
+BEFORE_LEVELS = ("0.1.", "0.2.", "0.3.", "0.4.")
+BRIDGE = "0.6.0"
 Job = runs.Run | drive.Session | copies.Story | town.Day
 
 
@@ -52,12 +54,18 @@ def play(job: Job, programs: Path, seed: int) -> bool:
     return report(job.name, verdict)
 
 
-def upgrades(released: Path) -> list[Job]:
-    version = subprocess.check_output([released, "--version"], text=True).split()[1]
-    return [
-        replace(drive.UPGRADE, name=f"upgrade-{version}", released=released),
-        town.upgrade(released, version),
-    ]
+def upgrades(programs: list[Path]) -> list[Job]:
+    paths = [program.resolve() for program in programs]
+    releases = {subprocess.check_output([it, "--version"], text=True).split()[1]: it for it in paths}
+    jobs: list[Job] = []
+    for version, released in releases.items():
+        needs_bridge = version.startswith(BEFORE_LEVELS)
+        if needs_bridge and BRIDGE not in releases:
+            sys.exit(f"a network of {version} upgrades through {BRIDGE}, so give --released that too")
+        bridge = releases[BRIDGE] if needs_bridge else None
+        jobs.append(replace(drive.UPGRADE, name=f"upgrade-{version}", released=released, bridge=bridge))
+        jobs.append(town.upgrade(released, version))
+    return jobs
 
 
 def check_file(path: Path) -> bool:
@@ -85,7 +93,7 @@ def main() -> bool:
     if options.history:
         return check_file(options.history)
     short: list[Job] = [*drive.SHORT, *runs.SHORT]
-    every = [job for released in options.released for job in upgrades(released.resolve())]
+    every = upgrades(options.released)
     every += [*town.LONG, *drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
     jobs = every if options.long else short
     if options.only:

@@ -11,6 +11,9 @@
 The last two cannot be mended, since it is 0.4.0 that evicts. So 0.5.0 is one more flag day, and carries what later releases need to have none.
 A stop that was spread over a whole minute, 12 nodes 5 s apart, cost one eviction, which healed when the ninth node came.
 
+**The wait is gone since 0.7.0.** A node of 0.5.0 or 0.6.0 on a store of 0.4.0 changed nothing until two thirds had come. That took 350 lines, and 190 of tests, for one minute in a network's life.
+Such a network now goes through 0.6.0. The stores still open, at once and with no way back.
+
 ## Options that lost
 
 | Option | Why |

@@ -42,6 +42,8 @@ class Session:
     """In place of one of each fault."""
     released: Path | None = None
     """This earlier release makes the network, the wallets, and the savers' first payments and backups."""
+    bridge: Path | None = None
+    """The release through which a network of that one upgrades, if it cannot go node by node."""
     drills: tuple[Drill, ...] = ()
     """They run side by side, and need root."""
     is_founded_by_hand: bool = False
@@ -122,7 +124,7 @@ def _play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
             # The stores then hold left facts and past views too.
             fleet.join()
             fleet.retire()
-            fleet.upgrade(path)
+            fleet.upgrade(path, session.bridge)
         _live(stage, session, holders, savers)
         fleet.settle()
         market.finish()

@@ -115,19 +115,28 @@ class Fleet:
         }
         self._program.note("network_file", about)
 
-    def upgrade(self, path: Path) -> None:
-        """All nodes change together. Two stores are kept, to come back later as old disks."""
+    def upgrade(self, path: Path, bridge: Path | None) -> None:
+        """All nodes change to the `bridge` together, and then to `path` one by one.
+
+        Two stores of the first release are kept, to come back later as old disks.
+        """
         everyone, self._kept = self._pick(None), self._pick(FAULTS)
-        self._kill(everyone)
+        stopped = everyone if bridge else self._kept
+        self._kill(stopped)
         for number in self._kept:
             shutil.copytree(self._path(number) / "store", self._path(number) / "old-store")
+        self._program.path = bridge or self._program.path
+        self._start(stopped)
+        self.settle()
         self._program.path, self._program.is_released = path, False
-        self._start(everyone)
+        for number in everyone:
+            self.restart([number])
+            self._await_sealed(number)
         self.settle()
 
     @contextmanager
     def upgraded_without(self, absent: list[int], path: Path) -> Iterator[None]:
-        """The caller has picked them to stall a group. They miss the flag day, and upgrade afterwards."""
+        """The caller has picked them to stall a group. The rest change together, and they afterwards."""
         everyone = self._pick(None)
         self._kill(everyone)
         self._program.path, self._program.is_released = path, False

@@ -12,7 +12,6 @@ mod directory;
 mod doorbell;
 mod error;
 mod files;
-mod flag_day;
 mod founding;
 mod gateway;
 mod keyring;

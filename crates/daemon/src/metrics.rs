@@ -6,7 +6,6 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use serde::{Deserialize, Serialize};
 use thistle_node::{Phase, Reach, Room};
-use thistle_protocol::Level;
 
 use crate::listener::{Listener, PATIENCE, read_request};
 use crate::status::Reporter;
@@ -194,23 +193,15 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
 fn upgrades(node: &thistle_node::Status) -> Vec<(&'static str, &'static str, u64)> {
     let Some(level) = node.level else { return Vec::new() };
     let count = level.next.unwrap_or_default();
-    let (active, asked, ready) = match node.flag_day {
-        Some(muster) => (Level::NONE, muster.asked, muster.upgraded),
-        None => (level.active, count.asked(), count.ready),
-    };
     vec![
-        (
-            "level",
-            "The level whose rules it follows; 0 while it waits for the fleet.",
-            active.0.into(),
-        ),
+        ("level", "The level whose rules it follows.", level.active.0.into()),
         ("level_highest", "The highest level that its release speaks.", level.highest.0.into()),
         (
             "level_outdated",
             "1 if the fleet has switched to a higher one.",
             level.is_outdated.into(),
         ),
-        ("next_level_asked", "Members in its last count for the next level.", asked as u64),
-        ("next_level_ready", "Those of them that speak it.", ready as u64),
+        ("next_level_asked", "Members in its last count for the next level.", count.asked() as u64),
+        ("next_level_ready", "Those of them that speak it.", count.ready as u64),
     ]
 }

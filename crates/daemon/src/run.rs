@@ -20,7 +20,7 @@ use crate::scrubs::Scrubs;
 use crate::seeds::Seeds;
 use crate::status::{Meter, Reporter};
 use crate::upkeep::Upkeep;
-use crate::{DaemonError, NodeDirectory, boot, control, flag_day, metrics};
+use crate::{DaemonError, NodeDirectory, boot, control, metrics};
 
 /// The longest that a signal can go unnoticed.
 const MOST_WAIT: Duration = Duration::from_secs(1);
@@ -105,11 +105,9 @@ pub fn run(directory: &NodeDirectory, mut hooks: impl Hooks) -> Result<Exit, Dae
     let stop = stop_signal()?;
     // Handled, a limit on file size is an error that names itself and not a silent death.
     flag_for(&[SIGXFSZ])?;
-    let mut has_waited = false;
     while !directory.has_gone()? {
-        match serve(directory, &network, &mut hooks, &stop, has_waited) {
-            Ok(None) => has_waited = true,
-            Ok(Some(exit)) => return Ok(exit),
+        match serve(directory, &network, &mut hooks, &stop) {
+            Ok(exit) => return Ok(exit),
             Err(DaemonError::Store(StoreError::Damaged(reason))) => {
                 let place = directory.set_store_aside()?;
                 let kept_in = place.display();
@@ -121,19 +119,16 @@ pub fn run(directory: &NodeDirectory, mut hooks: impl Hooks) -> Result<Exit, Dae
     Ok(if directory.has_retired()? { Exit::Retired } else { Exit::Left })
 }
 
-/// Returns `None` if the node has waited for the flag day, and is to be opened again.
 fn serve<H: Hooks>(
     directory: &NodeDirectory,
     network: &Network,
     hooks: &mut H,
     stop: &AtomicBool,
-    has_waited: bool,
-) -> Result<Option<Exit>, DaemonError> {
+) -> Result<Exit, DaemonError> {
     let started = Instant::now();
     directory.bind(network)?;
     let store = directory.open_store()?.heeding_turnover();
     let (mut marker, mut scrubs) = (Marker::new(directory)?, Scrubs::start(directory, &store)?);
-    let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
     let mut driver = Driver::bind(socket, directory.secret().clone(), network.id())?;
@@ -177,10 +172,6 @@ fn serve<H: Hooks>(
     tracing::info!(key = %peer.key, address = %peer.address, network = %network.id(), "started");
 
     let mut seeds = Seeds::new(directory, network);
-    if must_wait {
-        flag_day::wait(H::node(&mut machine), &mut driver, seeds, &pending_jobs, stop)?;
-        return Ok(stop.load(Ordering::Relaxed).then_some(Exit::Stopped));
-    }
     let introducer = Introducer::start(directory, network)?;
     let mut meter = Meter::new(&driver);
     let mut agreement = Agreement::default();
@@ -217,11 +208,11 @@ fn serve<H: Hooks>(
         if node.has_retired() && node.keeps_seat() {
             directory.mark_left(node.roster().get(&peer.key).map(|seat| seat.stage))?;
             tracing::info!("left");
-            return Ok(Some(Exit::Left));
+            return Ok(Exit::Left);
         } else if node.has_retired() {
             directory.mark_retired()?;
             tracing::info!("retired");
-            return Ok(Some(Exit::Retired));
+            return Ok(Exit::Retired);
         }
         if hooks.after_turn(&mut machine, &mut driver).is_break() {
             break;
@@ -235,7 +226,7 @@ fn serve<H: Hooks>(
         marker.mark()?;
     }
     tracing::info!("stopped");
-    Ok(Some(Exit::Stopped))
+    Ok(Exit::Stopped)
 }
 
 fn turn(

@@ -31,7 +31,7 @@ mod voting;
 pub use addresses::providers::{FEWEST_MEMBERS, Hosting, Provider, Providers, Room};
 pub use commons::Commons;
 pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Whereabouts};
-pub use levels::{Count, LevelStatus, Muster, Vigil};
+pub use levels::{Count, LevelStatus};
 pub use membership::{Membership, found};
 pub use own_seat::provenance::{has_run, is_own_life, lacks_seat};
 pub use roster::departed::Departed;

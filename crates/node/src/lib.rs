@@ -62,6 +62,6 @@ pub use replication::{NEXT_IN_LINE_HASTE, planned_copy_time};
 pub use status::{Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
 pub use thistle_membership::{
-    Config as MembershipConfig, LevelStatus, Muster, Providers, Reach, Room, Wait, Whereabouts,
+    Config as MembershipConfig, LevelStatus, Providers, Reach, Room, Wait, Whereabouts,
 };
 use thistle_store::Result;

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::SecretKey;
 use thistle_handover::Handover;
-use thistle_membership::{Action, Membership, Muster, Vigil, Whereabouts};
+use thistle_membership::{Action, Membership, Whereabouts};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer, Position, Roster, Seat};
 use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
@@ -68,8 +68,6 @@ pub struct Node {
     aged_at: Time,
     /// Since when its records have needed it no more.
     released_at: Option<Time>,
-    /// The count of its vigil, if it has one.
-    muster: Option<Muster>,
     /// After the store fails, the node says nothing more.
     failure: Option<StoreError>,
 }
@@ -130,7 +128,6 @@ impl Node {
             tick_at: now,
             aged_at: now,
             released_at: None,
-            muster: None,
             failure: None,
         };
         node.duties.follow_membership(&mut node.shared)?;
@@ -140,7 +137,6 @@ impl Node {
     /// The node's state now.
     pub fn status(&self) -> Status {
         let status = self.own_status().with_listed_stalls(self.stalls.known());
-        let status = status.with_flag_day(self.muster);
         if self.stalls.is_ready() { status } else { status.with_no_cell_sealed() }
     }
 
@@ -161,18 +157,7 @@ impl Node {
 
     /// Whether an answer to a ping may still come in time.
     pub fn is_probing(&self) -> bool {
-        self.muster.is_none() && self.shared.membership.is_probing(self.shared.now)
-    }
-
-    /// What is to be driven in its place, if its store [is of an earlier release](crate::is_of_earlier_release).
-    pub fn vigil(&mut self) -> Vigil {
-        self.shared.membership.vigil()
-    }
-
-    /// Gives the vigil the present seeds, and takes its count for [`Self::status`].
-    pub fn follow_vigil(&mut self, vigil: &mut Vigil) {
-        self.shared.membership.brief(vigil);
-        self.muster = Some(vigil.muster());
+        self.shared.membership.is_probing(self.shared.now)
     }
 
     /// Where the node is, and whether it can be reached there.

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
-use thistle_membership::{LevelStatus, Muster, Provider, Room, Whereabouts};
+use thistle_membership::{LevelStatus, Provider, Room, Whereabouts};
 use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
 use thistle_protocol::stalls::Stalls;
 
@@ -84,8 +84,6 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// Its level, and the fleet's way to the next. A release before 0.5.0 gives none.
     pub level: Option<LevelStatus>,
-    /// How many members have been upgraded, while it waits on a store of such a release.
-    pub flag_day: Option<Muster>,
     /// Its position, once it has a seat.
     pub position: Option<Position>,
     /// Its address, and whether it can be reached there.
@@ -178,7 +176,6 @@ impl Status {
             },
             waiting_for: shared.membership.waiting_for().map(|wait| wait.to_string()),
             level: Some(shared.membership.level_status()),
-            flag_day: None,
             position: duties.me().map(|me| me.position),
             whereabouts: shared.membership.whereabouts(),
             members: shared.roster().live().len(),
@@ -209,12 +206,6 @@ impl Status {
             }
         }
         self
-    }
-
-    /// A node that waits for the fleet waits for nothing else yet.
-    pub(crate) fn with_flag_day(self, flag_day: Option<Muster>) -> Self {
-        let waiting_for = flag_day.map(|_| "waiting until the fleet has been upgraded".into());
-        Self { flag_day, waiting_for: waiting_for.or(self.waiting_for), ..self }
     }
 
     /// A node that has no list of stalled cells yet answers no client, whatever it has sealed.

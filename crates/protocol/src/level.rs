@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u16);
 
 impl Level {
-    /// That of a store of release 0.4.0 or earlier, which had no levels.
-    pub const NONE: Self = Self(0);
     /// That of release 0.5.0.
     pub const FIRST: Self = Self(1);
 }

@@ -143,11 +143,6 @@ impl Driver {
         self.versions.recent(now()).collect()
     }
 
-    /// See [`Endpoint::ignore_other_versions`].
-    pub fn ignore_other_versions(&mut self) {
-        self.endpoint.ignore_other_versions();
-    }
-
     /// See [`Endpoint::agree`].
     pub fn agree(&mut self, peer: PublicKey) -> bool {
         self.endpoint.agree(peer)

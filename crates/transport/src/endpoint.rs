@@ -59,8 +59,6 @@ pub enum Delivery<'a> {
 /// One identity's end of the transport. Times are microseconds on any monotonic clock.
 pub struct Endpoint {
     role: Role,
-    /// It tells peers of other versions its own.
-    names_version: bool,
     identity: Identity,
     links: Links,
     outbox: Outbox,
@@ -103,7 +101,6 @@ impl Endpoint {
         Self {
             role,
             restarts: Restarts::new(),
-            names_version: role == Role::Node,
             identity: Identity::new(secret, network, seed),
             links: Links::default(),
             outbox: Outbox::new(role),
@@ -115,11 +112,6 @@ impl Endpoint {
     /// The key that peers see as this endpoint's.
     pub fn key(&self) -> PublicKey {
         self.identity.secret.public()
-    }
-
-    /// Leaves peers of other versions unanswered, so that they take this endpoint to be down.
-    pub fn ignore_other_versions(&mut self) {
-        self.names_version = false;
     }
 
     /// Says whether what is queued from now on can wait for its recipient's next turn. A datagram with
@@ -385,7 +377,7 @@ impl Endpoint {
         let keys = self.identity.pair_keys_in(header.version, &header.sender);
         let frames = keys.ok_or(ReceiveError::NotAuthentic)?.open(header.nonce, datagram)?;
         // An empty one is such an answer itself.
-        if self.names_version && !frames.is_empty() {
+        if self.role == Role::Node && !frames.is_empty() {
             let slot = self.slot_for(header.sender, origin.address);
             let slot = slot.map_err(|_| ReceiveError::NotAuthentic)?;
             let link = &mut self.links[slot];

@@ -553,14 +553,6 @@ fn another_version_is_named_and_told_this_one_with_no_more_bytes() {
 }
 
 #[test]
-fn a_node_that_ignores_other_versions_seems_to_be_down() {
-    let mut node = Host::node(2);
-    node.endpoint.ignore_other_versions();
-    assert_eq!(node.receive(address(1), &sealed_in(4, &[1; 9])), Err(ReceiveError::Version(4)));
-    assert!(node.output().is_empty());
-}
-
-#[test]
 fn a_frame_of_a_later_release_is_skipped_and_the_rest_counts() {
     for kind in 8..=u8::MAX {
         let (mut node, frames) =

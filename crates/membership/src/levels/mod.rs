@@ -10,7 +10,6 @@
 mod claims;
 mod poll;
 mod stragglers;
-mod vigil;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -23,7 +22,6 @@ use self::claims::Claims;
 pub use self::poll::Count;
 use self::poll::Poll;
 use self::stragglers::Stragglers;
-pub use self::vigil::{Muster, Vigil};
 use crate::context::Context;
 use crate::message::Message;
 use crate::tables;

@@ -3,7 +3,7 @@
 use thistle_protocol::Level;
 
 use super::Membership;
-use crate::{LevelStatus, Vigil};
+use crate::LevelStatus;
 
 impl Membership {
     /// The level whose rules the node must follow. It is in the store by the time that it shows here.
@@ -20,16 +20,6 @@ impl Membership {
     /// straggler nor to make the switch due, since its hearings may need the last one that went.
     pub fn set_sealed(&mut self, is_sealed: bool) {
         self.ascent.is_sealed = is_sealed;
-    }
-
-    /// What is to be driven in place of a node that must wait for the flag day.
-    pub fn vigil(&mut self) -> Vigil {
-        Vigil::new(&mut self.context, self.ascent.status().highest)
-    }
-
-    /// Gives `vigil` the seeds as they are now.
-    pub fn brief(&self, vigil: &mut Vigil) {
-        vigil.follow(&self.context);
     }
 
     pub(super) fn tick_levels(&mut self) {

@@ -23,5 +23,4 @@ mod relaying;
 mod restart;
 mod returning;
 mod upkeep;
-mod vigil;
 mod wire;

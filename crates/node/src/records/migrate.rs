@@ -19,8 +19,7 @@ pub(super) const CLEARANCES_COUNTED: &[u8] = b"clearances-counted";
 /// Where releases up to 0.2.0 kept the past views.
 const LISTED_VIEWS: &[u8] = &[];
 
-/// Whether release 0.4.0 or an earlier one can still open the store. A node on it must not get a turn
-/// before its [vigil](crate::Node::vigil) is over.
+/// Whether release 0.4.0 or an earlier one can still open the store.
 pub fn is_of_earlier_release(store: &dyn Store) -> Result<bool> {
     Ok(matches!(store.load::<u32>(META, b"format")?, Some(1..=4)))
 }

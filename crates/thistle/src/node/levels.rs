@@ -1,29 +1,19 @@
 //! What `status` says about upgrades.
 
-use thistle_node::{LevelStatus, Muster, Phase, Status};
+use thistle_node::{LevelStatus, Phase, Status};
 
 pub fn summary(status: &Status) -> String {
-    match (status.flag_day, status.level) {
-        (Some(Muster { asked, upgraded, needed }), _) => {
-            format!("none yet, {upgraded} of {asked} members asked are upgraded, {needed} must be")
-        }
-        (None, None) => "none".into(),
-        (None, Some(LevelStatus { active, highest, next, .. })) => {
-            let next = next
-                .map(|it| format!("; {} of {} members asked speak the next", it.ready, it.asked()));
-            format!("{active}, speaks up to {highest}{}", next.unwrap_or_default())
-        }
-    }
+    let Some(LevelStatus { active, highest, next, .. }) = status.level else {
+        return "none".into();
+    };
+    let next =
+        next.map(|it| format!("; {} of {} members asked speak the next", it.ready, it.asked()));
+    format!("{active}, speaks up to {highest}{}", next.unwrap_or_default())
 }
 
 pub fn advice(status: &Status) -> Option<String> {
     let LevelStatus { active, highest, is_outdated, next } = status.level?;
     let advice = match next {
-        _ if status.flag_day.is_some() => {
-            "Wait: the store is of an earlier release, and the node starts by itself once the fleet \
-             has been upgraded. It has changed nothing yet. If the others still run that release, go \
-             back to it now, and upgrade in the minute that all have agreed on."
-        }
         _ if is_outdated => {
             "Upgrade this node: the network has switched to a level that this release does not \
              speak. The node then returns by itself, for free."
@@ -40,12 +30,12 @@ pub fn advice(status: &Status) -> Option<String> {
     Some(advice.into())
 }
 
-/// Whether the node is out of work until it, or the fleet, is upgraded. Other advice would mislead.
+/// Whether the node is out of work until it is upgraded. Other advice would mislead.
 pub fn is_held_up(status: &Status) -> bool {
     let is_shut_out = |it: LevelStatus| {
         let is_straggler =
             it.highest == it.active && it.next.is_some_and(|it| it.is_nearly_whole());
         it.is_outdated || is_straggler && status.phase == Phase::Joining
     };
-    status.flag_day.is_some() || status.level.is_some_and(is_shut_out)
+    status.level.is_some_and(is_shut_out)
 }

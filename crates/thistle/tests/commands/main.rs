@@ -9,7 +9,6 @@ mod cursors;
 mod disk_faults;
 mod embedded;
 mod failed_writes;
-mod flag_day;
 mod folders;
 mod foreign_stores;
 #[cfg(target_os = "linux")]
