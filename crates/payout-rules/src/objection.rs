@@ -96,6 +96,8 @@ impl<E> From<Objection> for Refusal<E> {
 pub enum Objection {
     #[error("--id is at most {MAX_NAME_BYTES} bytes")]
     LongName,
+    #[error("{} of its rows cannot be paid:\n{rows}", .rows.len())]
+    Invalid { rows: Problems },
     #[error("--id is blank; give the payout's id, which `payouts` lists")]
     NoName,
     #[error("{0} does not exist. `payouts` lists those that do, and `payout FILE` creates one")]

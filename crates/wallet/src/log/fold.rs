@@ -73,9 +73,9 @@ impl Wallet {
             }),
             Record::Payout(record) => self.write(|books| books.fold_payout(record)),
             Record::Old(record) => {
- self.fold_old(record)?;
- self.write(|books| if books.is_fenced { books.adopt_late() } else { Ok(()) })
-}
+                self.fold_old(record)?;
+                self.write(|books| if books.is_fenced { books.adopt_late() } else { Ok(()) })
+            }
             Record::Fence => self.write(|books| books.fold_fence()),
         }
     }

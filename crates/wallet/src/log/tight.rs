@@ -13,8 +13,8 @@ use thistle_store::short::{List, Number, Text};
 
 use super::Arrival;
 use crate::books::Books;
-use crate::payout::Batch;
 use crate::payment::{Destination, Line, Order};
+use crate::payout::Batch;
 use crate::plan::Plan;
 
 type TightLine = (Destination, Amount, Text);
@@ -39,7 +39,8 @@ impl TightPlan {
     pub fn new(plan: &Plan) -> Option<Self> {
         let Plan { entropy, unix_ms, inputs, orders, change, steering } = plan.clone();
         let counters = steering.to_bytes()?;
-        let order = |Order { id, lines }| (id.map(Text), lines.into_iter().map(tight_line).collect());
+        let order =
+            |Order { id, lines }| (id.map(Text), lines.into_iter().map(tight_line).collect());
         let tight = Self {
             entropy,
             unix_ms: Number(unix_ms),
@@ -65,7 +66,10 @@ impl TightPlan {
     }
 
     fn batches(&mut self) -> impl Iterator<Item = (Batch, &mut List<TightLine>)> {
-        self.orders.0.iter_mut().filter_map(|(id, lines)| Some((Batch::of(&id.as_ref()?.0)?, lines)))
+        self.orders
+            .0
+            .iter_mut()
+            .filter_map(|(id, lines)| Some((Batch::of(&id.as_ref()?.0)?, lines)))
     }
 
     pub fn has_id(&self, wanted: &str) -> bool {

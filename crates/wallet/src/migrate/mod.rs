@@ -55,7 +55,7 @@ use thistle_crypto::Hash;
 use thistle_log::Appending;
 
 pub use invoices::OldLine;
-pub(crate) use progress::{Import, OldDoubts};
+pub(crate) use progress::Import;
 pub(crate) use record::Record;
 
 use crate::sync::STALL;

@@ -168,11 +168,6 @@ impl Wallet {
         }
     }
 
-    /// Waits for the end of this copy's order of the id, if that is halted.
-    pub(crate) async fn await_halted_order(&self, id: &str) -> Result<(), WalletError> {
-        self.until(|| Ok(self.0.orders.find(id).is_none_or(|it| !it.is_doomed()))).await
-    }
-
     /// Decides the id's stored cancel, and says whether it had paid. An earlier cancel of the id may end
     /// meanwhile and take the record with it, so a caller that needs an answer gives its `stop` again.
     async fn decide_cancel(&self, id: &str, stop: Option<Stop>) -> Result<bool, WalletError> {

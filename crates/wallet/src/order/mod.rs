@@ -40,8 +40,8 @@ pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder,
 pub use used::{Fingerprint, IdPeek, IdUse};
 
 use crate::books::{Fate, IdState, Placed, Unpaid};
-use crate::payout::Batch;
 use crate::payment::Order;
+use crate::payout::Batch;
 use crate::transfer::Transfer;
 use crate::{InvalidPayment, Payment, Receipt, SendError, Wallet, WalletError};
 use machine::{Handle, Machine};

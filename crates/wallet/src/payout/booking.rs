@@ -236,13 +236,13 @@ impl<'a> Payout<'a> {
         plan: &Plan<'a>,
     ) -> Result<Option<(Change, Vec<Part>)>, PayoutError> {
         let (wallet, opens) = (&self.wallet, aim == Aim::Pay);
-        let is_blocked = payout.held_since.is_some() && (payout.unpaid > 0 || payout.born.is_none());
+        let is_blocked =
+            payout.held_since.is_some() && (payout.unpaid > 0 || payout.born.is_none());
         let is_followed = payout.heard.max(StopsHeard::UNCOUNTED) <= self.began
             || self.followed == wallet.name_hold(payout);
         if opens && is_blocked && !is_followed {
             return Err(Objection::Cancelled(self.name.clone()).into());
         }
-        let ties = self.old_ties(plan)?;
         let is_due = is_edit(payout, plan) || !plan.supplies.is_empty() || opens && is_blocked;
         if !is_due {
             return Ok(None);
@@ -256,7 +256,6 @@ impl<'a> Payout<'a> {
             drops: plan.drops.iter().copied().map(Number).collect(),
             supplies: plan.supplies.iter().map(|(number, _)| Number(*number)).collect(),
             rows: parts.iter().map(|part| part.hash).collect(),
-            ties,
             opens,
         };
         Ok(Some((change, parts)))
@@ -298,7 +297,8 @@ impl<'a> Payout<'a> {
             let item = self.wallet.read_items(|books| books.item(payout.number, *number))?;
             edits.dropped.extend(item.map(|item| Dropped {
                 amount: Amount(item.mark.units),
-                row: item.terms.map(|it| it.row(u64::from(*number) + 1, self.wallet.0.keys.network)),
+                row:
+                    item.terms.map(|it| it.row(u64::from(*number) + 1, self.wallet.0.keys.network)),
             }));
         }
         edits.added = plan.adds.iter().map(|row| row.line).collect();

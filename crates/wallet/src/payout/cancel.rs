@@ -308,12 +308,14 @@ impl Wallet {
                 drops: unpaid.map(|(number, _)| Number(number)).collect(),
                 supplies: List(Vec::new()),
                 rows: List(Vec::new()),
-                ties: Vec::new(),
                 opens: false,
             };
             self.record(&log::Record::Payout(Record::Change(change))).await?;
-            let count = |items: &[Item]| items.iter().filter(|it| it.state == State::Dropped).count();
-            dropped += count(&self.read(|books| books.items(books.standing_or_new(&name)?.number))?) - count(&items);
+            let count =
+                |items: &[Item]| items.iter().filter(|it| it.state == State::Dropped).count();
+            dropped +=
+                count(&self.read(|books| books.items(books.standing_or_new(&name)?.number))?)
+                    - count(&items);
         }
     }
 }

@@ -18,8 +18,8 @@ use thistle_store::{StoreError, StoreExt, Table};
 
 use super::batch::Batch;
 use super::items::{Standing, State, Terms};
-use super::record::{Cancel, Change, Record, Tie};
-use crate::books::{Books, HEAD, IdState, missing};
+use super::record::{Cancel, Change, Record};
+use crate::books::{Books, HEAD, missing};
 use crate::order::{Life, Stop, requests_met};
 use crate::payment::{Line, Order};
 
@@ -56,7 +56,8 @@ impl Books {
             Record::Rows(rows) => self.keep_rows(rows.0),
             Record::Change(change) => self.fold_change(&change),
             Record::Reported { payout, version } => {
-                if let Some(payout) = self.standing_of(&payout)?.filter(|it| it.version == version) {
+                if let Some(payout) = self.standing_of(&payout)?.filter(|it| it.version == version)
+                {
                     self.save_standing(&Standing { is_reported: true, ..payout });
                 }
                 Ok(())
@@ -81,14 +82,6 @@ impl Books {
         }
         for terms in rows {
             self.add_item(&mut payout, terms.mark(self.network), Some(terms))?;
-        }
-        for Tie { batch, first, count } in &change.ties {
-            let items = *first.max(&first_new)..first.saturating_add(*count).min(payout.items);
-            if let IdState::Taken { transaction, .. } = self.id_state(batch)?
-                && !self.is_burn_logged(&transaction)?
-            {
-                self.take_items(&mut payout, items, batch, Some(transaction), now)?;
-            }
         }
         if payout.born.is_none() || !change.drops.0.is_empty() || payout.items > first_new {
             self.hold(&mut payout, now)?;
@@ -117,7 +110,8 @@ impl Books {
         }
         for (at, number) in change.supplies.0.iter().enumerate() {
             let mark = rows.get(at).map(|terms| terms.mark(self.network));
-            counts &= unpaid(number.0)?.is_some_and(|it| it.terms.is_none() && Some(it.mark) == mark);
+            counts &=
+                unpaid(number.0)?.is_some_and(|it| it.terms.is_none() && Some(it.mark) == mark);
         }
         for request in rows.iter().filter_map(|terms| terms.request_id(self.network)) {
             counts &= self.store.load(REQUESTS_SENT, request.as_bytes())? <= Some(change.seen);
@@ -198,7 +192,9 @@ impl Books {
 
     /// Whether it is a single payment of a request that an unpaid item has.
     pub(crate) fn pays_reserved(&self, order: &Order) -> Result<bool, StoreError> {
-        self.requests_sent_by(order).iter().try_fold(false, |any, it| Ok(any || self.is_reserved(it)?))
+        self.requests_sent_by(order)
+            .iter()
+            .try_fold(false, |any, it| Ok(any || self.is_reserved(it)?))
     }
 
     fn requests_sent_by(&self, Order { id, lines }: &Order) -> Vec<String> {
@@ -214,7 +210,8 @@ impl Books {
             return self.fold_logged_order(order);
         }
         let now = self.tick(false)?;
-        let Some((id, batch)) = order.id.as_deref().and_then(|id| Some((id, Batch::of(id)?))) else {
+        let Some((id, batch)) = order.id.as_deref().and_then(|id| Some((id, Batch::of(id)?)))
+        else {
             self.store.save(SINGLES, &paid_by.0.0, &now);
             for request in self.requests_sent_by(order) {
                 self.store.save(REQUESTS_SENT, request.as_bytes(), &now);
@@ -227,7 +224,11 @@ impl Books {
         Ok(())
     }
 
-    pub(crate) fn fold_end(&mut self, transaction: &TxId, is_burnt: bool) -> Result<(), StoreError> {
+    pub(crate) fn fold_end(
+        &mut self,
+        transaction: &TxId,
+        is_burnt: bool,
+    ) -> Result<(), StoreError> {
         if !self.is_fenced {
             return Ok(());
         }

@@ -38,7 +38,9 @@ impl Wallet {
         let (mut left, proposed, runs) = (funds, self.proposed_ids(), self.0.payouts.dues.all());
         for (id, total) in BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned())) {
             if Batch::of(&id).is_some_and(|it| it.payout != payout)
-                && !(proposed.contains(&id) || self.is_id_taken(&id)? || self.is_batch_stopped(&id)?)
+                && !(proposed.contains(&id)
+                    || self.is_id_taken(&id)?
+                    || self.is_batch_stopped(&id)?)
             {
                 left.0 = left.0.saturating_sub(total.0);
             }

@@ -64,7 +64,11 @@ pub(crate) struct Item {
 pub(crate) enum State {
     Unpaid,
     /// Committed, and paid once the batch's id has its receipt.
-    Taken { batch: String, position: u32, at: Place },
+    Taken {
+        batch: String,
+        position: u32,
+        at: Place,
+    },
     Dropped,
 }
 
@@ -282,7 +286,8 @@ impl Books {
 
     /// The ids that have taken the payout's items.
     pub(crate) fn batches(&self, payout: u32) -> Result<Vec<String>, StoreError> {
-        let found = self.rows_from::<Range<u32>>(BATCHES, &payout.to_be_bytes(), size_of::<u32>())?;
+        let found =
+            self.rows_from::<Range<u32>>(BATCHES, &payout.to_be_bytes(), size_of::<u32>())?;
         Ok(found.iter().map(|(id, _)| String::from_utf8_lossy(id).into_owned()).collect())
     }
 

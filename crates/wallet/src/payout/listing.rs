@@ -44,7 +44,10 @@ impl Wallet {
 
     /// The payout with this id.
     pub fn payout(&self, id: &str) -> Result<Option<Overview>, WalletError> {
-        self.find_payout(id)?.filter(|it| it.born.is_some()).map(|it| self.overview(&it)).transpose()
+        self.find_payout(id)?
+            .filter(|it| it.born.is_some())
+            .map(|it| self.overview(&it))
+            .transpose()
     }
 
     pub(super) fn find_payout(&self, id: &str) -> Result<Option<Standing>, WalletError> {
@@ -92,9 +95,9 @@ impl Wallet {
     /// Whether this is the id of a batch, and its payout has come as far as that batch's version.
     pub fn is_batch_booked(&self, id: &str) -> Result<bool, WalletError> {
         self.read(|books| match Batch::of(id) {
-            Some(batch) => {
-                Ok(books.standing_by_key(&batch.payout)?.is_some_and(|it| it.version >= batch.version))
-            }
+            Some(batch) => Ok(books
+                .standing_by_key(&batch.payout)?
+                .is_some_and(|it| it.version >= batch.version)),
             None => Ok(books.payout_of(id)?.is_some()),
         })
     }

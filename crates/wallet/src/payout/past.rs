@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use thistle_money::{PaymentUri, PublicKeys};
+use thistle_money::{PaymentUri, PublicKeys, WalletAddress};
 use thistle_payout_rules::{
     self as rules, Dealing, Mark, Name, Past, Payee, Place, Single, Summary,
 };
@@ -62,7 +62,9 @@ impl Past for Known<'_> {
         let item = |Item { mark, terms, state }| {
             let state = match state {
                 State::Unpaid => rules::State::Unpaid,
-                State::Taken { batch, .. } if self.0.is_committed(&batch)? => rules::State::Committed,
+                State::Taken { batch, .. } if self.0.is_committed(&batch)? => {
+                    rules::State::Committed
+                }
                 State::Taken { .. } => rules::State::Paid,
                 State::Dropped => rules::State::Dropped,
             };
@@ -111,7 +113,9 @@ impl Past for Known<'_> {
             }
             for placed in books.placed_orders()? {
                 // Another copy may have cancelled it.
-                if books.admits_order(placed.order.id.as_deref().unwrap_or_default(), placed.life)? {
+                if books
+                    .admits_order(placed.order.id.as_deref().unwrap_or_default(), placed.life)?
+                {
                     waiting.push((placed.order, Place::MAX));
                 }
             }
@@ -129,6 +133,15 @@ impl Past for Known<'_> {
 
     fn has_request_paid(&self, id: &str) -> Result<bool, WalletError> {
         self.0.read(|books| books.has_batch_paid(id))
+    }
+
+    fn lost_plans(&self) -> Result<usize, WalletError> {
+        Ok(self.0.read(Books::old_doubts)?.lost_plans)
+    }
+
+    fn address(&self, payee: &Payee) -> Result<Option<WalletAddress>, WalletError> {
+        let mut items = self.0.read_items(|books| books.items_to(payee, 0))?.into_iter();
+        Ok(items.find_map(|(_, it)| it.terms).map(|it| it.to.address(self.0.0.keys.network)))
     }
 
     fn hidden_payouts(&self) -> Result<usize, WalletError> {

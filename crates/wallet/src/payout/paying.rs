@@ -13,7 +13,7 @@ use super::booking::{Booked, Payout};
 use super::items::{Item, Key, State, key_of};
 use super::results::{Results, Status};
 use crate::books::Fate;
-use crate::order::{Life, Refusal};
+use crate::order::Refusal;
 use crate::payment::Order;
 use crate::{SendError, Waiting, Wallet, WalletError};
 
@@ -194,7 +194,9 @@ impl Payout<'_> {
 
     fn due_batches(&self, version: u32) -> Result<Vec<Batch>, WalletError> {
         let items = if self.is_stopped(version)? { Vec::new() } else { self.items()? };
-        let due = (0..).zip(&items).filter(|(_, it)| it.state == State::Unpaid && self.wallet.can_reach(it));
+        let due = (0..)
+            .zip(&items)
+            .filter(|(_, it)| it.state == State::Unpaid && self.wallet.can_reach(it));
         let due = due.map(|(number, item)| (number, item.mark.units));
         Ok(Batch::cut(key_of(&self.name), version, due).into_iter().map(|(it, _)| it).collect())
     }
@@ -216,15 +218,16 @@ impl Payout<'_> {
         new: &RefCell<HashSet<String>>,
     ) -> Result<Option<Refusal>, WalletError> {
         let (wallet, id) = (&self.wallet, batch.to_string());
+        let life = wallet.read(|books| books.known_life(&id))?;
         while !self.is_stopped(batch.version)?
-            && wallet.read(|books| books.admits_order(&id, Life::FIRST))?
+            && wallet.read(|books| books.admits_order(&id, life))?
         {
             let lines = wallet.read(|books| books.lines_of(batch))?;
             let order = Order { id: Some(id.clone()), lines };
             wallet.get_ready_to_pay(order.total())?;
             wallet.look_up_inboxes(&order);
             let waiting = Rc::new(Waiting::Network.into());
-            let (built, position) = match wallet.enqueue(order, Life::FIRST, waiting).await {
+            let (built, position) = match wallet.enqueue(order, life, waiting).await {
                 Ok(Some(decided)) => decided,
                 Ok(None) => continue,
                 Err(refusal) => return Ok(Some(refusal)),

@@ -21,7 +21,10 @@ pub(crate) enum Record {
     Rows(List<TightRow>),
     Change(Change),
     /// A run has shown its user that all is paid at this version.
-    Reported { payout: Name, version: u32 },
+    Reported {
+        payout: Name,
+        version: u32,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,14 +66,5 @@ pub(crate) struct Change {
     pub supplies: List<Number<u32>>,
     /// The others become new items.
     pub rows: List<RowsHash>,
-    pub ties: Vec<Tie>,
     pub opens: bool,
-}
-
-/// New items that release 0.2.0 paid under this id, if the log says that it has paid.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tie {
-    pub batch: String,
-    pub first: u32,
-    pub count: u32,
 }

@@ -121,13 +121,13 @@ impl<'a> Payout<'a> {
             },
             checked => (checked?, None),
         };
-        self.rehearse_old(&plan)?;
         let is_open = |_| payout.held_since.is_none();
         let lines = self.lines(&payout, &plan);
         let mut results = self.list(&lines, Status::Committed, is_open, &HashSet::new())?;
         let is_unlogged = wallet.read(|books| books.old_doubts())?.is_unlogged;
         let status = if is_unlogged { Status::Unknown } else { Status::Unpaid };
-        let new = |row: &&Row| RowResult { line: row.line, status, key: None, request: row.request };
+        let new =
+            |row: &&Row| RowResult { line: row.line, status, key: None, request: row.request };
         results.rows.extend(plan.adds.iter().map(new));
         results.rows.sort_by_key(|row| row.line);
         results.paid_at = results.paid_at.filter(|_| plan.adds.is_empty());
@@ -154,7 +154,10 @@ impl<'a> Payout<'a> {
 
     /// Which rows are paid, and which of those are collected. It begins no payment. A
     /// row is unknown if no answer has come within `patience` of the one before.
-    pub async fn status(&mut self, patience: impl Fn() -> Duration) -> Result<Results, PayoutError> {
+    pub async fn status(
+        &mut self,
+        patience: impl Fn() -> Duration,
+    ) -> Result<Results, PayoutError> {
         let wallet = self.wallet.clone();
         let is_settled = match wallet.in_time(patience(), self.learn()).await? {
             Ok(()) => true,
@@ -166,7 +169,12 @@ impl<'a> Payout<'a> {
             (Err(PayoutError::Refused(Objection::Unknown(_))), Some(file)) if has_doubts => {
                 let (status, key) = (Status::Unknown, None);
                 let rows = file.rows().iter().map(|(_, it)| (it.line, it.request));
-                let mut rows = Vec::from_iter(rows.map(|(line, request)| RowResult { line, status, key, request }));
+                let mut rows = Vec::from_iter(rows.map(|(line, request)| RowResult {
+                    line,
+                    status,
+                    key,
+                    request,
+                }));
                 rows.sort_by_key(|row| row.line);
                 return Ok(Results { rows, ..Results::default() });
             }
@@ -265,12 +273,17 @@ impl<'a> Payout<'a> {
                 State::Taken { batch, position, .. } => {
                     let (status, keys) = match batches.entry(batch) {
                         Entry::Occupied(known) => known.into_mut(),
-                        Entry::Vacant(unknown) => unknown.insert(self.fate_of(batch, committed, new)?),
+                        Entry::Vacant(unknown) => {
+                            unknown.insert(self.fate_of(batch, committed, new)?)
+                        }
                     };
                     results.has_burnt |= *status == Status::Unpaid;
                     let key = keys.get(*position as usize);
                     results.untold += usize::from(key == Some(&None));
-                    (if key == Some(&None) { Status::Unknown } else { *status }, key.copied().flatten())
+                    (
+                        if key == Some(&None) { Status::Unknown } else { *status },
+                        key.copied().flatten(),
+                    )
                 }
             };
             are_paid &= status.is_paid();
@@ -305,6 +318,8 @@ impl<'a> Payout<'a> {
         let status = match self.wallet.order(batch)? {
             OrderState::Refused(SendError::Burnt) => Status::Unpaid,
             OrderState::UnderWay(_) => committed,
+            // An earlier release may have paid it, in a slot that has not answered.
+            _ if !self.wallet.read(|books| books.has_batch_paid(batch))? => Status::Unknown,
             // An earlier release has archived its rows, and no receipt.
             _ => paid,
         };

@@ -41,7 +41,10 @@ impl Books {
 }
 
 impl Wallet {
-    pub(in crate::payout) async fn stop_old_payout(&self, name: &str) -> Result<OldFate, WalletError> {
+    pub(in crate::payout) async fn stop_old_payout(
+        &self,
+        name: &str,
+    ) -> Result<OldFate, WalletError> {
         // A derived id is a payment's own, and the way to cancel a batch whose booking is in a gap.
         let may_be_hidden = !is_derived(name);
         let is_surveyed = !may_be_hidden || self.survey_old_coins().await?;
@@ -63,7 +66,8 @@ impl Wallet {
             paid,
             may_miss_batches: is_silent || (may_be_hidden && doubts.unread > 0),
             has_nameless,
-            may_be_nameless: may_be_hidden && (has_nameless || doubts.lost_plans > 0 || !is_surveyed),
+            may_be_nameless: may_be_hidden
+                && (has_nameless || doubts.lost_plans > 0 || !is_surveyed),
         })
     }
 

@@ -8,13 +8,12 @@ mod unbooked;
 use std::collections::HashSet;
 
 use futures_util::{StreamExt, stream};
-use thistle_payout_rules::{Digest, Objection, Plan};
+use thistle_payout_rules::Digest;
 use thistle_store::StoreError;
 
 pub(crate) use register::Book;
 
-use super::booking::{Payout, PayoutError};
-use super::record::Tie;
+use super::booking::Payout;
 use super::results::READS_IN_FLIGHT;
 use crate::books::Books;
 use crate::{Wallet, WalletError};
@@ -63,22 +62,6 @@ impl Payout<'_> {
         self.wallet.consult_all(&ids).await?;
         if self.old.waives {
             self.wallet.waive_old_doubts().await?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn old_ties(&self, plan: &Plan) -> Result<Vec<Tie>, PayoutError> {
-        self.rehearse_old(plan)?;
-        if !plan.adds.is_empty() && self.wallet.read(Books::old_doubts)?.lost_plans > 0 {
-            return Err(Objection::LostPlans.into());
-        }
-        Ok(Vec::new())
-    }
-
-    /// What a dry run can refuse without the network.
-    pub(super) fn rehearse_old(&self, plan: &Plan) -> Result<(), PayoutError> {
-        if !plan.adds.is_empty() && self.wallet.read(Books::old_doubts)?.gaps > 0 {
-            return Err(Objection::UnreadPages.into());
         }
         Ok(())
     }

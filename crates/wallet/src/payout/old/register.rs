@@ -6,8 +6,8 @@ use thistle_store::{StoreError, StoreExt, Table};
 use super::rows::{Booking, Digest, Name};
 use crate::books::{Books, IdState};
 use crate::order::Refusal;
-use crate::payout::Record;
 use crate::payment::{Line, Order};
+use crate::payout::Record;
 use crate::{StopsHeard, WalletError};
 
 /// One value: how many changes a booking must have seen.

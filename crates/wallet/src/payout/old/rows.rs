@@ -47,4 +47,3 @@ pub struct Booking {
     /// In the order of payment, each with its line in the file, or 0 if that is not known.
     pub rows: Vec<(Mark, u32)>,
 }
-
