@@ -40,10 +40,7 @@ pub fn check<P: Past>(
                 habits[&id].problem(it.novelty, &lines[&id])
             }
             None => {
-                let is_its = |single: &Single| {
-                    single.mark.units == it.mark.units && Some(single.at) > guard.own.born
-                };
-                let is_sent = singles.iter().any(is_its);
+                let is_sent = singles.iter().any(|single| single.mark.units == it.mark.units);
                 is_certain &= !is_sent;
                 is_sent.then(|| MAY_BE_SENT.to_owned())
             }

@@ -1,0 +1,9 @@
+//! The rules, over books that are kept in memory.
+
+mod amendments;
+mod books;
+mod earlier_releases;
+mod months;
+mod repeats;
+mod requests;
+mod size;
