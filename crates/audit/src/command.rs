@@ -13,7 +13,8 @@ use anyhow::{Context, ensure};
 use thistle_client::Client;
 use thistle_crypto::Hash;
 use thistle_money::{GenesisTree, Input};
-use thistle_program::files::{GENESIS_FILE, nobody_answers, read_network};
+use thistle_program::destination::Destination;
+use thistle_program::files::{GENESIS_FILE, Readers, nobody_answers, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
@@ -51,11 +52,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cache = args.cache.unwrap_or_else(|| args.network.with_file_name("audit-cache"));
     let genesis = args.genesis.unwrap_or_else(|| args.network.with_file_name(GENESIS_FILE));
+    let inputs = [(&*args.network, "network file"), (&*genesis, "list of genesis outputs")];
+    let cannot_write = |file: &Path| format!("cannot write {}", file.display());
+    let check = |file| Destination::check(file, &inputs).with_context(|| cannot_write(file));
+    let picture = args.picture.as_deref().map(check).transpose()?;
     let (audit, walker) = audit_with(&args.network, &genesis, &cache)?;
     args.format.print(&audit, &audit)?;
-    if let Some((file, around)) = args.picture.zip(args.around) {
-        fs::write(&file, walker.picture(around)?)
-            .with_context(|| format!("cannot write {}", file.display()))?;
+    if let Some((picture, around)) = picture.zip(args.around) {
+        let drawn = walker.picture(around)?;
+        picture.write(drawn.as_bytes(), Readers::Anyone).context("cannot write the picture")?;
     }
     ensure!(audit.verdict != AuditVerdict::Faulty, "the audit found faults");
     ensure!(

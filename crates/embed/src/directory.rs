@@ -1,6 +1,7 @@
 //! A wallet's folder. Only the key file cannot be rebuilt from the network.
 
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -201,8 +202,11 @@ impl Directory {
             }
             // By now a new holder has wiped what a dead server left.
             if start.elapsed() > SERVER_NOTICE_AFTER {
-                let holder =
-                    fs::read_to_string(&path).context("cannot read the wallet's lock file")?;
+                let holder = match fs::read_to_string(&path) {
+                    // On SMB nobody else can read a locked file.
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => String::new(),
+                    text => text.context("cannot read the wallet's lock file")?,
+                };
                 if let Some(Ok(process)) = holder.strip_prefix(PROGRAM_PREFIX).map(str::parse) {
                     bail!(Error::HeldByProgram { process });
                 }

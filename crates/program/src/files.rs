@@ -15,7 +15,7 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 pub const NODE_KEY_FILE: &str = "node.key";
 
 /// As many as Linux follows.
-const MAX_LINKS: usize = 40;
+pub(crate) const MAX_LINKS: usize = 40;
 
 /// Why a file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -151,7 +151,7 @@ pub fn remove(path: &Path) -> Result<(), FileError> {
     remove(path)
 }
 
-fn folder_of(path: &Path) -> &Path {
+pub(crate) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

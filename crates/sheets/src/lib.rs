@@ -3,6 +3,7 @@
 
 mod cells;
 mod form;
+mod headings;
 pub mod history;
 mod memos;
 mod numbers;

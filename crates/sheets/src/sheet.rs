@@ -11,6 +11,7 @@ use thistle_wallet::{Payee, Recipient};
 
 use crate::cells::may_be_escaped;
 use crate::form;
+use crate::headings::resembles_memo;
 use crate::memos::Memos;
 use crate::numbers::{Convention, DecimalMark, are_ungrouped, is_padded};
 use crate::widths::{Columns, OddWidths};
@@ -195,6 +196,7 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
     layout.narrowest = records.iter().map(|(_, it)| it.len()).fold(layout.narrowest, usize::min);
     layout.odd_widths = OddWidths::of(&records, columns);
     let others = other_columns(&layout, &records)?;
+    ensure_no_memo_is_ignored(line, &layout, &others, &records)?;
 
     let amounts = records.iter().map(|(_, record)| cell(record, layout.amount));
     let are_results = RESULT_COLUMNS.iter().all(|name| layout.header.iter().any(|it| it == *name))
@@ -212,6 +214,26 @@ fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<S
         name => name.to_owned(),
     };
     Sheet::gather(rows, others.into_iter().map(name).collect())
+}
+
+/// An exchange credits a deposit by its memo, so one that goes without may be lost.
+fn ensure_no_memo_is_ignored(
+    line: u64,
+    layout: &Layout,
+    others: &[usize],
+    records: &[(u64, StringRecord)],
+) -> Result<()> {
+    let is_filled = |column: usize| records.iter().any(|(_, it)| !cell(it, column).is_empty());
+    let filled = others.iter().copied().filter(|column| is_filled(*column));
+    let mut names = filled.map(|column| cell(&layout.header, column));
+    match names.find(|name| resembles_memo(name)) {
+        Some(name) if !layout.memo.is_some_and(is_filled) => bail!(
+            "row {line} has a column \"{}\", whose cells would NOT be sent as memos. To send them, \
+             retype its name as just \"memo\". Otherwise give it a name unlike that",
+            name.escape_default()
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn is_blank(record: &StringRecord) -> bool {
@@ -511,6 +533,34 @@ mod tests {
     fn assert_refused(text: &str, cause: &str) {
         let error = rows(fill(text).as_bytes()).expect_err("it was read");
         assert!(error.contains(cause), "{text:?}: {error}");
+    }
+
+    #[test]
+    fn a_column_that_is_nearly_the_memo_is_not_ignored() {
+        for name in [
+            "Memo/Tag",
+            "memo (optional)",
+            "memo\u{200b}",
+            "me\u{ad}mo",
+            "PaymentMemo",
+            "deposit_memo_id",
+            "Memos",
+            "Mémo",
+            "ＭＥＭＯ",
+            "мемо",
+            "mmeo",
+            "Destination Tag",
+        ] {
+            assert_refused(&format!("address,amount,{name}\n@,1,a7\n"), "NOT be sent as memos");
+        }
+        assert_refused("address,amount,memo,memo 2\n@,1,,a7\n", "column \"memo 2\"");
+        for text in [
+            "address,amount,memory_gb,name,note\n@,1,a,b,c\n",
+            "address,amount,memo,internal memo\n@,1,a,b\n",
+            "address,amount,memo (optional)\n@,1,\n",
+        ] {
+            assert_eq!(rows(fill(text).as_bytes()), Ok(vec![(2, 1_000_000)]));
+        }
     }
 
     #[test]

@@ -33,9 +33,9 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let longest = if is_request { MAX_ID_BYTES } else { MAX_NAME_BYTES };
     ensure!((1..=longest).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
     let secret = directory.unlock(ask_passphrase)?;
-    let posted = waiting_cancels::post(&directory, id)?;
-    let opened = local::Session::open_unlocked(patience.bound(directory), &secret);
-    drop(posted);
+    let folder = directory.path().to_owned();
+    let open = || local::Session::open_unlocked(patience.bound(directory), &secret);
+    let opened = waiting_cancels::post_during(&folder, id, open)?;
     if let Err(error) = &opened
         && let Some(thistle_embed::Error::HeldByCommand) = error.downcast_ref()
     {
@@ -44,7 +44,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
              cancel; run the same command again to finish it"
         );
     }
-    let session = &mut Session(opened?);
+    let session = &mut Session::from(opened?);
     let earlier = Untold::list(session)?;
     let is_ordered =
         !matches!(session.wallet.order(id)?, OrderState::Unknown | OrderState::Refused(_));

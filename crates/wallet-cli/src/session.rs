@@ -1,17 +1,21 @@
 //! A wallet opened for one command, which may ask and tell its user things.
 
+use std::cell::OnceCell;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish};
 use thistle_embed::local::{self, Directory};
 use thistle_money::WalletAddress;
 use thistle_program::output::notice;
 use thistle_wallet::{OpenOrder, SyncReport};
 
+use crate::cancel::warn_of_spared_payouts;
 use crate::passphrase::ask_passphrase;
+use crate::waiting_cancels::{LOOK_GAP, Lookout};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -21,16 +25,27 @@ pub(crate) fn directory(path: &Path) -> Directory {
 }
 
 /// A [`local::Session`] with a terminal.
-pub struct Session(pub(crate) local::Session);
+pub struct Session {
+    local: local::Session,
+    /// Why it has stopped the wallet.
+    halted: Rc<OnceCell<String>>,
+}
+
+impl From<local::Session> for Session {
+    fn from(local: local::Session) -> Self {
+        Session { local, halted: Rc::default() }
+    }
+}
 
 impl Session {
     /// Opens the wallet in `folder`, asking for its passphrase and waiting for other commands.
     pub fn open(folder: &Path) -> Result<Session> {
-        Self::open_in(directory(folder))
+        let session = Self::open_in(directory(folder))?;
+        session.heed_cancels().map(|()| session)
     }
 
     pub(crate) fn open_in(directory: Directory) -> Result<Session> {
-        local::Session::open(directory, ask_passphrase).map(Session)
+        local::Session::open(directory, ask_passphrase).map(Session::from)
     }
 
     /// See [`local::Session::open_for_network`].
@@ -38,8 +53,50 @@ impl Session {
         directory: Directory,
         payee: Option<WalletAddress>,
     ) -> Result<Session> {
-        let session = local::Session::open_for_network(directory, ask_passphrase, payee);
-        session.map(Session).inspect(crate::waiting_cancels::heed)
+        let session = local::Session::open_for_network(directory, ask_passphrase, payee)?;
+        let session = Session::from(session);
+        session.heed_cancels().map(|()| session)
+    }
+
+    /// From now on, it begins each cancel that waits for its folder, and stops if it may have missed one.
+    pub(crate) fn heed_cancels(&self) -> Result<()> {
+        let (wallet, client, halted) = (self.wallet.clone(), self.client(), self.halted.clone());
+        if wallet.is_watch_only() {
+            return Ok(());
+        }
+        let mut lookout = Lookout::begin(self.directory.path())
+            .context("this command paid nothing, since no `cancel` could stop it")?;
+        drop(self.client().spawn(async move {
+            let blindness = loop {
+                let ids = match lookout.look() {
+                    Ok(ids) => ids,
+                    Err(error) => break error,
+                };
+                for id in ids {
+                    let wallet = wallet.clone();
+                    // The `cancel` tells of any failure, once it has the folder and asks by itself.
+                    let _ = warn_of_spared_payouts(&wallet, &id);
+                    drop(client.spawn(async move { drop(wallet.cancel_by_name(&id).await) }));
+                }
+                client.sleep(LOOK_GAP).await;
+            };
+            halted.get_or_init(|| format!("{blindness:#}"));
+            let _ = wallet.flush();
+            wallet.close();
+        }));
+        Ok(())
+    }
+
+    /// See [`local::Session::block_on`].
+    pub fn block_on<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let result = self.local.block_on(future);
+        if let Some(cause) = self.halted.get() {
+            bail!(
+                "this command has stopped, since it cannot tell whether it is cancelled ({cause}). What \
+                 it had begun may or may not go through: `cancel` that, or run the same command again"
+            );
+        }
+        result
     }
 
     /// The payments that a sync would go on with.
@@ -101,12 +158,12 @@ impl Deref for Session {
     type Target = local::Session;
 
     fn deref(&self) -> &local::Session {
-        &self.0
+        &self.local
     }
 }
 
 impl DerefMut for Session {
     fn deref_mut(&mut self) -> &mut local::Session {
-        &mut self.0
+        &mut self.local
     }
 }

@@ -116,7 +116,7 @@ fn rebuild(
     } else {
         local::Session::make(directory, network, secret, choose_passphrase, Past::Unknown)?
     };
-    let mut session = Session(session);
+    let mut session = Session::from(session);
     session.ensure_nothing_waits("restore")?;
     receive::sync(&mut session, &args.patience, format)
         .context("the wallet was made, but has not found all its money yet; run `sync` to go on")

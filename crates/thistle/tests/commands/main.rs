@@ -6,6 +6,8 @@ mod audit;
 mod cold;
 mod cursors;
 #[cfg(target_os = "linux")]
+mod destinations;
+#[cfg(target_os = "linux")]
 mod disk_faults;
 mod embedded;
 mod failed_writes;
@@ -58,3 +60,4 @@ mod undecided_notes;
 mod untold;
 mod upgrade;
 mod vacancies;
+mod waiting_cancels;

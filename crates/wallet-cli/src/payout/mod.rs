@@ -17,9 +17,9 @@ use thistle_wallet::payout::{Booked, Digest, Leave, Payout, PayoutError, TakenOv
 use thistle_wallet::{OpenOrder, OrderState, SendError};
 
 use self::results::Printer;
+use crate::Session;
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
-use crate::{Session, waiting_cancels};
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
@@ -135,7 +135,7 @@ impl<'a> Run<'a> {
 
     fn pay(mut self) -> Result<()> {
         self.session.ensure_can_pay().context("nothing was paid")?;
-        waiting_cancels::heed(&self.session);
+        self.session.heed_cancels()?;
         let mut sends = Untold::list(&self.session).context("nothing was paid")?;
         let batches = Batches::list(&self.session).context("nothing was paid")?;
         let booked = self.book();

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt::Write;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use thistle_embed::local::Directory;
-use thistle_program::files::{Readers, replace};
+use thistle_program::destination::Destination;
+use thistle_program::files::Readers;
 use thistle_program::output::Format;
 use thistle_sheets::{Collection, Report, Row, RowResult, Sheet, inert};
 use thistle_wallet::Balance;
@@ -35,7 +34,7 @@ struct WideRow<'a> {
 /// Where the results go, and in what form.
 pub struct Printer<'s> {
     sheet: &'s Sheet,
-    path: Option<PathBuf>,
+    path: Option<Destination>,
     /// The names of the sheet's other columns, each unlike every other.
     columns: Vec<String>,
     format: Format,
@@ -69,7 +68,7 @@ impl<'s> Printer<'s> {
     pub fn report(&self, results: &Results, balance: Balance) -> Result<()> {
         let mut report = self.sheet.report(results, balance.spendable, false);
         let rows = std::mem::take(&mut report.results);
-        self.print(&report, &rows, &summary(&report), self.path.as_deref())
+        self.print(&report, &rows, &summary(&report), self.path.as_ref())
     }
 
     /// A payout that could not go on has its rows listed too, but replaces no file.
@@ -86,7 +85,7 @@ impl<'s> Printer<'s> {
         }
         summary.push_str("This was a dry run: nothing was paid.");
         let could_go_on = rehearsal.lack.is_none() && rehearsal.obstacle.is_none();
-        self.print(&report, &rows, &summary, self.path.as_deref().filter(|_| could_go_on))
+        self.print(&report, &rows, &summary, self.path.as_ref().filter(|_| could_go_on))
     }
 
     /// Reports which rows are final, and fails unless all are paid. An edited file replaces no results.
@@ -99,7 +98,7 @@ impl<'s> Printer<'s> {
             "{rows}: {collected} collected, {uncollected} paid but not collected, \
              {unpaid} unpaid, {unknown} unknown."
         );
-        let path = self.path.as_deref().filter(|_| obstacle.is_none());
+        let path = self.path.as_ref().filter(|_| obstacle.is_none());
         self.print(&report, &results, &summary, path)?;
         if let Some(obstacle) = obstacle {
             bail!(obstacle);
@@ -119,7 +118,7 @@ impl<'s> Printer<'s> {
         totals: impl Serialize,
         rows: &[RowResult],
         summary: &str,
-        path: Option<&Path>,
+        path: Option<&Destination>,
     ) -> Result<()> {
         let saved = path.map_or(Ok(()), |path| self.save(rows, path));
         let listed = if path.is_none() { rows } else { &[] };
@@ -134,15 +133,16 @@ impl<'s> Printer<'s> {
 
     fn listing(&self, rows: &[RowResult]) -> Result<String> {
         let mut text = String::new();
-        for RowResult { row, address, amount, status, .. } in
+        for RowResult { row, address, amount, memo, status, .. } in
             rows.iter().filter(|_| !self.format.json)
         {
-            writeln!(text, "row {row:<6} {:<12} {amount:>14}  {address}", status.name())?;
+            let memo = if memo.is_empty() { "no memo".to_owned() } else { format!("{memo:?}") };
+            writeln!(text, "row {row:<6} {:<12} {amount:>14}  {address}  {memo}", status.name())?;
         }
         Ok(text)
     }
 
-    fn save(&self, rows: &[RowResult], path: &Path) -> Result<()> {
+    fn save(&self, rows: &[RowResult], path: &Destination) -> Result<()> {
         let mut writer = csv::Writer::from_writer(Vec::new());
         let others = self.columns.iter().map(|name| inert(name));
         writer.write_record(COLUMNS.map(str::to_owned).into_iter().chain(others))?;
@@ -155,11 +155,7 @@ impl<'s> Printer<'s> {
             let others = others.chain(std::iter::repeat(String::new())).take(self.columns.len());
             writer.write_record(ours.into_iter().chain(others))?;
         }
-        let bytes = writer.into_inner()?;
-        if is_stream(path) {
-            return Ok(fs::write(path, bytes)?);
-        }
-        Ok(replace(path, &bytes, Readers::Owner)?)
+        path.write(&writer.into_inner()?, Readers::Owner)
     }
 }
 
@@ -176,30 +172,11 @@ fn summary(report: &Report) -> String {
     )
 }
 
-/// A pipe or a terminal, which must be written to and not replaced.
-fn is_stream(path: &Path) -> bool {
-    fs::metadata(path).is_ok_and(|it| !it.is_file() && !it.is_dir())
-}
-
-/// The file that `path` leads to, if it may be replaced by the results.
-fn usable(path: &Path, payout_file: &Path, directory: &Directory) -> Result<PathBuf> {
-    if is_stream(path) {
-        return Ok(path.to_owned());
-    }
-    ensure!(
-        !path.as_os_str().as_encoded_bytes().ends_with(b"/") && !path.is_dir(),
-        "it is a folder"
-    );
-    let identity = |path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
-    ensure!(identity(path).ok() != Some(identity(payout_file)?), "it is the payout file itself");
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    if path.exists() {
+fn usable(path: &Path, payout_file: &Path, directory: &Directory) -> Result<Destination> {
+    if let Ok(path) = path.canonicalize() {
         let is_csv = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"));
-        let is_ours = path.starts_with(directory.path().canonicalize()?);
+        let is_ours = path.is_file() && path.starts_with(directory.path().canonicalize()?);
         ensure!(is_csv || !is_ours, "it is one of the wallet's own files");
-        // A file that its owner has made read-only stays.
-        fs::File::options().append(true).open(&path)?;
     }
-    tempfile::tempfile_in(path.parent().context("it is a folder")?)?;
-    Ok(path)
+    Destination::check(path, &[(payout_file, "payout file")])
 }

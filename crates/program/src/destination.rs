@@ -1,0 +1,78 @@
+//! A file that a user has named for a command's output.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::files::{MAX_LINKS, Readers, folder_of, replace};
+
+/// Where output goes. Only a file that is named for itself is replaced.
+pub struct Destination(Kind);
+
+enum Kind {
+    /// A file that whoever started the command has opened, as by `>> log`.
+    Inherited(File),
+    /// A pipe or a terminal. Opening it may wait for its reader.
+    Stream(PathBuf),
+    Named(PathBuf),
+}
+
+impl Destination {
+    /// Checks that `path` can be written, and is none of the command's `inputs`, each with a word for it.
+    /// What it holds stays as it is.
+    pub fn check(path: &Path, inputs: &[(&Path, &str)]) -> Result<Destination> {
+        let is_folder = path.as_os_str().as_encoded_bytes().ends_with(b"/") || path.is_dir();
+        ensure!(!is_folder, "it is a folder");
+        let found = fs::metadata(path).ok();
+        if found.as_ref().is_some_and(|it| !it.is_file()) {
+            return Ok(Self(Kind::Stream(path.to_owned())));
+        }
+        let is_same = |other: io::Result<Metadata>| {
+            let identity = |it: &Metadata| (it.dev(), it.ino());
+            other.is_ok_and(|other| found.as_ref().map(identity) == Some(identity(&other)))
+        };
+        for (input, word) in inputs {
+            ensure!(!is_same(fs::metadata(input)), "it is the {word} itself");
+        }
+        // A copy of the descriptor shares its position with all else that is printed.
+        let copy = |own: BorrowedFd| own.try_clone_to_owned().map(File::from);
+        let printed = [copy(io::stdout().as_fd()), copy(io::stderr().as_fd())];
+        if let Some(file) = printed.into_iter().flatten().find(|it| is_same(it.metadata())) {
+            return Ok(Self(Kind::Inherited(file)));
+        }
+        let append = || File::options().append(true).open(path);
+        if let Some(descriptor) = descriptor_behind(path) {
+            let mode = descriptor.symlink_metadata()?.permissions().mode();
+            ensure!(mode & 0o200 != 0, "it is open only for reading");
+            return Ok(Self(Kind::Inherited(append()?)));
+        }
+        // A file that its owner has made read-only stays.
+        found.map(|_| append()).transpose()?;
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        tempfile::tempfile_in(path.parent().context("it is a folder")?)?;
+        Ok(Self(Kind::Named(path)))
+    }
+
+    /// Replaces the file, or else adds to it.
+    pub fn write(&self, bytes: &[u8], readers: Readers) -> Result<()> {
+        match &self.0 {
+            Kind::Inherited(file) => (&*file).write_all(bytes)?,
+            Kind::Stream(path) => fs::write(path, bytes)?,
+            Kind::Named(path) => replace(path, bytes, readers)?,
+        }
+        Ok(())
+    }
+}
+
+/// The entry in a process's list of descriptors that `path` leads through, as `/dev/stdin` does.
+fn descriptor_behind(path: &Path) -> Option<PathBuf> {
+    let next = |link: &PathBuf| Some(folder_of(link).join(link.read_link().ok()?));
+    let is_list =
+        |it: PathBuf| it.ends_with("fd") && (it.starts_with("/proc") || it == Path::new("/dev/fd"));
+    let mut links = std::iter::successors(Some(path.to_owned()), next).take(MAX_LINKS);
+    links.find(|link| folder_of(link).canonicalize().is_ok_and(is_list))
+}
