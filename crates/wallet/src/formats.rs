@@ -27,6 +27,11 @@ fn keys() -> Keyring {
     Keyring { network: NETWORK, view, spending: Some(spending), is_new_seed: true }
 }
 
+fn plan_of(intent: &Intent) -> Plan {
+    let books = Books::open(Box::new(MemoryStore::new()), &keys(), false).unwrap();
+    intent.plan(&books).unwrap().unwrap()
+}
+
 fn coin() -> Coin {
     let output = Output { key: OneTimeKey(PublicKey([3; 32])), amount: Amount(100) };
     bare_coin(output.as_input(Source::Genesis, 4))
@@ -87,7 +92,7 @@ fn an_intent_gives_its_plan_back_and_keeps_its_encoding_and_its_transaction() {
         let built = build(plan(change));
         let entry = Record::Intent(Intent::new(&built, [Life::new(9)])).encode();
         let Ok(Record::Intent(intent)) = Record::decode(&entry) else { panic!("no intent") };
-        assert_eq!(bytes(&intent.plan().unwrap()), bytes(&built.plan));
+        assert_eq!(bytes(&plan_of(&intent)), bytes(&built.plan));
         assert_eq!(
             (intent.transaction, intent.lives(&built.plan)),
             (built.id(), vec![Life::new(9)])
@@ -157,7 +162,7 @@ fn a_direct_intent_keeps_its_encoding_its_transaction_and_the_note_that_is_poste
     let built = build(Plan { steering: Steering::Direct(vec![3, 0, 15]), ..plan(&[40]) });
     let entry = Record::Intent(Intent::new(&built, [Life::new(9)])).encode();
     let Ok(Record::Intent(intent)) = Record::decode(&entry) else { panic!("no intent") };
-    assert_eq!(build(intent.plan().unwrap()).id(), built.id());
+    assert_eq!(build(plan_of(&intent)).id(), built.id());
     assert_eq!(build(borsh::from_slice(&bytes(&built.plan)).unwrap()).id(), built.id());
     let (_, _, note, sealer) = built.notes()[0];
     let posted = sealer.salt(note, keys().spending().unwrap().note_salt(built.id()));
@@ -214,8 +219,40 @@ fn the_records_of_payouts_keep_their_encodings() {
     let cancel = decode(bytes(&(1u8, "wages", [7u8; 16], true)));
     assert!(matches!(cancel, payout::Record::Cancel(it) if it.name == "wages" && it.closes_id));
     assert!(
-        matches!(decode(bytes(&(2u8, vec!["batch"]))), payout::Record::Reported(it) if it == ["batch"])
+        matches!(decode(bytes(&(2u8, vec!["batch"]))), payout::Record::ReportedBatches(it) if it == ["batch"])
     );
+}
+
+#[test]
+fn the_records_of_items_keep_their_encodings_and_name_what_an_intent_pays() {
+    let mut books = Books::open(Box::new(MemoryStore::new()), &keys(), false).unwrap();
+    assert_eq!(Record::Fence.encode(), [11]);
+    books.fold_fence().unwrap();
+    let mut fold = |record: Vec<u8>| match Record::decode(&[&[9], &record[..]].concat()) {
+        Ok(Record::Payout(record)) => books.fold_payout(record).unwrap(),
+        _ => panic!("no record of a payout"),
+    };
+    // Two rows to one address, of which the second is a request.
+    let (to, request) = (keys().view.public(), Some((true, false, Some(7u64))));
+    let rows = ((0u8, to, 5u64, 1u8, b'a', 0u8), (1u8, 0u32, 6u64, 0u8, request));
+    fold(bytes(&(3u8, 2u8, rows)));
+    let terms = vec![(to, 5u64, "a", None), (to, 6, "", request)];
+    let start = |hash: Hash| *hash.0.first_chunk::<16>().unwrap();
+    let rows = start(thistle_crypto::hash("thistle/payout-rows", &terms));
+    fold(bytes(&(4u8, "wages", 0u32, u64::MAX, (0u8, 0u8), (1u8, rows), true)));
+    fold(bytes(&(5u8, "wages", 1u32)));
+    assert!(books.standings().unwrap()[0].is_reported);
+
+    let key = hex::encode(start(thistle_crypto::hash("thistle/payout-name", &"wages")));
+    let id = format!("rows-{key}-1-0-2");
+    assert_eq!(books.admits_order(&id, Life::FIRST), Ok(true));
+    let lines = books.lines_of(&payout::Batch::of(&id).unwrap()).unwrap();
+    let built = build(Plan { orders: vec![Order { id: Some(id), lines }], ..plan(&[89]) });
+    let intent = Intent::new(&built, [Life::FIRST]);
+    assert_eq!(build(intent.plan(&books).unwrap().unwrap()).id(), built.id());
+    let entry = Record::Intent(intent).encode();
+    assert!(!entry.windows(32).any(|it| it == to.scan.0), "it repeats its rows");
+    assert_eq!(digest(&entry), "");
 }
 
 #[test]
@@ -297,8 +334,9 @@ fn refusals_keep_their_encodings() {
         Refusal::Stalled,
         Refusal::Closed,
         Refusal::RequestPaid,
+        Refusal::Reserved,
     ];
-    assert_eq!(refusals.map(|it| bytes(&it)[0]), [0, 1, 2, 3, 4, 5, 6, 7]);
+    assert_eq!(refusals.map(|it| bytes(&it)[0]), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
 }
 
 #[test]

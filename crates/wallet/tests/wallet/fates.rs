@@ -4,12 +4,12 @@ use std::mem::discriminant;
 
 use thistle_crypto::hash;
 use thistle_protocol::Request;
-use thistle_wallet::payout::{Failure, Leave, Payout};
+use thistle_wallet::payout::{Aim, Objection, PayoutError};
 use thistle_wallet::{IdPeek, OrderState, SendError};
 
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, is_paid, scene, scene_of};
-use crate::payouts::{heard, rows, run};
+use crate::payouts::{book, cancel, heard, rows, run};
 use crate::restoring::watch_only;
 use crate::town::{Holder, named, seeds};
 
@@ -72,18 +72,14 @@ fn a_look_does_not_pass_over_a_cancel_that_a_bid_has_left_open() {
 fn a_payout_that_had_not_heard_of_a_refusal_does_not_outdate_the_copy_that_had() {
     let (mut town, [first, second, shop, _]) = scene();
     let file = rows([(shop.wallet.address(), 10, String::new())]);
-    let booked = file.clone();
-    let batch = town.ask(&first, async move |wallet| {
-        let began = wallet.stops_heard().unwrap();
-        let mut payout = Payout::new(&wallet, &booked, Some("a"), Leave::default(), began).unwrap();
-        payout.book().await.unwrap().ids().next().unwrap().clone()
-    });
-    assert!(!is_paid(&mut town, &first, &batch));
+    book(&mut town, &first, &file, "a", Aim::Pay).unwrap();
+    cancel(&mut town, &first, "a");
     let failures = [second, first].map(|copy| {
         let copy = town.run_again(&copy);
         let paying =
-            run(copy.wallet.clone(), file.clone(), "a".into(), Leave::default(), heard(&copy));
-        town.world.block_on(copy.id, paying).unwrap().1
+            run(copy.wallet.clone(), file.clone(), "a".into(), heard(&copy));
+        town.world.block_on(copy.id, paying).map(|it| it.1)
     });
-    assert_eq!(failures, [Some(Failure::Withdrawn), None], "they refuse each other");
+    let is_outdated = matches!(failures[0], Err(PayoutError::Refused(Objection::Cancelled(_))));
+    assert!(is_outdated && failures[1] == Ok(None), "they refuse each other: {failures:?}");
 }

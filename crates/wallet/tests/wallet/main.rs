@@ -1,5 +1,6 @@
 //! Wallets against production nodes, on the virtual network.
 
+mod amendments;
 mod attachments;
 mod busy_copies;
 mod cancels;
@@ -39,6 +40,7 @@ mod recalled;
 mod recovery;
 mod refused_payouts;
 mod reposts;
+mod request_rows;
 mod requests;
 mod restoring;
 mod round_trips;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use thistle_wallet::payout::Leave;
 use thistle_world::Width;
 
 use crate::payouts::{heard, rows, run};
@@ -15,8 +14,7 @@ fn paid_shop(seed: u64, payments: u64) -> (Town, Holder) {
     let mut town = Town::new(seed, 8, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let rows = rows((0..payments).map(|row| (shop.wallet.address(), 1, format!("m{row}"))));
-    let leave = Leave { again: false, ignore_unfinished: false };
-    let payout = run(payer.wallet.clone(), rows, "x".to_owned(), leave, heard(&payer));
+    let payout = run(payer.wallet.clone(), rows, "x".to_owned(), heard(&payer));
     assert!(town.world.block_on(payer.id, payout).unwrap().1.is_none());
     (town, shop)
 }

@@ -2,7 +2,7 @@
 
 use thistle_client::Inbox;
 use thistle_money::{Amount, OneTimeKey};
-use thistle_wallet::payout::{Leave, Payout, Results};
+use thistle_wallet::payout::{Payout, Results};
 use thistle_wallet::{OrderState, Payee, Payment, Recipient, Waiting};
 use thistle_world::Purse;
 
@@ -54,7 +54,7 @@ fn a_row_that_a_run_has_called_paid_stays_so_while_another_of_its_batch_is_untol
     let silent = [&shop, &bank].map(|it| Inbox::of(&it.wallet.address()).address());
     silence(&mut town, &payer, silent[1..].to_vec());
     let paying =
-        run(payer.wallet.clone(), file.clone(), "a".into(), Leave::default(), heard(&payer));
+        run(payer.wallet.clone(), file.clone(), "a".into(), heard(&payer));
     let reported = keys(town.world.block_on(payer.id, paying).unwrap().0);
     assert!(matches!(reported[..], [Some(_), None]), "{reported:?}");
 
@@ -62,9 +62,9 @@ fn a_row_that_a_run_has_called_paid_stays_so_while_another_of_its_batch_is_untol
     silence(&mut town, &payer, silent.to_vec());
     let status = town.ask(&payer, async move |wallet| {
         let began = wallet.stops_heard().unwrap();
-        Payout::new(&wallet, &file, Some("a"), Leave::default(), began)?.status(|| SECOND).await
+        Payout::new(&wallet, Some(&file), Some("a"), began)?.status(|| SECOND).await
     });
-    assert_eq!(keys(status.unwrap().results), reported, "a paid row was taken back");
+    assert_eq!(keys(status.unwrap()), reported, "a paid row was taken back");
 }
 
 #[test]

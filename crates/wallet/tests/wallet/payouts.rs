@@ -11,20 +11,19 @@ use thistle_money::{Address, Amount, WalletAddress};
 use thistle_protocol::Request;
 use thistle_store::MemoryStore;
 use thistle_wallet::payout::{
-    Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
+    Aim, Booked, Ended, Failure, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
 };
 use thistle_wallet::{
-    Cancelled, Clock, Config, Kind, Payment, SendError, StopsHeard, Wallet, address_of,
+    Cancelled, Clock, Config, Kind, StopsHeard, Wallet, address_of,
 };
 use thistle_world::Links;
 
 use crate::freshness::drop_requests;
-use crate::orders::{ask_and_give_up, assert_shop_has};
-use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, settled, silence};
+use crate::orders::assert_shop_has;
+use crate::town::{Holder, ROUND_TRIP, Town, named, seed, seeds, settled, silence};
 
 const SECOND: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(60);
-pub const TAKE_OVER: Leave = Leave { again: false, ignore_unfinished: true };
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub type Outcome = Result<(Results, Option<Failure>), PayoutError>;
 
@@ -57,51 +56,82 @@ pub fn scene(world_seed: u64, nodes: usize) -> (Town, [Holder; 3]) {
 }
 
 pub fn rows(payments: impl IntoIterator<Item = (WalletAddress, u64, String)>) -> Vec<Row> {
-    let row = |(line, (address, units, memo))| Row { line, address, amount: Amount(units), memo };
+    let row = |(line, (address, units, memo))| Row { line, address, amount: Amount(units), memo, request: None };
     (2..).zip(payments).map(row).collect()
 }
 
-fn wages(shop: &Holder) -> Vec<Row> {
+pub fn wages(shop: &Holder) -> Vec<Row> {
     rows([(shop.wallet.address(), 30, "wages".to_owned())])
 }
 
-pub async fn run(
+pub async fn run(wallet: Wallet, rows: Vec<Row>, id: String, began: StopsHeard) -> Outcome {
+    run_as(wallet, rows, id, (Aim::Pay, false), began).await
+}
+
+/// One command. No `rows` stand for no file.
+pub async fn run_as(
     wallet: Wallet,
     rows: Vec<Row>,
     id: String,
-    leave: Leave,
+    (aim, again): (Aim, bool),
     began: StopsHeard,
 ) -> Outcome {
-    let mut payout = Payout::new(&wallet, &rows, Some(&id), leave, began)?;
-    payout.vet().await?;
+    let file = Some(&rows[..]).filter(|it| !it.is_empty());
+    let mut payout = Payout::new(&wallet, file, Some(&id), began)?.again(again);
     wallet.refresh().await?;
-    let booked = payout.book().await?;
+    let booked = payout.book(aim, || PATIENCE).await?;
+    if aim != Aim::Pay {
+        return Ok((payout.results(&booked)?, None));
+    }
     let (results, failure) = payout.pay(&booked, || PATIENCE, |_| ()).await?;
     payout.note_reported(&results)?;
     Ok((results, failure))
 }
 
-fn pay(town: &mut Town, copy: &Holder, rows: &[Row], id: &str) -> Outcome {
+pub fn command(town: &mut Town, copy: &Holder, rows: &[Row], id: &str, how: (Aim, bool)) -> Outcome {
     town.world.run_for(Duration::from_millis(2));
-    let run = run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), Leave::default(), heard(copy));
+    let run = run_as(copy.wallet.clone(), rows.to_vec(), id.to_owned(), how, heard(copy));
     town.world.block_on(copy.id, run)
+}
+
+pub fn pay(town: &mut Town, copy: &Holder, rows: &[Row], id: &str) -> Outcome {
+    command(town, copy, rows, id, (Aim::Pay, false))
+}
+
+/// A run up to its first payment, with no refresh.
+pub fn book(town: &mut Town, copy: &Holder, rows: &[Row], id: &str, aim: Aim) -> Result<Booked, PayoutError> {
+    town.world.run_for(Duration::from_millis(2));
+    let (rows, id, began) = (rows.to_vec(), id.to_owned(), heard(copy));
+    town.ask(copy, async move |wallet| {
+        Payout::new(&wallet, Some(&rows), Some(&id), began)?.book(aim, || PATIENCE).await
+    })
+}
+
+/// The rest of that run.
+pub fn finish(town: &mut Town, copy: &Holder, id: &'static str, booked: Booked) -> Option<Failure> {
+    town.ask(copy, async move |wallet| {
+        let payout = Payout::new(&wallet, None, Some(id), StopsHeard(0)).unwrap();
+        payout.pay(&booked, || PATIENCE, |_| ()).await.unwrap().1
+    })
+}
+
+pub fn end(town: &mut Town, copy: &Holder, id: &'static str) -> Ended {
+    town.ask(copy, async move |wallet| wallet.end_payout(id).await).unwrap()
+}
+
+pub fn statuses(results: &Results) -> Vec<Status> {
+    results.rows.iter().map(|it| it.status).collect()
 }
 
 pub fn cancel(town: &mut Town, holder: &Holder, name: &'static str) -> Cancelled {
     town.ask(holder, async move |wallet| wallet.cancel_by_name(name).await).unwrap()
 }
 
-/// Books the payout "wages", and leaves its batch waiting in a copy that is down.
+/// Has a run of the payout "wages" killed as it proposes its batch into an outage.
 pub fn leave_wages_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
-    let rows = wages(shop);
-    let id = town.ask(copy, async move |wallet| {
-        let mut payout =
-            Payout::new(&wallet, &rows, Some("wages"), Leave::default(), StopsHeard(0)).unwrap();
-        payout.book().await.unwrap().ids().next().unwrap().clone()
-    });
+    let booked = book(town, copy, &wages(shop), "wages", Aim::Pay).unwrap();
     town.world.isolate(copy.id);
-    let recipients = vec![recipient(shop.wallet.address(), 30, "wages")];
-    ask_and_give_up(town, copy, Payment { id: Some(id), recipients });
+    assert_eq!(finish(town, copy, "wages", booked), Some(Failure::Silence));
     town.crash(copy);
 }
 
@@ -111,27 +141,24 @@ fn a_batch_that_cannot_be_saved_blocks_no_correction_of_the_others() {
     let [wrong, right] = [3, 4].map(|name| address_of(&seed(name), town.world.network().id()));
     let (ann, bob) =
         ((shop.wallet.address(), 30, "Ann".to_owned()), |to| (to, 20, "Bob".to_owned()));
-    let (all, fix) = (rows([ann, bob(wrong)]), rows([bob(right)]));
+    let (all, fix) = (rows([ann.clone(), bob(wrong)]), rows([ann, bob(right)]));
     town.sync(&copy);
     drop_requests(&mut town, &copy, |it| matches!(it, Request::Write { .. }));
+    let booked = book(&mut town, &copy, &all[..1], "march", Aim::Pay).unwrap();
+    assert_eq!(finish(&mut town, &copy, "march", booked), Some(Failure::Silence));
+    book(&mut town, &copy, &all, "march", Aim::Amend).unwrap();
     let client = town.world.client(copy.id);
-    town.ask(&copy, async move |wallet| {
-        let start =
-            |rows, id, leave| Payout::new(&wallet, rows, Some(id), leave, StopsHeard(0)).unwrap();
-        let mut first = start(&all[..1], "march", Leave::default());
-        let booked = first.book().await.unwrap();
-        first.pay(&booked, || 5 * SECOND, |_| ()).await.unwrap().1.expect("it was paid");
-        let mut whole = start(&all, "march", Leave::default());
-        whole.book().await.unwrap();
+    let listed = town.ask(&copy, async move |wallet| {
         assert_eq!(client.timeout(20 * SECOND, wallet.cancel_by_name("march")).await, None);
         assert_eq!(wallet.committed_batches("march").unwrap().len(), 1);
-        assert!(start(&fix, "march-fix", TAKE_OVER).book().await.is_err(), "nothing was listed");
-        let listed = whole.rehearse().unwrap().results;
-        whole.note_reported(&listed).unwrap();
-        start(&fix, "march-fix", TAKE_OVER).book().await.expect("it stays refused");
-        let statuses = Vec::from_iter(listed.rows.iter().map(|it| it.status));
-        assert_eq!(statuses, [Status::Committed, Status::Unknown]);
+        let whole = Payout::new(&wallet, Some(&all), Some("march"), StopsHeard(0)).unwrap();
+        whole.rehearse(Aim::Pay).unwrap().results
     });
+    assert_eq!(statuses(&listed), [Status::Committed, Status::Unpaid]);
+    let refusal = book(&mut town, &copy, &fix[1..], "march", Aim::Amend).err();
+    assert!(matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. }))), "{refusal:?}");
+    let edits = book(&mut town, &copy, &fix, "march", Aim::Amend).unwrap().edits;
+    assert_eq!((edits.dropped[0].row.as_ref().unwrap().address, edits.added), (wrong, vec![3]));
 }
 
 fn time_out_a_cancel_of_wages(town: &mut Town, copy: &Holder) {
@@ -139,6 +166,14 @@ fn time_out_a_cancel_of_wages(town: &mut Town, copy: &Holder) {
     let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
     let asked = async move { client.timeout(SECOND, wallet.cancel_by_name("wages")).await };
     assert_eq!(town.world.block_on(copy.id, asked), None);
+}
+
+/// A run of "wages" that follows no cancel pays nothing.
+fn assert_is_cancelled(town: &mut Town, copy: &Holder, shop: &Holder) {
+    let late = run(copy.wallet.clone(), wages(shop), "wages".into(), StopsHeard(0));
+    let outcome = town.world.block_on(copy.id, late);
+    assert!(matches!(outcome, Err(PayoutError::Refused(Objection::Cancelled(_)))), "{outcome:?}");
+    assert_shop_has(town, &[copy], shop, 0);
 }
 
 /// The longest that a server takes for a cancel, which needs only a turn, and for a payment, after another copy was
@@ -151,7 +186,7 @@ fn waits_after_a_killed_payout(is_unprompted: bool) -> (Duration, Duration) {
     town.go_online(&server);
     drop_requests(&mut town, &command, |it| matches!(it, Request::Write { .. }));
     let all = rows((0..16 * ROWS_PER_BATCH).map(|it| (shop.wallet.address(), 1, it.to_string())));
-    let paying = run(command.wallet.clone(), all, "big".into(), Leave::default(), heard(&command));
+    let paying = run(command.wallet.clone(), all, "big".into(), heard(&command));
     let mut paying = town.world.spawn(command.id, paying);
     town.world.run_for(15 * SECOND);
     assert_eq!(paying.try_take().map(|it| it.err().map(|error| error.to_string())), None);
@@ -199,8 +234,7 @@ fn a_cancel_of_a_payouts_name_goes_on_without_its_caller() {
     town.world.reconnect(second.id);
     town.world.run_for(60 * SECOND);
     let first = open(&mut town, first.disk);
-    assert_shop_has(&mut town, &[&first], &shop, 0);
-    // The other folder's end of its batch is no news to the copy that cancelled.
+    assert_is_cancelled(&mut town, &first, &shop);
     assert_eq!(pay(&mut town, &second, &wages(&shop), "wages").unwrap().1, None);
     assert_shop_has(&mut town, &[&first, &second], &shop, 30);
 }
@@ -220,7 +254,7 @@ fn a_sync_finishes_a_cancel_of_a_payouts_name_after_a_kill_at_any_step() {
         town.sync(&canceller);
         town.crash(&canceller);
         let first = open(&mut town, first.disk);
-        assert_shop_has(&mut town, &[&first], &shop, 0);
+        assert_is_cancelled(&mut town, &first, &shop);
         town.crash(&first);
 
         // The cancel is over, and spares a later run.
@@ -242,8 +276,8 @@ fn a_backup_that_holds_a_logged_cancel_does_not_stop_the_next_run() {
     let client = town.world.client(first.id);
     let slow = town.world.spawn(first.id, async move {
         let mut payout =
-            Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began).unwrap();
-        let booked = payout.book().await.unwrap();
+            Payout::new(&wallet, Some(&rows), Some("wages"), began).unwrap();
+        let booked = payout.book(Aim::Pay, || PATIENCE).await.unwrap();
         client.sleep(30 * SECOND).await;
         payout.pay(&booked, || PATIENCE, |_| ()).await.unwrap().1
     });
@@ -272,7 +306,7 @@ fn a_run_heeds_a_cancel_although_its_clock_has_been_set_back_since_it_began() {
     let canceller = town.open_with(1, first.disk, Config { clock, ..Config::default() });
     assert_eq!(cancel(&mut town, &canceller, "wages"), Cancelled::Unpaid { batches: 0 });
     let first = kill(&mut town, &canceller);
-    let run = run(first.wallet.clone(), wages(&shop), "wages".into(), Leave::default(), began);
+    let run = run(first.wallet.clone(), wages(&shop), "wages".into(), began);
     let outcome = town.world.block_on(first.id, run);
     assert!(matches!(outcome, Err(PayoutError::Refused(Objection::Cancelled(_)))), "{outcome:?}");
     assert_shop_has(&mut town, &[&first], &shop, 0);
@@ -286,18 +320,9 @@ fn a_store_that_is_behind_the_count_that_a_run_began_with_goes_on_from_there() {
     first.wallet.observe_stops(began, move |heard| _ = seen.replace(heard)).unwrap();
     cancel(&mut town, &first, "wages");
     for (began, pays) in [(began, false), (shown.take(), true)] {
-        let run = run(first.wallet.clone(), wages(&shop), "wages".into(), Leave::default(), began);
+        let run = run(first.wallet.clone(), wages(&shop), "wages".into(), began);
         assert_eq!(town.world.block_on(first.id, run).is_ok(), pays);
     }
-}
-
-/// Books "wages" with no reading of the log, as a run does that has been paused since its last.
-fn book_wages(town: &mut Town, copy: &Holder, shop: &Holder) -> Result<(), PayoutError> {
-    town.world.run_for(Duration::from_millis(2));
-    let (rows, began) = (wages(shop), heard(copy));
-    town.ask(copy, async move |wallet| {
-        Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began)?.book().await.map(drop)
-    })
 }
 
 /// The first copy then still believes that it has the turn, and proposes for a place that the other fills.
@@ -312,27 +337,21 @@ fn scene_with_an_idle_leader() -> (Town, [Holder; 3]) {
 fn a_cancel_is_not_taken_for_one_of_the_same_name_that_another_copy_logged_earlier() {
     let (mut town, [idle, second, shop]) = scene_with_an_idle_leader();
     assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 0 });
-    book_wages(&mut town, &second, &shop).unwrap();
+    let booked = book(&mut town, &second, &wages(&shop), "wages", Aim::Pay).unwrap();
     assert_eq!(cancel(&mut town, &idle, "wages"), Cancelled::Unpaid { batches: 1 });
-    let payment = batch_of_wages(&shop);
-    assert_eq!(town.send(&second, payment), Err(SendError::Withdrawn));
+    assert_eq!(finish(&mut town, &second, "wages", booked), Some(Failure::Withdrawn));
+    assert_shop_has(&mut town, &[&idle, &second], &shop, 0);
 }
 
 #[test]
 fn a_booking_that_equals_another_copys_does_not_undo_the_cancel_that_followed_that() {
     let (mut town, [idle, second, shop]) = scene_with_an_idle_leader();
-    book_wages(&mut town, &second, &shop).unwrap();
+    let booked = book(&mut town, &second, &wages(&shop), "wages", Aim::Pay).unwrap();
     assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 1 });
-    let refusal = book_wages(&mut town, &idle, &shop);
-    assert!(matches!(refusal, Err(PayoutError::Refused(Objection::Cancelled(_)))), "{refusal:?}");
-    assert_eq!(town.send(&idle, batch_of_wages(&shop)), Err(SendError::Withdrawn));
-}
-
-/// The one batch of the payout "wages".
-fn batch_of_wages(shop: &Holder) -> Payment {
-    let to = shop.wallet.address();
-    let id = Digest::of(Some("wages"), &[(to, Amount(30), "wages")]).batch_id(0);
-    Payment { id: Some(id), recipients: vec![recipient(to, 30, "wages")] }
+    let refusal = book(&mut town, &idle, &wages(&shop), "wages", Aim::Pay).err();
+    assert!(matches!(refusal, Some(PayoutError::Refused(Objection::Cancelled(_)))), "{refusal:?}");
+    assert_eq!(finish(&mut town, &idle, "wages", booked), Some(Failure::Withdrawn));
+    assert_shop_has(&mut town, &[&idle, &second], &shop, 0);
 }
 
 #[test]
@@ -380,6 +399,7 @@ fn a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid
     let mut payees = payees.filter(|it| !stalls.contains(&Address::of(&it.inbox_key())));
     let late = (payees.next().unwrap(), 5, "late".to_owned());
     let longer = rows([(shop.wallet.address(), 30, "wages".to_owned()), late]);
+    book(&mut town, &restored, &longer, "run-17", Aim::Amend).unwrap();
     let (results, _) = pay(&mut town, &restored, &longer, "run-17").unwrap();
     let statuses: Vec<_> = results.rows.iter().map(|it| it.status).collect();
     assert_eq!(statuses, [Status::AlreadyPaid, Status::Paid]);
@@ -445,10 +465,10 @@ impl Storm {
                     (self.payees[at].wallet.address(), units, format!("month {month}, row {at}"))
                 };
                 let rows = rows((first..=last).map(row));
-                let leave = if self.draw(2) == 0 { TAKE_OVER } else { Leave::default() };
-                self.runs.push((name.clone(), now));
+                let aim = if self.draw(3) == 0 { Aim::Amend } else { Aim::Pay };
+                self.runs.extend((aim == Aim::Pay).then(|| (name.clone(), now)));
                 drop(self.town.world.spawn(id, async move {
-                    let Ok((results, _)) = run(wallet, rows.clone(), name, leave, began).await
+                    let Ok((results, _)) = run_as(wallet, rows.clone(), name, (aim, false), began).await
                     else {
                         return;
                     };

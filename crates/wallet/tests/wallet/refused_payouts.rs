@@ -5,47 +5,57 @@ use std::time::Duration;
 use thistle_client::spare_inbox;
 use thistle_crypto::hash;
 use thistle_money::{Address, WalletAddress};
-use thistle_wallet::payout::{Leave, Objection, Payout, PayoutError, Row};
-use thistle_wallet::{Cancelled, OrderState, Payment, WalletError, address_of};
+use thistle_wallet::payout::{Aim, Failure, Objection, Payout, PayoutError, Status};
+use thistle_wallet::{Cancelled, OrderState, WalletError, address_of};
 
-use crate::payouts::{TAKE_OVER, cancel, heard, leave_wages_waiting, open, rows, run, scene};
-use crate::town::{Town, named, recipient, seed, seeds};
+use crate::orders::ask_and_give_up;
+use crate::payouts::{book, cancel, finish, heard, leave_wages_waiting, open, pay, rows, run, scene, statuses};
+use crate::town::{Holder, Town, named, seed, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// Leaves an order of 30 units in a copy that is down.
+fn leave_a_bill_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
+    town.world.isolate(copy.id);
+    ask_and_give_up(town, copy, named("bill", shop, 30));
+    town.crash(copy);
+}
+
 #[test]
-fn a_run_that_is_not_accepted_starts_and_stops_no_order() {
+fn a_run_that_is_not_accepted_changes_no_payout_and_starts_and_stops_no_order() {
     for world_seed in seeds("REFUSAL_SEEDS", 0..4) {
         let (mut town, [first, _, shop]) = scene(world_seed, 7);
         let payees = [shop.wallet.address(), town.create(3).wallet.address()];
         leave_wages_waiting(&mut town, &first, &shop);
+        let first = open(&mut town, first.disk);
+        let payouts = first.wallet.payouts().unwrap();
+        leave_a_bill_waiting(&mut town, &first, &shop);
         for step in 0..16_u8 {
             let copy = open(&mut town, first.disk.clone());
             let draws = hash("request", &(world_seed, step)).0.map(usize::from);
             let row = (payees[draws[0] % 2], [30, 31, 9000][draws[1] % 3], "wages".to_owned());
-            let leave = Leave { again: draws[2] % 2 == 0, ignore_unfinished: draws[3] % 2 == 0 };
             let (name, began) = (["wages", "grants"][draws[4] % 2], heard(&copy));
-            let waiting = copy.wallet.orders().unwrap().remove(0).id;
             town.ask(&copy, async move |wallet| {
                 let rows = rows([row]);
-                let mut payout = Payout::new(&wallet, &rows, Some(name), leave, began).unwrap();
+                let payout = Payout::new(&wallet, Some(&rows), Some(name), began).unwrap();
+                let mut payout = payout.again(draws[2] % 2 == 0);
                 match draws[5] % 4 {
-                    0 => drop(payout.rehearse()),
+                    0 => drop(payout.rehearse([Aim::Pay, Aim::Amend][draws[3] % 2])),
                     1 => drop(payout.status(|| PATIENCE).await),
-                    _ if payout.vet().await.is_err() => {}
                     _ => {
                         wallet.refresh().await.unwrap();
                         let bar = async |_| Err(PayoutError::Wallet(WalletError::Closed));
-                        assert!(payout.book_if(bar).await.is_err());
+                        assert!(payout.book_if(Aim::Pay, || PATIENCE, bar).await.is_err());
                     }
                 }
             });
             town.world.run_for(Duration::from_secs(5));
-            let state = copy.wallet.order(&waiting).unwrap();
+            let state = copy.wallet.order("bill").unwrap();
             assert!(
                 matches!(state, OrderState::UnderWay(_)),
                 "{world_seed}: step {step} ended the waiting order: {state:?}"
             );
+            assert_eq!(copy.wallet.payouts().unwrap(), payouts);
             town.crash(&copy);
         }
         town.sync(&shop);
@@ -53,7 +63,8 @@ fn a_run_that_is_not_accepted_starts_and_stops_no_order() {
         let copy = open(&mut town, first.disk);
         town.sync(&copy);
         town.sync(&shop);
-        assert_eq!(shop.received(), ["wages"]);
+        assert_eq!(shop.received(), ["bill"], "only a run pays a payout");
+        assert_eq!(pay(&mut town, &copy, &[], "wages").unwrap().1, None);
     }
 }
 
@@ -61,13 +72,9 @@ fn a_run_that_is_not_accepted_starts_and_stops_no_order() {
 fn a_run_leaves_their_money_to_the_orders_that_it_would_wake() {
     let (mut town, [first, _, shop]) = scene(1, 7);
     let payee = town.create(3).wallet.address();
-    leave_wages_waiting(&mut town, &first, &shop);
+    leave_a_bill_waiting(&mut town, &first, &shop);
     let copy = open(&mut town, first.disk);
-    let mut pay = |units| {
-        let (rows, leave) = (rows([(payee, units, String::new())]), Leave::default());
-        let run = run(copy.wallet.clone(), rows, "grants".into(), leave, heard(&copy));
-        town.world.block_on(copy.id, run)
-    };
+    let mut pay = |units| pay(&mut town, &copy, &rows([(payee, units, String::new())]), "grants");
     let error = pay(3971).expect_err("it was not refused").to_string();
     assert!(error.contains("payments that wait"), "{error}");
     assert_eq!(pay(3970).unwrap().1, None);
@@ -80,18 +87,18 @@ fn a_run_leaves_its_money_to_another_for_as_long_as_that_lasts() {
     town.sync(&copy);
     town.ask(&copy, async move |wallet| {
         let [wages, grants] = payees.map(|to| rows([(to, 2001, String::new())]));
-        let start = |rows, id| Payout::new(&wallet, rows, Some(id), Leave::default(), began).unwrap();
-        let running = start(&wages, "wages").book().await.unwrap();
-        let repeated = start(&wages, "wages").book().await.unwrap();
-        let refusal = start(&grants, "grants").book().await.err().expect("it was not refused");
+        let start = |rows: _, id| Payout::new(&wallet, Some(rows), Some(id), began).unwrap();
+        let running = start(&wages, "wages").book(Aim::Pay, || PATIENCE).await.unwrap();
+        let repeated = start(&wages, "wages").book(Aim::Pay, || PATIENCE).await.unwrap();
+        let refusal = start(&grants, "grants").book(Aim::Pay, || PATIENCE).await.err().expect("it was not refused");
         assert!(matches!(refusal, PayoutError::Refused(Objection::Promised { left, .. }) if left.0 == 1999));
         drop((running, repeated));
-        start(&grants, "grants").book().await.unwrap();
+        start(&grants, "grants").book(Aim::Pay, || PATIENCE).await.unwrap();
     });
 }
 
 #[test]
-fn a_batch_that_is_refused_for_one_rows_inboxes_names_that_row() {
+fn a_run_skips_and_names_the_row_whose_inboxes_are_stalled() {
     let is_refused = (0..12).any(|world_seed| {
         let (mut town, [copy, ..]) = scene(world_seed, 60);
         let network = town.world.network().id();
@@ -108,8 +115,10 @@ fn a_batch_that_is_refused_for_one_rows_inboxes_names_that_row() {
             return false;
         }
         let run =
-            run(copy.wallet.clone(), rows(payees), "wages".into(), Leave::default(), heard(&copy));
-        let failure = town.world.block_on(copy.id, run).unwrap().1.unwrap().to_string();
+            run(copy.wallet.clone(), rows(payees), "wages".into(), heard(&copy));
+        let (results, failure) = town.world.block_on(copy.id, run).unwrap();
+        assert_eq!(statuses(&results), [Status::Paid, Status::Unpaid]);
+        let failure = failure.unwrap().to_string();
         assert!(
             failure.contains("row 3") && !failure.contains("row 2"),
             "it names no row: {failure}"
@@ -130,8 +139,8 @@ fn a_run_that_needs_frozen_money_says_so() {
         let (rows, began) = (rows([(shop.wallet.address(), 3000, String::new())]), heard(&copy));
         if copy.wallet.balance().frozen.0 > 0 {
             let booked = town.ask(&copy, async move |wallet| {
-                let payout = Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began);
-                payout?.book().await.map(drop)
+                let payout = Payout::new(&wallet, Some(&rows), Some("wages"), began);
+                payout?.book(Aim::Pay, || PATIENCE).await.map(drop)
             });
             let Err(PayoutError::Refused(objection)) = booked else { panic!("{booked:?}") };
             assert!(Objection::to_string(&objection).contains("frozen"), "{objection}");
@@ -144,23 +153,16 @@ fn a_run_that_needs_frozen_money_says_so() {
 #[test]
 fn a_batch_that_is_proposed_needs_no_more_funds() {
     let (mut town, [copy, _, shop]) = scene(1, 7);
-    let (to, began) = (shop.wallet.address(), heard(&copy));
-    let book = async move |wallet| {
-        let rows = rows([(to, 4000, "wages".to_owned())]);
-        let mut payout =
-            Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began).unwrap();
-        payout.book().await.unwrap().ids().next().cloned()
-    };
-    let id = town.ask(&copy, book);
-    let recipients = vec![recipient(to, 4000, "wages")];
-    let _sending = town.start(&copy, Payment { id: id.clone(), recipients });
+    let all = rows([(shop.wallet.address(), 4000, "wages".to_owned())]);
+    let paying = run(copy.wallet.clone(), all.clone(), "wages".into(), heard(&copy));
+    let _paying = town.world.spawn(copy.id, paying);
     assert!((0..10_000).any(|_| {
         town.world.run_for(Duration::from_millis(1));
         copy.wallet.funds().0 == 0
     }));
-    town.world.isolate(copy.id);
-    assert_eq!(copy.wallet.is_id_taken(id.as_ref().unwrap()), Ok(false));
-    assert_eq!(town.ask(&copy, book), id);
+    assert_eq!(copy.wallet.paid_batches("wages"), Ok((0, 1)));
+    let repeat = Payout::new(&copy.wallet, Some(&all), Some("wages"), heard(&copy)).unwrap();
+    assert_eq!(repeat.rehearse(Aim::Pay).unwrap().lack, None);
 }
 
 #[test]
@@ -172,78 +174,56 @@ fn a_new_seed_takes_no_payment_for_a_payout_of_an_earlier_release() {
         assert_eq!(cancel(&mut town, copy, "refund-17"), Cancelled::Unpaid { batches: 0 });
     }
     let (wallet, rows) = (first.wallet.clone(), rows([(to, 2, String::new())]));
-    let run = run(wallet, rows, "wages".into(), Leave::default(), heard(&first));
+    let run = run(wallet, rows, "wages".into(), heard(&first));
     assert_eq!(town.world.block_on(first.id, run).unwrap().1, None);
 }
 
 #[test]
-fn a_restarted_server_leaves_its_money_to_the_payout_that_it_was_paying() {
+fn a_restarted_server_leaves_its_money_to_the_orders_that_it_holds() {
     let (mut town, [copy, _, shop]) = scene(1, 7);
-    let other = town.create(3).wallet.address();
-    crate::payouts::leave_wages_waiting(&mut town, &copy, &shop);
-    let copy = crate::payouts::open(&mut town, copy.disk);
-    copy.wallet.hold_orders(std::time::Duration::from_secs(120));
-    copy.wallet.go_online();
-    let began = heard(&copy);
-    town.ask(&copy, async move |wallet| {
-        let grants = rows([(other, 3990, String::new())]);
-        let mut run =
-            Payout::new(&wallet, &grants, Some("grants"), Leave::default(), began).unwrap();
-        wallet.refresh().await.unwrap();
-        assert!(run.book().await.is_err(), "it was not refused");
-    });
-}
-
-#[test]
-fn also_for_the_batches_that_it_had_yet_to_order_until_the_payout_is_cancelled() {
-    let (mut town, [copy, _, shop]) = scene(1, 7);
-    let [other, late] = [3, 4].map(|name| town.create(name).wallet.address());
-    let wages = rows([(shop.wallet.address(), 30, "wages".into()), (late, 1000, "late".into())]);
-    leave_wages_waiting(&mut town, &copy, &shop);
+    let grants = rows([(town.create(3).wallet.address(), 3990, String::new())]);
+    leave_a_bill_waiting(&mut town, &copy, &shop);
     let copy = open(&mut town, copy.disk);
     copy.wallet.hold_orders(Duration::from_secs(120));
     copy.wallet.go_online();
-    let book = |town: &mut Town, rows: Vec<Row>, id| {
-        let began = heard(&copy);
-        town.ask(&copy, async move |wallet| {
-            wallet.refresh().await.unwrap();
-            Payout::new(&wallet, &rows, Some(id), Leave::default(), began)?.book().await.map(drop)
-        })
-    };
-    book(&mut town, wages, "wages").unwrap();
+    assert!(pay(&mut town, &copy, &grants, "grants").is_err(), "it was not refused");
+}
+
+#[test]
+fn a_run_leaves_its_money_to_another_until_that_payout_is_cancelled() {
+    let (mut town, [copy, _, shop]) = scene(1, 7);
+    let [other, late] = [3, 4].map(|name| town.create(name).wallet.address());
+    let wages = rows([(shop.wallet.address(), 30, "wages".into()), (late, 1000, "late".into())]);
+    let running = book(&mut town, &copy, &wages, "wages", Aim::Pay).unwrap();
     let grants = rows([(other, 3000, String::new())]);
-    let refusal = book(&mut town, grants.clone(), "grants").expect_err("it was not refused");
+    let refusal = pay(&mut town, &copy, &grants, "grants").expect_err("it was not refused");
     assert!(
         matches!(refusal, PayoutError::Refused(Objection::Promised { left, .. }) if left.0 == 2970)
     );
     cancel(&mut town, &copy, "wages");
-    book(&mut town, grants, "grants").unwrap();
+    assert_eq!(pay(&mut town, &copy, &grants, "grants").unwrap().1, None);
+    assert_eq!(finish(&mut town, &copy, "wages", running), Some(Failure::Withdrawn));
 }
 
 #[test]
-fn a_correction_heeds_a_cancel_that_had_no_answer_or_named_a_batch() {
-    for is_of_batch in [false, true] {
+fn a_correction_heeds_a_cancel_that_had_no_answer() {
+    for (id, aim) in [("wages", Aim::Amend), ("wages-fix", Aim::Pay)] {
         let (mut town, [first, job, shop]) = scene(1, 7);
         let to = shop.wallet.address();
         leave_wages_waiting(&mut town, &first, &shop);
         let first = open(&mut town, first.disk);
-        let name =
-            if is_of_batch { first.wallet.orders().unwrap().remove(0).id } else { "wages".into() };
-        if !is_of_batch {
-            town.world.isolate(first.id);
-        }
+        town.world.isolate(first.id);
         let wallet = first.wallet.clone();
-        drop(town.world.spawn(first.id, async move { wallet.cancel_by_name(&name).await }));
+        drop(town.world.spawn(first.id, async move { wallet.cancel_by_name("wages").await }));
         town.world.run_for(PATIENCE);
         town.crash(&first);
-        town.sync(&job);
-        let wages = rows([(to, 30, "wages".into())]);
-        let retry = run(job.wallet.clone(), wages, "wages".into(), Leave::default(), heard(&job));
-        assert_eq!(town.world.block_on(job.id, retry).unwrap().1, None);
+        assert_eq!(pay(&mut town, &job, &rows([(to, 30, "wages".into())]), "wages").unwrap().1, None);
         town.sync(&job);
         let (first, fix) = (open(&mut town, first.disk), rows([(to, 33, "more wages".into())]));
-        let takeover = run(first.wallet.clone(), fix, "wages-fix".into(), TAKE_OVER, heard(&first));
-        let refusal = town.world.block_on(first.id, takeover).expect_err("it was paid twice");
-        assert!(refusal.to_string().contains("nothing to take over"), "{refusal}");
+        let refusal = book(&mut town, &first, &fix, id, aim).err();
+        assert!(
+            matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. } | Objection::Repeats { .. }))),
+            "it was paid twice: {refusal:?}"
+        );
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_store::MemoryStore;
-use thistle_wallet::payout::{Leave, Payout, Results, Status};
+use thistle_wallet::payout::{Aim, Payout, Request, Results, Status};
 use thistle_wallet::{Kind, Payment, PaymentUri, Wallet, address_of};
 
 use crate::payouts::{open, rows, scene};
@@ -38,17 +38,18 @@ impl Debt {
 struct Sheet {
     id: String,
     debts: Vec<Debt>,
-    leave: Leave,
+    again: bool,
 }
 
 impl Sheet {
     async fn with_run<T>(&self, wallet: &Wallet, act: impl AsyncFnOnce(Payout) -> T) -> T {
-        let rows = rows(self.debts.iter().map(|it| (it.address, it.units, it.memo.clone())));
-        let requests =
-            (2..).zip(&self.debts).filter_map(|(line, it)| Some((line, it.request_id()?)));
+        let mut rows = rows(self.debts.iter().map(|it| (it.address, it.units, it.memo.clone())));
+        for (row, debt) in rows.iter_mut().zip(&self.debts) {
+            let request = Request { has_amount: true, has_memo: true, expires: None };
+            row.request = debt.is_request.then_some(request);
+        }
         let began = wallet.stops_heard().unwrap();
-        let run = Payout::new(wallet, &rows, Some(&self.id), self.leave, began).unwrap();
-        act(run.with_requests(requests)).await
+        act(Payout::new(wallet, Some(&rows), Some(&self.id), began).unwrap().again(self.again)).await
     }
 }
 
@@ -62,7 +63,7 @@ struct Office {
     truth: HashMap<WalletAddress, usize>,
     /// The debts that this month's single payments were for.
     sends: HashSet<usize>,
-    takeovers: usize,
+    amendments: usize,
 }
 
 impl Office {
@@ -124,13 +125,16 @@ impl Office {
     /// If it `is_killed`, that is soon after its booking, and perhaps with its link down.
     fn run(&mut self, sheet: Sheet, is_killed: bool) -> bool {
         let folder = self.draw(2) as usize;
+        self.run_in(folder, sheet, is_killed)
+    }
+
+    fn run_in(&mut self, folder: usize, sheet: Sheet, is_killed: bool) -> bool {
         let copy = open(&mut self.town, self.folders[folder].clone());
         let (wallet, file) = (copy.wallet.clone(), sheet.clone());
         let (tell, mut booked) = futures_channel::oneshot::channel();
         let pay = async move |mut run: Payout<'_>| {
-            run.vet().await.ok()?;
             wallet.refresh().await.unwrap();
-            let plan = run.book().await.ok()?;
+            let plan = run.book(Aim::Pay, || PATIENCE).await.ok()?;
             tell.send(()).unwrap();
             let (results, _) = run.pay(&plan, || PATIENCE, |_| ()).await.unwrap();
             run.note_reported(&results).ok()
@@ -170,7 +174,7 @@ impl Office {
         };
         let look = async move |wallet| {
             sheet
-                .with_run(&wallet, async |mut run| run.status(|| PATIENCE).await.unwrap().results)
+                .with_run(&wallet, async |mut run| run.status(|| PATIENCE).await.unwrap())
                 .await
         };
         // A request's own id pays only once, and not every month.
@@ -182,46 +186,57 @@ impl Office {
         }
         let recipients = vec![recipient(debt.address, debt.units, &debt.memo)];
         let payment = Payment { id: Some(id.clone()), recipients };
-        self.sends.insert(debt.number);
         let sent = self.command(async move |wallet| wallet.send(payment).await.map(drop));
+        self.sends.extend(sent.is_ok().then_some(debt.number));
         println!("{id} for debt {}: {sent:?}", debt.number);
     }
 
-    /// The manual's steps, which leave out what was sent.
-    fn take_over(&mut self, is_last: bool) {
+    /// Amends the payout to this sheet, and then runs it.
+    fn amend(&mut self, sheet: Sheet, is_killed: bool) -> bool {
+        let (folder, file) = (self.draw(2) as usize, sheet.clone());
+        let amend = async move |wallet: Wallet| {
+            let amend = async |mut run: Payout<'_>| run.book(Aim::Amend, || PATIENCE).await.map(drop);
+            let amended = file.with_run(&wallet, amend).await;
+            wallet.flush().map(|()| amended).unwrap()
+        };
+        let amended = self.command_in(folder, amend);
+        println!("amended: {amended:?}: {sheet:?}");
+        if amended.is_ok() {
+            (self.sheet, self.amendments) = (sheet.clone(), self.amendments + 1);
+            assert!(self.run_in(folder, sheet, is_killed), "{:?}: it is refused", self.draws);
+        }
+        amended.is_ok()
+    }
+
+    /// The manual's steps: cancel, list, and correct or take out what is unpaid.
+    fn correct(&mut self, is_last: bool) -> bool {
         let old = self.sheet.clone();
         let list = async move |wallet: Wallet| -> Results {
             wallet.cancel_by_name(&old.id).await.unwrap();
-            let list = async |run: Payout<'_>| {
-                let results = run.rehearse().unwrap().results;
-                run.note_reported(&results).map(|()| results).unwrap()
-            };
-            let results = old.with_run(&wallet, list).await;
-            wallet.await_archive().await.map(|()| results).unwrap()
+            let list = async |run: Payout<'_>| run.rehearse(Aim::Pay).unwrap().results;
+            old.with_run(&wallet, list).await
         };
-        let listed = self.command(list).rows.into_iter().zip(self.sheet.debts.clone());
-        let rest =
-            listed.filter(|(row, it)| !row.status.is_paid() && !self.sends.contains(&it.number));
-        let mut sheet = Sheet {
-            id: format!("{}-fix", self.sheet.id),
-            debts: rest.map(|(_, debt)| debt).collect(),
-            leave: Leave { again: false, ignore_unfinished: true },
-        };
+        let (listed, mut rest) = (self.command(list).rows, self.sheet.clone());
+        let is_unpaid = |at: &usize| listed[*at].status == Status::Unpaid;
+        let (unpaid, paid): (Vec<_>, Vec<_>) = (0..listed.len()).partition(is_unpaid);
+        rest.debts = unpaid.iter().map(|at| self.sheet.debts[*at].clone()).collect();
         if !is_last {
-            self.edit(&mut sheet);
+            self.edit(&mut rest);
         }
-        self.takeovers += usize::from(!sheet.debts.is_empty() && self.run(sheet, !is_last));
+        // The wallet sends no request that an unpaid row has, so one is taken out and paid by hand.
+        let by_hand = rest.debts.pop_if(|it| it.number >= STANDING && is_last && self.draw(2) == 0);
+        rest.debts.extend(paid.iter().map(|at| self.sheet.debts[*at].clone()));
+        let is_amended = self.amend(rest, !is_last);
+        if let Some(Debt { number, address, units, memo, .. }) = by_hand {
+            let (id, recipients) = (Some(format!("hand-{number}")), vec![recipient(address, units, &memo)]);
+            self.command(async move |wallet| wallet.send(Payment { id, recipients }).await.unwrap());
+        }
+        is_amended
     }
 
     /// Returns the debts that the month has had.
     fn live_through(&mut self, month: u32, standing: &[Debt], again: bool) -> Vec<usize> {
-        // It may have to end a month whose unpaid rows were all sent.
-        let leave = Leave { again, ignore_unfinished: month > 1 };
-        self.sheet = Sheet {
-            id: format!("2027-0{month}"),
-            debts: standing.to_vec(),
-            leave: Leave::default(),
-        };
+        self.sheet = Sheet { id: format!("2027-0{month}"), debts: standing.to_vec(), again: false };
         self.sends.clear();
         let mut owed = Vec::from_iter(standing.iter().map(|it| it.number));
         if self.draw(2) == 0 {
@@ -229,29 +244,32 @@ impl Office {
         }
         let (whole, mut unsent) = (self.sheet.clone(), self.sheet.clone());
         unsent.debts.retain(|it| !self.sends.contains(&it.number));
-        let tries = [whole, unsent.clone(), Sheet { leave, ..unsent }];
+        let tries = [whole, unsent.clone(), Sheet { again, ..unsent }];
         assert!(tries.into_iter().any(|it| self.run(it, true)), "{:?}: it is refused", self.draws);
+        self.sheet.again = false;
         for _ in 0..6 {
             let mut sheet = self.sheet.clone();
             match self.draw(8) {
                 0 => drop(self.command(async |wallet| wallet.sync().await.unwrap())),
                 1 => {
                     self.edit(&mut sheet);
-                    self.run(sheet, true);
+                    if !self.run(sheet.clone(), true) {
+ self.amend(sheet, true);
+}
                 }
                 2 | 3 => {
                     let late = self.new_debt();
                     sheet.debts.push(late.clone());
-                    owed.extend(self.run(sheet, true).then_some(late.number));
+                    owed.extend(self.amend(sheet, true).then_some(late.number));
                 }
-                4 => self.take_over(false),
+                4 => drop(self.correct(false)),
                 _ => self.send_a_request(true),
             }
         }
         if self.draw(2) == 0 {
             self.paid_debts();
         }
-        self.take_over(true);
+        assert!(self.correct(true), "{:?}: it cannot be finished", self.draws);
         owed
     }
 
@@ -278,7 +296,7 @@ impl Office {
 
 #[test]
 fn each_debt_is_paid_once_whatever_is_edited_sent_or_killed() {
-    let (mut takeovers, mut sends) = (0, 0);
+    let (mut amendments, mut sends) = (0, 0);
     for world_seed in seeds("TREASURER_SEEDS", 0..30) {
         let (mut town, [first, second, _]) = scene(world_seed, 7);
         let folders = [first, second].map(|copy| {
@@ -287,7 +305,7 @@ fn each_debt_is_paid_once_whatever_is_edited_sent_or_killed() {
         });
         let (sheet, truth, draws) = (Sheet::default(), HashMap::new(), (world_seed, 0));
         let mut office =
-            Office { town, folders, draws, sheet, truth, sends: HashSet::new(), takeovers: 0 };
+            Office { town, folders, draws, sheet, truth, sends: HashSet::new(), amendments: 0 };
         let (standing, mut owed) = ([(); STANDING].map(|()| office.new_debt()), Vec::new());
         let first = Sheet { id: "2026-12".into(), debts: standing.to_vec(), ..Sheet::default() };
         assert!(office.run(first, false));
@@ -303,7 +321,7 @@ fn each_debt_is_paid_once_whatever_is_edited_sent_or_killed() {
             assert_eq!(paid, owed, "seed {world_seed}, month {month}");
             sends += office.sends.len();
         }
-        takeovers += office.takeovers;
+        amendments += office.amendments;
     }
-    assert!(takeovers > 0 && sends > 0, "the load is idle");
+    assert!(amendments > 0 && sends > 0, "the load is idle");
 }

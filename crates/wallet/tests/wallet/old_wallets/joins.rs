@@ -3,7 +3,6 @@
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::{Amount, Effect, OneTimeKey, Output, Payee, Steering, Transaction};
 use thistle_wallet::Cancelled;
-use thistle_wallet::payout::Leave;
 
 use super::earlier::{ALL, granted};
 use super::{ALICE, scene};
@@ -36,7 +35,7 @@ fn a_lost_payment_is_no_payout_once_it_has_bought_a_ticket() {
         let [canceller, payer] = [(); 2].map(|()| town.restore(ALICE));
         let is_unpaid = cancel(town, &canceller, "order-1") == Cancelled::Unpaid { batches: 0 };
         let wages = rows([(bob.wallet.address(), 3, "wages".to_owned())]);
-        let run = run(payer.wallet.clone(), wages, "march".into(), Leave::default(), heard(&payer));
+        let run = run(payer.wallet.clone(), wages, "march".into(), heard(&payer));
         let has_paid = town.world.block_on(payer.id, run).is_ok();
         assert_eq!([is_unpaid, has_paid], [has_ticket; 2], "it blames a payout");
     }
