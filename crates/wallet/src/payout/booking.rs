@@ -61,6 +61,7 @@ pub struct Payout<'a> {
 }
 
 /// A payout that is in the log as its run meant it.
+#[derive(Debug)]
 pub struct Booked {
     /// What this run has changed.
     pub edits: Edits,

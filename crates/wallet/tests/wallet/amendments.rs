@@ -11,7 +11,8 @@ use thistle_world::Width;
 use crate::copies::kill_after;
 use crate::orders::SECOND;
 use crate::payouts::{
-    Outcome, PATIENCE, book, cancel, end, finish, heard, open, pay, rows, run, scene, statuses, wages,
+    Outcome, PATIENCE, book, cancel, end, finish, heard, open, pay, rows, run, scene, statuses,
+    wages,
 };
 use crate::restoring::watch_only;
 use crate::town::{Holder, Town, named, seed};
@@ -50,7 +51,10 @@ fn one_copy_holds_a_payout_another_amends_it_and_a_third_pays_it_with_no_file() 
     let (draft, fixed) = (staff(&town, &[1, 2, 3]), staff(&town, &[1, 5, 3, 4]));
     assert!(book(&mut town, &first, &draft, MARCH, Aim::Hold).unwrap().is_held);
     let edits = book(&mut town, &second, &fixed, MARCH, Aim::Amend).unwrap().edits;
-    assert_eq!((edits.dropped.len(), edits.dropped[0].amount, edits.added), (1, Amount(2), vec![3, 5]));
+    assert_eq!(
+        (edits.dropped.len(), edits.dropped[0].amount, edits.added),
+        (1, Amount(2), vec![3, 5])
+    );
     assert_eq!(paid(&mut town, &first), []);
     assert!(matches!(objection(pay(&mut town, &first, &draft, MARCH)), Objection::Differs { .. }));
 
@@ -58,7 +62,10 @@ fn one_copy_holds_a_payout_another_amends_it_and_a_third_pays_it_with_no_file() 
     let [held] = &third.wallet.payouts().unwrap()[..] else { panic!("it lists no payout") };
     assert_eq!((held.is_held, held.unpaid, held.dropped, held.total), (true, 4, 1, Amount(13)));
     let (results, failure) = pay(&mut town, &third, &[], MARCH).unwrap();
-    assert_eq!((statuses(&results), results.listing.len(), failure), (vec![Status::Paid; 4], 4, None));
+    assert_eq!(
+        (statuses(&results), results.listing.len(), failure),
+        (vec![Status::Paid; 4], 4, None)
+    );
     let repeat = pay(&mut town, &first, &results.listing, MARCH).unwrap().0;
     assert_eq!(statuses(&repeat), [Status::AlreadyPaid; 4]);
     assert_eq!(paid(&mut town, &second), [1, 3, 4, 5]);
@@ -74,14 +81,21 @@ fn a_run_that_races_an_amendment_pays_one_edition_of_each_row() {
         let (mut town, [first, second, _]) = scene(1, 7);
         let (draft, fixed) = (staff(&town, &[1, 2]), staff(&town, &[1, 5]));
         let booked = book(&mut town, &first, &draft, MARCH, Aim::Pay).unwrap();
-        let (wallet, due) = (first.wallet.clone(), town.world.client(first.id).sleep(Duration::from_millis(delay_ms)));
+        let (wallet, due) = (
+            first.wallet.clone(),
+            town.world.client(first.id).sleep(Duration::from_millis(delay_ms)),
+        );
         let paying = town.world.spawn(first.id, async move {
             due.await;
             let run = Payout::new(&wallet, Some(&draft), Some(MARCH), StopsHeard(0)).unwrap();
             run.pay(&booked, || PATIENCE, |_| ()).await.unwrap().1
         });
         let is_amended = book(&mut town, &second, &fixed, MARCH, Aim::Amend).is_ok();
-        assert_eq!(town.world.finish(paying), is_amended.then_some(Failure::Withdrawn), "{delay_ms}");
+        assert_eq!(
+            town.world.finish(paying),
+            is_amended.then_some(Failure::Withdrawn),
+            "{delay_ms}"
+        );
         assert_eq!(pay(&mut town, &second, &[], MARCH).unwrap().1, None);
         assert_eq!(paid(&mut town, &first), [1, if is_amended { 5 } else { 2 }], "{delay_ms}");
         editions.push(is_amended);
@@ -95,7 +109,10 @@ fn runs_at_one_copy_and_at_two_pay_each_row_once_under_one_id_or_two() {
         let [is_elsewhere, is_same_id] = [1, 2].map(|bit| case & bit > 0);
         let (mut town, [first, second, shop]) = scene(1, 7);
         let all = rows((0..1200).map(|at| (shop.wallet.address(), 1, at.to_string())));
-        let rival = (if is_elsewhere { &second } else { &first }, if is_same_id { MARCH } else { "2027-3" });
+        let rival = (
+            if is_elsewhere { &second } else { &first },
+            if is_same_id { MARCH } else { "2027-3" },
+        );
         let runs = [(&first, MARCH), rival].map(|(copy, id)| {
             town.world.spawn(copy.id, run(copy.wallet.clone(), all.clone(), id.into(), heard(copy)))
         });
@@ -112,23 +129,33 @@ fn a_payout_that_is_ended_for_good_matches_no_file_and_blocks_no_month() {
         let (mut town, [first, second, _]) = scene(1, 7);
         let file = staff(&town, &[1, 2]);
         let running = is_booked.then(|| book(&mut town, &first, &file, MARCH, Aim::Pay).unwrap());
-        assert_eq!(end(&mut town, &second, MARCH), Ended { dropped: 2 * usize::from(is_booked), paid: 0 });
+        assert_eq!(
+            end(&mut town, &second, MARCH),
+            Ended { dropped: 2 * usize::from(is_booked), paid: 0 }
+        );
         running.into_iter().for_each(|it| assert!(finish(&mut town, &first, MARCH, it).is_some()));
-        assert!(matches!(objection(pay(&mut town, &first, &file, MARCH)), Objection::Differs { .. }));
+        assert!(matches!(
+            objection(pay(&mut town, &first, &file, MARCH)),
+            Objection::Differs { .. }
+        ));
         assert_eq!(pay(&mut town, &first, &file, "2027-04").unwrap().1, None);
         assert_eq!(paid(&mut town, &second), [1, 2]);
     }
 }
 
 #[test]
-fn a_correction_of_an_unbooked_payout_keeps_its_id_so_the_old_file_is_refused_and_next_month_paid() {
+fn a_correction_of_an_unbooked_payout_keeps_its_id_so_the_old_file_is_refused_and_next_month_paid()
+{
     let (mut town, [first, job, _]) = scene(1, 7);
     let [advance, draft, fixed] = [[7, 8], [1, 2], [1, 5]].map(|it| staff(&town, &it));
     pay(&mut town, &first, &advance, "2027-03-advance").unwrap();
     cancel(&mut town, &first, MARCH);
     assert_eq!(pay(&mut town, &first, &fixed, MARCH).expect("the advance blocks it").1, None);
     for _ in 0..2 {
-        assert!(matches!(objection(pay(&mut town, &job, &draft, MARCH)), Objection::Differs { .. }));
+        assert!(matches!(
+            objection(pay(&mut town, &job, &draft, MARCH)),
+            Objection::Differs { .. }
+        ));
     }
     assert_eq!(pay(&mut town, &job, &fixed, "2027-04").expect("next month is refused").1, None);
     assert_eq!(paid(&mut town, &first), [1, 1, 5, 5, 7, 8]);
@@ -146,7 +173,10 @@ fn an_amendment_changes_only_its_own_month_however_often_earlier_ones_were_amend
     }
     book(&mut town, &first, &fixed, "2027-04", Aim::Pay).unwrap();
     let refusal = book(&mut town, &second, &late, MARCH, Aim::Amend).err();
-    assert!(matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. }))), "{refusal:?}");
+    assert!(
+        matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. }))),
+        "{refusal:?}"
+    );
     assert_eq!(pay(&mut town, &second, &[], "2027-04").unwrap().1, None);
     assert_eq!(paid(&mut town, &first), [1, 1, 1, 5, 5, 5]);
 }
@@ -209,7 +239,8 @@ fn a_run_that_is_killed_at_any_step_is_finished_by_another_copy() {
         let (mut town, [first, second, _]) = scene(1, 7);
         let file = staff(&town, &[1, 2, 3]);
         let paying = run(first.wallet.clone(), file.clone(), MARCH.into(), heard(&first));
-        let was_cut = kill_after(&mut town, &first, messages, |it| it.world.spawn(first.id, paying));
+        let was_cut =
+            kill_after(&mut town, &first, messages, |it| it.world.spawn(first.id, paying));
         assert_eq!(pay(&mut town, &second, &file, MARCH).unwrap().1, None, "{messages}");
         let first = open(&mut town, first.disk.clone());
         assert_eq!(paid(&mut town, &first), [1, 2, 3], "{messages}");
@@ -239,14 +270,17 @@ fn a_large_payout_is_paid_behind_a_slow_link_and_a_single_payment_waits_little_b
     let (mut sends, mut longest) = (0, [Duration::ZERO; 2]);
     while !paying.is_finished() {
         town.world.run_for(3 * SECOND);
-        let (asked, is_booked) = (town.world.now(), server.wallet.paid_batches(MARCH) != Ok((0, 0)));
+        let (asked, is_booked) =
+            (town.world.now(), server.wallet.paid_batches(MARCH) != Ok((0, 0)));
         sends += 1;
         town.send(&server, named(&format!("bill {sends}"), &shop, 1)).unwrap();
         let longest = &mut longest[usize::from(is_booked)];
         *longest = (town.world.now() - asked).max(*longest);
     }
     let (took, bytes) = (town.world.now() - start, link.offered_bytes());
-    println!("{count} rows took {took:?} and {bytes} bytes, and {sends} payments at most {longest:?}");
+    println!(
+        "{count} rows took {took:?} and {bytes} bytes, and {sends} payments at most {longest:?}"
+    );
     assert_eq!(paying.try_take().unwrap().unwrap().1, None);
     assert!(longest.iter().all(|it| (SECOND / 10..5 * SECOND).contains(it)), "{longest:?}");
     town.wait_for(&server, 800_000 - count - sends);
@@ -264,7 +298,7 @@ fn an_upload_outlasts_its_patience_goes_on_after_a_kill_and_names_known_addresse
             let run = Payout::new(&wallet, Some(&file), Some(MARCH), StopsHeard(0)).unwrap();
             run.again(true).book(aim, || 10 * SECOND).await.map(drop)
         });
-        town.world.run_until(time, |_| booking.is_finished());
+        let _ = town.world.run_until(time, |_| booking.is_finished());
         town.crash(copy);
         (link.offered_bytes(), booking.try_take())
     };
@@ -277,5 +311,8 @@ fn an_upload_outlasts_its_patience_goes_on_after_a_kill_and_names_known_addresse
     let third = town.restore(1);
     let (again, ended) = upload(&third, &mut town, &raised, Aim::Amend, 600 * SECOND);
     assert_eq!(ended, Some(Ok(())));
-    assert!(again < (before + after) / 2, "{again} bytes for known addresses, after {before} and {after}");
+    assert!(
+        again < (before + after) / 2,
+        "{again} bytes for known addresses, after {before} and {after}"
+    );
 }

@@ -76,8 +76,7 @@ fn a_payout_that_had_not_heard_of_a_refusal_does_not_outdate_the_copy_that_had()
     cancel(&mut town, &first, "a");
     let failures = [second, first].map(|copy| {
         let copy = town.run_again(&copy);
-        let paying =
-            run(copy.wallet.clone(), file.clone(), "a".into(), heard(&copy));
+        let paying = run(copy.wallet.clone(), file.clone(), "a".into(), heard(&copy));
         town.world.block_on(copy.id, paying).map(|it| it.1)
     });
     let is_outdated = matches!(failures[0], Err(PayoutError::Refused(Objection::Cancelled(_))));

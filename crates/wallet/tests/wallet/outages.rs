@@ -53,8 +53,7 @@ fn a_row_that_a_run_has_called_paid_stays_so_while_another_of_its_batch_is_untol
     let keys = |results: Results| Vec::from_iter(results.rows.iter().map(|row| row.key));
     let silent = [&shop, &bank].map(|it| Inbox::of(&it.wallet.address()).address());
     silence(&mut town, &payer, silent[1..].to_vec());
-    let paying =
-        run(payer.wallet.clone(), file.clone(), "a".into(), heard(&payer));
+    let paying = run(payer.wallet.clone(), file.clone(), "a".into(), heard(&payer));
     let reported = keys(town.world.block_on(payer.id, paying).unwrap().0);
     assert!(matches!(reported[..], [Some(_), None]), "{reported:?}");
 

@@ -11,11 +11,10 @@ use thistle_money::{Address, Amount, WalletAddress};
 use thistle_protocol::Request;
 use thistle_store::MemoryStore;
 use thistle_wallet::payout::{
-    Aim, Booked, Ended, Failure, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
+    Aim, Booked, Ended, Failure, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row,
+    Status,
 };
-use thistle_wallet::{
-    Cancelled, Clock, Config, Kind, StopsHeard, Wallet, address_of,
-};
+use thistle_wallet::{Cancelled, Clock, Config, Kind, StopsHeard, Wallet, address_of};
 use thistle_world::Links;
 
 use crate::freshness::drop_requests;
@@ -56,7 +55,13 @@ pub fn scene(world_seed: u64, nodes: usize) -> (Town, [Holder; 3]) {
 }
 
 pub fn rows(payments: impl IntoIterator<Item = (WalletAddress, u64, String)>) -> Vec<Row> {
-    let row = |(line, (address, units, memo))| Row { line, address, amount: Amount(units), memo, request: None };
+    let row = |(line, (address, units, memo))| Row {
+        line,
+        address,
+        amount: Amount(units),
+        memo,
+        request: None,
+    };
     (2..).zip(payments).map(row).collect()
 }
 
@@ -88,7 +93,13 @@ pub async fn run_as(
     Ok((results, failure))
 }
 
-pub fn command(town: &mut Town, copy: &Holder, rows: &[Row], id: &str, how: (Aim, bool)) -> Outcome {
+pub fn command(
+    town: &mut Town,
+    copy: &Holder,
+    rows: &[Row],
+    id: &str,
+    how: (Aim, bool),
+) -> Outcome {
     town.world.run_for(Duration::from_millis(2));
     let run = run_as(copy.wallet.clone(), rows.to_vec(), id.to_owned(), how, heard(copy));
     town.world.block_on(copy.id, run)
@@ -99,7 +110,13 @@ pub fn pay(town: &mut Town, copy: &Holder, rows: &[Row], id: &str) -> Outcome {
 }
 
 /// A run up to its first payment, with no refresh.
-pub fn book(town: &mut Town, copy: &Holder, rows: &[Row], id: &str, aim: Aim) -> Result<Booked, PayoutError> {
+pub fn book(
+    town: &mut Town,
+    copy: &Holder,
+    rows: &[Row],
+    id: &str,
+    aim: Aim,
+) -> Result<Booked, PayoutError> {
     town.world.run_for(Duration::from_millis(2));
     let (rows, id, began) = (rows.to_vec(), id.to_owned(), heard(copy));
     town.ask(copy, async move |wallet| {
@@ -156,7 +173,10 @@ fn a_batch_that_cannot_be_saved_blocks_no_correction_of_the_others() {
     });
     assert_eq!(statuses(&listed), [Status::Committed, Status::Unpaid]);
     let refusal = book(&mut town, &copy, &fix[1..], "march", Aim::Amend).err();
-    assert!(matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. }))), "{refusal:?}");
+    assert!(
+        matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. }))),
+        "{refusal:?}"
+    );
     let edits = book(&mut town, &copy, &fix, "march", Aim::Amend).unwrap().edits;
     assert_eq!((edits.dropped[0].row.as_ref().unwrap().address, edits.added), (wrong, vec![3]));
 }
@@ -275,8 +295,7 @@ fn a_backup_that_holds_a_logged_cancel_does_not_stop_the_next_run() {
     let (wallet, backup) = (first.wallet.clone(), open(&mut town, backup));
     let client = town.world.client(first.id);
     let slow = town.world.spawn(first.id, async move {
-        let mut payout =
-            Payout::new(&wallet, Some(&rows), Some("wages"), began).unwrap();
+        let mut payout = Payout::new(&wallet, Some(&rows), Some("wages"), began).unwrap();
         let booked = payout.book(Aim::Pay, || PATIENCE).await.unwrap();
         client.sleep(30 * SECOND).await;
         payout.pay(&booked, || PATIENCE, |_| ()).await.unwrap().1
@@ -468,7 +487,8 @@ impl Storm {
                 let aim = if self.draw(3) == 0 { Aim::Amend } else { Aim::Pay };
                 self.runs.extend((aim == Aim::Pay).then(|| (name.clone(), now)));
                 drop(self.town.world.spawn(id, async move {
-                    let Ok((results, _)) = run_as(wallet, rows.clone(), name, (aim, false), began).await
+                    let Ok((results, _)) =
+                        run_as(wallet, rows.clone(), name, (aim, false), began).await
                     else {
                         return;
                     };

@@ -9,7 +9,9 @@ use thistle_wallet::payout::{Aim, Failure, Objection, Payout, PayoutError, Statu
 use thistle_wallet::{Cancelled, OrderState, WalletError, address_of};
 
 use crate::orders::ask_and_give_up;
-use crate::payouts::{book, cancel, finish, heard, leave_wages_waiting, open, pay, rows, run, scene, statuses};
+use crate::payouts::{
+    book, cancel, finish, heard, leave_wages_waiting, open, pay, rows, run, scene, statuses,
+};
 use crate::town::{Holder, Town, named, seed, seeds};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -114,8 +116,7 @@ fn a_run_skips_and_names_the_row_whose_inboxes_are_stalled() {
         if copy.wallet.funds().0 == 0 || copy.wallet.balance().has_stalled_records {
             return false;
         }
-        let run =
-            run(copy.wallet.clone(), rows(payees), "wages".into(), heard(&copy));
+        let run = run(copy.wallet.clone(), rows(payees), "wages".into(), heard(&copy));
         let (results, failure) = town.world.block_on(copy.id, run).unwrap();
         assert_eq!(statuses(&results), [Status::Paid, Status::Unpaid]);
         let failure = failure.unwrap().to_string();
@@ -217,12 +218,18 @@ fn a_correction_heeds_a_cancel_that_had_no_answer() {
         drop(town.world.spawn(first.id, async move { wallet.cancel_by_name("wages").await }));
         town.world.run_for(PATIENCE);
         town.crash(&first);
-        assert_eq!(pay(&mut town, &job, &rows([(to, 30, "wages".into())]), "wages").unwrap().1, None);
+        assert_eq!(
+            pay(&mut town, &job, &rows([(to, 30, "wages".into())]), "wages").unwrap().1,
+            None
+        );
         town.sync(&job);
         let (first, fix) = (open(&mut town, first.disk), rows([(to, 33, "more wages".into())]));
         let refusal = book(&mut town, &first, &fix, id, aim).err();
         assert!(
-            matches!(refusal, Some(PayoutError::Refused(Objection::TooLate { .. } | Objection::Repeats { .. }))),
+            matches!(
+                refusal,
+                Some(PayoutError::Refused(Objection::TooLate { .. } | Objection::Repeats { .. }))
+            ),
             "it was paid twice: {refusal:?}"
         );
     }

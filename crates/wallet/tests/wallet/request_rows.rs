@@ -38,9 +38,17 @@ fn received(town: &mut Town, shop: &Holder) -> Vec<String> {
 
 /// Has the `payment` asked for `delay_ms` after a run of the request "rent" began, or before it if that is
 /// negative. Says which of the two paid.
-fn run_beside(town: &mut Town, [payer, sender, shop]: [&Holder; 3], payment: Payment, delay_ms: i64) -> [bool; 2] {
-    let wait = |copy: &Holder, ms: i64| town.world.client(copy.id).sleep(Duration::from_millis(ms.max(0) as u64));
-    let (run_is_due, send_is_due, wallet) = (wait(payer, -delay_ms), wait(sender, delay_ms), sender.wallet.clone());
+fn run_beside(
+    town: &mut Town,
+    [payer, sender, shop]: [&Holder; 3],
+    payment: Payment,
+    delay_ms: i64,
+) -> [bool; 2] {
+    let wait = |copy: &Holder, ms: i64| {
+        town.world.client(copy.id).sleep(Duration::from_millis(ms.max(0) as u64))
+    };
+    let (run_is_due, send_is_due, wallet) =
+        (wait(payer, -delay_ms), wait(sender, delay_ms), sender.wallet.clone());
     let paying = run(payer.wallet.clone(), rent(shop, "rent"), MARCH.into(), heard(payer));
     let paying = town.world.spawn(payer.id, async move {
         run_is_due.await;
@@ -56,7 +64,9 @@ fn run_beside(town: &mut Town, [payer, sender, shop]: [&Holder; 3], payment: Pay
 #[test]
 fn a_row_and_a_send_of_its_request_pay_it_once_however_they_meet() {
     let mut winners = Vec::new();
-    for (delay_ms, is_elsewhere) in (-200..2400).step_by(40).flat_map(|ms| [(ms, false), (ms, true)]) {
+    for (delay_ms, is_elsewhere) in
+        (-200..2400).step_by(40).flat_map(|ms| [(ms, false), (ms, true)])
+    {
         let (mut town, [payer, other, shop]) = scene(1, 7);
         let copies = [&payer, if is_elsewhere { &other } else { &payer }, &shop];
         let [has_row, is_sent] = run_beside(&mut town, copies, request(&shop, "rent"), delay_ms);
@@ -135,7 +145,8 @@ fn a_request_that_is_sent_before_last_months_batch_has_ended_counts_as_sent_sinc
     let first = open(&mut town, first.disk.clone());
     for copy in [&first, &second] {
         town.sync(copy);
-        pay(&mut town, copy, &rent(&shop, "rent"), "2027-04").expect_err("two months have cost three rents");
+        pay(&mut town, copy, &rent(&shop, "rent"), "2027-04")
+            .expect_err("two months have cost three rents");
     }
     assert_eq!(received(&mut town, &shop), ["rent"; 2]);
 }
@@ -155,9 +166,11 @@ fn a_copy_that_was_idle_knows_that_a_request_was_sent_before_last_months_payout(
 #[test]
 fn no_copy_sends_a_request_that_an_unpaid_row_has_and_a_plain_row_keeps_it() {
     for case in 0..16 {
-        let [is_cancelled, is_elsewhere, has_own_id, has_memo] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let [is_cancelled, is_elsewhere, has_own_id, has_memo] =
+            [1, 2, 4, 8].map(|bit| case & bit > 0);
         let (mut town, [first, second, shop]) = scene(1, 7);
-        let (memo, copy) = (if has_memo { "rent" } else { "" }, if is_elsewhere { &second } else { &first });
+        let (memo, copy) =
+            (if has_memo { "rent" } else { "" }, if is_elsewhere { &second } else { &first });
         book(&mut town, &first, &rent(&shop, memo), MARCH, Aim::Pay).unwrap();
         if is_cancelled {
             cancel(&mut town, &first, MARCH);
@@ -183,11 +196,18 @@ fn a_request_that_was_dropped_and_sent_comes_back_only_with_leave() {
         book(&mut town, &first, &rent(&shop, memo), MARCH, Aim::Pay).unwrap();
         assert_eq!(end(&mut town, &first, MARCH).dropped, 1);
         let payment = request(&shop, memo);
-        town.send(&first, Payment { id: has_own_id.then(|| "own".into()).or(payment.id), ..payment }).unwrap();
+        town.send(
+            &first,
+            Payment { id: has_own_id.then(|| "own".into()).or(payment.id), ..payment },
+        )
+        .unwrap();
         let file = if is_plain { plain(&shop) } else { rent(&shop, memo) };
         assert!(pay(&mut town, &second, &file, MARCH).is_err());
         assert!(book(&mut town, &second, &file, MARCH, Aim::Amend).is_err(), "{case}");
-        assert!(pay(&mut town, &second, &file, "2027-03-fix").is_err(), "it was paid twice: {case}");
+        assert!(
+            pay(&mut town, &second, &file, "2027-03-fix").is_err(),
+            "it was paid twice: {case}"
+        );
         assert_eq!(received(&mut town, &shop), [memo]);
         let again = command(&mut town, &second, &file, "2027-03-fix", (Aim::Pay, true));
         assert_eq!(again.unwrap().1, None);
@@ -202,7 +222,10 @@ fn a_payout_that_was_cancelled_unbooked_pays_no_plain_row_that_was_sent_since() 
         town.send(&payer, payment(&shop, "rent")).unwrap();
         for copy in [&payer, &other, &other] {
             let refusal = pay(&mut town, copy, &plain(&shop), MARCH).err();
-            assert!(matches!(refusal, Some(PayoutError::Refused(Objection::Repeats { .. }))), "{refusal:?}");
+            assert!(
+                matches!(refusal, Some(PayoutError::Refused(Objection::Repeats { .. }))),
+                "{refusal:?}"
+            );
         }
         assert_eq!(received(&mut town, &shop), ["rent"], "it was paid twice");
     }
@@ -285,7 +308,10 @@ fn a_held_payout_does_not_open_with_an_expired_request_until_that_is_renewed() {
     let first = town.open_with(1, first.disk, Config { clock, ..Config::default() });
     for file in [until(5000), plain(&shop), Vec::new()] {
         let refusal = pay(&mut town, &first, &file, MARCH).err();
-        assert!(matches!(refusal, Some(PayoutError::Refused(Objection::Expired { .. }))), "{refusal:?}");
+        assert!(
+            matches!(refusal, Some(PayoutError::Refused(Objection::Expired { .. }))),
+            "{refusal:?}"
+        );
     }
     book(&mut town, &first, &until(9000), MARCH, Aim::Amend).unwrap();
     assert_eq!(pay(&mut town, &first, &[], MARCH).unwrap().1, None);

@@ -49,7 +49,8 @@ impl Sheet {
             row.request = debt.is_request.then_some(request);
         }
         let began = wallet.stops_heard().unwrap();
-        act(Payout::new(wallet, Some(&rows), Some(&self.id), began).unwrap().again(self.again)).await
+        act(Payout::new(wallet, Some(&rows), Some(&self.id), began).unwrap().again(self.again))
+            .await
     }
 }
 
@@ -173,9 +174,7 @@ impl Office {
             return;
         };
         let look = async move |wallet| {
-            sheet
-                .with_run(&wallet, async |mut run| run.status(|| PATIENCE).await.unwrap())
-                .await
+            sheet.with_run(&wallet, async |mut run| run.status(|| PATIENCE).await.unwrap()).await
         };
         // A request's own id pays only once, and not every month.
         if debt.number < STANDING || self.draw(2) == 0 {
@@ -195,7 +194,8 @@ impl Office {
     fn amend(&mut self, sheet: Sheet, is_killed: bool) -> bool {
         let (folder, file) = (self.draw(2) as usize, sheet.clone());
         let amend = async move |wallet: Wallet| {
-            let amend = async |mut run: Payout<'_>| run.book(Aim::Amend, || PATIENCE).await.map(drop);
+            let amend =
+                async |mut run: Payout<'_>| run.book(Aim::Amend, || PATIENCE).await.map(drop);
             let amended = file.with_run(&wallet, amend).await;
             wallet.flush().map(|()| amended).unwrap()
         };
@@ -228,8 +228,11 @@ impl Office {
         rest.debts.extend(paid.iter().map(|at| self.sheet.debts[*at].clone()));
         let is_amended = self.amend(rest, !is_last);
         if let Some(Debt { number, address, units, memo, .. }) = by_hand {
-            let (id, recipients) = (Some(format!("hand-{number}")), vec![recipient(address, units, &memo)]);
-            self.command(async move |wallet| wallet.send(Payment { id, recipients }).await.unwrap());
+            let (id, recipients) =
+                (Some(format!("hand-{number}")), vec![recipient(address, units, &memo)]);
+            self.command(async move |wallet| {
+                wallet.send(Payment { id, recipients }).await.unwrap()
+            });
         }
         is_amended
     }
@@ -254,8 +257,8 @@ impl Office {
                 1 => {
                     self.edit(&mut sheet);
                     if !self.run(sheet.clone(), true) {
- self.amend(sheet, true);
-}
+                        self.amend(sheet, true);
+                    }
                 }
                 2 | 3 => {
                     let late = self.new_debt();

@@ -5,17 +5,16 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_money::{Amount, Coin};
 use thistle_store::{Store, StoreExt, Table};
-use thistle_wallet::payout::{Digest, Leave, Objection, Payout, PayoutError, Row, Status};
+use thistle_wallet::payout::{Aim, Digest, Objection, Payout, PayoutError, Row, Status};
 use thistle_wallet::{Cancelled, Payment, SendError};
 
 use super::earlier::{ALL, Bytes, Earlier, Intent, bytes, granted};
 use super::gaps::Scene;
 use super::{ALICE, scene, takings};
-use crate::payouts::{cancel, heard, rows, run};
+use crate::payouts::{cancel, heard, rows, run_as};
 use crate::town::{Holder, Town, recipient};
 
 const NAME: &str = "run-17";
-const EVERY_LEAVE: Leave = Leave { again: true, ignore_unfinished: true };
 
 /// The one batch of the payout, which pays Bob 30 for "wages".
 fn batch(alice: &Earlier, coin: &Coin, bob: &Holder) -> Intent {
@@ -41,9 +40,10 @@ fn pay(
     copy: &Holder,
     rows: &[Row],
     id: &str,
-    leave: Leave,
+    again: bool,
 ) -> Result<Vec<Status>, Objection> {
-    let run = run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), leave, heard(copy));
+    let run =
+        run_as(copy.wallet.clone(), rows.to_vec(), id.to_owned(), (Aim::Pay, again), heard(copy));
     match town.world.block_on(copy.id, run) {
         Ok((results, _)) => Ok(results.rows.iter().map(|row| row.status).collect()),
         Err(PayoutError::Refused(objection)) => Err(objection),
@@ -77,11 +77,11 @@ fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
         rows([late, (carol.wallet.address(), 5, "late")].map(|it| (it.0, it.1, it.2.into())));
     let (lost, _) = town.make_stall(alice.place(1));
     let copy = town.restore(ALICE);
-    for (id, leave) in [(NAME, Leave::default()), (NAME, EVERY_LEAVE), ("slip", EVERY_LEAVE)] {
+    for (id, leave) in [(NAME, false), (NAME, true), ("slip", true)] {
         assert_eq!(pay(town, &copy, &longer, id, leave), Err(Objection::UnreadPages));
     }
     town.reopen(&lost);
-    let statuses = pay(town, &copy, &longer, NAME, EVERY_LEAVE);
+    let statuses = pay(town, &copy, &longer, NAME, true);
     assert_eq!(statuses, Ok(vec![Status::AlreadyPaid, Status::Paid]));
     assert_eq!(takings(town, &bob), ["wages"]);
 }
@@ -118,13 +118,13 @@ fn a_batch_that_paid_unrecorded_stops_other_files_and_cancels_until_its_own_file
             false => Cancelled::MayBeOldPayout,
         };
         assert_eq!(cancel(town, &copy, NAME), expected);
-        assert!(pay(town, &copy, &wages(&bob), "slip", Leave::default()).is_err());
-        let statuses = pay(town, &copy, &wages(&bob), NAME, Leave::default());
+        assert!(pay(town, &copy, &wages(&bob), "slip", false).is_err());
+        let statuses = pay(town, &copy, &wages(&bob), NAME, false);
         assert_eq!(statuses, Ok(vec![Status::AlreadyPaid]));
-        let refusal = pay(town, &copy, &wages(&bob), "slip", Leave::default());
+        let refusal = pay(town, &copy, &wages(&bob), "slip", false);
         assert!(matches!(refusal, Err(Objection::Repeats { .. })), "{refusal:?}");
         assert_eq!(takings(town, &bob), ["wages"]);
-        assert_eq!(pay(town, &copy, &wages(&bob), "run-18", EVERY_LEAVE), Ok(vec![Status::Paid]));
+        assert_eq!(pay(town, &copy, &wages(&bob), "run-18", true), Ok(vec![Status::Paid]));
     }
 }
 
@@ -156,9 +156,9 @@ fn a_waiver_is_not_taken_for_an_equal_one_that_another_copy_logged_earlier() {
     town.world.run_for(Duration::from_secs(5));
     waive(town, &other);
     let bonus = rows([(bob.wallet.address(), 7, "bonus".to_owned())]);
-    assert_eq!(pay(town, &other, &bonus, "bonus", Leave::default()), Err(Objection::LostPlans));
+    assert_eq!(pay(town, &other, &bonus, "bonus", false), Err(Objection::LostPlans));
     waive(town, &idle);
-    assert_eq!(pay(town, &idle, &bonus, "bonus", Leave::default()), Ok(vec![Status::Paid]));
+    assert_eq!(pay(town, &idle, &bonus, "bonus", false), Ok(vec![Status::Paid]));
 }
 
 #[test]
@@ -169,11 +169,11 @@ fn a_runs_waiver_covers_the_lost_plan_that_its_own_sync_finds() {
     let copy = town.open(ALICE, alice.store(1, 0, &[], &[]));
     let (bonus, began) = (rows([(bob.wallet.address(), 7, "bonus".to_owned())]), heard(&copy));
     let booked = town.ask(&copy, async move |wallet| {
-        let mut payout = Payout::new(&wallet, &bonus, Some("bonus"), Leave::default(), began)?;
+        let mut payout = Payout::new(&wallet, Some(&bonus), Some("bonus"), began)?;
         payout.waive_old_doubts().await?;
-        payout.vet().await?;
+        payout.learn().await?;
         wallet.sync().await?;
-        payout.book().await.map(|booked| booked.rows())
+        payout.book(Aim::Pay, || crate::payouts::PATIENCE).await.map(|booked| booked.rows())
     });
     assert_eq!(booked, Ok(1));
 }
@@ -196,10 +196,10 @@ fn a_look_at_a_payouts_status_finishes_no_interrupted_send() {
     let copy = town.open(ALICE, disk);
     let (rows, began) = (wages(&bob), heard(&copy));
     let results = town.ask(&copy, async move |wallet| {
-        let mut payout = Payout::new(&wallet, &rows, Some(NAME), Leave::default(), began)?;
+        let mut payout = Payout::new(&wallet, Some(&rows), Some(NAME), began)?;
         payout.status(|| Duration::from_secs(60)).await
     });
-    assert_eq!(results.unwrap().results.rows[0].status, Status::Uncollected);
+    assert_eq!(results.unwrap().rows[0].status, Status::Uncollected);
     town.world.run_for(Duration::from_secs(10));
     assert_eq!(takings(town, &bob), ["wages"]);
     town.sync(&copy);
@@ -228,11 +228,11 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
     let old = "made with Thistle 0.2.0";
     for (units, id, cause) in [(2, "march", "with another amount"), (1, "", old), (1, "marhc", old)]
     {
-        let error = pay(town, &copy, &file(units), id, Leave::default()).unwrap_err().to_string();
+        let error = pay(town, &copy, &file(units), id, false).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
     for (id, status) in [("march", Status::AlreadyPaid), ("april", Status::Paid)] {
-        assert_eq!(pay(town, &copy, &file(1), id, Leave::default()), Ok(vec![status]));
+        assert_eq!(pay(town, &copy, &file(1), id, false), Ok(vec![status]));
     }
     town.sync(&bob);
     assert_eq!(bob.wallet.balance().spendable, Amount(102));
