@@ -219,4 +219,5 @@ fn the_importers_records_keep_their_encodings() {
         .map(|hidden| Record::Searched { address_number: 3, hidden });
     assert_eq!(pin(&searched), pin(&((12_u8, 3_u32, 0_u8), (12_u8, 3_u32, 1_u8, 1_u32, key, "a"))));
     assert_eq!(pin(&Record::Unsold(key)), pin(&(13_u8, key)));
+    assert_eq!(pin(&Record::Booked(Vec::new())), pin(&(14_u8, 0_u32)));
 }

@@ -44,7 +44,7 @@ impl UnusedIds {
 
 impl Books {
     /// Every record about an id follows a look at its old slot.
-    fn has_logged_id(&self, id: &str) -> Result<bool, StoreError> {
+    pub(crate) fn has_logged_id(&self, id: &str) -> Result<bool, StoreError> {
         Ok(self.id_state(id)? != IdState::Open(Life::FIRST)
             || self.store.get(UNPAID, id.as_bytes())?.is_some())
     }
@@ -170,7 +170,7 @@ impl Wallet {
             self.ensure_imported().await?;
             self.enter_old(vec![record]).await?;
         } else if Digest::in_id(id).is_some() {
-            // A takeover closes a batch with no record about its id.
+            // Its items wait for this record.
             self.ensure_imported().await?;
             self.append(&log::Record::Old(record))?;
         }

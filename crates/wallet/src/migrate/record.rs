@@ -15,6 +15,7 @@ use crate::attachments::Attachment;
 use crate::books::Books;
 use crate::claim::{Claim, Collector};
 use crate::order::Life;
+use crate::payout::old::Booking;
 use crate::plan::Plan;
 use crate::{Wallet, WalletError};
 
@@ -48,6 +49,8 @@ pub(crate) enum Record {
     Searched { address_number: u32, hidden: Hidden },
     /// No earlier release has collected the payment to this key.
     Unsold(OneTimeKey),
+    /// The batches of a file that release 0.2.0 began. It follows the fence.
+    Booked(Vec<Booking>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -145,6 +148,7 @@ impl Wallet {
                 self.advance(reader, |progress| progress.searched(address_number, hidden))
             }
             Record::Unsold(key) => self.change(|books| books.log_unsold(&key)),
+            Record::Booked(bookings) => self.write(|books| books.fold_late_bookings(bookings)),
         }
     }
 

@@ -56,7 +56,7 @@ impl Books {
         self.store.delete(LOST_PLANS, &transaction.0.0);
     }
 
-    pub(super) fn explain(&mut self, transaction: &TxId) -> Result<(), StoreError> {
+    pub(crate) fn explain(&mut self, transaction: &TxId) -> Result<(), StoreError> {
         let known = Known { is_explained: true, ..self.known(transaction)? };
         self.store.save(KNOWN, &transaction.0.0, &known);
         self.store.delete(LOST_PLANS, &transaction.0.0);

@@ -115,7 +115,8 @@ impl<'a> Payout<'a> {
             None => Name::new(id.unwrap_or_default())?,
         };
         let (wallet, old) = (wallet.clone(), old::Looks::new(id));
-        Ok(Payout { wallet, name, file, old, again: false, began, followed: None })
+        let mut payout = Payout { wallet, name, file, old, again: false, began, followed: None };
+        Ok(payout.find_old_name().map(|()| payout)?)
     }
 
     /// Has the run add rows that the guard takes for repeats.
@@ -180,6 +181,9 @@ impl<'a> Payout<'a> {
         let (mut edits, mut dues) = (Edits::default(), Rc::default());
         loop {
             wallet.in_time(patience(), self.ask_earlier_releases()).await??;
+            if wallet.in_time(patience(), self.book_old_file()).await?? {
+                continue;
+            }
             let (payout, plan) = (wallet.standing(&self.name)?, self.check(aim)?);
             let change = self.change_for(aim, &payout, &plan)?;
             let planned = self.edits(&payout, &plan)?;
@@ -219,7 +223,7 @@ impl<'a> Payout<'a> {
 
     /// What the file means for the payout as it stands now.
     pub(super) fn check(&self, aim: Aim) -> Result<Plan<'a>, PayoutError> {
-        let (past, now) = (Known(&self.wallet), self.wallet.unix_ms() / 1000);
+        let (past, now) = (Known::new(&self.wallet, &self.name)?, self.wallet.unix_ms() / 1000);
         let ask = Ask { name: &self.name, again: self.again, now };
         let plan = match (aim, &self.file) {
             (Aim::Amend, Some(file)) => rules::amend(&past, &ask, file)?,

@@ -145,7 +145,7 @@ impl Books {
         Ok(())
     }
 
-    fn hold(&mut self, payout: &mut Standing, now: Place) -> Result<(), StoreError> {
+    pub(super) fn hold(&mut self, payout: &mut Standing, now: Place) -> Result<(), StoreError> {
         payout.version += 1;
         (payout.held_since, payout.heard) = (payout.held_since.or(Some(now)), self.hear_stop()?);
         Ok(())

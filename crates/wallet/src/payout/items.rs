@@ -110,7 +110,7 @@ fn batch_key(payout: u32, id: &str) -> Vec<u8> {
 
 impl Books {
     /// The rows whose keys begin with the first `shared` bytes of `from`, each with the rest of its key.
-    fn rows_from<T: BorshDeserialize>(
+    pub(super) fn rows_from<T: BorshDeserialize>(
         &self,
         table: Table,
         from: &[u8],
@@ -293,7 +293,7 @@ impl Books {
 
     /// Empties the tables, which before the fence hold only a preview of old payouts.
     pub(super) fn clear_items(&mut self) -> Result<(), StoreError> {
-        for table in [PAYOUTS, ITEMS, BY_PAYEE, BATCHES, TAKERS, RESERVED] {
+        for table in [PAYOUTS, ITEMS, BY_PAYEE, BATCHES, TAKERS, RESERVED, super::old::ADOPTED] {
             let mut keys = Vec::new();
             self.store.scan(table, &[], &mut |key, _| {
                 keys.push(key.to_vec());

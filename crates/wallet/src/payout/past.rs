@@ -9,13 +9,21 @@ use thistle_payout_rules::{
 
 use super::batch::is_batch;
 use super::items::{Item, Standing, State};
+use super::old::Unadopted;
 use crate::books::Books;
 use crate::history::{Cause, Posting};
 use crate::payment::{Destination, Order};
 use crate::{Wallet, WalletError};
 
 /// What a copy knows of all payouts and payments.
-pub(super) struct Known<'a>(pub &'a Wallet);
+pub(super) struct Known<'a>(&'a Wallet, Unadopted);
+
+impl<'a> Known<'a> {
+    /// For a check of the payout with this name.
+    pub fn new(wallet: &'a Wallet, name: &Name) -> Result<Self, WalletError> {
+        Ok(Self(wallet, wallet.unadopted(name)?))
+    }
+}
 
 impl Wallet {
     /// Reads the tables of items. Before the fence they are filled with the old payouts as those stand now.
@@ -34,9 +42,10 @@ impl Wallet {
         self.read_items(|books| books.standing_or_new(name))
     }
 
-    /// Whether the batch's intent has yet to be final.
+    /// Whether the batch's intent has yet to be final, or an old slot has yet to say if there is one.
     pub(super) fn is_committed(&self, batch: &str) -> Result<bool, WalletError> {
-        Ok(self.transfer_of(batch)?.is_some_and(|it| !it.is_saved()))
+        Ok(self.transfer_of(batch)?.is_some_and(|it| !it.is_saved())
+            || !self.read(|books| books.has_batch_paid(batch))?)
     }
 }
 
@@ -55,7 +64,8 @@ impl Past for Known<'_> {
             is_reported: it.is_reported,
             is_from_archive: it.is_from_archive,
         };
-        Ok(self.0.read_items(Books::standings)?.into_iter().map(summary).collect())
+        let adopted = self.0.read_items(Books::standings)?.into_iter().map(summary);
+        Ok(adopted.chain(self.1.payouts.iter().cloned()).collect())
     }
 
     fn items(&self, payout: u32) -> Result<Vec<rules::Item>, WalletError> {
@@ -81,7 +91,8 @@ impl Past for Known<'_> {
             State::Dropped => None,
         };
         let items = self.0.read_items(|books| books.items_to(payee, from))?;
-        Ok(items.into_iter().filter_map(dealing).collect())
+        let unadopted = self.1.dealings.get(payee).into_iter().flatten().copied();
+        Ok(items.into_iter().filter_map(dealing).chain(unadopted).collect())
     }
 
     fn singles(&self, payees: &HashSet<Payee>) -> Result<Vec<Single>, WalletError> {

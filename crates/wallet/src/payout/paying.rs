@@ -107,6 +107,7 @@ impl Payout<'_> {
     ) -> Result<(Results, Option<Failure>), WalletError> {
         let (wallet, new) = (&self.wallet, RefCell::default());
         wallet.wake();
+        self.recall_old_batches(booked, &patience).await?;
         let refusal = match self.pay_unpaid(booked.version, &new, &patience, progress).await {
             Ok(refusal) => self.finish_batches(&patience).await.map(|()| refusal)?,
             Err(WalletError::Unavailable) => None,
@@ -187,7 +188,7 @@ impl Payout<'_> {
             || self.wallet.is_cancelling_name(self.name.as_str())?)
     }
 
-    fn items(&self) -> Result<Vec<Item>, WalletError> {
+    pub(super) fn items(&self) -> Result<Vec<Item>, WalletError> {
         let number = self.wallet.standing(&self.name)?.number;
         self.wallet.read_items(|books| books.items(number))
     }

@@ -112,6 +112,9 @@ pub struct Rehearsal {
 impl<'a> Payout<'a> {
     /// Checks the file and lists its rows, without the network.
     pub fn rehearse(&self, aim: Aim) -> Result<Rehearsal, PayoutError> {
+        if let Some(results) = self.list_old_file(Status::Committed)? {
+            return Ok(Rehearsal { results, edits: Edits::default(), lack: None, obstacle: None });
+        }
         let (wallet, payout) = (&self.wallet, self.wallet.standing(&self.name)?);
         let (plan, obstacle) = match self.check(aim) {
             // An amendment is made from this list.
@@ -142,7 +145,9 @@ impl<'a> Payout<'a> {
             _ if self.wallet.standing(&self.name)?.born.is_none() => {
                 Err(Objection::Unknown(self.name.clone()).into())
             }
-            Some(file) => Ok(rules::compare(&Known(&self.wallet), &self.name, file)?),
+            Some(file) => {
+                Ok(rules::compare(&Known::new(&self.wallet, &self.name)?, &self.name, file)?)
+            }
             None => Ok(Plan::default()),
         }
     }
@@ -164,6 +169,12 @@ impl<'a> Payout<'a> {
             Err(WalletError::Undecided) => false,
             Err(error) => return Err(error.into()),
         };
+        if let Some(mut results) = self.list_old_file(Status::Unknown)? {
+            return Ok(self
+                .ask_after_collection(&mut results, patience)
+                .await
+                .map(|()| results)?);
+        }
         let has_doubts = !is_settled || wallet.read(|books| books.old_doubts())?.are_any();
         let plan = match (self.compare(), &self.file) {
             (Err(PayoutError::Refused(Objection::Unknown(_))), Some(file)) if has_doubts => {
@@ -305,7 +316,7 @@ impl<'a> Payout<'a> {
     }
 
     /// The status of a decided batch. If it is saved, also the key of each recipient who has been told.
-    fn fate_of(
+    pub(super) fn fate_of(
         &self,
         batch: &str,
         committed: Status,

@@ -6,13 +6,11 @@ use futures_util::future::try_join_all;
 use thistle_payout_rules::Digest;
 use thistle_store::StoreError;
 
-use super::register::IN_THE_LOG;
 use super::rows::Name;
 use crate::books::Books;
 use crate::order::is_derived;
-use crate::payment::Order;
 use crate::search::Search;
-use crate::{OpenOrder, Payment, Wallet, WalletError};
+use crate::{Wallet, WalletError};
 
 /// What the items of a payout do not show.
 pub(crate) struct OldFate {
@@ -49,11 +47,9 @@ impl Wallet {
         let may_be_hidden = !is_derived(name);
         let is_surveyed = !may_be_hidden || self.survey_old_coins().await?;
         let booked = self.read(|books| books.standing(&Name::Given(name.to_owned())))?.batches;
-        let mut old = Vec::new();
-        for (id, _) in booked.iter().filter(|(_, place)| *place != IN_THE_LOG) {
-            old.extend(self.read(|books| books.may_have_paid_unseen(id))?.then(|| id.clone()));
-        }
-        let is_silent = !self.consult_all(&old).await?.is_empty();
+        let mut unseen = self.read(Books::unseen_batches)?;
+        unseen.retain(|id| booked.iter().any(|(own, _)| own == id));
+        let is_silent = !self.see_old_slots(&unseen).await?.is_empty();
         let (batches, has_nameless) = self.stop_unbooked(name).await?;
         let mut paid = BTreeSet::new();
         for id in &batches {
@@ -97,10 +93,7 @@ impl Wallet {
     /// ones, and whether a payout of that release may have the name unseen.
     async fn stop_unbooked(&self, name: &str) -> Result<(BTreeSet<String>, bool), WalletError> {
         let network = self.0.keys.network;
-        let order = |OpenOrder { id, recipients, .. }| {
-            Order::new(&Payment { id: Some(id), recipients }, network).ok()
-        };
-        let waiting: Vec<_> = self.drafted_orders()?.into_iter().filter_map(order).collect();
+        let waiting = self.drafted_batches()?;
         let files = self.read(|books| books.old_files(network, &[name.to_owned()], &waiting))?;
         let named = files.iter().filter(|it| it.payout.given() == Some(name));
         let ids: BTreeSet<_> =

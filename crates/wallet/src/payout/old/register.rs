@@ -1,4 +1,4 @@
-//! The payouts' part of the fold: which rows are bound to which ids, and which of those may pay.
+//! What releases up to 0.6.0 logged of payouts: which rows are bound to which ids, and which of those may pay.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::{StoreError, StoreExt, Table};
@@ -132,6 +132,16 @@ impl Books {
         Ok(())
     }
 
+    /// Takes in the bookings that a run has made for a file of release 0.2.0.
+    pub fn fold_late_bookings(&mut self, bookings: Vec<Booking>) -> Result<(), StoreError> {
+        for booking in &bookings {
+            if let IdState::Taken { transaction, .. } = self.id_state(&booking.id)? {
+                self.explain(&transaction)?;
+            }
+        }
+        self.add_bookings(IN_THE_LOG, bookings)
+    }
+
     /// Takes in whom an earlier release has paid under an id: all its lines, or one more.
     pub fn fold_old_rows(
         &mut self,
@@ -223,7 +233,7 @@ impl Books {
         Ok(self.standing(&payout)?.is_stopped.then_some(Refusal::Withdrawn))
     }
 
-    fn version(&self) -> Result<u64, StoreError> {
+    pub(super) fn version(&self) -> Result<u64, StoreError> {
         Ok(self.store.load(VERSION, &[])?.unwrap_or(0))
     }
 
@@ -262,11 +272,41 @@ impl Books {
         Ok(self.store.load::<Filed>(BATCHES, id.as_bytes())?.map(|(payout, _)| payout))
     }
 
-    /// The payout that has booked some batch of this file.
-    pub(super) fn payout_of_file(&self, digest: Digest) -> Result<Option<Name>, StoreError> {
-        let first = self.range::<Filed>(BATCHES, digest.batch_id(0).as_bytes(), 1)?.pop();
-        let is_its = |id: &[u8]| str::from_utf8(id).ok().and_then(Digest::in_id) == Some(digest);
-        Ok(first.filter(|(id, _)| is_its(id)).map(|(_, (payout, _))| payout))
+    /// The booked ids of this file, each with its payout and the place of its booking.
+    fn batches_of_file(&self, file: Digest) -> Result<Vec<(Vec<u8>, Filed)>, StoreError> {
+        let first = file.batch_id(0);
+        self.rows_from(BATCHES, first.as_bytes(), first.len() - "0".len())
+    }
+
+    /// The payout that has booked some batch of this file, under its own name if any booking has that.
+    pub(super) fn payout_of_file(&self, file: Digest) -> Result<Option<Name>, StoreError> {
+        let names = self.batches_of_file(file)?.into_iter().map(|(_, (payout, _))| payout);
+        Ok(names.min_by_key(|it| matches!(it, Name::Forgotten(_))))
+    }
+
+    /// Whether a release that books rows before it pays them has run this file.
+    pub(super) fn has_own_booking(&self, file: Digest) -> Result<bool, StoreError> {
+        let is_own = |it: &Booking| Digest::in_id(&it.id) == Some(file) && !it.is_copied();
+        Ok(!self.batches_of_file(file)?.is_empty()
+            && self.bookings()?.iter().any(|it| is_own(&it.1)))
+    }
+
+    /// The names that were ever cancelled.
+    pub(super) fn cancelled_names(&self) -> Result<Vec<(String, Standing)>, StoreError> {
+        let all = self.range::<Standing>(NAMES, &[], usize::MAX)?.into_iter();
+        Ok(all.filter(|(_, it)| it.cancels > 0).map(with_text_key).collect())
+    }
+
+    /// When the batch paid, if it had no booking then.
+    pub(super) fn unbooked_date(&self, id: &str) -> Result<Option<Date>, StoreError> {
+        Ok(self.store.load::<(Unbooked, bool)>(UNBOOKED, id.as_bytes())?.map(|(it, _)| it.date))
+    }
+
+    /// Whether an order with this id is a batch that an earlier release left waiting. Only a run pays its rows.
+    pub(crate) fn is_waiting_batch(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(Digest::in_id(id).is_some()
+            && !self.is_taken(id)?
+            && (self.payout_of(id)?.is_some() || self.may_lack_bookings()?))
     }
 
     pub(super) fn booked_ids(&self) -> Result<Vec<(String, Filed)>, StoreError> {
@@ -288,21 +328,6 @@ impl Books {
         let found =
             found.filter(|(_, (it, _))| !self.import.is_needless || it.date.0 != IN_THE_LOG);
         Ok(found.map(|(id, (unbooked, _))| with_text_key((id, unbooked))).collect())
-    }
-
-    /// The batches that an earlier release booked, and that their old slots may show to have paid.
-    pub(super) fn old_unpaid_batches(&self) -> Result<Vec<String>, StoreError> {
-        let mut ids = Vec::new();
-        for (id, (_, place)) in self.booked_ids()? {
-            if place != IN_THE_LOG && self.may_have_paid_unseen(&id)? {
-                ids.push(id);
-            }
-        }
-        Ok(ids)
-    }
-
-    pub(super) fn may_have_paid_unseen(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(!self.is_taken(id)? && self.knowledge_of(id)?.is_none())
     }
 
     /// Whether an intent has the id.
@@ -334,6 +359,6 @@ impl Books {
     }
 }
 
-fn with_text_key<T>((key, value): (Vec<u8>, T)) -> (String, T) {
+pub(super) fn with_text_key<T>((key, value): (Vec<u8>, T)) -> (String, T) {
     (String::from_utf8_lossy(&key).into_owned(), value)
 }

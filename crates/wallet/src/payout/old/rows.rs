@@ -47,3 +47,10 @@ pub struct Booking {
     /// In the order of payment, each with its line in the file, or 0 if that is not known.
     pub rows: Vec<(Mark, u32)>,
 }
+
+impl Booking {
+    /// Whether it was made after release 0.2.0 had begun to pay its file.
+    pub fn is_copied(&self) -> bool {
+        self.rows.iter().all(|(_, line)| *line == 0)
+    }
+}

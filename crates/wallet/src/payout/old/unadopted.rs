@@ -1,0 +1,81 @@
+//! The files of release 0.2.0 that no run has booked, as the guard sees them.
+//!
+//! Their names are guesses, and some wait only in this folder. So they are no items of the fold.
+
+use std::collections::HashMap;
+
+use thistle_payout_rules::{Dealing, Name, Payee, Summary, names_near};
+
+use super::adopt::birth;
+use super::register::Knowledge;
+use super::rows;
+use super::unbooked::OldFile;
+use crate::books::Books;
+use crate::payment::Order;
+use crate::{OpenOrder, Payment, Wallet, WalletError};
+
+#[derive(Default)]
+pub(in crate::payout) struct Unadopted {
+    pub payouts: Vec<Summary>,
+    pub dealings: HashMap<Payee, Vec<Dealing>>,
+}
+
+impl Wallet {
+    /// The batches that release 0.2.0 left waiting here.
+    pub(super) fn drafted_batches(&self) -> Result<Vec<Order>, WalletError> {
+        let order = |OpenOrder { id, recipients, .. }| {
+            Order::new(&Payment { id: Some(id), recipients }, self.0.keys.network).ok()
+        };
+        Ok(self.drafted_orders()?.into_iter().filter_map(order).collect())
+    }
+
+    /// For a check of the payout with this name. A batch that waits counts as paid.
+    pub(in crate::payout) fn unadopted(&self, name: &Name) -> Result<Unadopted, WalletError> {
+        let guesses = [names_near(name.as_str()), vec![name.as_str().to_owned()]].concat();
+        let (waiting, mut all) = (self.drafted_batches()?, Unadopted::default());
+        self.read(|books| {
+            let files = books.old_files(self.0.keys.network, &guesses, &waiting)?;
+            files.iter().try_for_each(|file| all.add(books, file, name))
+        })?;
+        Ok(all)
+    }
+}
+
+impl Unadopted {
+    fn add(
+        &mut self,
+        books: &Books,
+        file: &OldFile,
+        asked: &Name,
+    ) -> Result<(), thistle_store::StoreError> {
+        let guessed = match &file.payout {
+            rows::Name::Given(id) => Name::new(id).ok(),
+            _ => None,
+        };
+        // To that release each file was a payout of its own. Another under its id is likely a correction.
+        let is_namesake = guessed.as_ref() == Some(asked);
+        let mut payout = Summary {
+            name: guessed.filter(|_| !is_namesake).unwrap_or(Name::of_file(file.digest)),
+            number: u32::MAX - self.payouts.len() as u32,
+            born: file.batches.iter().map(|(date, _)| birth(*date)).min(),
+            is_reported: !is_namesake && !file.is_nameless(),
+            is_from_archive: true,
+            ..Summary::default()
+        };
+        for (_, booking) in &file.batches {
+            if books.payout_of(&booking.id)?.is_some() {
+                continue;
+            }
+            payout.items += booking.rows.len() as u32;
+            payout.is_reported &= books.knowledge_of(&booking.id)? > None
+                && books.knowledge_of(&booking.id)? != Some(Knowledge::Found);
+            let committed = Some(books.place_of_old(&booking.id)?);
+            for (mark, _) in booking.rows.iter().copied() {
+                let dealing = Dealing { payout: payout.number, mark, committed };
+                self.dealings.entry(mark.payee).or_default().push(dealing);
+            }
+        }
+        self.payouts.extend((payout.items > 0 && payout.name != *asked).then_some(payout));
+        Ok(())
+    }
+}
