@@ -225,6 +225,10 @@ impl Driver {
             if !may_go_on {
                 return Ok(woken);
             }
+            // During a flood the letterbox ends each wait too, until it is emptied.
+            if self.socket.udp.as_ref().is_some_and(|udp| udp.flooded_source().is_some()) {
+                self.receive(machine, Door::Letterbox)?;
+            }
         }
     }
 

@@ -301,6 +301,8 @@ fn a_node_names_a_member_of_another_version_and_only_counts_a_stranger() {
 
 #[cfg(target_os = "linux")]
 mod letterbox {
+    use rustix::time::{ClockId, clock_gettime};
+
     use super::*;
 
     fn neighbours() -> (Side, Side) {
@@ -355,6 +357,20 @@ mod letterbox {
         let start = now();
         node.turn(PATIENCE);
         assert!(now() - start < PATIENCE && node.machine.received.len() == 41);
+    }
+
+    #[test]
+    fn a_flooded_node_behind_a_delaying_link_sleeps_while_it_waits() {
+        let ((mut sender, mut node), wait) = (neighbours(), Duration::from_millis(400));
+        node.driver.set_link(Box::new(|_| Some(TICK)), TICK);
+        (0..40).for_each(|_| whisper(&mut sender, &node, 1));
+        node.turn_until(|node| node.machine.received.len() == 40);
+        whisper(&mut sender, &node, 2);
+        let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let before = cpu();
+        node.turn(wait);
+        assert!(cpu() - before < wait / 10, "the wait spun");
+        node.turn_until(|node| node.machine.received.len() == 41);
     }
 
     #[test]
