@@ -11,9 +11,13 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use table::{Mutant, SWITCH};
+
+/// Hunts run side by side, and most end at one of their first seeds. More threads would try seeds in vain.
+const HUNT_THREADS: &str = "2";
 
 /// Takes each rule out of a copy of the source, and requires the simulator to catch it.
 #[derive(Debug, clap::Args)]
@@ -79,23 +83,25 @@ pub fn run(args: Args) -> Result<Report> {
     let programs = build(&args.source, &mutants)?;
     mutants.retain(|mutant| args.names.is_empty() || args.names.contains(&mutant.name));
 
-    let mut verdicts = Vec::new();
-    for mutant in mutants {
-        let caught = match &mutant.log_test {
-            Some(test) => catch_by_test(&programs.log_tests, test, &mutant)?,
-            None => catch(&programs.simulator, &mutant)?,
-        };
-        match &caught {
-            Some(Failure { seed, check }) => {
-                let seed = seed.map(|seed| format!(", seed {seed}")).unwrap_or_default();
-                eprintln!("caught   {}: {check}{seed}", mutant.name)
-            }
-            None => eprintln!("SURVIVED {}: nothing missed \"{}\"", mutant.name, mutant.rule),
-        }
-        verdicts.push(Verdict { name: mutant.name, caught });
-    }
+    let hunts = mutants.into_par_iter().with_max_len(1).map(|mutant| judge(&programs, mutant));
+    let verdicts = hunts.collect::<Result<Vec<_>>>()?;
     let violations = verdicts.iter().filter(|verdict| verdict.caught.is_none()).count();
     Ok(Report { violations, mutants: verdicts })
+}
+
+fn judge(programs: &Programs, mutant: Mutant) -> Result<Verdict> {
+    let caught = match &mutant.log_test {
+        Some(test) => catch_by_test(&programs.log_tests, test, &mutant)?,
+        None => catch(&programs.simulator, &mutant)?,
+    };
+    match &caught {
+        Some(Failure { seed, check }) => {
+            let seed = seed.map(|seed| format!(", seed {seed}")).unwrap_or_default();
+            eprintln!("caught   {}: {check}{seed}", mutant.name)
+        }
+        None => eprintln!("SURVIVED {}: nothing missed \"{}\"", mutant.name, mutant.rule),
+    }
+    Ok(Verdict { name: mutant.name, caught })
 }
 
 fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
@@ -111,8 +117,7 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
         .args(["--package", "thistle-log", "--test", "log"])
         .arg("--message-format=json-render-diagnostics")
         .env("CARGO_TARGET_DIR", root.join("target"))
-        .env("CARGO_PROFILE_RELEASE_LTO", "false")
-        .env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16")
+        .env("CARGO_PROFILE_RELEASE_LTO", "off")
         .current_dir(&root)
         .stderr(Stdio::inherit())
         .output()
@@ -149,7 +154,8 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
         Ok(report.failures)
     };
     // A standby's copy would make up for a broken handover. A hunt may ask for standbys all the same.
-    let mut arguments = Vec::from(["--standbys", "0"].map(str::to_owned));
+    let mut arguments =
+        Vec::from(["--standbys", "0", "--threads", HUNT_THREADS].map(str::to_owned));
     arguments.extend(mutant.hunt.clone());
     arguments.extend(["--until".to_owned(), mutant.caught_by.join(",")]);
     let mut failures = hunt(&mutant.name, &arguments)?.into_iter();
