@@ -22,7 +22,7 @@ AUDIT = ["audit", f"--network={NETWORK}"]
 TREASURY = "net/treasury"
 SUPPLY_TOKENS = 1_000_000
 TICKET_TOKENS = 10
-TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}"]
+TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}", "--expect-nodes=7"]
 FAULTS = 2
 NAMED_SEEDS = 7
 FIRST_NAMED_PORT = 7300

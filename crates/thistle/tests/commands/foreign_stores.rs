@@ -57,8 +57,10 @@ fn so_is_a_store_that_the_same_key_had_in_another_network() {
     let init = |index| folder.run(&format!("node init --dir n{index} --listen {}", free_address()));
     folder.write("all.toml", &(0..7).map(init).collect::<String>());
     copy(&folder.path("n0"), &folder.path("twin"));
-    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir launch");
-    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir trial");
+    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --expect-nodes 7 --dir launch");
+    folder.run(
+        "genesis --founders all.toml --supply 5000 --ticket-price 100 --expect-nodes 7 --dir trial",
+    );
     folder.run(&format!("node found --dir n0 --network {NETWORK}"));
     folder.run("node found --dir twin --network trial/network.toml");
     assert_refused(&folder, "n0", &folder.path("twin/store"));

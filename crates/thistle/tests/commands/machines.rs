@@ -25,7 +25,7 @@ fn launch_at(folder: &Folder, machines: &[Ipv4Addr]) -> Vec<Process> {
     };
     let founders = Founders::new(machines.iter().enumerate().map(init).collect());
     folder.write("all.toml", &founders.to_string());
-    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir launch");
+    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --expect-nodes 7 --dir launch");
     let launch = |index| {
         folder.run(&format!("node found --dir n{index} --network {NETWORK}"));
         configure(folder, &format!("n{index}"), "metrics = \"127.0.0.1:0\"");

@@ -16,7 +16,7 @@ pub const NETWORK: &str = "launch/network.toml";
 pub fn found(folder: &Folder, count: usize) {
     let init = |index| folder.run(&format!("node init --dir n{index} --listen {}", free_address()));
     folder.write("all.toml", &(0..count).map(init).collect::<String>());
-    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir launch");
+    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --expect-nodes 7 --dir launch");
     for index in 0..count {
         folder.run(&format!("node found --dir n{index} --network {NETWORK}"));
     }

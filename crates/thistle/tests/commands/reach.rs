@@ -43,7 +43,7 @@ pub fn found_at(folder: &Folder, settings: impl Iterator<Item = String>) {
     let init = |(index, settings)| folder.run(&format!("node init --dir n{index} {settings}"));
     let founders: Vec<_> = settings.enumerate().map(init).collect();
     folder.write("all.toml", &founders.concat());
-    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir launch");
+    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --expect-nodes 7 --dir launch");
     for index in 0..founders.len() {
         folder.run(&format!("node found --dir n{index} --network {NETWORK}"));
     }

@@ -36,7 +36,7 @@ fn found_on_localhost(folder: &Folder) {
     let init =
         |index| folder.run(&format!("node init --dir n{index} --listen 127.0.0.1:{}", free_port()));
     folder.write("all.toml", &(0..7).map(init).collect::<String>());
-    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir launch");
+    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --expect-nodes 7 --dir launch");
     for index in 0..7 {
         folder.run(&format!("node found --dir n{index} --network {NETWORK}"));
     }
