@@ -92,8 +92,8 @@ def main() -> bool:
     options = parser.parse_args()
     if options.history:
         return check_file(options.history)
-    short: list[Job] = [*drive.SHORT, *runs.SHORT]
     every = upgrades(options.released)
+    short: list[Job] = [town.LONG[0], copies.LONG[0], *drive.SHORT, *runs.SHORT]
     every += [*town.LONG, *drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
     jobs = every if options.long else short
     if options.only:
