@@ -80,10 +80,10 @@ pub enum Error {
     PayoutRefused {
         /// Why, and what to do.
         objection: Box<Objection>,
-        /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it was cancelled.
+        /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it is held.
         refusal: Option<String>,
     },
-    /// A dry run has found that a payout with paid rows cannot go on. A takeover is made from its report.
+    /// A dry run has found that a payout with paid rows cannot go on. An amendment is made from its report.
     #[error("this payout cannot go on: {}", for_programs(.objection))]
     PayoutBlocked {
         /// Why, and what to do.
@@ -98,7 +98,7 @@ pub enum Error {
         cause: Box<Failure>,
         /// What became of each row.
         report: Box<Report>,
-        /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if some were refused.
+        /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it is held.
         refusal: Option<String>,
     },
     /// A proof of payment does not hold.

@@ -58,6 +58,7 @@ mod seeds;
 mod session;
 #[cfg(unix)]
 mod stops;
+mod treasury;
 mod turns;
 mod vault;
 
@@ -72,12 +73,16 @@ pub use payouts::Payout;
 pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
 pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
-pub use thistle_sheets::{Collection, DecimalMark, Line, Report, RowResult, Sheet};
+pub use thistle_sheets::{
+    Changes, Collection, DecimalMark, Dropped, Line, Report, RowResult, Sheet,
+    Summary as PayoutSummary,
+};
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{
     Asking, Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
     ProofError, Receipt, Recipient, SendError, SyncReport, Waiting, Wallet, WalletError,
 };
+pub use treasury::{Ended, Payouts};
 
 /// A wallet on the calling thread, as the command line runs it. A [`Handle`]'s thread does the same.
 pub mod local {
@@ -90,5 +95,6 @@ pub mod local {
     pub use crate::secret::{Secret, new_seed, seed_words};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};
+    pub use crate::treasury::{end_payout, list_payouts};
     pub use crate::vault::{Passphrase, composed};
 }

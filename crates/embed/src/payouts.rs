@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use thistle_client::Client;
 use thistle_sheets::{Collection, Report, Sheet};
-use thistle_wallet::payout::{self, Leave, Objection, Row};
-use thistle_wallet::{SendError, StopsHeard, Wallet, WalletError};
+use thistle_wallet::payout::{self, Aim, Objection, Row};
+use thistle_wallet::{SendError, StopsHeard, Wallet};
 
 use crate::calls::unless_silent;
-use crate::clock::unix_ms;
 use crate::gate::{Due, Gate};
 use crate::{Error, Handle, Reply};
 
@@ -18,13 +17,18 @@ use crate::{Error, Handle, Reply};
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The command's words, and what a program gives in their place.
-const WORDS: [(&str, &str); 9] = [
-    ("--ignore-unfinished", "`ignore_unfinished`"),
+const WORDS: [(&str, &str); 14] = [
     ("--id", "id"),
     ("--again", "`again`"),
+    ("with --amend", "as an amendment"),
+    ("and --amend", "as an amendment"),
+    ("`cancel` it with --for-good", "end it for good"),
+    ("`payouts`", "the list of payouts"),
+    ("`payout FILE`", "a request with rows"),
+    ("`wallet upgrade`", "the wallet's `upgrade`"),
     ("--dry-run", "a dry run"),
     ("pass --status", "ask for its status"),
-    ("and --status", "and ask for its status"),
+    ("List the payout with --status", "Ask for the payout's status"),
     ("--status", "Its status"),
     ("--decimal ", "decimal="),
     ("same command", "same request"),
@@ -39,56 +43,52 @@ pub fn for_programs(advice: impl ToString) -> String {
 #[derive(Clone)]
 pub struct Payout {
     id: String,
-    sheet: Arc<dyn Borrow<Sheet> + Send + Sync>,
-    leave: Leave,
+    sheet: Option<Arc<dyn Borrow<Sheet> + Send + Sync>>,
+    again: bool,
     after_refusal: Option<String>,
 }
 
 impl Payout {
     /// `id` is your name for it, such as its month. Under one id no row is paid twice, by any copy of
-    /// the wallet.
+    /// the wallet. If the payout exists, `sheet` must have just its rows, unless you
+    /// [amend](Handle::amend_payout) it.
     pub fn new(id: impl Into<String>, sheet: impl Borrow<Sheet> + Send + Sync + 'static) -> Payout {
-        Payout {
-            id: id.into(),
-            sheet: Arc::new(sheet),
-            leave: Leave::default(),
-            after_refusal: None,
-        }
+        Payout { sheet: Some(Arc::new(sheet)), ..Payout::existing(id) }
+    }
+
+    /// The payout that any copy has created under this id, with the rows that it has now.
+    pub fn existing(id: impl Into<String>) -> Payout {
+        Payout { id: id.into(), sheet: None, again: false, after_refusal: None }
     }
 
     /// Pays rows that another payout has paid too. Next month's id needs no such leave.
     #[must_use]
-    pub fn again(mut self, again: bool) -> Payout {
-        self.leave.again = again;
-        self
+    pub fn again(self, again: bool) -> Payout {
+        Payout { again, ..self }
     }
 
-    /// Ends for good any unfinished payout whose unpaid rows share an address, an amount or a memo with these.
-    #[must_use]
-    pub fn ignore_unfinished(mut self, ignore: bool) -> Payout {
-        self.leave.ignore_unfinished = ignore;
-        self
-    }
-
-    /// Asks again for rows that were cancelled or refused, by the `refusal` of the error that said so.
-    /// A mere repeat never pays them, since it could be an old call that comes late.
+    /// Pays a payout that is held, by the `refusal` of the error, the report or the list that said so.
+    /// A mere repeat never pays it, since it could be an old call that comes late.
     #[must_use]
     pub fn after_refusal(self, name: impl Into<Option<String>>) -> Payout {
         Payout { after_refusal: name.into(), ..self }
     }
 
-    fn sheet(&self) -> &Sheet {
-        (*self.sheet).borrow()
+    fn rows(&self) -> Option<Vec<Row>> {
+        self.sheet.as_ref().map(|sheet| (**sheet).borrow().payments())
     }
 
-    fn start<'a>(&'a self, wallet: &Wallet, rows: &'a [Row]) -> Result<payout::Payout<'a>, Error> {
+    fn start<'a>(
+        &self,
+        wallet: &Wallet,
+        rows: Option<&'a [Row]>,
+    ) -> Result<payout::Payout<'a>, Error> {
         if self.id.trim().is_empty() {
             return Err(Error::InvalidRequest("a payout needs an id".into()));
         }
         let heeds_all = StopsHeard::default();
-        let run = payout::Payout::new(wallet, rows, Some(&self.id), self.leave, heeds_all)?;
-        let run = run.after_refusal(self.after_refusal.as_deref().unwrap_or_default());
-        Ok(self.sheet().brief(run, unix_ms()))
+        let run = payout::Payout::new(wallet, rows, Some(&self.id), heeds_all)?.again(self.again);
+        Ok(run.after_refusal(self.after_refusal.as_deref().unwrap_or_default()))
     }
 }
 
@@ -97,7 +97,7 @@ impl Handle {
     /// when no step has ended within the handle's patience.
     ///
     /// After any error or a crash, repeat the call or [cancel](Self::cancel) the id: a restart finishes only
-    /// the batches that were under way.
+    /// the rows that were committed.
     pub fn payout(&self, payout: Payout) -> Reply<Report> {
         let (patience, gate, turns) = (self.patience, Arc::clone(&self.gate), self.turns.clone());
         self.start(async move |wallet, client, reply| {
@@ -111,20 +111,54 @@ impl Handle {
         })
     }
 
+    /// Creates a payout, and pays nothing. One that exists stays as it is. To pay it,
+    /// [follow](Payout::after_refusal) the report's `refusal`.
+    pub fn hold_payout(&self, payout: Payout) -> Reply<Report> {
+        self.book_payout(payout, Aim::Hold)
+    }
+
+    /// Makes a payout match its whole corrected sheet, which must have every paid or committed row as it
+    /// is. If that changes the payout, it is [held](Self::hold_payout). It pays nothing.
+    pub fn amend_payout(&self, payout: Payout) -> Reply<Report> {
+        self.book_payout(payout, Aim::Amend)
+    }
+
+    fn book_payout(&self, payout: Payout, aim: Aim) -> Reply<Report> {
+        let patience = self.patience;
+        self.call(async move |wallet, _| {
+            let rows = payout.rows();
+            let mut run = payout.start(&wallet, rows.as_deref())?;
+            let booked = run.book(aim, || patience).await?;
+            let (results, spendable) = (run.results(&booked)?, wallet.balance().spendable);
+            let mut report = Report::of(rows.as_deref(), &results, spendable, false);
+            report.refusal = run.last_refusal()?;
+            Ok(report.with_changes(aim, &booked.edits))
+        })
+    }
+
     /// Checks a payout and lists its rows, as far as this copy knows. It pays nothing.
     pub fn rehearse_payout(&self, payout: Payout) -> Reply<Report> {
+        self.rehearse(payout, Aim::Pay)
+    }
+
+    /// The same for an [amendment](Self::amend_payout). It changes nothing.
+    pub fn rehearse_amendment(&self, payout: Payout) -> Reply<Report> {
+        self.rehearse(payout, Aim::Amend)
+    }
+
+    fn rehearse(&self, payout: Payout, aim: Aim) -> Reply<Report> {
         let patience = self.patience;
         self.call(async move |wallet, client| {
-            let rows = payout.sheet().payments();
-            let mut run = payout.start(&wallet, &rows)?;
+            let rows = payout.rows();
+            let mut run = payout.start(&wallet, rows.as_deref())?;
             if !wallet.is_imported()? || wallet.is_restoring() {
                 client.timeout(patience, run.learn()).await.ok_or(Error::Unavailable)??;
             }
-            let rehearsal = run.rehearse()?;
-            let report = payout.sheet().rehearsal(&rehearsal, wallet.balance().spendable);
+            let (rehearsal, spendable) = (run.rehearse(aim)?, wallet.balance().spendable);
+            let report = Report::of(rows.as_deref(), &rehearsal.results, spendable, true);
             run.note_reported(&rehearsal.results)?;
             match rehearsal.obstacle.or(rehearsal.lack).map(Box::new) {
-                None => Ok(report),
+                None => Ok(report.with_changes(aim, &rehearsal.edits)),
                 Some(objection) if rehearsal.results.has_spent() => {
                     Err(Error::PayoutBlocked { objection, report: report.into() })
                 }
@@ -137,12 +171,9 @@ impl Handle {
     pub fn payout_status(&self, payout: Payout) -> Reply<Collection> {
         let patience = self.patience;
         self.call(async move |wallet, _| {
-            let rows = payout.sheet().payments();
-            let survey = payout.start(&wallet, &rows)?.status(|| patience).await?;
-            match survey.obstacle {
-                Some(it) => Err(Error::PayoutRefused { objection: it.into(), refusal: None }),
-                None => Ok(payout.sheet().collection(&survey.results)),
-            }
+            let rows = payout.rows();
+            let results = payout.start(&wallet, rows.as_deref())?.status(|| patience).await?;
+            Ok(Collection::of(rows.as_deref(), &results))
         })
     }
 }
@@ -160,18 +191,14 @@ impl Run {
         gate: &dyn Gate,
         is_awaited: impl Fn() -> bool,
     ) -> Result<Report, Error> {
-        let (wallet, rows, mut passes) = (&self.wallet, payout.sheet().payments(), Vec::new());
-        let mut run = payout.start(wallet, &rows)?;
+        let (wallet, rows, mut passes) = (&self.wallet, payout.rows(), Vec::new());
+        let mut run = payout.start(wallet, rows.as_deref())?;
         let admit = async |batches: Vec<_>| {
             let dues = batches.into_iter().map(|(id, amount)| Due { id, amount, request: None });
             gate.admit(wallet, dues.collect()).await.map(|pass| passes.push(pass))
         };
-        let booked = async {
-            self.in_time(run.vet()).await??;
-            self.catch_up().await?;
-            self.in_time(run.book_if(admit)).await?
-        };
-        let booked = match booked.await {
+        self.catch_up().await?;
+        let booked = match run.book_if(Aim::Pay, || self.patience, admit).await {
             Err(Error::PayoutRefused { objection, .. })
                 if matches!(*objection, Objection::Cancelled(_)) =>
             {
@@ -180,7 +207,7 @@ impl Run {
             booked => booked?,
         };
         let (results, failure) = run.pay(&booked, || self.patience, |_| ()).await?;
-        let report = payout.sheet().report(&results, wallet.balance().spendable, false);
+        let report = Report::of(rows.as_deref(), &results, wallet.balance().spendable, false);
         if let Some(cause) = failure {
             let (cause, report, refusal) = (cause.into(), report.into(), run.last_refusal()?);
             return Err(Error::PayoutUnfinished { cause, report, refusal });
@@ -192,13 +219,12 @@ impl Run {
     }
 
     async fn catch_up(&self) -> Result<(), Error> {
+        if self.wallet.is_watch_only() {
+            return Err(thistle_wallet::WalletError::WatchOnly.into());
+        }
         if !self.wallet.has_caught_up(self.patience.min(LOOK_PATIENCE)).await {
             unless_silent(self.wallet.refresh(), &self.client, self.patience).await?;
         }
         if self.wallet.is_restoring() { Err(Error::Unavailable) } else { Ok(()) }
-    }
-
-    async fn in_time<T>(&self, step: impl Future<Output = T>) -> Result<T, WalletError> {
-        self.client.timeout(self.patience, step).await.ok_or(WalletError::Unavailable)
     }
 }

@@ -132,6 +132,26 @@ impl Payer {
     }
 }
 
+/// The wallet, for a request with the full token.
+pub(crate) struct Owner(pub Handle);
+
+impl Owner {
+    pub fn of(access: &Access, shop: &Shop) -> Result<Self, Failure> {
+        match access {
+            Access::Full => Ok(Self(shop.wallet.clone())),
+            _ => Err(Code::Forbidden.because("only the full token can do this")),
+        }
+    }
+}
+
+impl FromRequestParts<Shop> for Owner {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
+        Self::of(&Access::from_request_parts(parts, shop).await?, shop)
+    }
+}
+
 impl FromRequestParts<Shop> for Access {
     type Rejection = Failure;
 

@@ -33,7 +33,9 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payments/{id}/prepare", post(payments::prepare))
         .route("/v1/payment-ids", post(payments::mint))
         .route("/v1/batch-payments", batches)
-        .route("/v1/payouts", post(payouts::of_rows).layer(payout_limit))
+        .route("/v1/payouts", get(payouts::list).post(payouts::of_rows).layer(payout_limit))
+        .route("/v1/payouts/end", post(payouts::end))
+        .route("/v1/upgrade", post(payouts::upgrade))
         .route("/v1/proofs", post(proofs::check))
         .route("/v1/proofs/{key}", get(proofs::make));
     // Each of these refuses the fields that it does not know.

@@ -153,8 +153,8 @@ impl Doubles {
         for order in shop.wallet.ask(Wallet::orders).await?? {
             known.add(Subject::Payment, &order.id);
         }
-        for payout in shop.wallet.ask(Wallet::payout_names).await??.values() {
-            known.add(Subject::Payment, payout);
+        for payout in shop.wallet.ask(Wallet::payouts).await?? {
+            known.add(Subject::Payment, payout.name.as_str());
         }
         loop {
             let after = known.last_entry;

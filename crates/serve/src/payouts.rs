@@ -1,22 +1,25 @@
-//! Payouts, as rows of JSON or as the file that the command takes.
+//! Payouts, as rows of JSON, as the file that the command takes, or by their ids alone.
 
 use std::borrow::Borrow;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::rejection::QueryRejection;
+use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{FromRequest, Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use serde_json::{Value, json};
 use thistle_embed::local::for_programs;
-use thistle_embed::{DecimalMark, Error, Line, Objection, Payout, PayoutFailure, Sheet};
+use thistle_embed::{
+    DecimalMark, Ended, Error, Line, Objection, Payout, PayoutFailure, Payouts, Sheet,
+};
 use thistle_money::NetworkId;
 use thistle_wallet::{SendError, WalletError};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
-use crate::access::{Access, Payer, Reader};
+use crate::access::{Access, Owner, Payer, Reader};
 use crate::failure::{Code, Failure};
 use crate::names::Held;
 use crate::payments::PATIENCE;
@@ -35,6 +38,9 @@ enum Mode {
     Pay,
     DryRun,
     Status,
+    Hold,
+    Amend,
+    AmendDryRun,
 }
 
 /// All of it is in the body, or else all but `rows` is in the query.
@@ -50,8 +56,7 @@ pub(crate) struct Terms {
     ignore_unfinished: bool,
     after_refusal: Option<String>,
     decimal: Option<DecimalMark>,
-    #[serde(default)]
-    rows: Vec<Line>,
+    rows: Option<Vec<Line>>,
 }
 
 pub(crate) async fn of_rows(
@@ -61,7 +66,7 @@ pub(crate) async fn of_rows(
 ) -> Result<Response, Failure> {
     let place = Place::take(&shop).await?;
     let Json(terms) = Json::<Terms>::from_request(request, &()).await?;
-    let sheet = block_in_place(|| Sheet::of(&terms.rows, shop.network));
+    let sheet = block_in_place(|| terms.rows.as_ref().map(|it| Sheet::of(it, shop.network)));
     place.run(access, shop, terms, sheet).await
 }
 
@@ -78,7 +83,30 @@ pub(crate) async fn of_file(
     }
     let file = Bytes::from_request(request, &()).await?;
     let sheet = block_in_place(|| read(&file, shop.network, terms.decimal));
-    place.run(access, shop, terms, sheet).await
+    place.run(access, shop, terms, Some(sheet)).await
+}
+
+pub(crate) async fn list(_: Reader, State(shop): State<Shop>) -> Result<Json<Payouts>, Failure> {
+    Ok(Json(shop.wallet.with_patience(PATIENCE / 3).payouts().await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Named {
+    id: String,
+}
+
+pub(crate) async fn end(
+    Owner(wallet): Owner,
+    body: Result<Json<Named>, JsonRejection>,
+) -> Result<Json<Ended>, Failure> {
+    let ended = wallet.with_patience(PATIENCE).end_payout(body?.0.id).await;
+    ended.map(Json).map_err(|error| failure(error, Mode::Amend))
+}
+
+pub(crate) async fn upgrade(Owner(wallet): Owner) -> Result<Json<Value>, Failure> {
+    wallet.with_patience(PATIENCE).upgrade().await?;
+    Ok(Json(json!({ "upgraded": true })))
 }
 
 fn read(file: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> anyhow::Result<Sheet> {
@@ -121,24 +149,44 @@ impl Place {
         access: Access,
         shop: Shop,
         Terms { id, mode, again, ignore_unfinished, after_refusal, .. }: Terms,
-        sheet: anyhow::Result<Sheet>,
+        sheet: Option<anyhow::Result<Sheet>>,
     ) -> Result<Response, Failure> {
-        let Payer(wallet) = match mode {
-            Mode::Status => Payer(shop.wallet.with_patience(PATIENCE / 3)),
-            // A dry run counts as a report, on which a takeover's checks rely.
-            Mode::Pay | Mode::DryRun => Payer::of(access, &shop)?,
+        let wallet = match mode {
+            Mode::Status => shop.wallet.with_patience(PATIENCE / 3),
+            // A dry run counts as a report, on which the guard relies.
+            Mode::Pay | Mode::DryRun => Payer::of(access, &shop)?.0,
+            // Whoever pays those rows later may have no limit.
+            Mode::Hold | Mode::Amend | Mode::AmendDryRun => Owner::of(&access, &shop)?.0,
         };
-        let unusable = |error| format!("this request did nothing, since {error:#}");
-        let sheet = sheet.map_err(|error| Code::Invalid.because(for_programs(unusable(error))))?;
-        let name = matches!(mode, Mode::Pay).then(|| shop.doubles.hold(&id));
-        let rows = Lodged { sheet, _room: self.room, _name: name };
-        let payout = Payout::new(id, rows).again(again).ignore_unfinished(ignore_unfinished);
-        let payout = payout.after_refusal(after_refusal);
+        let unusable = |cause: &str| {
+            Code::Invalid.because(for_programs(format!("this request did nothing, since {cause}")))
+        };
+        if ignore_unfinished {
+            return Err(unusable(
+                "`ignore_unfinished` is gone. To correct a payout, give its own id and all its rows, \
+                 paid ones included, with the mode `amend`. To end one, use /v1/payouts/end",
+            ));
+        }
+        let name = matches!(mode, Mode::Pay | Mode::Hold).then(|| shop.doubles.hold(&id));
+        let (payout, _kept) = match (sheet, mode) {
+            (Some(sheet), _) => {
+                let sheet = sheet.map_err(|error| unusable(&format!("{error:#}")))?;
+                (Payout::new(id, Lodged { sheet, _room: self.room, _name: name }), None)
+            }
+            (None, Mode::Pay | Mode::DryRun | Mode::Status) => {
+                (Payout::existing(id), Some(self.room))
+            }
+            (None, _) => return Err(unusable("this mode needs `rows`")),
+        };
+        let payout = payout.again(again).after_refusal(after_refusal);
         let run = async {
             Ok(match mode {
                 Mode::Pay => answer(wallet.payout(payout).await?),
                 Mode::DryRun => answer(wallet.rehearse_payout(payout).await?),
                 Mode::Status => answer(wallet.payout_status(payout).await?),
+                Mode::Hold => answer(wallet.hold_payout(payout).await?),
+                Mode::Amend => answer(wallet.amend_payout(payout).await?),
+                Mode::AmendDryRun => answer(wallet.rehearse_amendment(payout).await?),
             })
         };
         let outcome = timeout_at(self.end, run).await.unwrap_or(Err(Error::Unavailable));
@@ -167,7 +215,11 @@ fn failure(error: Error, mode: Mode) -> Failure {
         },
         (Error::Barred(_) | Error::Busy | Error::InvalidRequest(_), _)
         | (Error::Wallet(WalletError::WatchOnly), _)
-        | (_, Mode::DryRun | Mode::Status) => return error.into(),
+        | (_, Mode::DryRun | Mode::AmendDryRun | Mode::Status) => return error.into(),
+        (_, Mode::Hold | Mode::Amend) => {
+            let doubt = "the payout may or may not have changed; repeat this request";
+            return Code::OutcomeUnknown.because(format!("{doubt}. The cause: {error}"));
+        }
         (_, Mode::Pay) => {
             return Code::OutcomeUnknown.because(
                 "the payout is not finished, and may be going on; repeat this request, which pays \
@@ -180,9 +232,12 @@ fn failure(error: Error, mode: Mode) -> Failure {
 
 fn code_of(objection: &Objection) -> Code {
     match objection {
-        Objection::LongName | Objection::Expired { .. } => Code::Invalid,
-        Objection::NoRowBooked(_) => Code::NotFound,
-        Objection::TakenOver(_) | Objection::Cancelled(_) => Code::PayoutStopped,
+        Objection::LongName
+        | Objection::NoName
+        | Objection::Invalid { .. }
+        | Objection::Expired { .. } => Code::Invalid,
+        Objection::Unknown(_) => Code::NotFound,
+        Objection::Cancelled(_) => Code::PayoutStopped,
         Objection::Insufficient { .. }
         | Objection::ChangeIsOut { .. }
         | Objection::Frozen { .. }

@@ -13,5 +13,5 @@ mod widths;
 
 pub use cells::inert;
 pub use numbers::DecimalMark;
-pub use results::{Closing, Collection, Report, RowResult};
+pub use results::{Changes, Collection, Dropped, Report, RowResult, Summary};
 pub use sheet::{Line, Row, Sheet};

@@ -1,16 +1,14 @@
-//! What became of each row of a payout.
+//! What became of each row of a payout, and of all payouts.
 
 use serde::{Serialize, Serializer};
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
-use thistle_wallet::payout::{Rehearsal, Results, Status};
-
-use crate::{Row, Sheet};
+use thistle_wallet::payout::{self, Edits, Overview, Results, Row, Status};
 
 /// A row, and what is known of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct RowResult {
-    /// Its [line](Row::line).
+    /// Its [line](crate::Row::line). With no file, its number in the payout.
     pub row: u64,
     /// Who is paid.
     pub address: WalletAddress,
@@ -23,17 +21,23 @@ pub struct RowResult {
     pub status: Status,
     /// The key that it was paid to, which names it in a proof.
     pub key: Option<OneTimeKey>,
+    /// Its payment request, if it has one and no file was given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
+    /// Its request or else its address, as a file has it.
+    #[serde(skip)]
+    pub to: String,
 }
 
 fn status_name<S: Serializer>(status: &Status, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_str(status.name())
 }
 
-/// What a run has paid, or what a dry run has found.
+/// What a run has done, or what a dry run has found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct Report {
-    /// Nothing was paid.
+    /// Nothing was paid or changed.
     pub dry_run: bool,
     /// How many there are.
     pub rows: usize,
@@ -49,23 +53,44 @@ pub struct Report {
     pub unpaid_total: Amount,
     /// The wallet's balance.
     pub spendable: Amount,
-    /// The payouts that a dry run would end for good.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub takes_over: Vec<Closing>,
+    /// How many more rows it has, which an earlier release recorded so that only their file lists them.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unlisted: usize,
+    /// Only of an amendment.
+    #[serde(flatten)]
+    pub changes: Option<Changes>,
+    /// After a hold or an amendment: what a program must follow to pay it. `None` if it is not held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
     /// One for each row.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub results: Vec<RowResult>,
 }
 
-/// A payout that a takeover would end.
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
+/// What an amendment does to its payout. A corrected row is dropped, and added anew.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
-pub struct Closing {
-    /// Its id, if it is known to have one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub id: Option<String>,
-    /// How many rows it would never pay.
-    pub rows: usize,
+pub struct Changes {
+    /// The unpaid rows that the file lacks.
+    pub dropped: Vec<Dropped>,
+    /// The file's [rows](RowResult::row) that the payout lacked.
+    pub added: Vec<u64>,
+}
+
+/// A row that will never be paid. Of an earlier release's, only the amount is known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct Dropped {
+    /// Whom it would have paid.
+    pub address: Option<WalletAddress>,
+    /// What they would have got.
+    pub amount: Amount,
+    /// What they would have been told.
+    pub memo: Option<String>,
 }
 
 /// How many rows have each [`Status`].
@@ -82,15 +107,64 @@ pub struct Collection {
     pub unpaid: usize,
     /// Those that may be.
     pub unknown: usize,
+    /// See [`Report::unlisted`].
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unlisted: usize,
     /// One for each row.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub results: Vec<RowResult>,
 }
 
-impl Sheet {
-    /// Sums up the `results` of a run of this sheet.
-    pub fn report(&self, results: &Results, spendable: Amount, dry_run: bool) -> Report {
-        let results = self.results(results);
+/// A payout in short.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct Summary {
+    /// Its own, or the one that a file with none was given.
+    pub id: String,
+    /// It was cancelled, amended or created so, and pays nothing until it is run again.
+    pub held: bool,
+    /// All but the dropped ones.
+    pub rows: usize,
+    /// Their sum.
+    pub total: Amount,
+    /// Those that are final.
+    pub paid: usize,
+    /// Those that are not paid yet, and can no longer be stopped.
+    pub committed: usize,
+    /// Those that an amendment can still change.
+    pub unpaid: usize,
+    /// Their sum.
+    pub unpaid_total: Amount,
+    /// Those that will never be paid.
+    pub dropped: usize,
+    /// See [`Report::refusal`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
+}
+
+impl From<Overview> for Summary {
+    fn from(payout: Overview) -> Self {
+        let Overview { rows, total, paid, committed, unpaid, unpaid_total, dropped, .. } = payout;
+        let (id, held, refusal) = (payout.name.as_str().to_owned(), payout.is_held, payout.refusal);
+        Summary { id, held, rows, total, paid, committed, unpaid, unpaid_total, dropped, refusal }
+    }
+}
+
+impl From<&Edits> for Changes {
+    fn from(edits: &Edits) -> Self {
+        let dropped = |payout::Dropped { amount, row }: &payout::Dropped| Dropped {
+            address: row.as_ref().map(|it| it.address),
+            amount: *amount,
+            memo: row.as_ref().map(|it| it.memo.clone()),
+        };
+        Changes { dropped: edits.dropped.iter().map(dropped).collect(), added: edits.added.clone() }
+    }
+}
+
+impl Report {
+    /// Sums up the `results` of a run of this `file`, or of none.
+    pub fn of(file: Option<&[Row]>, results: &Results, spendable: Amount, dry_run: bool) -> Report {
+        let (unlisted, results) = (results.unlisted, join(file, results));
         let (rows, paid) = (results.len(), count(&results, Status::Paid));
         let already_paid = count(&results, Status::AlreadyPaid);
         Report {
@@ -102,42 +176,50 @@ impl Sheet {
             unpaid: rows - paid - already_paid,
             unpaid_total: total(results.iter().filter(|it| !it.status.is_paid())),
             spendable,
-            takes_over: Vec::new(),
+            unlisted,
+            changes: None,
+            refusal: None,
             results,
         }
     }
 
-    /// Sums up a dry run of this sheet.
-    pub fn rehearsal(&self, rehearsal: &Rehearsal, spendable: Amount) -> Report {
-        let ended = rehearsal.takes_over.iter();
-        let ended =
-            ended.map(|it| Closing { id: it.payout.given().map(Into::into), rows: it.rows });
-        Report { takes_over: ended.collect(), ..self.report(&rehearsal.results, spendable, true) }
-    }
-
-    /// Sums up the `results` of a look at this sheet's status.
-    pub fn collection(&self, results: &Results) -> Collection {
-        let results = self.results(results);
-        let [collected, uncollected, unpaid, unknown] =
-            [Status::Collected, Status::Uncollected, Status::Unpaid, Status::Unknown]
-                .map(|status| count(&results, status));
-        Collection { rows: results.len(), collected, uncollected, unpaid, unknown, results }
-    }
-
-    fn results(&self, results: &Results) -> Vec<RowResult> {
-        assert!(self.rows().iter().map(|it| it.line).eq(results.rows.iter().map(|it| it.line)));
-        let rows = self.rows().iter().zip(&results.rows);
-        rows.map(|(row, result)| {
-            let (Row { line, address, amount, .. }, memo) = (row, row.memo.clone());
-            let (status, key) = (result.status, result.key);
-            RowResult { row: *line, address: *address, amount: *amount, memo, status, key }
-        })
-        .collect()
+    /// Adds the `edits` of a run with this `aim`, if that is to amend.
+    #[must_use]
+    pub fn with_changes(self, aim: payout::Aim, edits: &Edits) -> Report {
+        Report { changes: (aim == payout::Aim::Amend).then(|| edits.into()), ..self }
     }
 }
 
+impl Collection {
+    /// Sums up the `results` of a look at the status of this `file`, or of none.
+    pub fn of(file: Option<&[Row]>, results: &Results) -> Collection {
+        let (unlisted, results) = (results.unlisted, join(file, results));
+        let [collected, uncollected, unpaid, unknown] =
+            [Status::Collected, Status::Uncollected, Status::Unpaid, Status::Unknown]
+                .map(|status| count(&results, status));
+        let rows = results.len();
+        Collection { rows, collected, uncollected, unpaid, unknown, unlisted, results }
+    }
+}
+
+fn join(file: Option<&[Row]>, results: &Results) -> Vec<RowResult> {
+    let rows = file.unwrap_or(&results.listing);
+    assert!(rows.iter().map(|it| it.line).eq(results.rows.iter().map(|it| it.line)));
+    let join = |(row, result): (&Row, &payout::RowResult)| {
+        let row = Row { request: result.request.or(row.request), ..row.clone() };
+        let request = row.request.map(|_| row.uri().to_string());
+        let Row { line, address, amount, memo, .. } = row;
+        let to = request.clone().unwrap_or_else(|| address.to_string());
+        let (request, status, key) =
+            (request.filter(|_| file.is_none()), result.status, result.key);
+        RowResult { row: line, address, amount, memo, status, key, request, to }
+    };
+    rows.iter().zip(&results.rows).map(join).collect()
+}
+
+/// A payout's rows were once a file's, whose sum was checked. Only another program can have logged more.
 fn total<'a>(results: impl Iterator<Item = &'a RowResult>) -> Amount {
-    Amount::checked_sum(results.map(|it| it.amount)).expect("the whole sheet's sum was checked")
+    Amount::checked_sum(results.map(|it| it.amount)).unwrap_or(Amount(u64::MAX))
 }
 
 fn count(results: &[RowResult], status: Status) -> usize {

@@ -79,14 +79,6 @@ impl Row {
         let memo = recipient.memo;
         Ok(Row { line, address, amount, memo, expires, request, other_cells: Vec::new() })
     }
-
-    /// Its address, or its payment request if that says more than the other cells can.
-    pub fn address_cell(&self) -> String {
-        match self.request {
-            PaymentUri { amount: None, expires: None, address, .. } => address.to_string(),
-            _ => self.request.to_string(),
-        }
-    }
 }
 
 impl Sheet {
@@ -140,22 +132,10 @@ impl Sheet {
     pub fn payments(&self) -> Vec<payout::Row> {
         let payment = |row: &Row| {
             let Row { line, address, amount, .. } = *row;
-            payout::Row { line, address, amount, memo: row.memo.clone() }
+            let (memo, request) = (row.memo.clone(), payout::Request::of(&row.request));
+            payout::Row { line, address, amount, memo, request }
         };
         self.rows.iter().map(payment).collect()
-    }
-
-    /// Tells a run of these [payments](Sheet::payments) what their requests say.
-    pub fn brief<'a>(&self, run: payout::Payout<'a>, unix_ms: u64) -> payout::Payout<'a> {
-        let requests =
-            self.rows.iter().filter_map(|row| Some((row.line, row.request.payment_id()?)));
-        run.with_expired(self.expired(unix_ms)).with_requests(requests)
-    }
-
-    /// The lines whose payment requests have run out.
-    pub fn expired(&self, unix_ms: u64) -> impl Iterator<Item = u64> {
-        let has_expired = move |row: &&Row| row.expires.is_some_and(|end| unix_ms / 1000 >= end);
-        self.rows.iter().filter(has_expired).map(|row| row.line)
     }
 }
 

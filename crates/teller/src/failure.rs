@@ -22,7 +22,7 @@ pub enum Code {
     NoSuchPath,
     /// The name is in use, for something else.
     Conflict,
-    /// Rows of a payout were cancelled, refused or taken over. Others may be paid.
+    /// A payout is held, or some rows were refused. Others may be paid.
     PayoutStopped,
     /// The wallet cannot pay a payout's unpaid rows. Others may be paid.
     PayoutUnfunded,

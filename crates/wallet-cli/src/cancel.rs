@@ -22,12 +22,15 @@ pub struct Args {
     /// Tell only of the single payment with this id. A payout with that --id is stopped all the same
     #[arg(long)]
     payment: bool,
+    /// Also drop a payout's unpaid rows, so that running it again pays nothing
+    #[arg(long, conflicts_with = "payment")]
+    for_good: bool,
     #[command(flatten)]
     patience: Patience,
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
-    let Args { id, payment, patience } = args;
+    let Args { id, payment, for_good, patience } = args;
     // A payout's name may be longer than a payment's id, but a pasted request is neither.
     let is_request = PaymentUri::parse(id, directory.network()?.id()).is_ok();
     let longest = if is_request { MAX_ID_BYTES } else { MAX_NAME_BYTES };
@@ -45,6 +48,9 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         );
     }
     let session = &mut Session::from(opened?);
+    if *for_good {
+        return end_payout(session, id, patience, format);
+    }
     let earlier = Untold::list(session)?;
     let is_ordered =
         !matches!(session.wallet.order(id)?, OrderState::Unknown | OrderState::Refused(_));
@@ -67,7 +73,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         ),
         Cancelled::PayoutPaid { paid, batches } => bail!(
             "it is too late to cancel {paid} of the {batches} batches of the payout with --id \
-             {id:?}, which have paid. All else of that name is stopped; `payout --status` lists the rows"
+             {id:?}, which have paid. All else of that name is stopped; `payout --status` with that --id lists the rows"
         ),
     };
     let is_send = earlier.iter().any(|untold| untold.id == *id);
@@ -102,10 +108,32 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     Ok(())
 }
 
+fn end_payout(session: &mut Session, id: &str, patience: &Patience, format: Format) -> Result<()> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let ending = client.timeout(patience.for_payment(), local::end_payout(&wallet, &client, id));
+    let ended = session.block_on(ending)?.context(
+        "too few nodes answered in time, so the payout may or may not have ended; run the same \
+         command again",
+    )??;
+    if ended.dropped + ended.paid == 0 {
+        for payout in wallet.unstopped_payouts()? {
+            notice!(
+                "The payout {id:?} has no rows. But {payout} is unfinished, and is NOT stopped."
+            );
+        }
+    }
+    let text = format!(
+        "The payout with --id {id:?} has ended. Its {} unpaid rows are dropped, and no copy will pay \
+         them. {} rows were paid or committed before.",
+        ended.dropped, ended.paid
+    );
+    format.print(&ended, text)
+}
+
 /// An `id` that names nothing here may be a slip for one that does.
 pub(crate) fn warn_of_spared_payouts(wallet: &Wallet, id: &str) -> Result<()> {
-    let is_known = wallet.orders()?.iter().any(|order| order.id == id)
-        || wallet.payout_names()?.values().any(|name| name == id);
+    let is_known =
+        wallet.orders()?.iter().any(|order| order.id == id) || wallet.payout(id)?.is_some();
     for payout in wallet.unstopped_payouts()?.iter().filter(|_| !is_known) {
         notice!("No payout has the --id {id:?}. But {payout} is unfinished, and is NOT stopped.");
     }

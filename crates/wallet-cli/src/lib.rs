@@ -13,6 +13,7 @@ mod send;
 mod session;
 mod setup;
 mod untold;
+mod upgrade;
 mod waiting_cancels;
 
 use std::path::PathBuf;
@@ -68,8 +69,12 @@ enum Command {
     Send(send::Args),
     /// Stop a payment that has not finished, on every copy of the wallet
     Cancel(cancel::Args),
-    /// Pay every row of a CSV file, exactly once
+    /// Pay every row of a CSV file, exactly once; or finish or correct such a payout
     Payout(payout::Args),
+    /// List the payouts of every copy of the wallet
+    Payouts(patience::Patience),
+    /// Let a wallet from an earlier release make payouts; earlier releases then stop working with it
+    Upgrade(upgrade::Args),
     /// Run the HTTP API and its page
     Serve(thistle_serve::Args),
     /// Print the note of one of your payments, to hand over as text
@@ -118,6 +123,8 @@ pub fn run(args: Args) -> Result<()> {
         Command::Send(args) => send::run(directory?, args, format),
         Command::Cancel(args) => cancel::run(directory?, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
+        Command::Payouts(patience) => payout::list(directory?, &patience, format),
+        Command::Upgrade(args) => upgrade::run(directory?, &args, format),
         Command::Prove(args) => proofs::prove(&mut Session::open_in(directory?)?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),
         Command::Note(args) => proofs::note(&mut Session::open_in(directory?)?, &args, format),

@@ -104,6 +104,7 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     value["unknown_notes"] = json!(report.map(|report| report.unknown_notes));
     value["stalled_notes"] = json!(report.map(|report| report.stalled_notes));
     batches.tell_unpaid(session, |_| true)?;
+    crate::payout::tell_unfinished(&session.wallet)?;
     format.print(&value, text)?;
     tell_unpaid(session, &earlier)?;
     let unfinished = synced?.unfinished;

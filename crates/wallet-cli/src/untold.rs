@@ -13,7 +13,7 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{self, notice};
-use thistle_wallet::payout::Digest;
+use thistle_wallet::payout::is_batch;
 use thistle_wallet::{Entry, Kind, OpenOrder, OrderState, Payee, Payment, Recipient, SendError};
 
 use crate::Session;
@@ -222,7 +222,7 @@ pub(crate) fn tell_unpaid(session: &mut Session, earlier: &[Untold]) -> Result<(
             }
             OrderState::Paid(_) => SendError::IdReused,
             OrderState::Unknown => {
-                let command = if Digest::in_id(id).is_some() { "payout" } else { "send" };
+                let command = if is_batch(id) { "payout" } else { "send" };
                 notice!(
                     "UNKNOWN: {payment}, is not in the wallet's records. Repeat that `{command}`, or `cancel` the id."
                 );

@@ -1,21 +1,22 @@
-//! `payout`: reads a file, has the wallet pay each of its rows once, and prints the results.
+//! `payout`: has the wallet create, correct or pay a payout, and prints the results.
 
+mod list;
 mod results;
 
-use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
-use thistle_embed::local::{Directory, unix_ms};
+use thistle_embed::local::Directory;
 use thistle_money::NetworkId;
-use thistle_program::output::{Format, notice};
-use thistle_sheets::{DecimalMark, Sheet};
-use thistle_wallet::payout::{Booked, Digest, Leave, Payout, PayoutError, TakenOver};
-use thistle_wallet::{OpenOrder, OrderState, SendError};
+use thistle_program::output::Format;
+use thistle_sheets::{Collection, DecimalMark, Report, Sheet};
+use thistle_wallet::payout::{Aim, Booked, Objection, Payout, PayoutError, Results, Row, is_batch};
+use thistle_wallet::{OpenOrder, OrderState};
 
+pub use self::list::{list, tell_unfinished};
 use self::results::Printer;
 use crate::Session;
 use crate::patience::Patience;
@@ -27,11 +28,20 @@ const MAX_FILE_BYTES: u64 = 256 << 20;
 #[command(after_help = "\
 The file needs the columns `address` and `amount` (in tokens), and may have `memo`.
 Running it again pays only what is still unpaid. The same rows are paid anew under the next month's
---id (2027-04 after 2027-03, april after march), or under any new --id with --again.")]
+--id (2027-04 after 2027-03, april after march), or under any new --id with --again.
+
+To correct a payout, `cancel` it, give the whole corrected file with --amend, and run it again.")]
 pub struct Args {
-    /// The CSV file
-    file: PathBuf,
-    /// Check the file and show the totals, but pay nothing
+    /// The CSV file. Without one, the payout with this --id is meant as it stands
+    #[arg(required_unless_present = "id")]
+    file: Option<PathBuf>,
+    /// Make the payout with this --id match the whole corrected file, and pay nothing
+    #[arg(long, requires_all = ["file", "id"], conflicts_with = "status")]
+    amend: bool,
+    /// Create the payout, and pay nothing until it is run
+    #[arg(long, requires = "file", conflicts_with_all = ["amend", "status"])]
+    hold: bool,
+    /// Check the file and show the totals, but pay and change nothing
     #[arg(long)]
     dry_run: bool,
     /// Show which rows are final (`collected`), and start no payment. It fails unless all are paid
@@ -49,8 +59,7 @@ pub struct Args {
     /// Pay rows that another payout has paid too. Next month's --id needs no such leave
     #[arg(long, requires = "id")]
     again: bool,
-    /// Take over any unfinished payout whose unpaid rows share an address, an amount or a memo with these: it ends for good
-    #[arg(long)]
+    #[arg(long, hide = true)]
     ignore_unfinished: bool,
     /// Declare, for good, that what cannot be read of an earlier release's records holds no payout's rows
     #[arg(long, conflicts_with_all = ["dry_run", "status"])]
@@ -76,21 +85,30 @@ fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Res
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
-    let began = directory.stops_heard();
-    let sheet = read_sheet(&args.file, directory.network()?.id(), args.decimal)
-        .with_context(|| format!("nothing was paid, because of {}", args.file.display()))?;
-    let printer = Printer::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
+    ensure!(
+        !args.ignore_unfinished,
+        "nothing was paid: --ignore-unfinished is gone. To correct a payout, give its own --id and the \
+         whole corrected file, paid rows included, with --amend. To end one, `cancel` it with --for-good"
+    );
+    let (began, network) = (directory.stops_heard(), directory.network()?.id());
+    let read = |file: &Path| {
+        read_sheet(file, network, args.decimal)
+            .with_context(|| format!("nothing was paid, because of {}", file.display()))
+    };
+    let file = args.file.as_deref();
+    let sheet = file.map(read).transpose()?;
+    let printer = Printer::new(sheet.as_ref(), args.results.as_deref(), file, &directory, format)
         .context("nothing was paid")?;
     let session = Session::open_in(args.patience.bound(directory))?;
-    let rows = sheet.payments();
-    let leave = Leave { again: args.again, ignore_unfinished: args.ignore_unfinished };
-    let payout = Payout::new(&session.wallet, &rows, args.id.as_deref(), leave, began)?;
-    let payout = sheet.brief(payout, unix_ms());
-    let run = Run { session, payout, printer, args };
-    match (args.dry_run, args.status) {
-        (true, _) => run.rehearse(),
-        (_, true) => run.show_status(),
-        _ => run.pay(),
+    let rows = sheet.as_ref().map(Sheet::payments);
+    let rows = rows.as_deref();
+    let payout = Payout::new(&session.wallet, rows, args.id.as_deref(), began)?.again(args.again);
+    let run = Run { session, payout, rows, printer, args };
+    match (args.dry_run, args.status, args.aim()) {
+        (true, ..) => run.rehearse(),
+        (_, true, _) => run.show_status(),
+        (.., Aim::Pay) => run.pay(),
+        (.., Aim::Hold | Aim::Amend) => run.hold(),
     }
 }
 
@@ -98,21 +116,26 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
 struct Run<'a> {
     session: Session,
     payout: Payout<'a>,
+    rows: Option<&'a [Row]>,
     printer: Printer<'a>,
     args: &'a Args,
 }
 
-impl<'a> Run<'a> {
+impl Run<'_> {
+    fn report(&self, results: &Results) -> Report {
+        Report::of(self.rows, results, self.session.wallet.balance().spendable, self.args.dry_run)
+    }
+
     fn rehearse(mut self) -> Result<()> {
         if !self.session.wallet.is_imported()? {
             // A folder of an earlier release has yet to learn its own payouts from the network.
-            let client = self.session.client();
-            let learn = client.timeout(self.args.patience.for_payment(), self.payout.learn());
-            self.session.block_on(learn)?.context("too few nodes answered in time")??;
+            self.learn()?;
         }
-        let rehearsal = self.payout.rehearse().map_err(|error| self.args.blame(error));
+        let aim = self.args.aim();
+        let rehearsal = self.payout.rehearse(aim).map_err(|error| self.args.blame(error));
         let rehearsal = rehearsal.context("nothing new was paid")?;
-        self.printer.rehearsal(&rehearsal, self.session.wallet.balance())?;
+        let report = self.report(&rehearsal.results).with_changes(aim, &rehearsal.edits);
+        self.printer.rehearsal(report, &rehearsal)?;
         self.payout.note_reported(&rehearsal.results)?;
         self.session.wallet.flush()?;
         if let Some(obstacle) = rehearsal.obstacle {
@@ -127,10 +150,30 @@ impl<'a> Run<'a> {
             self.refresh()?;
         }
         let patience = || self.args.patience.for_payment();
-        let survey = self.session.block_on(self.payout.status(patience))??;
+        let results = self.session.block_on(self.payout.status(patience))?;
+        let results = results.map_err(|error| self.args.blame(error))?;
         // A copy that cannot sign learns only from the log what this has finished.
         self.session.try_to_archive()?;
-        self.printer.collection(survey)
+        self.printer.collection(Collection::of(self.rows, &results), results.are_all_paid())
+    }
+
+    /// Creates or amends the payout.
+    fn hold(mut self) -> Result<()> {
+        self.session.ensure_can_pay().context("nothing was changed")?;
+        self.session.heed_cancels()?;
+        let aim = self.args.aim();
+        let booked = self.waive().and_then(|()| self.book()).map_err(|error| {
+            let fate = match error.is::<Objection>() {
+                true => "nothing was changed",
+                false => {
+                    "nothing was paid, but the payout may have changed; run the same command again"
+                }
+            };
+            error.context(fate)
+        })?;
+        let mut report = self.report(&self.payout.results(&booked)?);
+        report.refusal = self.payout.last_refusal()?;
+        self.printer.hold(report.with_changes(aim, &booked.edits), self.payout.name())
     }
 
     fn pay(mut self) -> Result<()> {
@@ -138,54 +181,64 @@ impl<'a> Run<'a> {
         self.session.heed_cancels()?;
         let mut sends = Untold::list(&self.session).context("nothing was paid")?;
         let batches = Batches::list(&self.session).context("nothing was paid")?;
-        let booked = self.book();
-        let own: BTreeSet<_> = booked.iter().flat_map(Booked::ids).cloned().collect();
-        let outcome = booked.and_then(|booked| self.pay_rows(&booked));
+        let outcome = self.open().and_then(|booked| self.pay_rows(&booked));
         if outcome.is_ok() && !self.session.waiting()?.is_empty() {
             // It has woken those, and must tell of their ends. Its own rows are paid even if this fails.
             let _ = self.session.sync(self.args.patience.for_sync());
         }
-        // The run has told of its own batches, and of those that it has taken over.
-        let is_news = |id: &str| match self.session.wallet.order(id) {
-            Ok(OrderState::Refused(SendError::IdClosed)) => !self.args.ignore_unfinished,
-            Ok(OrderState::Refused(_)) => !own.contains(id) && !self.payout.brings(id),
-            _ => false,
+        // A look at the other payments would wake the orders that a refused run leaves alone.
+        let is_news = |id: &str| {
+            !is_batch(id) && matches!(self.session.wallet.order(id), Ok(OrderState::Refused(_)))
         };
         let _ = batches.tell_unpaid(&self.session, is_news);
-        // A look at the other sends would wake the orders that a refused run leaves alone.
-        sends.retain(|it| match Digest::in_id(&it.id) {
-            Some(_) => is_news(&it.id),
-            None => matches!(self.session.wallet.order(&it.id), Ok(OrderState::Refused(_))),
-        });
+        sends.retain(|it| is_news(&it.id));
         // The next sync tells of them if this fails.
         let _ = tell_unpaid(&mut self.session, &sends);
         outcome
     }
 
-    /// An error says what became of the orders that were under way.
-    fn book(&mut self) -> Result<Booked<'a>> {
+    /// Creates the payout or opens it. An error says what became of the orders that were under way.
+    fn open(&mut self) -> Result<Booked> {
         let mut under_way = self.session.wallet.orders()?;
         let mut has_refreshed = false;
         let mut attempt = || {
-            let (args, client) = (self.args, self.session.client());
-            let in_time = || args.patience.for_payment();
-            let late = || anyhow!("too few nodes answered within --timeout");
-            if args.waive_old_records {
-                let waived = client.timeout(in_time(), self.payout.waive_old_doubts());
-                self.session.block_on(waived)?.ok_or_else(late)??;
-            }
-            let vetted = self.session.block_on(client.timeout(in_time(), self.payout.vet()))?;
-            vetted.ok_or_else(late)?.map_err(|error| args.blame(error))?;
+            self.waive()?;
+            self.vet()?;
             // Those that other copies have left in the log.
             let mut found = self.session.wallet.orders()?;
             found.retain(|it| under_way.iter().all(|known| known.id != it.id));
             under_way.extend(found);
             has_refreshed = true;
             self.refresh()?;
-            let booked = self.session.block_on(client.timeout(in_time(), self.payout.book()))?;
-            booked.ok_or_else(late)?.map_err(|error| args.blame(error))
+            self.book()
         };
         attempt().with_context(|| self.fate_of(&under_way, has_refreshed))
+    }
+
+    fn waive(&mut self) -> Result<()> {
+        if self.args.waive_old_records {
+            in_time(&mut self.session, self.args, self.payout.waive_old_doubts())??;
+        }
+        Ok(())
+    }
+
+    fn learn(&mut self) -> Result<()> {
+        Ok(in_time(&mut self.session, self.args, self.payout.learn())??)
+    }
+
+    /// Refuses what it can before the refresh, which finishes the payments that are under way.
+    fn vet(&mut self) -> Result<()> {
+        self.learn()?;
+        ensure!(self.session.wallet.may_upgrade()?, Objection::NeedsUpgrade);
+        let obstacle = |it: Option<Objection>| it.map_or(Ok(()), |it| Err(it.into()));
+        let rehearsal = self.payout.rehearse(Aim::Pay);
+        rehearsal.and_then(|it| obstacle(it.obstacle)).map_err(|error| self.args.blame(error))
+    }
+
+    fn book(&mut self) -> Result<Booked> {
+        let args = self.args;
+        let booking = self.payout.book(args.aim(), || args.patience.for_payment());
+        self.session.block_on(booking)?.map_err(|error| args.blame(error))
     }
 
     fn fate_of(&self, under_way: &[OpenOrder], has_refreshed: bool) -> String {
@@ -221,12 +274,6 @@ impl<'a> Run<'a> {
     }
 
     fn pay_rows(&mut self, booked: &Booked) -> Result<()> {
-        for TakenOver { payout, rows } in &booked.taken_over {
-            notice!("Took over from {payout}, which will never pay its {rows} unpaid rows.");
-        }
-        if let gone @ 1.. = booked.cut_rows() {
-            notice!("{gone} rows that {} has paid are not in this file.", booked.payout());
-        }
         let style = ProgressStyle::with_template("Paying {wide_bar} {pos}/{len} rows")?;
         let bar = ProgressBar::new(booked.rows() as u64).with_style(style);
         let patience = || self.args.patience.for_payment();
@@ -234,7 +281,7 @@ impl<'a> Run<'a> {
         let paid = self.session.block_on(paying);
         bar.finish_and_clear();
         let (results, failure) = paid??;
-        let printed = self.printer.report(&results, self.session.wallet.balance());
+        let printed = self.printer.report(self.report(&results), self.payout.name());
         if printed.is_ok() {
             self.payout.note_reported(&results)?;
         }
@@ -243,13 +290,28 @@ impl<'a> Run<'a> {
     }
 }
 
+fn in_time<T>(session: &mut Session, args: &Args, step: impl Future<Output = T>) -> Result<T> {
+    let client = session.client();
+    let answer = session.block_on(client.timeout(args.patience.for_payment(), step))?;
+    answer.context("too few nodes answered within --timeout")
+}
+
 impl Args {
+    fn aim(&self) -> Aim {
+        match (self.amend, self.hold) {
+            (true, _) => Aim::Amend,
+            (_, true) => Aim::Hold,
+            _ => Aim::Pay,
+        }
+    }
+
     fn blame(&self, error: PayoutError) -> anyhow::Error {
-        match error {
-            PayoutError::Refused(objection) => {
-                anyhow!(objection).context(self.file.display().to_string())
+        match (error, &self.file) {
+            (PayoutError::Refused(objection), Some(file)) => {
+                anyhow!(objection).context(file.display().to_string())
             }
-            PayoutError::Wallet(error) => error.into(),
+            (PayoutError::Refused(objection), None) => objection.into(),
+            (PayoutError::Wallet(error), _) => error.into(),
         }
     }
 }
