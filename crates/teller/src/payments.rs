@@ -49,7 +49,10 @@ impl From<SendError> for Failure {
             SendError::Invalid(_) => Code::Invalid,
             SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
             SendError::IdReused | SendError::RequestPaid => Code::Conflict,
-            SendError::Withdrawn | SendError::IdClosed | SendError::IdDerived => Code::Cancelled,
+            SendError::Withdrawn
+            | SendError::IdClosed
+            | SendError::IdDerived
+            | SendError::Reserved => Code::Cancelled,
             SendError::Expired => Code::Expired,
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
