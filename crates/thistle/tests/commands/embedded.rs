@@ -424,6 +424,7 @@ fn the_library_and_the_command_share_a_payout_and_give_one_export() {
 
     let late = bob.address_for("late").wait().unwrap();
     scene.folder.write("all.csv", &format!("{first}{late},2,\n"));
+    scene.folder.run("wallet --dir alice payout all.csv --id 2027-03 --amend");
     let report = scene.folder.json("wallet --dir alice payout all.csv --id 2027-03");
     assert_eq!([&report["paid"], &report["already_paid"]], [1, 1]);
 }

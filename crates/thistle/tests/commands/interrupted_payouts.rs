@@ -1,19 +1,20 @@
 //! `wallet payout`, killed or paused at each of its syncs in turn.
 
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
-use thistle_embed::{Error, Handle, Pay, PaymentUri};
+use thistle_embed::local::{Directory, Session};
+use thistle_embed::{Error, Handle, Pay, PaymentUri, Sheet};
 use thistle_money::Amount;
+use thistle_wallet::payout::{Aim, Payout};
 
 use crate::holder::Scene;
-use crate::old_files::copy;
 use crate::support::{Folder, TOKEN};
 
 /// Far more than a payout of one batch makes.
 const MAX_SYNCS: u64 = 40;
-const EVERY_SYNC: u64 = 0;
 
 pub fn build_shim(folder: &Folder) {
     folder.write("shim.c", include_str!("signal_at_sync.c"));
@@ -93,7 +94,7 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
         }
         let before = folder.synced_balance("bob");
         save(&scene, "corrected.csv", round, 2);
-        folder.refuses(&format!("{payout} corrected.csv --id r{round}"), "with another amount");
+        folder.refuses(&format!("{payout} corrected.csv --id r{round}"), "the file differs");
         assert_eq!(folder.synced_balance("bob"), before, "it paid a corrected row");
         folder.refuses(&format!("{payout} pay.csv --id slip"), "1 of its rows");
         assert_eq!(folder.synced_balance("bob"), before, "it paid under a slip");
@@ -101,7 +102,9 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
         assert_eq!(folder.synced_balance("bob"), before, "it paid for a status");
         let carol = folder.create_wallet(&format!("carol{round}"), "net/network.toml");
         folder.write("dear.csv", &format!("{}\n{carol},1000\n", folder.read("pay.csv")));
-        folder.refuses(&format!("{payout} dear.csv --id r{round}"), "add funds");
+        folder.refuses(&format!("{payout} dear.csv --id r{round}"), "the file differs");
+        folder.write("dear.csv", &format!("address,amount\n{carol},1000\n"));
+        folder.refuses(&format!("{payout} dear.csv --id dear"), "add funds");
     });
 }
 
@@ -144,11 +147,11 @@ fn a_copy_with_an_order_under_way_learns_that_a_lost_copy_finished_last_month() 
 }
 
 #[test]
-fn a_paused_payout_and_its_takeover_never_both_pay() {
+fn a_paused_payout_and_its_amendment_never_both_pay() {
     let scene = scene();
     let folder = &scene.folder;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
-    let mut takeovers = 0;
+    let mut amendments = 0;
     for round in 1..MAX_SYNCS {
         let name = format!("payee{round}");
         let payee = folder.create_wallet(&name, "net/network.toml");
@@ -156,18 +159,19 @@ fn a_paused_payout_and_its_takeover_never_both_pay() {
         folder.write("corrected.csv", &format!("address,amount\n{payee},1"));
         let arguments = format!("pay.csv --id r{round}");
         let Some(mut paused) = interrupt(folder, &arguments, Signal::STOP, round) else { break };
-        let status = folder.output(&format!("wallet --dir office payout {arguments} --status"));
-        let takeover = format!("corrected.csv --id fix{round} --ignore-unfinished");
-        let is_taken_over = status.stdout.starts_with(b"row 2      unpaid")
-            && folder.output(&format!("wallet --dir office payout {takeover}")).status.success();
+        let corrected = format!("wallet --dir office payout corrected.csv --id r{round}");
+        let is_amended = folder.output(&format!("{corrected} --amend")).status.success();
+        if is_amended {
+            folder.run(&corrected);
+        }
         kill_process(Pid::from_child(&paused), Signal::CONT).unwrap();
-        assert_ne!(paused.wait().unwrap().success(), is_taken_over, "both paid, or neither");
-        let again = format!("wallet --dir alice payout {arguments} --ignore-unfinished");
-        assert_eq!(folder.output(&again).status.success(), !is_taken_over, "both paid in the end");
-        assert_eq!(folder.synced_balance(&name), if is_taken_over { TOKEN } else { 2 * TOKEN });
-        takeovers += u32::from(is_taken_over);
+        assert_ne!(paused.wait().unwrap().success(), is_amended, "both paid, or neither");
+        let again = format!("wallet --dir alice payout {arguments} --again");
+        assert_eq!(folder.output(&again).status.success(), !is_amended, "both paid in the end");
+        assert_eq!(folder.synced_balance(&name), if is_amended { TOKEN } else { 2 * TOKEN });
+        amendments += u32::from(is_amended);
     }
-    assert!(takeovers > 0);
+    assert!(amendments > 0);
 }
 
 #[test]
@@ -177,14 +181,12 @@ fn a_payout_that_began_before_a_cancel_does_not_pay_the_cancelled_batch() {
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
     let owed = save(&scene, "pay.csv", 1, 1);
     leave_waiting(folder, "pay.csv --id march");
-    let history = folder.json("wallet --dir alice history");
-    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
     let command = "wallet --dir alice payout pay.csv --id march";
     let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
     lock.lock().unwrap();
     let mut late = folder.start(command, "late.log");
     late.wait_for_line("Waiting for another command");
-    folder.run(&format!("wallet --dir office cancel {id}"));
+    folder.run("wallet --dir office cancel march");
     drop(lock);
     assert!(!late.end().success(), "{}", late.log());
     assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
@@ -265,21 +267,24 @@ fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
     assert_ne!(String::from_utf8_lossy(&told).contains("NOT PAID"), is_waiting);
 }
 
-/// Kills Alice's payout at the sync that stores its order. Which one that is depends on timing, so the run is
-/// paused at each, and a copy of its folder is looked at.
+/// Leaves Alice's payout as a kill just before its first payment does: open, and with every row unpaid.
 pub fn leave_waiting(folder: &Folder, arguments: &str) {
-    let mut run = interrupt(folder, arguments, Signal::STOP, EVERY_SYNC).unwrap();
-    loop {
-        let _ = std::fs::remove_dir_all(folder.path("paused"));
-        copy(&folder.path("alice"), &folder.path("paused"));
-        if folder.run("wallet --dir paused history").contains("waiting") {
-            break;
-        }
-        kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
-        assert!(is_hit(&run), "it stored no order");
-    }
-    run.kill().unwrap();
-    run.wait().unwrap();
+    let (file, id) = arguments.split_once(" --id ").unwrap();
+    let directory = Directory::new(folder.path("alice"));
+    let (network, began) = (directory.network().unwrap().id(), directory.stops_heard());
+    let rows = Sheet::read(folder.read(file).as_bytes(), network, None).unwrap().payments();
+    let mut session = Session::open(directory, || Ok(String::new().into())).unwrap();
+    let mut run = Payout::new(&session.wallet, Some(&rows), Some(id), began).unwrap();
+    session.block_on(session.wallet.clone().refresh()).unwrap().unwrap();
+    session.block_on(run.book(Aim::Pay, || Duration::from_secs(120))).unwrap().unwrap();
+}
+
+/// Has Alice's payout pay all its rows, and end before it has shown that.
+pub fn pay_untold(folder: &Folder, arguments: &str) {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut run = folder.command(&format!("wallet --dir alice payout {arguments}"));
+    assert!(!run.stdout(writer).status().unwrap().success());
 }
 
 /// Leaves Alice's payout "march", of 30 and 40 tokens to Bob, waiting. The office is a copy of her wallet.
@@ -296,13 +301,17 @@ pub fn waiting_payout() -> Scene {
 fn a_row_that_only_the_sync_of_another_copy_has_seen_paid_is_not_paid_again_corrected() {
     let scene = scene();
     let folder = &scene.folder;
-    save(&scene, "first.csv", 1, 1);
-    leave_waiting(folder, "first.csv --id first");
     scene.copy("alice", "office");
+    let owed = save(&scene, "first.csv", 1, 1);
+    pay_untold(folder, "first.csv --id first");
     folder.run("wallet --dir office sync");
     save(&scene, "second.csv", 2, 2);
-    let correction = "wallet --dir alice payout second.csv --id second --ignore-unfinished";
-    folder.refuses(correction, "are paid, and no run has shown them");
+    for copy in ["alice", "office"] {
+        let correction = format!("wallet --dir {copy} payout second.csv --id");
+        folder.refuses(&format!("{correction} second"), "which no run has shown to be finished");
+        folder.refuses(&format!("{correction} first --amend"), "What is paid cannot be changed");
+    }
+    assert_eq!(folder.synced_balance("bob"), owed);
 }
 
 #[test]
@@ -314,7 +323,7 @@ fn a_killed_payout_that_another_copy_has_finished_is_not_taken_for_cut_short() {
     leave_waiting(folder, "first.csv --id first");
     folder.run("wallet --dir office payout first.csv --id first");
     save(&scene, "second.csv", 2, 2);
-    folder.run("wallet --dir alice payout second.csv --id second --ignore-unfinished");
+    folder.run("wallet --dir alice payout second.csv --id second");
     assert_eq!(folder.synced_balance("bob"), 3 * TOKEN + 3);
 }
 
@@ -323,12 +332,11 @@ fn a_payout_is_cancelled_by_its_name_at_any_copy() {
     for copy in ["alice", "office"] {
         let scene = waiting_payout();
         let folder = &scene.folder;
-        let history = folder.run("wallet --dir alice history");
         let cancel = format!("wallet --dir {copy} cancel march");
         folder.run(&cancel);
         folder.run("wallet --dir alice sync");
         assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
-        assert!(history.contains("id \"payout-"), "{history}");
+        assert_eq!(folder.json("wallet --dir alice payouts")["payouts"][0]["held"], true);
         folder.run("wallet --dir alice payout pay.csv --id march");
         assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
         folder.refuses(&cancel, "too late");
@@ -336,31 +344,14 @@ fn a_payout_is_cancelled_by_its_name_at_any_copy() {
 }
 
 #[test]
-fn a_sync_tells_of_the_waiting_rows_that_it_could_not_pay() {
+fn a_sync_tells_of_the_rows_that_it_leaves_unpaid() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;
     folder.run(&format!("wallet --dir office send {bob} 50"));
     let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
-    assert!(told.contains("NOT PAID") && told.contains("\"march\""), "it kept quiet: {told}");
+    assert!(told.contains("UNFINISHED") && told.contains("\"march\""), "it kept quiet: {told}");
+    folder.refuses("wallet --dir alice payout --id march", "add funds");
     assert_eq!(folder.synced_balance("bob"), 50 * TOKEN);
-}
-
-#[test]
-fn the_refusal_of_one_batch_is_not_told_as_that_of_the_run() {
-    let scene = waiting_payout();
-    let Scene { folder, bob, .. } = &scene;
-    let history = folder.json("wallet --dir alice history");
-    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
-    folder.run(&format!("wallet --dir office cancel {id}"));
-    let carol = folder.create_wallet("carol", "net/network.toml");
-    folder.write("pay.csv", &format!("address,amount\n{bob},30\n{bob},40\n{carol},1"));
-    let payout = "wallet --dir alice payout pay.csv --id march";
-    let told = String::from_utf8(folder.output(payout).stderr).unwrap();
-    assert_eq!(folder.synced_balance("carol"), TOKEN);
-    assert!(told.contains("is unfinished"), "{told}");
-    assert!(!told.contains("Nothing was paid"), "it spoke for the whole run: {told}");
-    folder.run(payout);
-    assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
 }
 
 #[test]
@@ -370,7 +361,6 @@ fn a_cancel_stops_a_run_that_has_yet_to_book() {
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
     let carol = folder.create_wallet("carol", "net/network.toml");
     let payout = "wallet --dir alice payout pay.csv --id march";
-    // The second run has one batch that is booked, and one that is not.
     for (payee, rows) in [("bob", format!("{bob},3")), ("carol", format!("{bob},3\n{carol},4"))] {
         folder.write("pay.csv", &format!("address,amount\n{rows}"));
         let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
@@ -400,29 +390,24 @@ fn a_cancel_stops_a_payout_whose_name_has_also_paid_as_a_send() {
 }
 
 #[test]
-fn a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable() {
-    let scene = waiting_payout();
+fn neither_a_send_nor_a_cancel_under_a_batchs_id_keeps_the_payout_from_paying() {
+    let scene = scene();
     let Scene { folder, bob, .. } = &scene;
-    let history = folder.json("wallet --dir alice history");
-    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
-    folder.run(&format!("wallet --dir alice cancel {id}"));
-    folder.refuses(&format!("wallet --dir alice send {bob} 30 --id {id}"), "was cancelled");
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    let carol = folder.create_wallet("carol", "net/network.toml");
+    folder.write("pay.csv", &format!("address,amount\n{bob},30"));
     folder.run("wallet --dir alice payout pay.csv --id march");
-    assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
-}
-
-#[test]
-fn a_send_under_a_cancelled_batchs_id_at_another_copy_leaves_the_payout_payable() {
-    let scene = waiting_payout();
-    let Scene { folder, bob, .. } = &scene;
     let history = folder.json("wallet --dir alice history");
-    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
-    folder.run(&format!("wallet --dir alice cancel {id}"));
-    folder.refuses(&format!("wallet --dir office send {bob} 30 --id {id}"), "was cancelled");
-    // The first run only learns of the office's refusal.
-    folder.refuses("wallet --dir alice payout pay.csv --id march", "cancelled or refused");
-    folder.run("wallet --dir alice payout pay.csv --id march");
-    assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
+    let first = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
+    let next = format!("{}-2-1-1", first.strip_suffix("-1-0-1").unwrap());
+    folder.write("pay.csv", &format!("address,amount\n{bob},30\n{carol},40"));
+    folder.run("wallet --dir alice payout pay.csv --id march --amend");
+    for copy in ["alice", "office"] {
+        folder.refuses(&format!("wallet --dir {copy} send {carol} 40 --id {next}"), "payout");
+        folder.output(&format!("wallet --dir {copy} cancel {next}"));
+    }
+    folder.run("wallet --dir alice payout --id march");
+    assert_eq!(["bob", "carol"].map(|it| folder.synced_balance(it)), [30 * TOKEN, 40 * TOKEN]);
 }
 
 #[test]
@@ -460,18 +445,20 @@ fn a_cancel_does_not_call_a_refused_payment_paid_for_a_payout_of_its_name() {
 }
 
 #[test]
-fn no_refusal_advises_finishing_a_cancelled_payout() {
+fn a_cancelled_payouts_refusals_lead_to_its_amendment() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;
     folder.run("wallet --dir office cancel march");
     folder.write("fix.csv", &format!("address,amount\n{bob},3\n{bob},4"));
     for copy in ["alice", "office"] {
         let payout = format!("wallet --dir {copy} payout fix.csv --id");
-        folder.refuses(&format!("{payout} march"), "It was cancelled");
+        folder.refuses(&format!("{payout} march"), "the whole corrected file with --amend");
         folder.refuses(&format!("{payout} fix"), "\"march\", which was cancelled");
     }
-    folder.run("wallet --dir office payout fix.csv --id fix --ignore-unfinished");
-    folder.refuses("wallet --dir alice payout pay.csv --id march", "was taken over");
+    folder.run("wallet --dir office payout fix.csv --id march --amend");
+    folder.refuses("wallet --dir alice payout pay.csv --id march", "the file differs");
+    folder.run("wallet --dir office payout fix.csv --id march");
+    folder.refuses("wallet --dir alice payout pay.csv --id march", "the file differs");
     assert_eq!(folder.synced_balance("bob"), 7 * TOKEN);
 }
 

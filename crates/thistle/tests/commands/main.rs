@@ -39,7 +39,10 @@ mod orders;
 mod other_versions;
 #[cfg(target_os = "linux")]
 mod owners;
+#[cfg(target_os = "linux")]
 mod payout_answers;
+#[cfg(target_os = "linux")]
+mod payout_stories;
 mod reach;
 mod refusals;
 mod restored_stores;

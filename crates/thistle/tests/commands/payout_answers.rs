@@ -1,8 +1,8 @@
 //! What `payout` and `cancel` tell a treasurer, and that they act on nothing else.
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
-use thistle_embed::local::{Directory, Session};
+use serde_json::{Value, json};
+use thistle_embed::local::{Directory, Session, unix_ms};
 use thistle_embed::{Handle, PaymentUri, Payout, Sheet};
 
 use crate::holder::Scene;
@@ -27,8 +27,11 @@ fn a_status_does_not_call_a_row_unpaid_that_a_spreadsheet_has_rounded() {
     folder.run(&format!("{PAYOUT} pay.csv --id march"));
     folder.write("pay.csv", &format!("address,amount\n{bob},10.00\n{bob},12.35"));
     let command = format!("{PAYOUT} pay.csv --id march");
-    assert_eq!(doubted_statuses(folder, &command), ["collected", "unknown"]);
-    folder.refuses(&format!("{command} --status"), "row 3: it is row 3 of the earlier file");
+    assert!(folder.output(&format!("{command} --status --json")).stdout.is_empty());
+    folder.refuses(
+        &format!("{command} --status"),
+        "row 3: the payout has paid its address 12.345678",
+    );
 }
 
 #[test]
@@ -37,18 +40,18 @@ fn a_status_does_not_take_an_unpaid_row_for_its_paid_equal() {
     let save = |rows| {
         folder.write("pay.csv", &format!("address,amount\n{}", format!("{bob},0.1\n").repeat(rows)))
     };
-    let network = thistle_program::home::network(&folder.path("alice")).unwrap().id();
-    let address = thistle_money::WalletAddress::parse(bob, network).unwrap();
-    let rows = vec![(address, thistle_money::Amount(TOKEN / 10), ""); 501];
-    let last = thistle_wallet::payout::Digest::of(Some("march"), &rows).batch_id(1);
-    crate::old_files::copy(&folder.path("alice"), &folder.path("office"));
-    folder.run(&format!("wallet --dir office cancel {last}"));
     let command = format!("{PAYOUT} pay.csv --id march");
+    save(500);
+    folder.run(&command);
     save(501);
-    assert!(!folder.output(&command).status.success());
+    folder.run(&format!("{command} --amend --again"));
+    let statuses = doubted_statuses(folder, &command);
+    assert_eq!(statuses.iter().filter(|it| *it == "unpaid").count(), 1);
     assert_eq!(folder.synced_balance("bob"), 50 * TOKEN);
-    save(1);
-    assert_eq!(doubted_statuses(folder, &command), ["unknown"]);
+    for rows in [1, 500] {
+        save(rows);
+        folder.refuses(&format!("{command} --status"), "the file differs");
+    }
 }
 
 #[test]
@@ -71,14 +74,16 @@ fn a_mistyped_cancel_names_the_payout_that_it_has_not_stopped() {
 }
 
 #[test]
-fn a_takeovers_dry_run_says_what_it_would_close() {
+fn an_amendments_dry_run_says_what_it_would_drop_and_changes_nothing() {
     let Scene { folder, bob, .. } = &waiting_payout();
-    folder.write("fix.csv", &format!("address,amount\n{bob},30"));
-    let dry_run = format!("{PAYOUT} fix.csv --id fix --ignore-unfinished --dry-run");
+    folder.write("fix.csv", &format!("address,amount\n{bob},30\n{bob},4"));
+    let dry_run = format!("{PAYOUT} fix.csv --id march --amend --dry-run");
     let told = folder.run(&dry_run);
-    assert!(told.contains("\"march\"") && told.contains("2 unpaid"), "it keeps quiet: {told}");
-    let closed = serde_json::json!([{ "id": "march", "rows": 2 }]);
-    assert_eq!(folder.json(&dry_run)["takes_over"], closed);
+    assert!(told.contains("drops 1 row and adds 1") && told.contains("add row 3"), "{told}");
+    let report = folder.json(&dry_run);
+    let dropped = json!([{ "address": bob, "amount": 40 * TOKEN, "memo": "" }]);
+    assert_eq!([&report["dropped"], &report["added"]], [&dropped, &json!([3])]);
+    assert_eq!(folder.json(&format!("{PAYOUT} pay.csv --id march"))["paid"], 2);
 }
 
 #[test]
@@ -155,17 +160,23 @@ fn a_cancel_that_has_waited_in_vain_does_not_say_that_nothing_was_done() {
     folder.refuses("wallet --dir alice cancel rent --timeout 1", "may or may not have carried out");
 }
 
-/// Pays "march", and adds a row whose request has expired.
+/// Pays "march", and adds a row whose request then expires.
 fn add_an_expired_request(Scene { folder, bob, .. }: &Scene) -> Sheet {
     let mut text = format!("address,amount\n{bob},7\n");
     folder.write("pay.csv", &text);
     folder.run(&format!("{PAYOUT} pay.csv --id march"));
     let network = thistle_program::home::network(&folder.path("alice")).unwrap().id();
     let fresh = folder.run("wallet --dir bob address --fresh");
-    let request =
-        PaymentUri { expires: Some(1), ..PaymentUri::parse(fresh.trim(), network).unwrap() };
+    let expires = Some(unix_ms() / 1000 - 1);
+    let request = PaymentUri { expires, ..PaymentUri::parse(fresh.trim(), network).unwrap() };
     text += &format!("{request},5\n");
     folder.write("pay.csv", &text);
+    let amend = format!("{PAYOUT} pay.csv --id march --amend");
+    folder.refuses(&amend, "row 3: its request has expired");
+    let slow_clock = folder.shim(include_str!("slow_clock.c"));
+    assert!(
+        folder.command(&amend).env("LD_PRELOAD", slow_clock).output().unwrap().status.success()
+    );
     Sheet::read(text.as_bytes(), network, None).unwrap()
 }
 
@@ -280,36 +291,28 @@ fn rows_are_one_request_whatever_memos_they_add() {
     assert_eq!(folder.synced_balance("bob"), 15 * TOKEN);
 }
 
-/// Has a copy send a waiting row's request, with these options, and then syncs the first.
-fn send_a_waiting_row(copy: &str, options: &str) -> Scene {
+#[test]
+fn no_copy_sends_the_request_of_an_unpaid_row_until_that_is_dropped() {
     let scene = scene();
     let folder = &scene.folder;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
     let request = save_rent(folder, 1);
     leave_waiting(folder, "pay.csv --id march");
-    folder.output(&format!("wallet --dir {copy} send {request}{options}"));
-    assert!(folder.synced_balance("bob") <= 5 * TOKEN, "the row did not wait");
-    folder.output("wallet --dir alice sync");
-    assert_eq!(folder.synced_balance("bob"), 5 * TOKEN, "it paid again");
-    scene
-}
-
-#[test]
-fn a_sync_pays_no_waiting_row_whose_request_another_copy_has_sent() {
-    send_a_waiting_row("office", "");
-}
-
-#[test]
-fn a_send_does_not_wake_the_row_that_has_its_request() {
-    for options in ["", " --id urgent"] {
-        send_a_waiting_row("alice", options);
+    for copy in ["office", "alice"] {
+        for options in [String::new(), format!(" --id urgent-{copy}")] {
+            let send = format!("wallet --dir {copy} send {request}{options}");
+            folder.refuses(&send, "an unpaid row of a payout has this request");
+            folder.run("wallet --dir alice sync");
+            assert_eq!(folder.synced_balance("bob"), 0);
+        }
     }
-}
-
-#[test]
-fn a_waiting_row_whose_request_was_sent_under_any_id_is_paid_only_with_leave() {
-    let Scene { folder, .. } = &send_a_waiting_row("office", " --id urgent");
-    folder.refuses(&format!("{PAYOUT} pay.csv --id march"), "--ignore-unfinished");
-    folder.run(&format!("{PAYOUT} pay.csv --id march --again"));
+    folder.run("wallet --dir office cancel march --for-good");
+    folder.run(&format!("wallet --dir office send {request} --id by-hand"));
+    let amend = format!("{PAYOUT} pay.csv --id march --amend");
+    folder.refuses(&format!("{PAYOUT} pay.csv --id march"), "row 2: it was dropped");
+    folder.refuses(&amend, "a second time");
+    assert_eq!(folder.synced_balance("bob"), 5 * TOKEN);
+    folder.run(&format!("{amend} --again"));
+    folder.run(&format!("{PAYOUT} --id march --again"));
     assert_eq!(folder.synced_balance("bob"), 10 * TOKEN);
 }

@@ -243,30 +243,29 @@ impl Stall {
         restore.output().unwrap().status.success()
     }
 
-    /// Saves a payout's file under its name, and gives that and its batches' ids. The name's old slot is in the
-    /// cell, or not, and so is each batch's.
+    /// Saves a payout's file under its name, and gives that. The name's old slot is in the cell, or not, and so
+    /// is that of each batch which an earlier release would have made of the file.
     fn payout(
         &self,
         payer: &Payer,
         units: u64,
         hides_name: bool,
         hides_batches: &[bool],
-    ) -> (String, Vec<String>) {
+    ) -> String {
         let (payee, count) = (self.payee(), (hides_batches.len() - 1) * ROWS_PER_BATCH + 1);
         let row = format!("{payee},{},wage {units}\n", Amount(units));
         let memo = format!("wage {units}");
         let rows = vec![(payee, Amount(units), &memo[..]); count];
         let names = (0..).map(|number| format!("p{units}x{number}"));
         let mut names = names.filter(|name| self.hides(&payer.id(name)) == hides_name);
-        let attempt = |name: String| {
-            let digest = Digest::of(Some(&name), &rows);
-            let ids: Vec<_> = (0..hides_batches.len()).map(|it| digest.batch_id(it)).collect();
-            let hidden = ids.iter().map(|id| self.hides(&payer.id(id)));
-            hidden.eq(hides_batches.iter().copied()).then_some((name, ids))
+        let is_wanted = |name: &String| {
+            let digest = Digest::of(Some(name), &rows);
+            let ids = (0..hides_batches.len()).map(|it| digest.batch_id(it));
+            ids.map(|id| self.hides(&payer.id(&id))).eq(hides_batches.iter().copied())
         };
-        let (name, ids) = names.find_map(attempt).unwrap();
+        let name = names.find(is_wanted).unwrap();
         self.folder.write(&name, &format!("address,amount,memo\n{}", row.repeat(count)));
-        (name, ids)
+        name
     }
 
     /// Loses the three nodes, and waits until clients hear of it.
@@ -307,8 +306,8 @@ impl Stall {
 fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
     let stall = Stall::new();
     let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
-    let (cancelled, _) = stall.payout(&payer, 1, false, &[false, true]);
-    let (stalled, _) = stall.payout(&payer, 2, true, &[false, true]);
+    let cancelled = stall.payout(&payer, 1, false, &[false, true]);
+    let stalled = stall.payout(&payer, 2, true, &[false, true]);
     stall.folder.run(&format!("wallet --dir office cancel {cancelled}"));
     stall.begin();
     let unaware = format!("wallet --dir alice payout {cancelled} --id {cancelled}");
@@ -376,8 +375,8 @@ fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalle
 fn a_takeover_ends_a_batch_that_waits_for_a_stalled_cell_and_does_not_wait_for_it() {
     let stall = Stall::new();
     let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
-    let (stuck, _) = stall.payout(&payer, 1, false, &[true]);
-    let (name, _) = stall.payout(&payer, 2, false, &[false]);
+    let stuck = stall.payout(&payer, 1, false, &[true]);
+    let name = stall.payout(&payer, 2, false, &[false]);
     stall.begin();
     assert_eq!(stall.unfinished(&stuck, ""), [0, 1]);
     let takeover = format!("wallet --dir alice payout {name} --id {name} --ignore-unfinished");
@@ -393,18 +392,17 @@ fn beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver()
     let [cancelled, name] = [1, 2].map(|units| stall.payout(&payer, units, false, &[false]));
     let address = stall.begin_with_a_gap();
     folder.run(&format!("wallet --dir donor send {address} 5"));
-    let payout = format!("wallet --dir office payout {0} --id {0}", name.0);
-    for options in ["", " --again", " --again --ignore-unfinished"] {
+    let payout = format!("wallet --dir office payout {name} --id {name}");
+    for options in ["", " --again", " --again --hold"] {
         folder.refuses(&format!("{payout}{options}"), "may be booked or paid");
     }
     assert_eq!(folder.json(&format!("{payout} --waive-old-records"))["paid"], 1);
 
-    folder.refuses(&format!("wallet --dir office cancel {}", cancelled.0), "NOT stopped");
-    folder.run(&format!("wallet --dir office cancel {}", cancelled.1[0]));
+    folder.refuses(&format!("wallet --dir office cancel {cancelled}"), "NOT stopped");
     let office = Handle::open(folder.path("office"), "").wait().unwrap();
-    let refused = office.pay(Pay::new(&name.0, address, Amount(500 * TOKEN))).wait();
+    let refused = office.pay(Pay::new(&name, address, Amount(500 * TOKEN))).wait();
     assert!(refused.unwrap_err().is_refusal());
-    let error = office.cancel(&name.0).wait().expect_err("it said that nothing of that name pays");
+    let error = office.cancel(&name).wait().expect_err("it said that nothing of that name pays");
     assert!(error.to_string().contains("stalled cell"), "{error}");
 }
 
@@ -413,7 +411,7 @@ fn a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches() {
     let stall = Stall::new();
     let folder = &stall.folder;
     let (_, name) = stall.payer(Hidden::OldIds, |payer| {
-        let (name, _) = stall.payout(payer, 1, true, &[false]);
+        let name = stall.payout(payer, 1, true, &[false]);
         leave_waiting(folder, &format!("{name} --id {name}"));
         name
     });
@@ -423,28 +421,27 @@ fn a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches() {
         folder.refuses(&format!("{cancel} --timeout 3"), "may or may not");
         !stall.look("office", |wallet| wallet.is_cancelling_name(&name).unwrap())
     });
-    let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
-    assert!(told.contains("NOT PAID"), "{told}");
+    folder.refuses(&format!("wallet --dir alice payout --id {name}"), "was cancelled");
 }
 
 #[test]
-fn a_stalled_home_hides_no_booking_from_a_cancel_or_a_takeover() {
+fn a_stalled_home_hides_no_booking_from_a_cancel_or_an_amendment() {
     let stall = Stall::new();
     let folder = &stall.folder;
     let (payer, name) = stall.payer(Hidden::Home, |payer| {
-        let (name, _) = stall.payout(payer, 1, false, &[false]);
+        let name = stall.payout(payer, 1, false, &[false]);
         leave_waiting(folder, &format!("{name} --id {name}"));
         name
     });
-    let (fix, _) = stall.payout(&payer, 2, false, &[false]);
+    let fix = stall.payout(&payer, 2, false, &[false]);
     stall.begin();
     let told = folder.run(&format!("wallet --dir office cancel {name}"));
     assert!(told.contains("The payout with --id"), "{told}");
-    let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
-    assert!(told.contains("NOT PAID"), "{told}");
-    let takeover = format!("wallet --dir office payout {fix} --id {fix} --ignore-unfinished");
-    assert_eq!(folder.json(&takeover)["paid"], 1);
-    folder.refuses(&format!("wallet --dir alice payout {name} --id {name}"), "taken over");
+    folder.refuses(&format!("wallet --dir alice payout --id {name}"), "was cancelled");
+    let corrected = format!("wallet --dir office payout {fix} --id {name}");
+    folder.run(&format!("{corrected} --amend"));
+    assert_eq!(folder.json(&corrected)["paid"], 1);
+    folder.refuses(&format!("wallet --dir alice payout {name} --id {name}"), "the file differs");
 }
 
 #[test]
@@ -452,12 +449,12 @@ fn no_option_pays_a_row_again_under_its_id_beside_a_stalled_home() {
     let stall = Stall::new();
     let folder = &stall.folder;
     let (payer, first) = stall.payer(Hidden::Home, |payer| {
-        let (name, _) = stall.payout(payer, 1, false, &[false]);
+        let name = stall.payout(payer, 1, false, &[false]);
         folder.run(&format!("wallet --dir alice payout {name} --id {name}"));
         folder.run("wallet --dir office sync");
         name
     });
-    let (next, _) = stall.payout(&payer, 2, false, &[false]);
+    let next = stall.payout(&payer, 2, false, &[false]);
     let others = (0u32..).map(|number| address_of(&Seed(hash("late", &number).0), stall.network));
     let late = others.into_iter().find(|it| !stall.hides_inbox(it)).unwrap();
     folder.write("longer", &format!("{}{late},3,late\n", folder.read(&first)));
@@ -465,9 +462,8 @@ fn no_option_pays_a_row_again_under_its_id_beside_a_stalled_home() {
     stall.begin();
     let again = Handle::restore(folder.path("again"), folder.path(NETWORK), &words, "").wait();
     again.unwrap().close().wait().unwrap();
-    let payout = |file: &str, id: &str| {
-        format!("wallet --dir again payout {file} --id {id} --ignore-unfinished")
-    };
+    let payout = |file: &str, id: &str| format!("wallet --dir again payout {file} --id {id}");
+    folder.run(&format!("{} --again --amend", payout("longer", &first)));
     let report = folder.json(&format!("{} --again", payout("longer", &first)));
     assert_eq!((&report["paid"], &report["already_paid"]), (&1.into(), &1.into()));
     // The first payout was reported, so it is not taken for one that was cut short.
@@ -538,5 +534,5 @@ fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
     let dry_run = folder.output(&format!("{payout} --dry-run"));
     assert_eq!(dry_run.status.code(), Some(1), "the dry run counts on it");
     folder.refuses(payout, "add funds");
-    assert_eq!(stall.look("alice", |wallet| wallet.payout_names().unwrap().len()), 0);
+    assert_eq!(stall.look("alice", |wallet| wallet.payouts().unwrap().len()), 0);
 }

@@ -53,8 +53,10 @@ fn a_payout_killed_halfway_pays_each_row_once_even_from_the_seed_and_another_spr
     scene.rebuild("restore", "again", "wallet --dir alice seed-words");
     for wallet in ["again", "alice"] {
         let payout = format!("wallet --dir {wallet} payout");
-        folder.refuses(&format!("{payout} edited.csv"), "row 2 of the earlier file");
-        folder.refuses(&format!("{payout} pay.csv --id slip"), "paid by a payout without --id");
+        // Whether they are still owed or would be paid twice depends on when the kill came.
+        for slip in ["edited.csv", "pay.csv --id slip"] {
+            folder.refuses(&format!("{payout} {slip}"), "file-");
+        }
     }
     for (wallet, file) in [("again", "sorted.csv"), ("alice", "pay.csv")] {
         let report = folder.json(&format!("wallet --dir {wallet} payout {file}"));
@@ -108,8 +110,11 @@ fn edits_and_slips_pay_nothing_twice_from_any_copy_and_spoil_no_results() {
 
     for wallet in ["copy", "alice"] {
         for (arguments, cause) in [
-            ("edited.csv --id 2027-03", "row 3: it is row 2 of the earlier file (1 tokens)"),
-            ("edited.csv --id 2027-03 --again", "with another amount"),
+            ("edited.csv --id 2027-03", "row 3: the payout has paid its address 1 tokens"),
+            ("edited.csv --id 2027-03 --again", "the file differs"),
+            ("edited.csv --id 2027-03 --amend --again", "What is paid cannot be changed"),
+            ("longer.csv --id 2027-03", "row 2: the payout lacks it"),
+            ("edited.csv --id fix --ignore-unfinished", "with --amend"),
             ("edited.csv", "row 3: its address was paid by the payout with --id \"2027-03\""),
             ("longer.csv --id 2027-3", "row 3: the same row was paid"),
             ("pay.csv --dry-run", "row 2: its address was paid"),
@@ -122,6 +127,7 @@ fn edits_and_slips_pay_nothing_twice_from_any_copy_and_spoil_no_results() {
         }
     }
     folder.refuses("wallet --dir alice payout pay.csv --results alice/keys.json", "own files");
+    folder.run("wallet --dir copy payout longer.csv --id 2027-03 --amend");
     for (wallet, arguments, paid) in [
         ("copy", "2027-03", 1),
         ("alice", "2027-03", 0),
@@ -155,7 +161,11 @@ fn copies_that_race_with_different_files_and_ids_pay_each_row_once() {
         }
     });
     // Whichever name came first, the whole file under that name finishes the payout.
-    let finished = [&lines[0], &lines[2]].map(|line| folder.output(line));
+    let finish = |line: &String| {
+        folder.output(&format!("{line} --amend"));
+        folder.output(line)
+    };
+    let finished = [&lines[0], &lines[2]].map(finish);
     let complaints = finished.each_ref().map(|it| String::from_utf8_lossy(&it.stderr));
     assert_ne!(finished[0].status.success(), finished[1].status.success(), "{complaints:?}");
     assert_eq!(folder.synced_balance("alice"), 100 * TOKEN - ROWS * ROW_UNITS);
@@ -172,6 +182,7 @@ fn a_treasurer_sees_the_payout_in_the_history_and_who_has_collected_from_any_cop
     folder.write("pay.csv", &rows);
     folder.write("longer.csv", &format!("{rows}\nDave,{dave},3"));
     folder.run("wallet --dir alice payout pay.csv --id march");
+    folder.run("wallet --dir alice payout longer.csv --id march --amend");
     assert_eq!(folder.synced_balance("carol"), 2 * TOKEN);
     scene.rebuild("restore", "again", "wallet --dir alice seed-words");
     scene.rebuild("watch", "watcher", "wallet --dir alice view-key");
@@ -179,7 +190,7 @@ fn a_treasurer_sees_the_payout_in_the_history_and_who_has_collected_from_any_cop
         let history = folder.run(&format!("wallet --dir {wallet} history --csv"));
         assert_eq!(history.matches(",march\n").count(), 2, "{wallet}: {history}");
         let status = format!("wallet --dir {wallet} payout longer.csv --status --id");
-        folder.refuses(&format!("{status} april"), "no row of this file");
+        folder.refuses(&format!("{status} april"), "does not exist");
         let told = folder.output(&format!("{status} march --json"));
         assert_eq!(told.status.code(), Some(1));
         let report: serde_json::Value = serde_json::from_slice(&told.stdout).unwrap();

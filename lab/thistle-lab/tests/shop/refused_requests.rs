@@ -49,7 +49,7 @@ fn only_a_name_that_is_in_use_keeps_its_double_from_being_cancelled() {
     let (to, payer) = (address(&market.shop), &market.customer.full);
     let payout = |id, mode, units| json!({ "id": id, "mode": mode, "rows": rows(&to, [units]) });
     let read = market.customer.api("read").unwrap();
-    assert_fails(&read, "/v1/payouts", Some(payout("/a", "status", 1)), 404, "no row");
+    assert_fails(&read, "/v1/payouts", Some(payout("/a", "status", 1)), 404, "does not exist");
     assert_fails(payer, "/v1/payouts", Some(payout("/a", "pay", FORTUNE + 1)), 409, "add funds");
     let payment = json!({ "id": "/a", "to": "nobody", "amount": 1 });
     assert_fails(payer, "/v1/payments", Some(payment), 400, "address");

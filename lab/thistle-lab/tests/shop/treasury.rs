@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use thistle_bench::Api;
 use thistle_history::FaultKind;
 
+use crate::limits::restart;
 use crate::market::{FORTUNE, Market, address, assert_fails};
 
 pub fn rows(to: &Value, amounts: impl IntoIterator<Item = u64>) -> Value {
@@ -30,11 +31,12 @@ fn a_dry_run_that_fails_lists_the_rows_that_are_paid() {
     let (to, payer) = (address(&market.shop), &market.customer.full);
     let mut terms = json!({ "id": "2027-03", "rows": rows(&to, [1]) });
     assert_eq!(payout(payer, &terms).0, 200);
-    let late = format!("thistle:{}?req-expires=1", address(&market.customer).as_str().unwrap());
-    terms["rows"].as_array_mut().unwrap().push(json!({ "to": late, "amount": 2 }));
+    let dear = json!({ "to": address(&market.customer), "amount": FORTUNE });
+    terms["rows"].as_array_mut().unwrap().push(dear);
+    assert_eq!(payout(payer, &with(&terms, "mode", "amend")).0, 200);
     let (status, answer) = payout(payer, &with(&terms, "mode", "dry_run"));
     let statuses = [0, 1].map(|row| answer["results"][row]["status"].as_str());
-    assert_eq!((status, statuses), (400, [Some("already_paid"), Some("unpaid")]), "{answer}");
+    assert_eq!((status, statuses), (409, [Some("already_paid"), Some("unpaid")]), "{answer}");
 }
 
 #[test]
@@ -63,9 +65,9 @@ fn a_payout_pays_each_row_once_though_two_copies_are_each_asked_twice() {
     assert_fails(payer, "/v1/payouts", slip, 409, "give a new id and `again`");
 
     let file = format!("Amount;Address\r\n0,000007;{}\r\n", to.as_str().unwrap());
-    for (id, count) in [("2027-03", "\"already_paid\":1,"), ("2027-04", "\"paid\":1,")] {
+    for (id, told) in [("2027-03", "the file differs"), ("2027-04", "\"paid\":1,")] {
         let answer = payer.call_raw(&format!("/v1/payouts/file?id={id}"), Some(file.clone()));
-        assert!(answer.as_ref().unwrap().1.contains(count), "{answer:?}");
+        assert!(answer.as_ref().unwrap().1.contains(told), "{answer:?}");
     }
     market.await_balance(&market.customer, FORTUNE - 1 - 501 * 251 - 7);
     let (_, export) = read.call_raw("/v1/history.csv", None).unwrap();
@@ -89,6 +91,64 @@ fn a_cancelled_payout_is_paid_only_by_a_request_that_names_its_last_cancel() {
     assert_eq!(payout(payer, &terms).1["paid"], 1);
     assert_eq!(payout(payer, &terms).1["already_paid"], 1);
     market.await_balance(&market.shop, 5);
+}
+
+#[test]
+fn a_payout_that_one_copy_holds_is_listed_amended_and_paid_by_another_with_no_rows() {
+    let market = Market::open(None);
+    let (to, payer) = (address(&market.shop), &market.customer.full);
+    let (copy, read) = (market.restore(0, "copy"), market.customer.api("read").unwrap());
+    let terms =
+        |mode, amounts| json!({ "id": "2027-03", "mode": mode, "rows": rows(&to, amounts) });
+    let held = payer.post("/v1/payouts", &terms("hold", [5, 6])).unwrap();
+    let listed = copy.full.get("/v1/payouts").unwrap()["payouts"][0].take();
+    assert_eq!([&listed["unpaid_total"], &listed["refusal"]], [&json!(11), &held["refusal"]]);
+
+    let takeover = with(&terms("pay", [5, 7]), "ignore_unfinished", true);
+    assert_fails(payer, "/v1/payouts", Some(takeover), 400, "the mode `amend`");
+    assert_fails(payer, "/v1/payouts", Some(terms("pay", [5, 7])), 409, "as an amendment");
+    let [rehearsed, amended] = ["amend_dry_run", "amend"]
+        .map(|mode| copy.full.post("/v1/payouts", &terms(mode, [5, 7])).unwrap());
+    for report in [&rehearsed, &amended] {
+        let dropped = json!([{ "address": to, "amount": 6, "memo": "" }]);
+        assert_eq!([&report["dropped"], &report["added"]], [&dropped, &json!([2])]);
+    }
+    let bare = json!({ "id": "2027-03" });
+    let follow =
+        |report: &Value| payout(payer, &with(&bare, "after_refusal", report["refusal"].clone()));
+    let (status, stale) = follow(&held);
+    assert_eq!((status, &stale["refusal"]), (409, &amended["refusal"]));
+    assert_eq!(follow(&amended).1["paid"], 2);
+    assert_eq!(payout(&read, &with(&bare, "mode", "status")).1["collected"], 2);
+    assert_fails(payer, "/v1/payouts", Some(json!({ "id": "other" })), 404, "does not exist");
+
+    let april = with(&terms("hold", [5, 7]), "id", "2027-04");
+    payer.post("/v1/payouts", &april).unwrap();
+    let ended = copy.full.post("/v1/payouts/end", &json!({ "id": "2027-04" })).unwrap();
+    assert_eq!(ended, json!({ "id": "2027-04", "dropped": 2, "paid": 0 }));
+    assert_fails(payer, "/v1/payouts", Some(with(&april, "mode", "pay")), 409, "it was dropped");
+    assert_eq!(payer.post("/v1/upgrade", &json!({})).unwrap()["upgraded"], true);
+    market.await_balance(&market.shop, 12);
+}
+
+#[test]
+fn only_the_full_token_changes_rows_that_it_does_not_pay_for() {
+    let mut market = Market::open(None);
+    let (to, clerk) = (address(&market.shop), restart(&mut market, |_| {}));
+    let terms = json!({ "id": "2027-03", "mode": "hold", "rows": rows(&to, [500]) });
+    let held = market.customer.full.post("/v1/payouts", &terms).unwrap();
+    for api in [&clerk, &market.customer.api("read").unwrap()] {
+        for mode in ["hold", "amend"] {
+            assert_fails(api, "/v1/payouts", Some(with(&terms, "mode", mode)), 403, "full token");
+        }
+        for path in ["/v1/payouts/end", "/v1/upgrade"] {
+            assert_fails(api, path, Some(json!({ "id": "2027-03" })), 403, "full token");
+        }
+        assert_eq!(api.get("/v1/payouts").unwrap()["payouts"][0]["unpaid"], 1);
+    }
+    let bare = json!({ "id": "2027-03", "after_refusal": held["refusal"] });
+    assert_eq!(payout(&clerk, &bare).1["code"], "over_limit");
+    market.await_balance(&market.customer, FORTUNE);
 }
 
 #[test]
