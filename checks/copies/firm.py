@@ -5,6 +5,7 @@ import shutil
 import threading
 import time
 from collections.abc import Callable
+from copy import copy as shallow_copy
 from typing import Any
 
 from user.people import Holder, Owner, tokens
@@ -65,8 +66,11 @@ class Copy:
     def look(self, **about: object) -> Entry:
         return self.till.request("balance", "balance", **about) if self.till else self.run("balance", **about)
 
-    def pay_out(self, sheet: "Sheet", name: str, *options: str, **about: object) -> Entry:
-        return self.run("payout", sheet.file, f"--id={name}", *options, id=name, rows=sheet.rows, **about)
+    def pay_out(self, sheet: "Sheet", name: str, **about: object) -> Entry:
+        return self.run("payout", sheet.file, f"--id={name}", id=name, rows=sheet.rows, **about)
+
+    def amend(self, sheet: "Sheet", **about: object) -> Entry:
+        return self.run("payout", sheet.file, f"--id={sheet.name}", "--amend", kind="amend", **about)
 
     def restore(self, **about: object) -> Entry:
         holder = self.holder
@@ -78,18 +82,29 @@ class Copy:
         limit_s, text = about.get("kill_after_s", PATIENCE_S), about.pop("text", "")
         command = ["wallet", f"--dir={self.holder.folder}", verb, *arguments]
         command += [TIMEOUT] if verb != "history" else []
-        return self.holder.program.run(verb, about, command, limit_s, text)
+        return self.holder.program.run(about.pop("kind", verb), about, command, limit_s, text)
 
 
 class Sheet:
     """A payout's file. Its address is its own, or an unfinished payout would stop all others."""
 
     def __init__(self, payee: Holder, name: str, first_amount: int, rows: int) -> None:
-        address = payee.wallet("address", "--fresh")["answer"]["address"]
+        self._address = payee.wallet("address", "--fresh")["answer"]["address"]
+        self._folder = payee.program.folder
         self.name, self.file = name, f"{name}.csv"
         self.rows = {f"{name}/{row}": first_amount + row for row in range(rows)}
-        lines = [f"{address},{tokens(amount)},{memo}\n" for memo, amount in self.rows.items()]
-        (payee.program.folder / self.file).write_text("".join(["address,amount,memo\n", *lines]))
+        self._save()
+
+    def corrected(self) -> "Sheet":
+        """Another edition, whose last row has another amount."""
+        edition, last = shallow_copy(self), next(reversed(self.rows))
+        edition.file, edition.rows = f"{self.name}-corrected.csv", self.rows | {last: self.rows[last] + 1}
+        edition._save()
+        return edition
+
+    def _save(self) -> None:
+        lines = [f"{self._address},{tokens(amount)},{memo}\n" for memo, amount in self.rows.items()]
+        (self._folder / self.file).write_text("".join(["address,amount,memo\n", *lines]))
 
 
 class Town:

@@ -67,6 +67,7 @@ class _Race:
     def __init__(self, town: Town, sheets: list[Sheet]) -> None:
         self.stop = threading.Event()
         self._town, self._sheets = town, sheets
+        self._corrected = [sheet.corrected() for sheet in sheets]
         self._start_s = time.monotonic()
         self._regretted: set[str] = set()
 
@@ -131,8 +132,8 @@ class _Race:
                 self._order(copy, draw, **about)
             case ["payout"]:
                 number, sheet = self._sheet(draw)
-                if number % 3 == 1 and draw.random() < 0.5:
-                    copy.pay_out(sheet, f"{sheet.name}-anew", "--ignore-unfinished", **about)
+                if number % 3 == 1:
+                    self._bungle(copy, draw.choice([sheet, self._corrected[number]]), draw, **about)
                 elif sheet.name not in self._regretted:
                     copy.pay_out(sheet, sheet.name, **about)
             case ["regret"]:
@@ -146,6 +147,12 @@ class _Race:
             copy.cancel(f"id{number}", **about)
         else:
             copy.pay(f"id{number}", 100 + (number % 4 == 0 and draw.random() < 0.5), **about)
+
+    def _bungle(self, copy: Copy, edition: Sheet, draw: random.Random, **about: object) -> None:
+        """Any copy pays either edition, under either of two ids, and amends the payout to either."""
+        if draw.random() < 0.3:
+            copy.amend(edition, **about)
+        copy.pay_out(edition, draw.choices([edition.name, f"{edition.name}-anew"], [3, 1])[0], **about)
 
     def _regret(self, copy: Copy, draw: random.Random) -> None:
         """No run begins once a payout's cancel has, since that would rightly pay it."""

@@ -114,8 +114,8 @@ def payments(record: Record) -> Violations:
                 yield Violation("false_receipt", f"{name_of(entry)} mistakes what was paid: {line}")
     for entry in record.of("payout"):
         for row in (entry["answer"] or {}).get("results", []):
-            keys = [line["key"] for line in record.paid.get(row["memo"], [])]
-            if row["status"] in ("paid", "already_paid") and row["key"] not in keys:
+            paid = [(line["key"], line["amount"]) for line in record.paid.get(row["memo"], [])]
+            if row["status"] in ("paid", "already_paid") and (row["key"], row["amount"]) not in paid:
                 yield Violation("false_receipt", f"{name_of(entry)} shows {row}")
         if entry["code"] == 0 and not all(map(record.paid.get, entry["about"]["rows"])):
             yield Violation("row_unpaid", f"{name_of(entry)} left a row unpaid")

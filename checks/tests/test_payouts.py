@@ -5,131 +5,89 @@ from collections.abc import Callable
 import pytest
 
 from tests.test_user import Story
-from user.payouts import FORGOTTEN, OF_PAID_ROWS, TAKEN_OVER, UNCOUNTED, VEILED, corrected
+from user.payouts import TOO_LATE, needs_leave
 from user.program import KILLED, Entry
 
-CORRECTS = (
-    '1 of its rows would be paid a second time:\n  row 2: its address was paid by the payout with --id "a"\n'
-)
+OWED = '1 of its rows:\n  row 2: its address is still to be paid by the payout with --id "a"\n'
+HELD = '  row 2: its address is in the payout with --id "a", which was cancelled or is held\n'
+PAID = '  row 2: its address was paid by the payout with --id "a"'
+UNREPORTED = f"{PAID}, which no run has shown to be finished\n"
+CORRECTED = f"{PAID}, which was cancelled or corrected\n"
+WHILE_HELD = "  0.5 tokens: its address was paid by a single payment since this payout was cancelled or held\n"
 
 
 class Rivals(Story):
-    """The payout `a` is killed. Then `b`, which also pays Bob, runs with leave to take it over."""
+    """The payout `a`, which pays Bob, is killed."""
 
     def __init__(self) -> None:
         super().__init__()
         self.killed = self.payout("a", KILLED)
-        self.rival = self.payout("b", 0)
 
     def payout(self, name: str, code: int, error: str = "") -> Entry:
         pays = [{"memo": name, "to": "bob", "amount": ord(name)}]
         entry = self.add("payout", {"owner": "treasury", "pays": pays}, None if code else {}, code)
-        entry.update({"arguments": [f"--id={name}", "--ignore-unfinished"], "error": error})
+        entry.update({"arguments": [f"--id={name}"], "error": error})
         return entry
 
-    def rival_pays_another(self) -> None:
-        self.rival["about"]["pays"][0].update(to="cy")
+    def amend(self, code: int, error: str = "") -> Entry:
+        adds = [{"memo": "a-fixed", "to": "bob", "amount": 1}]
+        entry = self.add("amend", {"owner": "treasury", "drops": "a", "adds": adds}, {}, code)
+        entry.update({"arguments": ["--id=a"], "error": error})
+        return entry
 
     def killed_had_paid(self) -> None:
         self.add("history", {"owner": "bob"}, [{"kind": "received", "memo": "a", "amount": 97, "key": "k"}])
 
 
 NO_CAUSE: list[Callable[[Rivals], object]] = [
-    lambda r: r.rival["arguments"].pop(),
-    lambda r: r.rival["about"].update(owner="ann"),
-    lambda r: r.rival.update({"start_s": 0, "end_s": 1}),
+    lambda r: r.killed["arguments"].pop(),
+    lambda r: r.killed["about"].update(owner="ann"),
+    lambda r: r.killed.update({"start_s": 98, "end_s": 99}),
     lambda r: r.killed.update({"code": 0, "answer": {}}),
-    Rivals.rival_pays_another,
+    lambda r: r.killed["about"]["pays"][0].update(to="cy"),
 ]
 
 
-@pytest.mark.parametrize("damage", [*NO_CAUSE, Rivals.killed_had_paid])
-def test_a_takeover_needs_a_rival_and_pays_nothing(damage: Callable[[Rivals], object]) -> None:
-    rivals = Rivals()
-    rivals.payout("a", 1, TAKEN_OVER)
-    assert "takeover" not in rivals.rules()
-    damage(rivals)
-    assert "takeover" in rivals.rules()
-
-
+@pytest.mark.parametrize("error", [OWED, HELD, UNREPORTED])
 @pytest.mark.parametrize("damage", NO_CAUSE)
-def test_a_correction_needs_a_takeover_of_what_it_corrects(damage: Callable[[Rivals], object]) -> None:
-    rivals = Rivals()
-    rivals.payout("a", 0)
-    rivals.payout("c", 1, CORRECTS)
-    assert not {"takeover", "late_takeover"} & rivals.rules()
-    damage(rivals)
-    assert {"takeover", "late_takeover"} & rivals.rules()
-
-
-def test_a_correction_of_a_payout_that_never_ran_is_no_known_bug() -> None:
-    rivals = Rivals()
-    rivals.payout("c", 1, CORRECTS.replace('"a"', '"z"'))
-    assert "takeover" in rivals.rules()
-
-
-def test_a_file_with_a_row_that_is_paid_is_no_mere_correction() -> None:
-    assert corrected(CORRECTS) == {"a"}
-    assert not corrected(CORRECTS + '  row 3: the same row was paid by the payout with --id "a"')
-
-
-@pytest.mark.parametrize(
-    "damage",
-    [lambda r: r.killed["about"].pop("released"), lambda r: r.killed.update({"code": 0, "answer": {}})],
-)
-def test_a_correction_of_a_forgotten_payout_needs_an_earlier_release(
-    damage: Callable[[Rivals], object],
+def test_a_payout_is_blamed_only_while_it_is_unfinished(
+    error: str, damage: Callable[[Rivals], object]
 ) -> None:
     rivals = Rivals()
-    rivals.record[:] = [entry for entry in rivals.record if entry["kind"] != "fault"]
-    rivals.killed["about"]["released"] = True
-    rivals.payout("c", 1, CORRECTS.replace('the payout with --id "a"', FORGOTTEN))
-    rivals.payout("a", 0)
-    assert not {"takeover", "late_takeover"} & rivals.rules()
+    rivals.payout("b", 1, error)
+    assert "needless_refusal" not in rivals.rules()
     damage(rivals)
-    assert {"takeover", "late_takeover"} & rivals.rules()
+    assert "needless_refusal" in rivals.rules()
 
 
-@pytest.mark.parametrize(
-    ("kind", "no_quorum", "can_stall"),
-    [("stall", False, True), ("split", False, True), ("kill", True, True)]
-    + [(kind, False, False) for kind in ("kill", "pause", "wipe", "loss", "cut-off")],
-)
-def test_a_stalled_cell_is_blamed_only_beside_a_fault_that_can_stop_a_group(
-    kind: str, no_quorum: bool, can_stall: bool
-) -> None:
+@pytest.mark.parametrize(("name", "error"), [("b", CORRECTED), ("a", WHILE_HELD)])
+def test_only_an_amended_payout_is_called_corrected_or_held(name: str, error: str) -> None:
     rivals = Rivals()
-    rivals.record[:] = [entry for entry in rivals.record if entry["kind"] != "fault"]
-    rivals.killed["about"]["released"] = True
-    refused = rivals.payout("c", 1, VEILED)
-    assert "late_takeover" in rivals.rules()
-    fault = rivals.add("fault", {"fault": kind, "nodes": [], "no_quorum": no_quorum}, None)
-    fault["start_s"] = refused["start_s"]
-    assert ("late_takeover" not in rivals.rules()) == can_stall
-    del rivals.killed["about"]["released"]
-    assert "late_takeover" in rivals.rules()
+    amendment = rivals.amend(0)
+    rivals.payout(name, 1, error)
+    assert "needless_refusal" not in rivals.rules()
+    rivals.record.remove(amendment)
+    assert "needless_refusal" in rivals.rules()
 
 
-def test_rows_are_counted_only_against_a_payout_that_is_not_done() -> None:
+def test_a_dropped_row_is_never_paid() -> None:
     rivals = Rivals()
-    rivals.payout("c", 1, UNCOUNTED)
-    assert "takeover" not in rivals.rules()
-    rivals.killed.update({"code": 0, "answer": {}})
-    assert "takeover" in rivals.rules()
+    rivals.amend(0)
+    assert "paid_twice" not in rivals.rules()
+    rivals.killed_had_paid()
+    assert "paid_twice" in rivals.rules()
 
 
-@pytest.mark.parametrize("name", ["a", "b", "z"])
-def test_rows_are_counted_only_against_the_payout_that_is_named(name: str) -> None:
+def test_an_amendment_is_too_late_only_for_a_row_that_is_paid() -> None:
     rivals = Rivals()
-    rivals.payout("c", 1, f'{UNCOUNTED}: Some rows of the payout with --id "{name}" are paid')
-    assert ("takeover" not in rivals.rules()) == (name == "a")
+    rivals.amend(1, TOO_LATE)
+    assert "needless_refusal" in rivals.rules()
+    rivals.killed_had_paid()
+    assert "needless_refusal" not in rivals.rules()
 
 
-@pytest.mark.parametrize("doubt", [OF_PAID_ROWS, "It would close 2 unpaid rows"])
-def test_an_equal_amount_excuses_only_a_refusal_for_a_paid_row(doubt: str) -> None:
-    rivals = Rivals()
-    rivals.killed.update({"code": 0, "answer": {}})
-    refused = rivals.payout("c", 1, f"{UNCOUNTED}: {doubt}")
-    assert "takeover" in rivals.rules()
-    refused["about"]["pays"][0].update(amount=ord("a"))
-    assert ("takeover" not in rivals.rules()) == (doubt == OF_PAID_ROWS)
+def test_a_file_with_a_row_that_is_paid_gets_no_leave() -> None:
+    assert needs_leave(CORRECTED + WHILE_HELD)
+    assert not needs_leave(CORRECTED + '  row 3: the same row was paid by the payout with --id "a"')
+    assert not needs_leave(UNREPORTED)
+    assert not needs_leave("")

@@ -97,11 +97,14 @@ class Firm:
         self, order: Order, till: Till | None = None, mode: str = "pay", may_die: bool = False
     ) -> Entry:
         kind, owners = "payout" if mode == "pay" else "rows", self._directory.owners
+        # A cancel makes the guard doubt every later row to the same payees. No id here is ever wrong.
+        again = mode == "pay" and not self.desk.program.is_released
         if till:
             rows = [{"to": owners[to].address, "amount": n, "memo": memo} for to, n, memo in order.lines]
-            body = {"id": order.name, "rows": rows, "mode": mode}
+            body = {"id": order.name, "rows": rows, "mode": mode, "again": again}
             return till.request(kind, "payouts", body, id=order.name, lines=order.lines)
         words = [f"{order.name}.csv", f"--id={order.name}", TIMEOUT, *["--status"] * (mode == "status")]
+        words += ["--again"] * again
         with self._at_desk:
             self.desk.save(order.name, [(memo, owners[to], n) for to, n, memo in order.lines], ",")
             return self.command(

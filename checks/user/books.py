@@ -113,6 +113,10 @@ class Books:
             self._ask(entry, f"ticket-{about['node']}", Payment("treasury", "", about["price"]))
         for row in about.get("pays", []):
             self._ask(entry, trace(row), Payment(about["owner"], row["to"], row["amount"]))
+        for row in about.get("adds", []):
+            # An amendment pays nothing, but any copy may pay its rows from then on.
+            added = self.payments.setdefault(trace(row), Payment(about["owner"], row["to"], row["amount"]))
+            added.asked_s = min(added.asked_s, entry["start_s"])
         if "pays" in about and entry["code"] == 0:
             results = entry["answer"].get("results", [entry["answer"]])
             for row, result in zip(about["pays"], results, strict=True):

@@ -4,13 +4,12 @@ import itertools
 import random
 import shutil
 import threading
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
+from user import payouts
 from user.books import trace
 from user.fleet import NETWORK
-from user.payouts import TAKEN_OVER, UNCOUNTED, corrected, id_in
 from user.program import PATIENCE_S, Entry, Program, wait_for
 
 STAKE = 50_000 * 10**6
@@ -22,10 +21,6 @@ class Owner:
     address: str
     words: str
     row_amounts: set[int] = field(default_factory=set, compare=False)
-    takeovers: Counter[str] = field(default_factory=Counter, compare=False)
-    """How often each payout has been taken over."""
-    no_corrections: set[str] = field(default_factory=set, compare=False)
-    """The payouts that were taken for corrections of rows which a takeover had found paid."""
 
     def at(self, address: str) -> "Owner":
         """The same owner, paid at another of its addresses."""
@@ -55,23 +50,33 @@ class Holder:
         kind = str(about.pop("kind", verb))
         about |= {"owner": self.owner.name, "folder": self.folder}
         command = ["wallet", f"--dir={self.folder}", verb, *arguments]
-        if kind == "payout":
-            return self._run_payout(about, command, kill_after_s)
+        if kind in ("payout", "amend"):
+            return self._run_payout(kind, about, command, kill_after_s)
         return self.program.run(kind, about, command, kill_after_s, text)
 
-    def _run_payout(self, about: dict[str, object], command: list[str], kill_after_s: float) -> Entry:
+    def _run_payout(
+        self, kind: str, about: dict[str, object], command: list[str], kill_after_s: float
+    ) -> Entry:
         """Follows the advice of the refusals that `payouts.RULES` hold to their causes."""
-        name = id_in(command)
-        count = self.owner.takeovers[name]
-        renamed = [f"{word}-rest{count}" if word == f"--id={name}" and count else word for word in command]
-        takes_over = "--ignore-unfinished" in command
-        again = ["--again"] if takes_over and name in self.owner.no_corrections else []
-        entry = self.program.run("payout", about, renamed + again, kill_after_s)
-        if takes_over and (corrected(entry["error"]) or UNCOUNTED in entry["error"]):
-            self.owner.no_corrections.add(name)
-        if TAKEN_OVER in entry["error"]:
-            self.owner.takeovers[name] = count + 1
+        entry = self.program.run(kind, about, command, kill_after_s)
+        if self.program.is_released or about.get("is_slip"):
+            return entry
+        if payouts.NEEDS_UPGRADE in entry["error"]:
+            self.wallet("upgrade", "--yes", kill_after_s=kill_after_s)
+        elif payouts.needs_leave(entry["error"]):
+            return self.program.run(kind, about, [*command, "--again"], kill_after_s)
+        elif kind != "finish":
+            for problem in (payouts.OWED, payouts.UNREPORTED):
+                for name in payouts.blamed(entry["error"], problem):
+                    self._finish(name, kill_after_s)
         return entry
+
+    def _finish(self, name: str, kill_after_s: float) -> None:
+        """Finishes a payout that any folder has begun, by its id alone if this release did."""
+        about: dict[str, object] = {"owner": self.owner.name, "folder": self.folder}
+        command = ["wallet", f"--dir={self.folder}", "payout", f"--id={name}"]
+        if payouts.NEEDS_FILE in self._run_payout("finish", about, command, kill_after_s)["error"]:
+            self._run_payout("finish", about, [*command, f"{name}.csv"], kill_after_s)
 
     def insist(self, verb: str, *arguments: str, **about: object) -> None:
         def succeeds() -> bool:
@@ -128,8 +133,7 @@ class Holder:
 
     def _payout(self, others: list[Owner]) -> None:
         name, rows = self._sheet(others)
-        # A backup may date from before an earlier payout was finished by another folder.
-        self._pay("payout", [f"{name}.csv", f"--id={name}", "--ignore-unfinished"], rows)
+        self._pay("payout", [f"{name}.csv", f"--id={name}"], rows)
 
     def _sheet(self, others: list[Owner]) -> tuple[str, list[Row]]:
         name = self._name()
@@ -184,20 +188,46 @@ class Bungler(Holder):
     def _payout(self, others: list[Owner]) -> None:
         name, rows = self._sheet(others)
         right = [f"{name}.csv", f"--id={name}"]
-        self._interrupt("payout", *right, "--ignore-unfinished", pays=paying(rows))
+        self._interrupt("payout", *right, pays=paying(rows))
         self._lose_track()
+        if self._draw.random() < 0.4:
+            return self._correct(name, rows, self._draw.choice(others))
         self._draw.shuffle(rows)
         self.save(name, rows, self._draw.choice(",;\t"))
         slip = self._draw.choice([[], [f"--id={name}x"]])
-        if self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows))["code"]:
-            self.insist("payout", *right, "--ignore-unfinished", pays=paying(rows))
+        if self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows), is_slip=True)["code"]:
+            self.insist("payout", *right, pays=paying(rows))
             self._lose_track()
-            self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows))
+            self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows), is_slip=True)
             memo, payee, amount = rows[0]
             self.save(name, [(memo, payee, amount + 1), *rows[1:]], ",")
             self.wallet("payout", *right, must_fail=True)
         else:
-            self.wallet("payout", *right, pays=paying(rows))
+            self.wallet("payout", *right, pays=paying(rows), is_slip=True)
+
+    def _correct(self, name: str, rows: list[Row], payee: Owner) -> None:
+        """Replaces a row of a payout that may or may not exist, or have paid it."""
+        (wrong, wrong_payee, _), *kept = rows
+        # An amendment gives no address a further row.
+        has_row = any(to == payee for _, to, _ in kept)
+        fixed = [(f"{wrong}-fixed", wrong_payee if has_row else payee, self.new_amount()), *kept]
+        self.save(f"{name}-fixed", fixed, ",")
+        words, file = [f"{name}-fixed.csv", f"--id={name}", "--amend"], name
+        about = {"kind": "amend", "drops": wrong, "adds": paying(fixed[:1])}
+        self._interrupt("payout", *words, **about)
+
+        def is_decided() -> bool:
+            nonlocal file, rows
+            entry = self.wallet("payout", *words, kill_after_s=PATIENCE_S, text="", **about)
+            if entry["code"] == 0:
+                file, rows = f"{name}-fixed", fixed
+            return (
+                not entry["code"] or payouts.TOO_LATE in entry["error"] or payouts.UNKNOWN in entry["error"]
+            )
+
+        wait_for(f"{self.folder} to amend {name}", is_decided)
+        self._lose_track()
+        self.insist("payout", f"{file}.csv", f"--id={name}", pays=paying(rows))
 
     def send(self, name: str, payee: Owner, amount: int) -> None:
         if "shared" in name or self._draw.random() < 0.6:

@@ -98,7 +98,7 @@ class Savers:
         name = f"{payer.name}-{next(self._numbers)}"
         rows = [(f"{name}-{row}", payee, self._draw.randint(1, amount // 8)) for row in range(8)]
         self.holders[0].save(name, rows, ",")
-        return self._place(payer, ["payout", f"{name}.csv", f"--id={name}", "--ignore-unfinished"], rows)
+        return self._place(payer, ["payout", f"{name}.csv", f"--id={name}"], rows)
 
     def _send(self, payer: Owner, payee: Owner, amount: int) -> Order:
         name = f"{payer.name}-{next(self._numbers)}"

@@ -30,7 +30,6 @@ class Payroll:
         self._payer, self._payee = stage.create(f"{name}-payer"), stage.create(f"{name}-payee")
         self._rows = [(f"node {number}" if has_memos else "", self._payee, WAGE) for number in range(rows)]
         self._folder = self._payer.name
-        self._ids = (f"{MONTH}-fix{number}" for number in itertools.count())
         # Enough to pay everyone twice.
         stage.treasury.send(f"stake-{name}", self._payer, 3 * rows * WAGE)
         self._insist(self._payer.name, "sync")
@@ -39,7 +38,7 @@ class Payroll:
         self._payout(self._rows, MONTH, kill_after_s=aim.after_s)
         return self._has_paid(paid, aim)
 
-    def is_taken_over_while_paused(self, aim: Aim) -> bool:
+    def is_amended_while_paused(self, aim: Aim) -> bool:
         program = self._stage.program
         command = ["wallet", f"--dir={self._folder}", *self._command(self._rows, MONTH)]
         with program.start(command, program.folder / f"{self._folder}.log") as run:
@@ -47,28 +46,30 @@ class Payroll:
                 time.sleep(aim.after_s)
                 run.send_signal(signal.SIGSTOP)
                 if is_hit := self._has_paid(range(MANY_ROWS // 10 + 1), aim):
-                    self.take_over()
+                    self.amend()
                     run.send_signal(signal.SIGCONT)
-                    wait_for("a payout that was taken over to end", lambda: run.poll() is not None)
+                    wait_for("a payout that was amended to end", lambda: run.poll() is not None)
             finally:
                 run.kill()
         return is_hit
 
-    def take_over_in_place(self) -> None:
+    def amend_in_place(self) -> None:
         self._folder = self._payer.name
-        self.take_over()
+        self.amend()
 
-    def take_over(self) -> None:
-        """If a row turns out paid, the file is refused. After a cancel, `--status` shows what is left."""
-        rest = self._rows_with("--dry-run", "unknown", "unpaid")
-        if rest and self._payout(rest, next(self._ids), "--ignore-unfinished")["code"]:
+    def amend(self) -> None:
+        """Raises the unpaid wages. If one turns out paid, it cancels the payout and starts again."""
+        if not self._raise(self._are("--dry-run", "unknown", "unpaid")):
             self._run(self._folder, "cancel", MONTH)
-            self._insist_on(self._rows_with("--status", "unpaid"), next(self._ids), "--ignore-unfinished")
+            wait_for(f"{self._folder} to amend", lambda: self._raise(self._are("--status", "unpaid")))
+        self._finish()
 
     def cut_paid_rows(self) -> None:
-        """If that is refused, the whole file is run."""
-        if self._payout(self._rows_with("--status", "unpaid"), MONTH)["code"]:
-            self._insist_on(self._rows, MONTH)
+        """That is refused, as an amendment too, and the payout is finished by its id."""
+        rest = list(itertools.compress(self._rows, self._are("--status", "unpaid")))
+        for options in ([], ["--amend"]):
+            self._payout(rest, MONTH, *options)
+        self._finish()
 
     def count(self) -> None:
         """Before and after the first folder has gone on with whatever it had under way."""
@@ -89,13 +90,25 @@ class Payroll:
             (aim.was_early if paid < wanted.start else aim.was_late)()
         return paid in wanted
 
-    def _rows_with(self, option: str, *statuses: str) -> list[Row]:
+    def _are(self, option: str, *statuses: str) -> list[bool]:
+        """For each row, whether it has one of these."""
         results = (self._payout(self._rows, MONTH, option)["answer"] or {}).get("results", [])
-        return [row for row, it in zip(self._rows, results, strict=False) if it["status"] in statuses]
+        return [it["status"] in statuses for it in results]
 
-    def _insist_on(self, rows: list[Row], name: str, *options: str) -> None:
-        if rows:
-            wait_for(f"{self._folder} to pay {name}", lambda: not self._payout(rows, name, *options)["code"])
+    def _raise(self, chosen: list[bool]) -> bool:
+        rows = [
+            (memo, to, wage + is_chosen)
+            for (memo, to, wage), is_chosen in zip(self._rows, chosen, strict=False)
+        ]
+        if not rows or self._payout(rows, MONTH, "--amend")["code"]:
+            return False
+        self._rows = rows
+        return True
+
+    def _finish(self) -> None:
+        wait_for(
+            f"{self._folder} to pay", lambda: not self._run(self._folder, "payout", f"--id={MONTH}")["code"]
+        )
 
     def _payout(self, rows: list[Row], name: str, *options: str, kill_after_s: float = PATIENCE_S) -> Entry:
         return self._run(self._folder, *self._command(rows, name), *options, kill_after_s=kill_after_s)
@@ -115,8 +128,8 @@ class Payroll:
 def killed(stage: Stage) -> None:
     names = _names("killed")
     ways: list[tuple[Callable[[Payroll], None], int, range]] = [
-        (Payroll.take_over_in_place, ROWS, range(1, ROWS)),
-        (Payroll.take_over, ROWS, range(1, ROWS)),
+        (Payroll.amend_in_place, ROWS, range(1, ROWS)),
+        (Payroll.amend, ROWS, range(1, ROWS)),
         # The rows that are left could then all pass for paid ones.
         (Payroll.cut_paid_rows, FEWER_ROWS, range(FEWER_ROWS // 2, FEWER_ROWS)),
     ]
@@ -131,7 +144,7 @@ def killed(stage: Stage) -> None:
 def paused(stage: Stage) -> None:
     aim = Aim(0.3, 1.4)
     payrolls = (Payroll(stage, name, MANY_ROWS, has_memos=True) for name in _names("paused"))
-    next(it for it in payrolls if it.is_taken_over_while_paused(aim)).count()
+    next(it for it in payrolls if it.is_amended_while_paused(aim)).count()
 
 
 def finished_elsewhere(stage: Stage) -> None:
@@ -145,7 +158,7 @@ def finished_elsewhere(stage: Stage) -> None:
         for holder in (other, waiter):
             name = f"{holder.folder}-payout"
             holder.save(name, rows := [(f"{name}-row", payee, holder.new_amount() + 1)], ",")
-            holder.insist("payout", f"{name}.csv", f"--id={name}", "--ignore-unfinished", pays=paying(rows))
+            holder.insist("payout", f"{name}.csv", f"--id={name}", pays=paying(rows))
 
 
 def _names(prefix: str) -> Iterator[str]:

@@ -98,6 +98,11 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
         assert_eq!(folder.synced_balance("bob"), before, "it paid a corrected row");
         folder.refuses(&format!("{payout} pay.csv --id slip"), "1 of its rows");
         assert_eq!(folder.synced_balance("bob"), before, "it paid under a slip");
+        let all = folder.json("wallet --dir alice payouts");
+        if all["payouts"].as_array().unwrap().last().unwrap()["committed"] == 1 {
+            // Nothing can stop it, so any copy finishes it.
+            return;
+        }
         folder.output(&format!("{payout} {arguments} --status"));
         assert_eq!(folder.synced_balance("bob"), before, "it paid for a status");
         let carol = folder.create_wallet(&format!("carol{round}"), "net/network.toml");
@@ -134,13 +139,13 @@ fn a_copy_with_an_order_under_way_learns_that_a_lost_copy_finished_last_month() 
     for round in 1..MAX_SYNCS {
         let before = folder.synced_balance("bob");
         save(&scene, "pay.csv", MAX_SYNCS + round, 1);
-        let arguments = format!("pay.csv --id lost{round}");
+        let arguments = format!("pay.csv --id {}-01", 2000 + round);
         let Some(mut killed) = interrupt(folder, &arguments, Signal::KILL, round) else { break };
         killed.wait().unwrap();
         if folder.synced_balance("bob") > before {
             scene.copy("backup", "office");
             save(&scene, "next.csv", 2 * MAX_SYNCS + round, 1);
-            folder.run(&format!("{} next.csv --id next{round}", payout("office")));
+            folder.run(&format!("{} next.csv --id {}-02", payout("office"), 2000 + round));
         }
         folder.run(&format!("{} {arguments}", payout("alice")));
     }
@@ -158,6 +163,7 @@ fn a_paused_payout_and_its_amendment_never_both_pay() {
         folder.write("pay.csv", &format!("address,amount\n{payee},2"));
         folder.write("corrected.csv", &format!("address,amount\n{payee},1"));
         let arguments = format!("pay.csv --id r{round}");
+        leave_waiting(folder, &arguments);
         let Some(mut paused) = interrupt(folder, &arguments, Signal::STOP, round) else { break };
         let corrected = format!("wallet --dir office payout corrected.csv --id r{round}");
         let is_amended = folder.output(&format!("{corrected} --amend")).status.success();

@@ -121,7 +121,7 @@ fn a_row_pays_a_request_a_second_time_only_with_leave() {
         assert!(String::from_utf8_lossy(&told.stderr).contains(cause), "{told:?}");
     };
     save("twice", 2);
-    refuses("row 3: its request is on row 2 too");
+    refuses("row 3: its request is on 2 rows");
     for (memo, options) in [("plain", ""), ("named", " --id urgent")] {
         folder.run(&format!("wallet --dir office send {}{options}", save(memo, 1)));
         refuses("row 2: its request has a payment of its own");
@@ -242,9 +242,9 @@ fn a_monthly_request_is_on_no_more_rows_than_before() {
         format!("{PAYOUT} pay.csv --id 2027-0{number}")
     };
     folder.run(&month(3, 1));
-    folder.refuses(&month(4, 2), "row 3: its request is on row 2 too");
+    folder.refuses(&month(4, 2), "row 3: its request is on 2 rows");
     folder.run(&format!("{} --again", month(4, 2)));
-    folder.refuses(&month(5, 3), "1 of its rows would pay a request a second time");
+    folder.refuses(&month(5, 3), "its request is on 3 rows");
     folder.run(&month(5, 2));
     assert_eq!(folder.synced_balance("bob"), 25 * TOKEN);
 }
@@ -260,7 +260,7 @@ fn a_monthly_request_that_was_sent_early_is_not_paid_by_its_row() {
 }
 
 #[test]
-fn a_send_stands_for_one_month_only_also_after_a_restore() {
+fn a_send_stands_until_a_row_has_paid_its_request_also_after_a_restore() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
     let request = save_rent(folder, 1);
@@ -270,8 +270,10 @@ fn a_send_stands_for_one_month_only_also_after_a_restore() {
     folder.refuses("wallet --dir office payout pay.csv --id 2027-04", "a payment of its own");
     folder.write("rest.csv", &format!("address,amount\n{bob},1\n"));
     folder.run(&format!("{PAYOUT} rest.csv --id 2027-04"));
-    folder.run("wallet --dir office payout pay.csv --id 2027-05");
-    assert_eq!(folder.synced_balance("bob"), 16 * TOKEN);
+    folder.refuses("wallet --dir office payout pay.csv --id 2027-05", "a payment of its own");
+    folder.run("wallet --dir office payout pay.csv --id 2027-05 --again");
+    folder.run(&format!("{PAYOUT} pay.csv --id 2027-06"));
+    assert_eq!(folder.synced_balance("bob"), 21 * TOKEN);
 }
 
 #[test]
@@ -285,7 +287,7 @@ fn rows_are_one_request_whatever_memos_they_add() {
         format!("{PAYOUT} pay.csv --id 2027-03")
     };
     folder.run(&format!("wallet --dir alice send {} --id urgent", sent.0));
-    folder.refuses(&pay(&a, &a), "row 3: its request is on row 2 too");
+    folder.refuses(&pay(&a, &a), "row 3: its request is on 2 rows");
     folder.refuses(&pay(&a, &sent), "row 3: its request has a payment of its own");
     folder.run(&pay(&a, &b));
     assert_eq!(folder.synced_balance("bob"), 15 * TOKEN);

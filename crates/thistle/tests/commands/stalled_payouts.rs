@@ -290,31 +290,20 @@ impl Stall {
             });
         }
     }
-
-    /// The rows that a run, which must fail, reports as paid by itself and as unknown.
-    fn unfinished(&self, name: &str, options: &str) -> [usize; 2] {
-        let line = format!("wallet --dir alice payout {name} --id {name}{options} --json");
-        let output = self.folder.output(&line);
-        assert_eq!(output.status.code(), Some(1));
-        let told: Value = serde_json::from_slice(&output.stdout).unwrap();
-        let rows = told["results"].as_array().expect("it got to no row");
-        ["paid", "unknown"].map(|status| rows.iter().filter(|row| row["status"] == status).count())
-    }
 }
 
 #[test]
-fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
+fn no_old_slot_in_a_stalled_cell_holds_up_a_row_or_hides_a_cancel() {
     let stall = Stall::new();
     let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
     let cancelled = stall.payout(&payer, 1, false, &[false, true]);
     let stalled = stall.payout(&payer, 2, true, &[false, true]);
     stall.folder.run(&format!("wallet --dir office cancel {cancelled}"));
     stall.begin();
-    let unaware = format!("wallet --dir alice payout {cancelled} --id {cancelled}");
-    stall.folder.refuses(&unaware, "was cancelled");
-    // The first stays unfinished, and has the same payee.
-    for (name, options) in [(cancelled, ""), (stalled, " --ignore-unfinished --again")] {
-        assert_eq!(stall.unfinished(&name, options), [ROWS_PER_BATCH, 1]);
+    let payout = |name| format!("wallet --dir alice payout {name} --id {name}");
+    stall.folder.refuses(&payout(&cancelled), "was cancelled");
+    for name in [&cancelled, &stalled] {
+        assert_eq!(stall.folder.json(&payout(name))["paid"], ROWS_PER_BATCH + 1);
     }
 }
 
@@ -372,16 +361,26 @@ fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalle
 }
 
 #[test]
-fn a_takeover_ends_a_batch_that_waits_for_a_stalled_cell_and_does_not_wait_for_it() {
+fn a_row_that_a_stalled_cell_cuts_off_holds_up_no_other_and_is_amended() {
     let stall = Stall::new();
-    let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
-    let stuck = stall.payout(&payer, 1, false, &[true]);
-    let name = stall.payout(&payer, 2, false, &[false]);
+    let folder = &stall.folder;
+    stall.payer(Hidden::Home, |_| ());
+    let address = |number: u32| address_of(&Seed(hash("lost", &number).0), stall.network);
+    let is_cut_off = |address: &WalletAddress| {
+        let key = address.inbox_key();
+        stall.hides(&key) && stall.hides(&thistle_client::spare_inbox(&key).1)
+    };
+    let (lost, payee) = ((0..).map(address).find(is_cut_off).unwrap(), stall.payee());
+    let found = (0..).map(address).find(|it| !stall.hides_inbox(it)).unwrap();
+    folder.write("wages", &format!("address,amount\n{payee},1\n{lost},2\n"));
+    folder.write("fixed", &format!("address,amount\n{payee},1\n{found},2\n"));
     stall.begin();
-    assert_eq!(stall.unfinished(&stuck, ""), [0, 1]);
-    let takeover = format!("wallet --dir alice payout {name} --id {name} --ignore-unfinished");
-    assert_eq!(stall.folder.json(&takeover)["paid"], 1);
-    stall.folder.refuses(&format!("wallet --dir office payout {stuck} --id {stuck}"), "taken over");
+    let payout = |copy, file| format!("wallet --dir {copy} payout {file} --id wages");
+    folder.refuses(&payout("alice", "wages"), "row 3: both inboxes");
+    folder.run(&format!("{} --amend", payout("alice", "fixed")));
+    let report = folder.json(&payout("alice", "fixed"));
+    assert_eq!([&report["paid"], &report["already_paid"]], [1, 1]);
+    folder.refuses(&payout("office", "wages"), "the file differs");
 }
 
 #[test]

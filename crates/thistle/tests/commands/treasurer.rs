@@ -117,7 +117,7 @@ fn edits_and_slips_pay_nothing_twice_from_any_copy_and_spoil_no_results() {
             ("edited.csv --id fix --ignore-unfinished", "with --amend"),
             ("edited.csv", "row 3: its address was paid by the payout with --id \"2027-03\""),
             ("longer.csv --id 2027-3", "row 3: the same row was paid"),
-            ("pay.csv --dry-run", "row 2: its address was paid"),
+            ("pay.csv --dry-run", "row 2: the same row was paid"),
             ("dear.csv --id dear", "need 1000 tokens"),
             ("dear.csv --id dear --dry-run", "does not cover"),
         ] {
