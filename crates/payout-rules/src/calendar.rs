@@ -35,15 +35,19 @@ impl<'a> Calendar<'a> {
     /// those that are named for an earlier month. If the name is a slip, its month is paid early, and that
     /// month's own run finds it paid.
     pub fn followed(&self) -> HashSet<u32> {
-        let Some(month) = &self.month else { return HashSet::new() };
-        let Some(last) = self.named(month.before()).min_by_key(|it| it.born) else {
+        let (Some(month), Some(last)) = (&self.month, self.last_month()) else {
             return HashSet::new();
         };
-        let is_followed = |it: &&Dated| match it.born < last.born {
+        let is_followed = |it: &&Dated| match it.born < last {
             true => !self.may_be_for(it, month),
             false => it.month.as_ref().is_some_and(|theirs| theirs.precedes(month)),
         };
         self.others.iter().filter(is_followed).map(|it| it.payout.number).collect()
+    }
+
+    /// When last month's payout began.
+    pub fn last_month(&self) -> Option<Place> {
+        self.named(self.month.as_ref()?.before()).map(|it| it.born).min()
     }
 
     /// How many other months of the name have begun since `born`, if it has no year.

@@ -52,6 +52,7 @@ pub struct Guard<'a, P> {
     pub past: &'a P,
     pub own: &'a Summary,
     pub followed: HashSet<u32>,
+    pub last_month: Option<Place>,
     again: bool,
     others: HashMap<u32, &'a Summary>,
 }
@@ -60,8 +61,9 @@ impl<'a, P: Past> Guard<'a, P> {
     pub fn new(past: &'a P, ask: &Ask, own: &'a Summary, payouts: &'a [Summary]) -> Self {
         let others = payouts.iter().filter(|it| it.name != own.name && it.items > 0);
         let others = others.map(|it| (it.number, it)).collect();
-        let followed = Calendar::new(&own.name, payouts).followed();
-        Guard { past, own, followed, again: ask.again, others }
+        let calendar = Calendar::new(&own.name, payouts);
+        let (followed, last_month) = (calendar.followed(), calendar.last_month());
+        Guard { past, own, followed, last_month, again: ask.again, others }
     }
 
     /// The payout has these `items`, and is to match the `file`.
@@ -71,6 +73,7 @@ impl<'a, P: Past> Guard<'a, P> {
         items: &[Item],
         file: Option<&File>,
     ) -> Result<(), Refusal<P::Error>> {
+        let due = &self.with_dropped_requests(due).map_err(Refusal::Past)?;
         let mut by_payee = BTreeMap::<_, Vec<_>>::new();
         due.iter().for_each(|it| by_payee.entry(it.mark.payee).or_default().push(it));
         let singles = self.singles(due).map_err(Refusal::Past)?;
@@ -105,6 +108,20 @@ impl<'a, P: Past> Guard<'a, P> {
         let is_begun = self.own.born.is_some();
         refuse(self.past, repeats, |rows| Objection::Repeats { rows, is_begun })?;
         file.map_or(Ok(()), |file| requests::check(self, due, file, &singles))
+    }
+
+    /// A row is dropped so that its request can be sent. If it comes back bare, it is still that request.
+    fn with_dropped_requests<'f>(&self, due: &[Due<'f>]) -> Result<Vec<Due<'f>>, P::Error> {
+        let mut dropped = HashMap::new();
+        for other in self.others.values().filter(|it| it.was_stopped && self.is_compared(it.number))
+        {
+            let items = self.past.items(other.number)?.into_iter();
+            let items = items.filter(|it| it.state == State::Dropped);
+            dropped.extend(items.filter_map(|it| Some((it.mark, it.request?))));
+        }
+        let recall =
+            |it: &Due<'f>| Due { request: it.request.or(dropped.get(&it.mark).copied()), ..*it };
+        Ok(due.iter().map(recall).collect())
     }
 
     fn is_compared(&self, payout: u32) -> bool {

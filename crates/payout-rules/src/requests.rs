@@ -30,6 +30,7 @@ pub fn check<P: Past>(
     let (mut problems, mut is_certain, mut habits) = (Vec::new(), true, HashMap::new());
     for it in due.iter().filter(|it| may_be_request(it)) {
         let Some(row) = it.row else { continue };
+        let row = &Row { request: it.request, ..row.clone() };
         let singles = singles.get(&it.mark.payee).map_or(&[][..], Vec::as_slice);
         let problem = match row.request_id() {
             Some(id) => {
@@ -37,7 +38,7 @@ pub fn check<P: Past>(
                     let habit = Habit::of(guard, &id, (it.mark, row), singles);
                     habits.insert(id.clone(), habit.map_err(Refusal::Past)?);
                 }
-                habits[&id].problem(it.novelty, &lines[&id])
+                habits[&id].problem(it.novelty, lines.get(&id).map_or(&[], Vec::as_slice))
             }
             None => {
                 let is_sent = singles.iter().any(|single| single.mark.units == it.mark.units);
@@ -81,7 +82,9 @@ impl Habit {
                 *counts.entry(it.payout).or_default() += 1;
             }
         }
-        Ok(Habit { is_sent: sent > last_row, usual_rows: counts.into_values().max().unwrap_or(1) })
+        // What was sent before last month's payout began was for that month.
+        let excused = last_row.and(last_row.max(guard.last_month));
+        Ok(Habit { is_sent: sent > excused, usual_rows: counts.into_values().max().unwrap_or(1) })
     }
 
     /// The file has the request on these `lines`.

@@ -42,6 +42,7 @@ mod migrate;
 mod moments;
 mod online;
 mod order;
+mod pace;
 mod payees;
 mod payment;
 pub mod payout;

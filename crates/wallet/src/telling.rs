@@ -11,7 +11,9 @@ use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Inbox};
 use thistle_money::{Address, Note, PublicKeys, Sealer};
 
+use crate::pace::Pace;
 use crate::payment::{Destination, Order};
+use crate::payout::is_batch;
 use crate::plan::Built;
 use crate::{Wallet, WalletError};
 
@@ -33,12 +35,17 @@ const _: () = assert!(MAX_INHERITED_POSTS * PARTS < MAX_POSTS_IN_FLIGHT);
 pub(crate) struct Posts {
     all: Semaphore,
     inherited: [Semaphore; PARTS],
+    pub of_payouts: Pace,
 }
 
 impl Default for Posts {
     fn default() -> Self {
         let inherited = [(); PARTS].map(|()| Semaphore::new(MAX_INHERITED_POSTS));
-        Self { all: Semaphore::new(MAX_POSTS_IN_FLIGHT), inherited }
+        Self {
+            all: Semaphore::new(MAX_POSTS_IN_FLIGHT),
+            inherited,
+            of_payouts: Pace::new(MAX_POSTS_IN_FLIGHT),
+        }
     }
 }
 
@@ -139,8 +146,10 @@ impl Wallet {
                     .client()
                     .compute(move || Box::new(sealer.salt_and_date(&note, salt, date)))
                     .await;
-                if wallet.post(inbox, &note, gives_way).await.is_ok() {
+                let is_paced = built.plan.orders[position].id.as_deref().is_some_and(is_batch);
+                if wallet.post(inbox, &note, gives_way, is_paced).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
+                    is_paced.then(|| wallet.0.posts.of_payouts.count_post());
                     if order.lines.borrow().is_empty() {
                         order.told.notify_all();
                     }
@@ -154,14 +163,22 @@ impl Wallet {
 
     /// Returns once the inbox or its spare has the note, however long that takes.
     pub(crate) async fn post_note(&self, inbox: Inbox, note: &Note) -> Result<(), WalletError> {
-        self.post(inbox, note, false).await
+        self.post(inbox, note, false, false).await
     }
 
-    async fn post(&self, inbox: Inbox, note: &Note, gives_way: bool) -> Result<(), WalletError> {
+    async fn post(
+        &self,
+        inbox: Inbox,
+        note: &Note,
+        gives_way: bool,
+        is_paced: bool,
+    ) -> Result<(), WalletError> {
         let part = &self.0.posts.inherited[usize::from(inbox.address().0.0[0]) * PARTS / 256];
         let attempt = async |client: Client| {
             let share = if gives_way { Some(part.acquire().await) } else { None };
-            let permit = (share, self.0.posts.all.acquire().await);
+            let pace = &self.0.posts.of_payouts;
+            let room = if is_paced { Some(pace.room(client.clone()).await) } else { None };
+            let permit = (share, room, self.0.posts.all.acquire().await);
             let was_stalled = self.is_stalled(&inbox.address());
             let mut post = pin!(client.post(inbox, note));
             if let Some(posted) = client.timeout(POST_PLACE_TIME, &mut post).await {

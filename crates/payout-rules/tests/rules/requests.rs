@@ -61,6 +61,25 @@ fn a_monthly_request_needs_again_only_if_it_was_sent_since() {
 }
 
 #[test]
+fn a_monthly_request_that_was_sent_in_place_of_last_months_row_is_due_again() {
+    let mut books = Books::default();
+    books.pay(FEB, &[bill()]).unwrap();
+    books.send(&bill());
+    books.pay(MAR, &[row(1, 5, "")]).unwrap();
+    books.pay(APR, &[bill()]).unwrap();
+}
+
+#[test]
+fn a_request_that_was_dropped_and_sent_does_not_come_back_as_a_bare_row() {
+    let (mut books, bare) = (Books::default(), [row(7, 9, "rent")]);
+    books.half(MAR, &[row(1, 5, ""), row(2, 5, ""), bill()]);
+    books.amend(MAR, &[row(1, 5, ""), row(2, 5, "")]).unwrap();
+    books.send(&bill());
+    refused!(books.pay("rest", &bare), PaidRequests);
+    books.with_again(|it| it.pay("rest", &bare)).unwrap();
+}
+
+#[test]
 fn a_request_is_on_no_more_rows_than_an_earlier_month_had() {
     let (mut books, twice) = (Books::default(), [bill(), bill()]);
     let told = refused!(books.pay(FEB, &twice), PaidRequests);

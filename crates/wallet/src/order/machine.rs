@@ -27,6 +27,7 @@ use thistle_money::TxId;
 
 use super::{Asking, Life, Refusal, Stop, Waiting};
 use crate::books::{Fate, IdState, Placed};
+use crate::log::Interest;
 use crate::payment::Order;
 use crate::{Receipt, SendError, Wallet, WalletError};
 
@@ -113,6 +114,7 @@ pub(super) struct Machine {
     backoff: Backoff,
     has_looked: bool,
     has_reached_log: bool,
+    has_read_payouts: bool,
     /// Why its id was refused before, if it ends for not following that.
     earlier_reason: Option<Refusal>,
     /// It has ended by a refusal that is older than its callers.
@@ -146,6 +148,7 @@ impl Machine {
             backoff,
             has_looked: false,
             has_reached_log: false,
+            has_read_payouts: false,
             earlier_reason: None,
             is_outdated: false,
         };
@@ -274,6 +277,11 @@ impl Machine {
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. }) if !self.has_looked => {
                 self.has_looked = true;
                 Box::pin(self.look_afresh()).await?
+            }
+            // Another copy may have dropped the row, or paid it.
+            Err(Refusal::Reserved) if !std::mem::replace(&mut self.has_read_payouts, true) => {
+                wallet.persist(async |_| wallet.catch_up(Interest::Everything).await).await?;
+                Stage::Opening
             }
             Err(Refusal::Stalled) if wallet.0.config.wait_for_funds => {
                 self.backoff.wait().await;

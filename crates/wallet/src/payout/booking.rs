@@ -204,7 +204,7 @@ impl<'a> Payout<'a> {
                 admit(dues.to_vec()).await?;
             }
             let Some((change, parts)) = change else {
-                let (lines, unpaid) = (self.lines(&payout, &plan), payout.unpaid as usize);
+                let (lines, unpaid) = (self.lines(&payout, &plan)?, payout.unpaid as usize);
                 let (is_held, version) = (payout.held_since.is_some(), payout.version);
                 return Ok(Booked { edits, is_held, version, lines, unpaid, _dues: dues });
             };
@@ -312,11 +312,16 @@ impl<'a> Payout<'a> {
     }
 
     /// Each row's item and line. With no file, the lines count the items.
-    pub(super) fn lines(&self, payout: &Standing, plan: &Plan) -> Vec<(u32, u64)> {
-        match self.file {
-            Some(_) => plan.kept.iter().map(|(number, row)| (*number, row.line)).collect(),
-            None => (0..payout.items).zip(1..).collect(),
+    pub(super) fn lines(
+        &self,
+        payout: &Standing,
+        plan: &Plan,
+    ) -> Result<Vec<(u32, u64)>, WalletError> {
+        if self.file.is_some() {
+            return Ok(plan.kept.iter().map(|(number, row)| (*number, row.line)).collect());
         }
+        let items = (0..).zip(1..).zip(self.wallet.read_items(|books| books.items(payout.number))?);
+        Ok(items.filter(|(_, item)| item.state != State::Dropped).map(|(it, _)| it).collect())
     }
 }
 

@@ -24,6 +24,8 @@ const BATCHES: Table = Table(143);
 const TAKERS: Table = Table(144);
 /// A request's id to how many unpaid items have it.
 const RESERVED: Table = Table(145);
+/// The complement of each payout's number, so that the highest comes first, to that number.
+const NUMBERS: Table = Table(151);
 
 /// The start of a hash of a payout's name.
 pub(crate) type Key = [u8; 16];
@@ -142,7 +144,7 @@ impl Books {
         }
         Ok(Standing {
             name: name.clone(),
-            number: self.count(PAYOUTS, u32::MAX.into())? as u32,
+            number: self.range::<u32>(NUMBERS, &[], 1)?.first().map_or(0, |(_, last)| last + 1),
             version: 0,
             born: None,
             held_since: None,
@@ -157,6 +159,7 @@ impl Books {
 
     pub(crate) fn save_standing(&mut self, standing: &Standing) {
         self.store.save(PAYOUTS, &key_of(&standing.name), standing);
+        self.store.save(NUMBERS, &(!standing.number).to_be_bytes(), &standing.number);
     }
 
     /// By their numbers.
@@ -293,7 +296,9 @@ impl Books {
 
     /// Empties the tables, which before the fence hold only a preview of old payouts.
     pub(super) fn clear_items(&mut self) -> Result<(), StoreError> {
-        for table in [PAYOUTS, ITEMS, BY_PAYEE, BATCHES, TAKERS, RESERVED, super::old::ADOPTED] {
+        for table in
+            [PAYOUTS, NUMBERS, ITEMS, BY_PAYEE, BATCHES, TAKERS, RESERVED, super::old::ADOPTED]
+        {
             let mut keys = Vec::new();
             self.store.scan(table, &[], &mut |key, _| {
                 keys.push(key.to_vec());

@@ -53,16 +53,17 @@ impl Past for Known<'_> {
     type Error = WalletError;
 
     fn payouts(&self) -> Result<Vec<Summary>, WalletError> {
+        let cancelled = self.0.read(Books::names_being_cancelled)?;
         let summary = |it: Standing| Summary {
-            name: it.name,
             number: it.number,
             born: it.born,
             held_since: it.held_since,
             items: it.items,
             unpaid: it.unpaid,
-            was_stopped: it.was_stopped,
+            was_stopped: it.was_stopped || cancelled.iter().any(|name| name == it.name.as_str()),
             is_reported: it.is_reported,
             is_from_archive: it.is_from_archive,
+            name: it.name,
         };
         let adopted = self.0.read_items(Books::standings)?.into_iter().map(summary);
         Ok(adopted.chain(self.1.payouts.iter().cloned()).collect())

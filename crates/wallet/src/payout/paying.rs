@@ -19,7 +19,7 @@ use crate::{SendError, Waiting, Wallet, WalletError};
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
-/// A batch that is saved makes room for the next after this long, even if an inbox is out of reach.
+/// A batch that is saved makes room for the next once no note has gone for this long, even if an inbox is out of reach.
 const TELLING_PLACE_TIME: Duration = Duration::from_secs(1);
 
 /// Why some rows are not paid.
@@ -161,8 +161,13 @@ impl Payout<'_> {
             let pay = async |batch: &Batch| {
                 self.pay_batch(batch, new).await.map(|answer| (batch.items.len(), answer))
             };
-            let mut answers = stream::iter(&batches).map(pay).buffer_unordered(BATCHES_IN_FLIGHT);
-            while let Some(answer) = self.unless_still(patience(), answers.next()).await? {
+            let (mut due, mut answers) = (batches.iter(), stream::FuturesUnordered::new());
+            loop {
+                let places = wallet.0.posts.of_payouts.share_of(BATCHES_IN_FLIGHT);
+                answers.extend(due.by_ref().take(places.saturating_sub(answers.len())).map(&pay));
+                let Some(answer) = self.unless_still(patience(), answers.next()).await? else {
+                    break;
+                };
                 let (rows, answer) = answer?;
                 progress(rows);
                 refusal = answer.or(refusal);
@@ -172,13 +177,21 @@ impl Payout<'_> {
         }
     }
 
+    /// Waits for the `step` until no note of a payout has been posted within `patience`.
     async fn unless_still<T>(
         &self,
         patience: Duration,
         step: impl Future<Output = T>,
     ) -> Result<T, WalletError> {
-        let client = self.wallet.client();
-        client.timeout_when_still(patience, step).await.ok_or(WalletError::Unavailable)
+        let (client, pace) = (self.wallet.client(), &self.wallet.0.posts.of_payouts);
+        let mut step = std::pin::pin!(step);
+        loop {
+            let posted = pace.posted();
+            match client.timeout_when_still(patience, &mut step).await {
+                None if pace.posted() > posted => {}
+                ended => return ended.ok_or(WalletError::Unavailable),
+            }
+        }
     }
 
     fn is_stopped(&self, version: u32) -> Result<bool, WalletError> {
@@ -237,7 +250,7 @@ impl Payout<'_> {
             new.borrow_mut().insert(id);
             wallet.await_saved(&transaction).await;
             let told = wallet.await_order(&transaction, position);
-            wallet.client().timeout_when_still(TELLING_PLACE_TIME, told).await;
+            self.unless_still(TELLING_PLACE_TIME, told).await.ok();
             let is_burnt = wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
             return Ok(is_burnt.then_some(Refusal::Burnt));
         }

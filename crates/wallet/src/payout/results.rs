@@ -125,7 +125,7 @@ impl<'a> Payout<'a> {
             checked => (checked?, None),
         };
         let is_open = |_| payout.held_since.is_none();
-        let lines = self.lines(&payout, &plan);
+        let lines = self.lines(&payout, &plan)?;
         let mut results = self.list(&lines, Status::Committed, is_open, &HashSet::new())?;
         let is_unlogged = wallet.read(|books| books.old_doubts())?.is_unlogged;
         let status = if is_unlogged { Status::Unknown } else { Status::Unpaid };
@@ -191,7 +191,7 @@ impl<'a> Payout<'a> {
             }
             (plan, _) => plan?,
         };
-        let lines = self.lines(&wallet.standing(&self.name)?, &plan);
+        let lines = self.lines(&wallet.standing(&self.name)?, &plan)?;
         if !wallet.is_watch_only() {
             self.finish_batches(&patience).await?;
         }
@@ -278,7 +278,6 @@ impl<'a> Payout<'a> {
         for (number, line) in lines.iter().copied() {
             let item = &items[number as usize];
             let (status, key) = match &item.state {
-                State::Dropped if self.file.is_none() => continue,
                 State::Unpaid if is_in_doubt(number) => (Status::Unknown, None),
                 State::Unpaid | State::Dropped => (Status::Unpaid, None),
                 State::Taken { batch, position, .. } => {
