@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use rand::Rng;
 use thistle_overlay::{GroupId, Quorum};
-use thistle_protocol::pace::SLOW;
 use thistle_protocol::pace::back_off;
 use thistle_protocol::{Network, Peer, Reply, Request, Time};
 
@@ -19,7 +18,6 @@ use crate::links::Links;
 use crate::lookup::Router;
 use crate::mailbox::Mailbox;
 use crate::routes::Routes;
-use crate::window::Class;
 use crate::{Error, Report, RoutesError, Sleep, Task};
 
 /// Long enough to outlast a handover or a restart, and short enough for a person to wait.
@@ -211,12 +209,6 @@ impl Client {
     pub fn is_network_busy(&self) -> bool {
         let busy_at = self.links().busy.of_as_many_as(self.quorum().witnesses());
         busy_at.is_some_and(|time| self.now() - time < BUSY_MEMORY) || self.is_strained()
-    }
-
-    /// Whether a new request would wait a while for room on this host's link.
-    pub fn is_queueing(&self) -> bool {
-        let wait = |class| self.links().wait_for_room(self.now(), class);
-        wait(Class::Short).max(wait(Class::LongRequest)) > SLOW / 2
     }
 
     pub(crate) fn is_strained(&self) -> bool {

@@ -232,14 +232,9 @@ impl Links {
 
     /// Whether short requests have waited a while for room.
     pub fn is_backed_up(&self, now: Time) -> bool {
-        self.wait_for_room(now, Class::Short) > SLOW
-    }
-
-    /// How long the first call of the class that has yet to be sent has waited.
-    pub fn wait_for_room(&self, now: Time, class: Class) -> Duration {
-        let mut calls = self.held[class as usize].iter().filter_map(|id| self.calls.get(id));
+        let mut calls = self.held[Class::Short as usize].iter().filter_map(|id| self.calls.get(id));
         let first = calls.find_map(|call| call.held_since.filter(|_| call.counted.is_none()));
-        first.map_or(Duration::ZERO, |since| now - since)
+        first.is_some_and(|since| now - since > SLOW)
     }
 
     /// Makes the call count as wanted from now on.

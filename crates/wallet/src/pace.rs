@@ -1,21 +1,26 @@
 //! How fast payouts' notes are posted.
 //!
-//! A client sends its requests in order, so thousands of notes on a slow link would hold up every other
-//! payment for minutes. Only so many are under way as leave no queue.
+//! A link carries requests in order, so thousands of notes on a slow one would hold up every other payment
+//! for minutes. Only so many are under way as take little longer than one alone.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use thistle_client::Client;
 use thistle_client::sync::{Notify, Semaphore};
 
-const FEWEST: usize = 4;
-const FIRST: usize = 64;
+const FEWEST: usize = 8;
+const FIRST: usize = 32;
+/// A post is late if it takes this much longer than the quickest. A payment waits as long in each round trip.
+const MOST_DELAY: Duration = Duration::from_millis(300);
 
 pub(crate) struct Pace {
     most: usize,
     window: Cell<usize>,
     under_way: Cell<usize>,
+    /// Since the last time that none was under way.
+    quickest: Cell<Duration>,
     posted: Cell<u64>,
+    late: Cell<u64>,
     /// Held by the next to begin.
     turn: Semaphore,
     ended: Notify,
@@ -24,13 +29,15 @@ pub(crate) struct Pace {
 /// The room for one post.
 pub(crate) struct Room<'a> {
     pace: &'a Pace,
-    client: Client,
+    /// How many had been late at its last look.
+    late: Cell<u64>,
 }
 
 impl Pace {
     pub fn new(most: usize) -> Self {
-        let (under_way, posted, ended) = Default::default();
-        Self { most, window: Cell::new(FIRST), under_way, posted, turn: Semaphore::new(1), ended }
+        let (under_way, quickest, posted, late, ended) = Default::default();
+        let (window, turn) = (Cell::new(FIRST), Semaphore::new(1));
+        Self { most, window, under_way, quickest, posted, late, turn, ended }
     }
 
     /// The share of the most posts that the link has room for, applied to `most`. It is at least one.
@@ -43,27 +50,44 @@ impl Pace {
         self.posted.get()
     }
 
-    pub fn count_post(&self) {
-        self.posted.update(|count| count + 1);
-    }
-
-    pub async fn room(&self, client: Client) -> Room<'_> {
+    pub async fn room(&self) -> Room<'_> {
         let _turn = self.turn.acquire().await;
         while self.under_way.get() >= self.window.get() {
             self.ended.notified().await;
         }
-        self.under_way.update(|count| count + 1);
-        Room { pace: self, client }
+        if self.under_way.replace(self.under_way.get() + 1) == 0 {
+            self.quickest.set(Duration::MAX);
+        }
+        Room { pace: self, late: self.late.clone() }
+    }
+
+    /// Takes the time of a post that has succeeded. While none is late, the window doubles in each round trip.
+    pub fn time(&self, taken: Duration) {
+        self.quickest.update(|quickest| quickest.min(taken));
+        let is_late = taken - self.quickest.get() > MOST_DELAY;
+        self.posted.update(|count| count + 1);
+        self.late.update(|count| count + u64::from(is_late));
+        self.resize(if is_late { -1 } else { 1 });
+    }
+
+    fn resize(&self, step: isize) {
+        self.window.update(|size| size.saturating_add_signed(step).clamp(FEWEST, self.most));
     }
 }
 
-/// With no queue the window doubles in each round trip.
+impl Room<'_> {
+    /// For a post that has had no answer for a while: whether others have been late meanwhile. If not, its
+    /// inbox is silent, and must not slow the others.
+    pub fn is_in_line(&self) -> bool {
+        let is_in_line = self.late.replace(self.pace.late.get()) < self.pace.late.get();
+        self.pace.resize(isize::from(!is_in_line));
+        is_in_line
+    }
+}
+
 impl Drop for Room<'_> {
     fn drop(&mut self) {
-        let Pace { most, window, under_way, ended, .. } = self.pace;
-        let next = if self.client.is_queueing() { window.get() - 1 } else { window.get() + 1 };
-        window.set(next.clamp(FEWEST, *most));
-        under_way.update(|count| count - 1);
-        ended.notify_all();
+        self.pace.under_way.update(|count| count - 1);
+        self.pace.ended.notify_all();
     }
 }

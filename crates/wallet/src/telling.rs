@@ -11,7 +11,7 @@ use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Inbox};
 use thistle_money::{Address, Note, PublicKeys, Sealer};
 
-use crate::pace::Pace;
+use crate::pace::{Pace, Room};
 use crate::payment::{Destination, Order};
 use crate::payout::is_batch;
 use crate::plan::Built;
@@ -149,7 +149,6 @@ impl Wallet {
                 let is_paced = built.plan.orders[position].id.as_deref().is_some_and(is_batch);
                 if wallet.post(inbox, &note, gives_way, is_paced).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
-                    is_paced.then(|| wallet.0.posts.of_payouts.count_post());
                     if order.lines.borrow().is_empty() {
                         order.told.notify_all();
                     }
@@ -177,14 +176,24 @@ impl Wallet {
         let attempt = async |client: Client| {
             let share = if gives_way { Some(part.acquire().await) } else { None };
             let pace = &self.0.posts.of_payouts;
-            let room = if is_paced { Some(pace.room(client.clone()).await) } else { None };
-            let permit = (share, room, self.0.posts.all.acquire().await);
-            let was_stalled = self.is_stalled(&inbox.address());
-            let mut post = pin!(client.post(inbox, note));
-            if let Some(posted) = client.timeout(POST_PLACE_TIME, &mut post).await {
-                return Ok(posted?);
+            let room = if is_paced { Some(pace.room().await) } else { None };
+            let permit = (share, self.0.posts.all.acquire().await);
+            let (was_stalled, start) = (self.is_stalled(&inbox.address()), self.now());
+            let mut post = pin!(async {
+                let posted = client.post(inbox, note).await;
+                if is_paced && posted.is_ok() {
+                    pace.time(self.since(start));
+                }
+                posted
+            });
+            loop {
+                if let Some(posted) = client.timeout(POST_PLACE_TIME, &mut post).await {
+                    return Ok(posted?);
+                } else if !room.as_ref().is_some_and(Room::is_in_line) {
+                    break;
+                }
             }
-            drop(permit);
+            drop((permit, room));
             if was_stalled {
                 return Ok(post.await?);
             }
