@@ -65,7 +65,8 @@ behind never found the level due, since a fleet of 7 cannot evict its silent mem
 | Option | Verdict |
 |---|---|
 | Count a silent member as what it last said | A restart forgets that, and restarted nodes are also unsealed. |
-| Signed words, so that one node can prove the switch | Whole, but it adds signatures to frozen bytes, and a stored certificate. Not built. |
+| Signed words, so that one node can prove the switch | Whole, but it adds signatures to frozen bytes, and a stored certificate. Not built at first. |
 | Take one member's word after a minute, if the node's own count has nobody behind | Chosen. A liar can then only bring on a switch for which all that answer are ready. |
 
-That rule [has since been widened](bugs/straggler-keeps-a-split-switch-stalled.md) to fleets with stragglers.
+That rule [has since been widened](bugs/straggler-keeps-a-split-switch-stalled.md) to fleets with stragglers. It still [held payments for minutes](bugs/split-switch-holds-payments.md), so 0.7.0 has the signed words in its place.
+They needed no frozen byte: they are two new messages, which only nodes that speak the next level need to read.

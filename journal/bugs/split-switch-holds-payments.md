@@ -1,6 +1,6 @@
 # A half-made switch of level holds payments beside two dead members
 
-**Open.** It breaks the promise that no payment fails in an upgrade. No release has a second level yet, so it shows only with the lab's.
+**Fixed in 0.7.0,** before any real switch. It broke the promise that no payment fails in an upgrade.
 
 **Found by** an independent tester (a model) of the operator's tools, on real nodes of an overloaded machine.
 
@@ -19,7 +19,7 @@ In another a `send` failed with "frozen in a stalled cell", and paid nothing. Ea
 It needs no power cut: two deaths and late pongs do it too.
 
 **Cause.** A node that has switched is lost to its groups until the rest follow, so with two dead they are a member short. The rest no longer find the level due, since two are silent,
-and one or two that have switched may be liars. They follow after `SPLIT_TICKS`: a minute, and one more for each straggler. A stall is listed after half a minute, and a wallet refuses to pay from a listed cell.
+and one or two that have switched may be liars. They followed after a minute, and one more for each straggler. A stall is listed after half a minute, and a wallet refuses to pay from a listed cell.
 
 | Tried | Result |
 |---|---|
@@ -29,6 +29,12 @@ and one or two that have switched may be liars. They follow after `SPLIT_TICKS`:
 By reading, the second lets one liar bring on the switch while the hearing of an evicted straggler still needs that straggler, or while stragglers are silent for one count.
 That can stall a cell until their operators upgrade, where this bug costs minutes. It also leaves the waits beside a straggler as they are.
 
-**What it needs.** [Signed words](../rolling-upgrades.md#a-switch-that-few-had-made), so that one node can prove the switch. That changes the protocol and the store.
+**Fix.** Both attempts guessed whether a claim was true. Now a node switches only on the signatures of 3 members of one group, stores them with its level, and shows them to its neighbours and to whoever asks.
+So one node is believed at once, and no liar is. The minute's wait is deleted, with its four rules on who may follow.
 
-**Tests.** `a_switch_that_one_member_has_made_holds_no_payment_beside_two_dead_ones` and the one after it, in `crates/node/tests/node/levels.rs`. Both are expected to fail.
+**Tests.** `a_switch_that_one_member_has_made_holds_no_payment_beside_two_dead_ones` and the one after it, in `crates/node/tests/node/levels.rs`. Both failed before.
+Four tests of split switches in `crates/membership/src/tests/levels.rs` allowed 180 to 300 s, and now allow 10.
+
+**Cost.** One more round trip before the first node switches, and 228 bytes in each store. A word cannot be taken back: once one honest node has found the level due, two liars in its group can make the switch at any later time.
+
+**What is left.** A proof counts only where its group is known. If a far group loses a signer before a neighbour has seen the proof, that neighbour waits until 3 of some group find the level due again. This was found by reading.

@@ -9,6 +9,8 @@
 **Fix.** A node whose cells have stopped follows those that have switched if the count is nearly whole but for `f` members. It waits one more minute for each straggler.
 After a switch, jurors evict stragglers although they are unsealed, since no hearing can use those.
 
+**Since 0.7.0** the first rule is gone, and its cost with it: [one node can prove the switch](split-switch-holds-payments.md), so the rest follow at once.
+
 **Tests.** `so_they_do_although_a_straggler_is_a_member` and the three after it, in `crates/membership/src/tests/levels.rs`.
 
 **Cost.** Beside a cell that is stalled anyway, a liar can bring on the switch of a nearly ready fleet in minutes, where that took an hour.

@@ -30,7 +30,8 @@ pub struct Budget {
 fn cost_us(message: &Message) -> u32 {
     match message {
         Message::Petition { admission: Some(_), .. } => 2_000,
-        Message::Sighted(_) | Message::Withdrawn(..) => 500,
+        Message::AskDue { .. } => 100,
+        Message::Due { .. } | Message::Sighted(_) | Message::Withdrawn(..) => 500,
         Message::Fetch { extent: Extent::Whole, .. } => 300,
         Message::Seek(positions) => 20 + 5 * positions.len() as u32,
         Message::Listed { facts, .. } | Message::Found(facts) => 50 + facts.len() as u32,

@@ -41,7 +41,7 @@ pub mod wire {
     pub use crate::adopting::polls::{Agreement, Question};
     pub use crate::adopting::surroundings::Surroundings;
     pub use crate::fetching::pages::page_digest;
-    pub use crate::levels::Announcement;
+    pub use crate::levels::{Announcement, Proof};
     pub use crate::message::{Extent, Message, Need, Span, Sums};
     pub use crate::own_seat::stamps::Stamp;
     pub use crate::roster::fact::{Certificate, Fact, Vouch};

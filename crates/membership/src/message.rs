@@ -10,7 +10,7 @@ use thistle_ticket::Admission;
 
 use crate::adopting::polls::{Agreement, Question};
 use crate::adopting::surroundings::Surroundings;
-use crate::levels::Announcement;
+use crate::levels::{Announcement, Proof};
 use crate::own_seat::stamps::Stamp;
 use crate::roster::fact::{Certificate, Fact, Vouch};
 
@@ -144,13 +144,18 @@ pub enum Message {
     /// [`Self::Sighted`], in the mover's own words, for an address that is less public than its seat's.
     Withdrawn(Peer, Signature),
 
-    /// I have switched to this level, on the word of the group at this position.
+    /// It only holds its tag. Releases 0.5.0 and 0.6.0 read it, and none has sent it.
     Switched { level: Level, position: Position },
 
     /// Have you these members?
     AskMembers(Vec<Question>),
     /// An answer for each id.
     Members(Vec<(u64, Agreement)>),
+
+    /// Sign that this level is due, as your pong says.
+    AskDue { level: Level },
+    /// My word for that, and the proof on which I have switched to it, if I have.
+    Due { level: Level, word: Signature, proof: Option<Proof> },
 }
 
 impl Message {

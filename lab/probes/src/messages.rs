@@ -6,7 +6,7 @@ use thistle_crypto::Hash;
 use thistle_membership::wire;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Prefix};
-use thistle_protocol::{Acknowledgement, Level, Levels, Message, Statement};
+use thistle_protocol::{Acknowledgement, Levels, Message, Statement};
 use thistle_world::{Id, World};
 
 use crate::Scene;
@@ -59,6 +59,7 @@ fn rare_messages(world: &World) -> Vec<Message> {
     let statement = Statement { address, tx, group: GroupId::NONE };
     let signed = Acknowledgement::sign_all(network, secret, seat.stage, &[statement]).remove(0);
     let (extent, need) = (wire::Extent::Whole, wire::Need::Urgent);
+    let (level, word) = (Levels::SPOKEN.highest, secret.sign(&Hash::default()));
     let membership = [
         Silent { position },
         Withdrawn(seat.peer(), signed.signature),
@@ -78,9 +79,11 @@ fn rare_messages(world: &World) -> Vec<Message> {
         Seek(vec![position]),
         SeekOwn,
         Found(facts()),
-        Switched { level: Level(Levels::SPOKEN.highest.0 + 1), position },
+        Switched { level, position },
         AskMembers(vec![wire::Question { id, scope: prefix, members: 0, cutoff }]),
         Members(vec![(id, wire::Agreement::Has)]),
+        AskDue { level },
+        Due { level, word, proof: Some(wire::Proof { position, words: vec![(position, word)] }) },
     ];
     pinned.chain(membership.map(|it| Message::Membership(it.encode()))).collect()
 }

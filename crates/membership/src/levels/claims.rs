@@ -13,14 +13,11 @@ use crate::liveness::census::Census;
 /// The most groups that others can have this node ping in one tick.
 const MOST_ASKED: usize = 32;
 
-/// Who has given cause to ask a group, and whether by saying that it has switched. Each cause counts
-/// once in a tick.
-type Cause = (PublicKey, bool);
-
 #[derive(Default)]
 struct Tick {
     said: BTreeMap<PublicKey, Announcement>,
-    asked: BTreeMap<Cause, Position>,
+    /// By who has given cause to ask the group. Each counts once in a tick.
+    asked: BTreeMap<PublicKey, Position>,
 }
 
 /// Those of this tick and of the last.
@@ -37,14 +34,8 @@ impl Claims {
         self.0[0].said.insert(from, said);
     }
 
-    /// How many members say that they have left `level` behind. They may lie.
-    pub fn count_above(&self, level: Level) -> usize {
-        let above = self.0.iter().flat_map(|tick| &tick.said).filter(|(_, it)| it.active > level);
-        BTreeMap::from_iter(above).len()
-    }
-
     /// Pings the group at `position`.
-    pub fn ask(&mut self, context: &mut Context, cause: Cause, position: Position) {
+    pub fn ask(&mut self, context: &mut Context, cause: PublicKey, position: Position) {
         let asked = &mut self.0[0].asked;
         if asked.len() < MOST_ASKED && !asked.contains_key(&cause) {
             asked.insert(cause, position);
@@ -58,7 +49,7 @@ impl Claims {
         context: &Context,
         member: &PublicKey,
         own: Announcement,
-    ) -> Vec<(Position, Announcement)> {
+    ) -> Vec<Announcement> {
         let word_of = |key: &PublicKey| match *key == context.key {
             true => Some(own),
             false => self.0.iter().find_map(|tick| tick.said.get(key)).copied(),
@@ -73,7 +64,7 @@ impl Claims {
             };
             let highest = agreed(|it| it.highest).filter(|_| group.contains(member))?;
             let (active, due) = (agreed(|it| it.active)?, agreed(|it| it.due)?);
-            Some((position, Announcement { highest, active, due }))
+            Some(Announcement { highest, active, due })
         };
         self.0.iter().flat_map(|tick| tick.asked.values()).filter_map(agreed_at).collect()
     }

@@ -2,19 +2,20 @@
 //!
 //! Once a higher level is about, each node [polls](poll) the fleet. When nearly all speak it, juries
 //! evict the [stragglers]. When none is left, the node finds the switch *due*. It switches when `f+1`
-//! members of one group [say](claims) so, and has its neighbours ask the same group. A node that has
-//! switched is unsealed until most of its groups have, so it never switches by its own count alone.
+//! members of one group have [signed](words) that, and shows their words to its neighbours. A node that
+//! has switched is unsealed until most of its groups have, so it never switches by its own count alone.
 //!
 //! Until a higher level is about, all this sends nothing.
 
 mod claims;
 mod poll;
 mod stragglers;
+mod words;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use thistle_crypto::PublicKey;
-use thistle_overlay::{Position, Quorum, Seat};
+use thistle_crypto::{PublicKey, Signature};
+use thistle_overlay::{Peer, Position, Seat};
 use thistle_protocol::{Level, Levels};
 use thistle_store::{Store, StoreError, StoreExt};
 
@@ -22,6 +23,8 @@ use self::claims::Claims;
 pub use self::poll::Count;
 use self::poll::Poll;
 use self::stragglers::Stragglers;
+pub use self::words::Proof;
+use self::words::Words;
 use crate::context::Context;
 use crate::message::Message;
 use crate::tables;
@@ -29,12 +32,10 @@ use crate::tables;
 /// For how long a fleet that is nearly ready waits for the rest: an hour. Those that no jury has
 /// evicted by then are in a stalled cell, or tell their jurors something else than the others.
 const PATIENCE_TICKS: u32 = 720;
-/// Nodes that have switched are lost to their groups until the rest follow, and may be too few to be believed.
-/// So the rest take one's word after a minute, which lets the hearing of an evicted straggler end first.
-/// Each straggler adds a minute, in which it may yet be evicted.
-const SPLIT_TICKS: u32 = 12;
 /// How many groups' worth of the nearest members count as neighbours.
 const NEAR_GROUPS: usize = 3;
+/// The row of the [`Proof`], beside the level's.
+const PROOF: &[u8] = b"proof";
 
 /// What a node says of its levels. These bytes are frozen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,12 +82,13 @@ pub struct Ascent {
     /// The most that `f+1` members of one group have said, so that an honest one has.
     confirmed: Announcement,
     claims: Claims,
+    words: Words,
+    /// What it has switched on, unless it began at its level.
+    proof: Option<Proof>,
     poll: Poll,
     count: Option<Count>,
     /// For how many ticks the fleet had been nearly ready at the last count, and has been now.
     ripe_ticks: (u32, u32),
-    /// For how many ticks a member has said that it has switched, while the rest could follow.
-    split_ticks: u32,
     stragglers: Stragglers,
     /// See [`crate::Membership::set_sealed`].
     pub is_sealed: bool,
@@ -111,10 +113,11 @@ impl Ascent {
             saved,
             confirmed: Announcement::at(active),
             claims: Claims::default(),
+            words: Words::default(),
+            proof: store.load(tables::LEVEL, PROOF)?,
             poll: Poll::default(),
             count: None,
             ripe_ticks: (0, 0),
-            split_ticks: 0,
             stragglers: Stragglers::default(),
             is_sealed: true,
         })
@@ -123,13 +126,15 @@ impl Ascent {
     pub fn save(&mut self, store: &mut dyn Store) {
         if std::mem::replace(&mut self.saved, self.active) != self.active {
             store.save(tables::LEVEL, &[], &self.active);
+            self.proof.iter().for_each(|proof| store.save(tables::LEVEL, PROOF, proof));
         }
     }
 
-    /// The fleet may have switched while this node was down.
+    /// The fleet may have switched while this node was down, or before it came.
     pub fn start(&mut self, context: &mut Context) {
-        if let Some(own) = context.seat().filter(|_| self.highest > self.active) {
-            self.claims.ask(context, (own.key, false), own.position);
+        if self.highest > self.active {
+            let position = context.seat().map_or_else(|| Position(context.run), |it| it.position);
+            self.claims.ask(context, context.key, position);
         }
     }
 
@@ -146,8 +151,7 @@ impl Ascent {
         let Self { highest, active, ripe_ticks: (waited, _), .. } = *self;
         // A count misses those who came in while it ran, unless stragglers were kept out all that time.
         let is_over = |count: Count| waited > 0 && count.is_whole() || waited >= PATIENCE_TICKS;
-        let is_split = |count: Count| (self.split_ticks / SPLIT_TICKS) as usize > count.behind;
-        let is_due = self.count.is_some_and(|it| self.is_sealed && is_over(it) || is_split(it));
+        let is_due = self.is_sealed && self.count.is_some_and(is_over);
         Announcement { highest, active, due: if is_due { highest } else { active } }
     }
 
@@ -170,50 +174,82 @@ impl Ascent {
         let Some(seat) = live_seat(context, &from) else { return };
         self.poll.hear(&from, said.highest > self.active);
         self.stragglers.hear(seat, said.highest, self.required());
+        if self.awaits(said.due.min(self.highest)) {
+            context.send(seat.peer(), &Message::AskDue { level: self.highest });
+        }
         let Announcement { highest, active, due } = self.confirmed;
         if said.highest <= highest.max(self.highest) && said.active <= active && said.due <= due {
             return;
         }
         self.claims.note(from, said);
-        self.claims.ask(context, (from, false), seat.position);
-        for (position, agreed) in self.claims.agreed(context, &from, self.announcement()) {
+        self.claims.ask(context, from, seat.position);
+        for agreed in self.claims.agreed(context, &from, self.announcement()) {
             let confirmed = &mut self.confirmed;
             confirmed.highest = confirmed.highest.max(agreed.highest);
             confirmed.active = confirmed.active.max(agreed.active);
             confirmed.due = confirmed.due.max(agreed.due);
-            if agreed.due.min(self.highest) > self.active {
-                self.switch(context, position);
-            }
         }
     }
 
-    /// A member says that the group at `position` has made it switch.
+    /// Whether `level` is the one that it would switch to.
+    fn awaits(&self, level: Level) -> bool {
+        level == self.highest && level > self.active
+    }
+
+    /// What it can give for `level`, if it finds that due.
+    fn word(&self, context: &Context, level: Level) -> Option<Message> {
+        let proof = self.proof.clone().filter(|_| level == self.active);
+        let is_due = level <= self.announcement().due;
+        is_due.then(|| Message::Due { level, word: words::sign(context, level), proof })
+    }
+
+    /// Takes [`Message::AskDue`].
+    pub fn asked(&self, context: &mut Context, from: Peer, level: Level) {
+        if let Some(word) = self.word(context, level) {
+            context.send(from, &word);
+        }
+    }
+
+    /// Takes [`Message::Due`].
     pub fn told(
         &mut self,
         context: &mut Context,
         from: PublicKey,
         level: Level,
-        position: Position,
+        (word, shown): (Signature, Option<Proof>),
     ) {
-        if level > self.confirmed.due && live_seat(context, &from).is_some() {
-            self.claims.ask(context, (from, true), position);
+        if !self.awaits(level) {
+            return;
+        }
+        let proof = shown.filter(|proof| proof.shows(context, level)).or_else(|| {
+            self.words.add(context, live_seat(context, &from)?, level, word);
+            let own = live_seat(context, &context.key).filter(|_| self.announcement().due == level);
+            if let Some(own) = own.filter(|own| self.words.of(own.position).is_none()) {
+                self.words.add(context, own, level, words::sign(context, level));
+            }
+            self.words.proof(context)
+        });
+        if let Some(proof) = proof {
+            self.switch(context, proof);
         }
     }
 
-    fn switch(&mut self, context: &mut Context, position: Position) {
+    fn switch(&mut self, context: &mut Context, proof: Proof) {
         let level = self.highest;
         tracing::info!(%level, "switched to the next level; earlier releases now refuse the store");
-        (self.active, self.count, self.ripe_ticks) = (level, None, (0, 0));
-        (self.poll, self.confirmed.active) = (Poll::default(), self.confirmed.active.max(level));
-        context.send_seats(&neighbours(context), &Message::Switched { level, position });
+        (self.active, self.proof, self.count, self.ripe_ticks) = (level, Some(proof), None, (0, 0));
+        self.poll = Poll::default();
+        self.confirmed.active = self.confirmed.active.max(level);
+        self.confirmed.due = self.confirmed.due.max(level);
+        if let Some(word) = self.word(context, level) {
+            context.send_seats(&neighbours(context), &word);
+        }
     }
 
     /// Returns the member whose eviction this node should endorse, if there is one.
     pub fn tick(&mut self, context: &mut Context) -> Option<Position> {
-        let is_split = self.claims.count_above(self.active) > 0
-            && self.count.is_some_and(|count| self.may_follow(count, context.quorum()));
-        self.split_ticks = if is_split { self.split_ticks.saturating_add(1) } else { 0 };
         self.claims.tick();
+        self.words.tick();
         self.ripe_ticks.1 = if self.is_ripe() { self.ripe_ticks.1.saturating_add(1) } else { 0 };
         if self.highest.max(self.confirmed.highest) == self.active {
             (self.poll, self.count) = (Poll::default(), None);
@@ -229,16 +265,6 @@ impl Ascent {
         let (position, highest) = self.stragglers.tick(context, self.required(), self.is_ripe())?;
         // No hearing can need one that a switch has left behind.
         (self.is_sealed || highest < self.active).then_some(position)
-    }
-
-    /// Whether to follow members that say they have switched. They may lie, so only a node whose
-    /// cells have stopped will leave anybody behind for them.
-    fn may_follow(&self, count: Count, quorum: Quorum) -> bool {
-        // One group has no evictions, so it stays sealed when it stops.
-        let lost = count.silent + self.claims.count_above(self.active);
-        let has_stopped =
-            !self.is_sealed || count.asked() <= quorum.size() && lost > quorum.faults();
-        count.is_as_whole_as_it_gets(quorum) || has_stopped && count.is_enough(quorum)
     }
 }
 

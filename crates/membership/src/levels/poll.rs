@@ -3,7 +3,7 @@
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Quorum, Seat};
+use thistle_overlay::Seat;
 
 use crate::context::Context;
 use crate::liveness::census::Census;
@@ -40,25 +40,14 @@ impl Count {
         self.behind + self.silent <= tolerated(self.asked())
     }
 
-    /// Whether it is nearly whole but for `f` members, which may have failed since it was.
-    pub(super) fn is_enough(self, quorum: Quorum) -> bool {
-        self.ready >= quorum.majority() && !self.is_hopeless(self.asked(), quorum)
-    }
-
-    /// Whether a poll of `size` members that has come to this can no longer be enough.
-    fn is_hopeless(self, size: usize, quorum: Quorum) -> bool {
-        self.behind + self.silent > tolerated(size) + quorum.faults()
+    /// Whether a poll of `size` members that has come to this can no longer be nearly whole.
+    fn is_hopeless(self, size: usize) -> bool {
+        self.behind + self.silent > tolerated(size)
     }
 
     /// Whether none is behind, and at most 2% are silent.
     pub(super) fn is_whole(self) -> bool {
         self.behind == 0 && self.silent <= self.asked() / 50
-    }
-
-    /// The same, but a fleet of one group, which cannot evict the silent, may have `f` of them.
-    pub(super) fn is_as_whole_as_it_gets(self, quorum: Quorum) -> bool {
-        let is_one_group = self.asked() <= quorum.size() && self.ready >= quorum.majority();
-        self.is_whole() || is_one_group && self.behind == 0
     }
 }
 
@@ -85,7 +74,7 @@ impl Poll {
         self.count.silent += std::mem::take(&mut self.awaited[1]).len();
         self.awaited.swap(0, 1);
         let Self { size, count, .. } = *self;
-        let is_over = count.is_hopeless(size, context.quorum()) || count.asked() == size;
+        let is_over = count.is_hopeless(size) || count.asked() == size;
         if is_over {
             // Upgrades take days, for most of which a short look now and then is enough.
             let rest_ticks = self.unasked.len() / PINGS_PER_TICK;

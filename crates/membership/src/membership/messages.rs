@@ -127,6 +127,7 @@ impl Membership {
             .extend_with(store, self.departed.as_ref())?
             .resume(store, self.context.key, self.seats_per_date)?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
+        self.ascent.start(&mut self.context);
         // The first pages are a few seconds old by now.
         self.compare_with_neighbour();
         Ok(())
@@ -136,8 +137,9 @@ impl Membership {
         let (context, votes) = (&mut self.context, &mut self.votes);
         match message {
             Message::Pong { nonce, levels } => self.take_pong(from, nonce, levels),
-            Message::Switched { level, position } => {
-                self.ascent.told(context, from.key, level, position)
+            Message::AskDue { level } => self.ascent.asked(context, from, level),
+            Message::Due { level, word, proof } => {
+                self.ascent.told(context, from.key, level, (word, proof))
             }
             Message::Silent { position } => {
                 self.watch.alerted(context, &from.key, position);
@@ -223,6 +225,7 @@ impl Membership {
             Message::Locate { .. }
             | Message::Recall { .. }
             | Message::Absent
+            | Message::Switched { .. }
             | Message::Page { .. }
             | Message::Listed { .. }
             | Message::Facts(_) => {}

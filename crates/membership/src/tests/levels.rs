@@ -3,13 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use thistle_crypto::{Signature, hash};
 use thistle_overlay::{Position, Seat, Stage};
 use thistle_protocol::{Level, Levels};
 use thistle_store::{MemoryStore, Store, StoreError, StoreExt};
 
-use super::fleet::Fleet;
+use super::fleet::{Fleet, secret};
 use super::wire::seconds;
-use crate::levels::{Announcement, Ascent};
+use crate::levels::{Announcement, Ascent, Proof};
 use crate::message::Message;
 use crate::roster::fact::Fact;
 use crate::tables;
@@ -27,11 +28,33 @@ impl Fleet {
         }
     }
 
+    fn word_of(&self, number: usize) -> Signature {
+        secret(number).sign(&hash("thistle/level-due", &(self.network.id(), NEXT)))
+    }
+
+    /// With the words of `signers`, for the group of node 0.
+    fn proof_by(&self, signers: &[usize]) -> Proof {
+        let words = signers.iter().map(|it| (self.seat(*it).position, self.word_of(*it)));
+        Proof { position: self.seat(0).position, words: words.collect() }
+    }
+
+    fn first_group(&self) -> Vec<usize> {
+        self.numbers_of(self.roster().group(self.seat(0).position).members())
+    }
+
+    /// Leaves a disk as a switch on `proof` does.
+    fn write_switch(&mut self, number: usize, proof: &Proof) {
+        let disk = &mut self.nodes[number].disk;
+        disk.save(tables::LEVEL, &[], &NEXT);
+        disk.save(tables::LEVEL, b"proof", proof);
+        disk.sync().unwrap();
+    }
+
     fn install_switched(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        let proof = self.proof_by(&self.first_group()[..3]);
         for number in numbers {
             self.kill(number);
-            self.nodes[number].disk.save(tables::LEVEL, &[], &NEXT);
-            self.nodes[number].disk.sync().unwrap();
+            self.write_switch(number, &proof);
             self.install(BOTH, [number]);
         }
     }
@@ -89,20 +112,18 @@ fn no_group_of_a_larger_fleet_stays_partly_switched() {
 fn the_rest_follow_two_that_have_switched_alone_although_one_is_dead_and_all_are_unsealed() {
     for size in [7, 12] {
         let mut fleet = Fleet::found(size, 13);
-        let group = fleet.numbers_of(fleet.roster().group(fleet.seat(0).position).members());
+        let group = fleet.first_group();
+        let proof = fleet.proof_by(&group[..3]);
         fleet.kill(group[2]);
         for number in (0..size).filter(|it| *it != group[2]) {
             fleet.kill(number);
             if group[..2].contains(&number) {
-                let disk = &mut fleet.nodes[number].disk;
-                disk.save(tables::LEVEL, &[], &NEXT);
-                disk.sync().unwrap();
+                fleet.write_switch(number, &proof);
             }
             fleet.install(BOTH, [number]);
             fleet.act(number, |node, _| node.set_sealed(false));
         }
-        assert_eq!(fleet.switched(), 2);
-        fleet.run_until(seconds(180), |fleet| fleet.switched() == size - 1);
+        fleet.run_until(seconds(10), |fleet| fleet.switched() == size - 1);
     }
 }
 
@@ -110,16 +131,13 @@ fn the_rest_follow_two_that_have_switched_alone_although_one_is_dead_and_all_are
 fn so_they_do_although_a_straggler_is_a_member() {
     let mut fleet = Fleet::found(8, 13);
     for number in 0..7 {
-        fleet.kill(number);
-        if number < 2 {
-            let disk = &mut fleet.nodes[number].disk;
-            disk.save(tables::LEVEL, &[], &NEXT);
-            disk.sync().unwrap();
+        match number < 2 {
+            true => fleet.install_switched([number]),
+            false => fleet.install(BOTH, [number]),
         }
-        fleet.install(BOTH, [number]);
         fleet.act(number, |node, _| node.set_sealed(false));
     }
-    fleet.run_for(seconds(300));
+    fleet.run_for(seconds(10));
     assert_eq!(fleet.switched(), 7, "the switch stays half made");
 }
 
@@ -129,7 +147,7 @@ fn so_they_do_in_one_group_that_is_sealed_and_too_split_to_answer() {
     fleet.install_switched(0..2);
     fleet.install(BOTH, 2..6);
     fleet.kill(5);
-    fleet.run_until(seconds(180), |fleet| fleet.switched() == 5);
+    fleet.run_until(seconds(10), |fleet| fleet.switched() == 5);
 }
 
 #[test]
@@ -138,7 +156,7 @@ fn stragglers_that_a_switch_has_left_behind_go_although_they_keep_their_groups_u
     fleet.install_switched(0..2);
     fleet.install(BOTH, 2..13);
     (0..13).for_each(|number| fleet.act(number, |node, _| node.set_sealed(false)));
-    fleet.run_until(seconds(240), |fleet| fleet.switched() == 13);
+    fleet.run_until(seconds(10), |fleet| fleet.switched() == 13);
     fleet.run_until(seconds(60), |fleet| fleet.roster().live().len() == 13);
 }
 
@@ -151,7 +169,6 @@ fn two_liars_that_claim_a_split_leave_no_straggler_behind() {
     assert_eq!(fleet.switched(), 0);
 }
 
-/// One may count both as silent and as switched. But its claim has lapsed whenever a poll finds it silent, so that never lasts a minute.
 #[test]
 fn nor_do_two_that_are_also_silent() {
     for (period, offset) in (3..6).flat_map(|period| (0..period).map(move |it| (period, it))) {
@@ -248,9 +265,19 @@ fn two_liars_that_claim_a_level_switch_nobody_and_evict_nobody() {
     let liars = vec![0, fleet.jury(0)[0]];
     fleet.install(BOTH, 0..20);
     fleet.claim(liars.clone(), |_| Announcement::at(NEXT));
-    let switched = Message::Switched { level: NEXT, position: fleet.seat(0).position };
-    for _ in 0..40 {
-        (0..30).for_each(|to| liars.iter().for_each(|liar| fleet.forge(*liar, to, &switched)));
+    let stranger = (0..30).find(|it| !fleet.first_group().contains(it)).unwrap();
+    let mut forged = fleet.proof_by(&[0, liars[1], fleet.jury(0)[1]]);
+    forged.words[2].1 = fleet.word_of(0);
+    let by = |third| fleet.proof_by(&[0, liars[1], third]);
+    let proofs = [fleet.proof_by(&liars), by(0), by(stranger), forged];
+    for proof in proofs.into_iter().cycle().take(40) {
+        let due = |liar| Message::Due {
+            level: NEXT,
+            word: fleet.word_of(liar),
+            proof: Some(proof.clone()),
+        };
+        let lies = [0, liars[1]].map(|liar| (liar, due(liar)));
+        (0..30).for_each(|to| lies.iter().for_each(|(liar, lie)| fleet.forge(*liar, to, lie)));
         fleet.run_for(seconds(5));
     }
     assert!(fleet.is_untouched() && fleet.switched() == 0);
@@ -270,7 +297,8 @@ fn strangers_that_claim_a_level_get_no_seat_and_count_for_nothing() {
             let fact = Fact { seat, ..fleet.fact(0) };
             fleet.forge(stranger, to, &Message::Petition { fact, admission: None });
             fleet.forge(stranger, to, &Message::Pong { nonce: 0, levels: Announcement::at(NEXT) });
-            fleet.forge(stranger, to, &Message::Switched { level: NEXT, position });
+            let due = Message::Due { level: NEXT, word: fleet.word_of(stranger), proof: None };
+            fleet.forge(stranger, to, &due);
         }
         fleet.run_for(seconds(5));
     }
@@ -336,4 +364,11 @@ fn what_is_said_of_levels_keeps_its_bytes() {
     );
     let switched = Message::Switched { level: Level(2), position: Position(9) };
     assert_eq!(switched.encode(), [1, 31, 2, 0, 9, 0, 0, 0, 0, 0, 0, 0]);
+    assert_eq!(Message::AskDue { level: Level(2) }.encode(), [1, 34, 2, 0]);
+    let word = borsh::from_slice(&[7; 64]).unwrap();
+    let proof = Some(Proof { position: Position(9), words: vec![(Position(0), word)] });
+    assert_eq!(
+        Message::Due { level: Level(2), word, proof }.encode(),
+        [&[1, 35, 2, 0][..], &[7; 64], &[1, 9], &[0; 7], &[1], &[0; 11], &[7; 64]].concat()
+    );
 }

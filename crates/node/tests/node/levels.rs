@@ -18,7 +18,10 @@ fn has_switched(world: &World, node: Id) -> bool {
 
 fn says_due(message: &Message) -> bool {
     let Message::Membership(bytes) = message else { return false };
-    matches!(wire::Message::decode(bytes), Some(wire::Message::Pong { levels, .. }) if levels.due == NEXT)
+    match wire::Message::decode(bytes) {
+        Some(wire::Message::Pong { levels, .. }) => levels.due == NEXT,
+        message => matches!(message, Some(wire::Message::Due { .. })),
+    }
 }
 
 #[test]
@@ -72,7 +75,6 @@ fn split_switch(size: usize) -> (Scene, Vec<Id>, Filter) {
 }
 
 #[test]
-#[should_panic(expected = "5 of 7 members run")] // Known bug: split-switch-holds-payments
 fn a_switch_that_one_member_has_made_holds_no_payment_beside_two_dead_ones() {
     let (mut scene, _, late) = split_switch(7);
     // The others count again, and find the level due no more.
@@ -84,7 +86,6 @@ fn a_switch_that_one_member_has_made_holds_no_payment_beside_two_dead_ones() {
 
 /// A wallet refuses to pay from coins in a listed cell.
 #[test]
-#[should_panic(expected = "a cell is listed")] // Known bug: split-switch-holds-payments
 fn nor_does_it_have_a_cell_listed_as_stalled_after_a_power_cut() {
     let (Scene { mut world, .. }, living, late) = split_switch(9);
     living.iter().for_each(|node| world.crash(*node));
