@@ -1,10 +1,18 @@
 # An earlier advance has the repeat of a cancelled month refused
 
-**Open.** No release had it. No money is lost, and `--again` pays.
+**Fixed** in 0.7.0, by [payouts as objects](../payouts-as-objects.md). The guard counts only what was paid since the cancel.
+
+**Test.** `a_correction_of_an_unbooked_payout_keeps_its_id_so_the_old_file_is_refused_and_next_month_paid` in `crates/wallet/tests/wallet/amendments.rs`.
+
+**Cost.** None.
+
+## Up to 0.6.0
+
+The code and the tests that follow are gone.
 
 **Found by** an independent tester (a model) of the last fixes.
 
-**How it shows.** `2027-03-advance` pays the staff. Later `2027-03`, with other amounts and memos, times out before its booking, and is cancelled and repeated. All its rows are refused.
+**How it showed.** `2027-03-advance` pays the staff. Later `2027-03`, with other amounts and memos, times out before its booking, and is cancelled and repeated. All its rows are refused.
 
 **Cause.** [The fix of a double payment](takeover-of-an-unbooked-payout-ends-nothing.md) takes any payout to the same people, whose name begins with the cancelled one, for its correction. It does not ask which came first.
 

@@ -1,6 +1,14 @@
 # A cancelled payout of plain rows is refused beside an earlier equal payment
 
-**Open.** No release had it. It is the price of closing a double payment.
+**Fixed** in 0.7.0, by [payouts as objects](../payouts-as-objects.md). The log says which rows are requests, so a plain row is in no doubt.
+
+**Test.** `a_cancelled_payout_of_plain_rows_goes_on_beside_an_earlier_equal_payment` in `crates/wallet/tests/wallet/request_rows.rs`.
+
+**Cost.** None for a new payout. Earlier releases did not record requests, so the unpaid rows of theirs stay in doubt.
+
+## Up to 0.6.0
+
+The code and the tests that follow are gone.
 
 **Found by** an independent tester (a model) of the fixes to payouts.
 

@@ -1,6 +1,14 @@
 # A payout that is repeated with the rows of a JSON listing pays a request again
 
-**Open** for a payout that is not cancelled, at a copy that never ran the first file. Release 0.5.0 has it everywhere.
+**Fixed** in 0.7.0, by [payouts as objects](../payouts-as-objects.md). The log's item has its request, whatever a later file says, and the fold refuses to send that while the item is unpaid. A dropped item's request is remembered too.
+
+**Test.** `no_copy_sends_a_request_that_an_unpaid_row_has_and_a_plain_row_keeps_it` and `a_request_that_was_dropped_and_sent_comes_back_only_with_leave` in `crates/wallet/tests/wallet/request_rows.rs`.
+
+**Cost.** To send such a request, its row must first be dropped.
+
+## Up to 0.6.0
+
+The code and the tests that follow are gone.
 
 **Found by** an independent tester (a model) of payouts.
 

@@ -1,5 +1,15 @@
 # A correction of a finished payout closed another in its place, and paid again
 
+**Fixed** in 0.7.0, by [payouts as objects](../payouts-as-objects.md). An amendment names its payout, and is refused if it changes a paid row.
+
+**Test.** `an_amendment_changes_only_its_own_month_however_often_earlier_ones_were_amended` in `crates/wallet/tests/wallet/amendments.rs`.
+
+**Cost.** A correction needs the whole file.
+
+## Up to 0.6.0
+
+The code and the tests that follow are gone.
+
 **Found by** an independent tester (a model) of payouts. Release 0.5.0 has it too.
 
 **How it showed.** March was cancelled, listed and corrected, and a retry finished it. April's run was interrupted. The correction closed April, and paid March again.

@@ -1,6 +1,14 @@
 # The takeover of a payout that was never booked ends nothing
 
-**Open** if the correction changes an address, or its name does not begin with the old one, or that is no month. Release 0.5.0 has it everywhere.
+**Fixed** in 0.7.0, by [payouts as objects](../payouts-as-objects.md). A correction keeps the id, so the old file differs from the payout, and is refused. `cancel --for-good` ends a name that was never booked.
+
+**Test.** `a_correction_of_an_unbooked_payout_keeps_its_id_so_the_old_file_is_refused_and_next_month_paid` and `a_payout_that_is_ended_for_good_matches_no_file_and_blocks_no_month` in `crates/wallet/tests/wallet/amendments.rs`.
+
+**Cost.** If the correction gets a new id all the same, only addresses tie it to the cancelled one. The old file is then refused if it shares one.
+
+## Up to 0.6.0
+
+The code and the tests that follow are gone.
 
 **Found by** an independent tester (a model) of the fixes to payouts.
 

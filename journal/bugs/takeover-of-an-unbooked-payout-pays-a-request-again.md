@@ -1,6 +1,14 @@
 # The takeover of a payout that was never booked pays a sent request
 
-**Open** if the request was sent under another id, or the payout's name is no month. Release 0.5.0 has it everywhere.
+**Fixed** in 0.7.0, by [payouts as objects](../payouts-as-objects.md). A correction keeps the id, and is refused for any address that was paid since that id's cancel. A listing also keeps its requests now.
+
+**Test.** `a_payout_that_was_cancelled_unbooked_pays_no_plain_row_that_was_sent_since` in `crates/wallet/tests/wallet/request_rows.rs`.
+
+**Cost.** Any payment to such an address since the cancel makes `--again` necessary. A bare row under a new id names no request, and is paid, as it was without `--ignore-unfinished`.
+
+## Up to 0.6.0
+
+The code and the tests that follow are gone.
 
 **Found by** an independent tester (a model) of the fixes to payouts.
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_payout_rules::{self as rules, Ask, File, Name, Objection, Plan, Refusal, Row};
-use thistle_store::short::Number;
 
 use super::batch::Batch;
 use super::items::{Standing, State, Terms, key_of};
@@ -212,7 +211,8 @@ impl<'a> Payout<'a> {
             if !wallet.is_upgraded()? {
                 wallet.in_time(patience(), wallet.upgrade()).await??;
             } else if !lacking.is_empty() {
-                wallet.log_rows(&lacking, &patience).await?;
+                let is_moot = || Ok(wallet.standing(&self.name)?.version != payout.version);
+                wallet.log_rows(&lacking, &patience, is_moot).await?;
             } else {
                 let change = log::Record::Payout(Record::Change(change));
                 wallet.in_time(patience(), wallet.record(&change)).await??;
@@ -258,8 +258,8 @@ impl<'a> Payout<'a> {
             payout: self.name.clone(),
             version: payout.version,
             seen: wallet.read(|books| books.last_place())?,
-            drops: plan.drops.iter().copied().map(Number).collect(),
-            supplies: plan.supplies.iter().map(|(number, _)| Number(*number)).collect(),
+            drops: plan.drops.iter().copied().collect(),
+            supplies: plan.supplies.iter().map(|(number, _)| *number).collect(),
             rows: parts.iter().map(|part| part.hash).collect(),
             opens,
         };

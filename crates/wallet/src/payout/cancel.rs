@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use thistle_payout_rules::{MAX_NAME_BYTES, Name, Objection};
-use thistle_store::short::{List, Number};
+use thistle_store::short::List;
 use thistle_store::{StoreError, StoreExt, Table};
 
 use super::batch::ROWS_PER_BATCH;
@@ -305,8 +305,8 @@ impl Wallet {
                 payout: name.clone(),
                 version: payout.version,
                 seen: self.read(Books::last_place)?,
-                drops: unpaid.map(|(number, _)| Number(number)).collect(),
-                supplies: List(Vec::new()),
+                drops: unpaid.map(|(number, _)| number).collect(),
+                supplies: [].into_iter().collect(),
                 rows: List(Vec::new()),
                 opens: false,
             };

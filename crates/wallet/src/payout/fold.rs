@@ -73,17 +73,18 @@ impl Books {
         }
         let now = self.tick(!rows.is_empty())?;
         let (first_new, mut rows) = (payout.items, rows.into_iter());
-        for (number, terms) in change.supplies.0.iter().zip(&mut rows) {
-            self.change_item(&mut payout, number.0, |item| item.terms = Some(terms))?;
+        for (number, terms) in change.supplies.iter().zip(&mut rows) {
+            self.change_item(&mut payout, number, |item| item.terms = Some(terms))?;
         }
-        for number in &change.drops.0 {
-            self.set_state(&mut payout, number.0, State::Dropped)?;
+        for number in change.drops.iter() {
+            self.set_state(&mut payout, number, State::Dropped)?;
             payout.was_stopped = true;
         }
         for terms in rows {
             self.add_item(&mut payout, terms.mark(self.network), Some(terms))?;
         }
-        if payout.born.is_none() || !change.drops.0.is_empty() || payout.items > first_new {
+        if payout.born.is_none() || change.drops.iter().next().is_some() || payout.items > first_new
+        {
             self.hold(&mut payout, now)?;
             (payout.born, payout.is_reported) = (payout.born.or(Some(now)), false);
         }
@@ -105,13 +106,12 @@ impl Books {
         };
         let mut counts = change.version == payout.version
             && (rows.is_empty() || self.clock()?.last_rows <= change.seen);
-        for number in &change.drops.0 {
-            counts &= unpaid(number.0)?.is_some();
+        for number in change.drops.iter() {
+            counts &= unpaid(number)?.is_some();
         }
-        for (at, number) in change.supplies.0.iter().enumerate() {
+        for (at, number) in change.supplies.iter().enumerate() {
             let mark = rows.get(at).map(|terms| terms.mark(self.network));
-            counts &=
-                unpaid(number.0)?.is_some_and(|it| it.terms.is_none() && Some(it.mark) == mark);
+            counts &= unpaid(number)?.is_some_and(|it| it.terms.is_none() && Some(it.mark) == mark);
         }
         for request in rows.iter().filter_map(|terms| terms.request_id(self.network)) {
             counts &= self.store.load(REQUESTS_SENT, request.as_bytes())? <= Some(change.seen);

@@ -21,6 +21,8 @@ use crate::{SendError, Waiting, Wallet, WalletError};
 const BATCHES_IN_FLIGHT: usize = 16;
 /// A batch that is saved makes room for the next once no note has gone for this long, even if an inbox is out of reach.
 const TELLING_PLACE_TIME: Duration = Duration::from_secs(1);
+/// If nothing moves for this long, twice as many batches begin: one in a stalled cell must not stop the others.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 /// Why some rows are not paid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -163,11 +165,19 @@ impl Payout<'_> {
             };
             let (mut due, mut answers) = (batches.iter(), stream::FuturesUnordered::new());
             loop {
-                let places = wallet.0.posts.of_payouts.share_of(BATCHES_IN_FLIGHT);
-                answers.extend(due.by_ref().take(places.saturating_sub(answers.len())).map(&pay));
-                let Some(answer) = self.unless_still(patience(), answers.next()).await? else {
-                    break;
+                let (pace, mut left) = (&wallet.0.posts.of_payouts, patience());
+                let mut places = pace.share_of(BATCHES_IN_FLIGHT);
+                let answer = loop {
+                    answers
+                        .extend(due.by_ref().take(places.saturating_sub(answers.len())).map(&pay));
+                    let wait = left.min(STUCK_AFTER);
+                    match self.unless_still(wait, answers.next()).await {
+                        Err(_) if left > wait => left -= wait,
+                        answer => break answer?,
+                    }
+                    places = BATCHES_IN_FLIGHT.min(2 * places);
                 };
+                let Some(answer) = answer else { break };
                 let (rows, answer) = answer?;
                 progress(rows);
                 refusal = answer.or(refusal);

@@ -61,10 +61,28 @@ pub(crate) struct Change {
     /// The payout's version, and the fold's place, when its writer checked it.
     pub version: u32,
     pub seen: Place,
-    pub drops: List<Number<u32>>,
+    pub drops: Numbers,
     /// Items of an earlier release that lack their terms. The first of the `rows` are those.
-    pub supplies: List<Number<u32>>,
+    pub supplies: Numbers,
     /// The others become new items.
     pub rows: List<RowsHash>,
     pub opens: bool,
+}
+
+/// Numbers of items, as runs: each has its first number and its length.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Numbers(List<(Number<u32>, Number<u32>)>);
+
+impl Numbers {
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        self.0.0.iter().flat_map(|(first, count)| first.0..first.0.saturating_add(count.0))
+    }
+}
+
+impl FromIterator<u32> for Numbers {
+    fn from_iter<I: IntoIterator<Item = u32>>(numbers: I) -> Self {
+        let numbers = Vec::from_iter(numbers);
+        let runs = numbers.chunk_by(|last, next| last + 1 == *next);
+        Self(runs.map(|run| (Number(run[0]), Number(run.len() as u32))).collect())
+    }
 }

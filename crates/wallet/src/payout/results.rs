@@ -8,6 +8,7 @@ use futures_util::{StreamExt, stream};
 use thistle_money::OneTimeKey;
 use thistle_payout_rules::{self as rules, Objection, Plan, Request, Row};
 
+use super::batch::Batch;
 use super::booking::{Aim, Booked, Edits, Payout, PayoutError};
 use super::items::{State, key_of};
 use super::past::Known;
@@ -275,6 +276,12 @@ impl<'a> Payout<'a> {
         let (wallet, payout) = (&self.wallet, self.wallet.standing(&self.name)?);
         let items = wallet.read_items(|books| books.items(payout.number))?;
         let (mut results, mut batches, mut are_paid) = (Results::default(), HashMap::new(), true);
+        // A watch-only copy may know from its spends that an open intent counts.
+        let transfers = wallet.0.transfers.all();
+        let open = transfers.iter().flat_map(|it| it.built.plan.ids()).filter_map(Batch::of);
+        let open = Vec::from_iter(open.filter(|it| it.payout == key_of(&self.name)));
+        let is_in_doubt =
+            |number| is_in_doubt(number) || open.iter().any(|it| it.items.contains(&number));
         for (number, line) in lines.iter().copied() {
             let item = &items[number as usize];
             let (status, key) = match &item.state {

@@ -117,9 +117,10 @@ impl Wallet {
         &self,
         mut parts: &[Part],
         patience: impl Fn() -> Duration,
+        is_moot: impl Fn() -> Result<bool, WalletError>,
     ) -> Result<(), WalletError> {
         let (mut window, mut quickest) = (1, Duration::MAX);
-        while !parts.is_empty() {
+        while !parts.is_empty() && !is_moot()? {
             let (start, mut appended) = (self.now(), Vec::new());
             for part in parts.split_off(..window.min(parts.len())).unwrap_or_default() {
                 let record = self.read(|books| books.record_of(part))?;

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use thistle_money::{Amount, WalletAddress};
+use thistle_protocol::Request;
 use thistle_store::{Store, Table};
 use thistle_wallet::payout::{Aim, Ended, Failure, Objection, Payout, PayoutError, Row, Status};
 use thistle_wallet::{InvalidPayment, Kind, SendError, StopsHeard, address_of};
 use thistle_world::Width;
 
 use crate::copies::kill_after;
+use crate::freshness::drop_requests;
 use crate::orders::SECOND;
 use crate::payouts::{
     Outcome, PATIENCE, book, cancel, end, finish, heard, open, pay, rows, run, scene, statuses,
@@ -315,4 +317,71 @@ fn an_upload_outlasts_its_patience_goes_on_after_a_kill_and_names_known_addresse
         again < (before + after) / 2,
         "{again} bytes for known addresses, after {before} and {after}"
     );
+}
+
+#[test]
+fn a_view_key_calls_no_row_unpaid_that_its_recipient_has_wherever_the_run_is_killed() {
+    let has_ended = (0..2000).step_by(3).any(|messages| {
+        let (mut town, [first, _, shop]) = scene(1, 7);
+        let file = wages(&shop);
+        let booked = book(&mut town, &first, &file, MARCH, Aim::Pay).unwrap();
+        let wallet = first.wallet.clone();
+        let paying = async move {
+            let run = Payout::new(&wallet, None, Some(MARCH), StopsHeard(0)).unwrap();
+            run.pay(&booked, || PATIENCE, |_| ()).await
+        };
+        let was_cut =
+            kill_after(&mut town, &first, messages, |it| it.world.spawn(first.id, paying));
+        town.sync(&shop);
+        let watcher = watch_only(&mut town, 1);
+        let status = town.ask(&watcher, async move |wallet| {
+            Payout::new(&wallet, Some(&file), Some(MARCH), StopsHeard(0))?.status(|| PATIENCE).await
+        });
+        assert!(
+            shop.received().is_empty() || statuses(&status.unwrap()) != [Status::Unpaid],
+            "{messages}"
+        );
+        !was_cut
+    });
+    assert!(has_ended);
+}
+
+#[test]
+fn a_batch_that_cannot_be_saved_holds_up_no_other() {
+    let (mut town, [first, _, shop]) = scene(1, 7);
+    let all = rows((0..1200).map(|at| (shop.wallet.address(), 1, at.to_string())));
+    let stuck = std::cell::OnceCell::new();
+    drop_requests(
+        &mut town,
+        &first,
+        move |it| matches!(it, Request::Write { spend, .. } if *stuck.get_or_init(|| spend.clone()) == *spend),
+    );
+    let (results, failure) = pay(&mut town, &first, &all, MARCH).unwrap();
+    let count = |status| results.rows.iter().filter(|it| it.status == status).count();
+    assert_eq!(
+        (count(Status::Paid), count(Status::Unknown), failure),
+        (700, 500, Some(Failure::Silence))
+    );
+}
+
+#[test]
+fn a_burnt_batch_makes_its_rows_unpaid_and_holds_the_payout() {
+    let mut town = Town::new(1, 7, &[(1, 10), (1, 100)]);
+    let (first, second, shop) = (town.create(1), town.restore(1), town.create(2));
+    let file = staff(&town, &[1, 2]);
+    let unwritten = drop_requests(&mut town, &first, |it| matches!(it, Request::Write { .. }));
+    let paying = run(first.wallet.clone(), file.clone(), MARCH.into(), heard(&first));
+    let paying = town.world.spawn(first.id, paying);
+    town.world.run_for(5 * SECOND);
+    crate::hostile::burn_first_coin(&mut town, &shop);
+    town.world.lift(unwritten);
+    let (results, failure) = town.world.finish(paying).unwrap();
+    assert_eq!(
+        (statuses(&results), failure),
+        (vec![Status::Unpaid; 2], Some(Failure::Batch(SendError::Burnt)))
+    );
+    town.sync(&first);
+    assert!(matches!(objection(pay(&mut town, &second, &file, MARCH)), Objection::Cancelled(_)));
+    assert_eq!(pay(&mut town, &second, &file, MARCH).unwrap().1, None);
+    assert_eq!(paid(&mut town, &first), [1, 2]);
 }

@@ -285,7 +285,7 @@ fn burn_a_coin(burnt: u64) -> (Town, Holder, Holder) {
     (town, alice, shop)
 }
 
-fn burn_first_coin(town: &mut Town, shop: &Holder) {
+pub fn burn_first_coin(town: &mut Town, shop: &Holder) {
     let keys = thistle_money::WalletKeys::from_seed(&seed(1).0);
     let (input, origin) = town.world.genesis().output(0).unwrap();
     let coin = keys.view().own_coin(input, origin).unwrap();

@@ -199,15 +199,9 @@ fn assert_is_cancelled(town: &mut Town, copy: &Holder, shop: &Holder) {
 /// The longest that a server takes for a cancel, which needs only a turn, and for a payment, after another copy was
 /// killed with 16 batches of a payout unfinished.
 fn waits_after_a_killed_payout(is_unprompted: bool) -> (Duration, Duration) {
-    let mut town = Town::new(1, 7, &[(1, 1000); 25]);
+    let mut town = Town::new(1, 7, &[(1, 1000); 24]);
     let (command, server, shop) = (town.create(1), town.restore(1), town.create(2));
     let command = kill(&mut town, &command);
-    town.sync(&command);
-    // A run begins with one batch, until it knows that its link has room for more.
-    let warm = rows(
-        (0..1000).map(|it| (address_of(&seed(9), town.world.network().id()), 1, it.to_string())),
-    );
-    pay(&mut town, &command, &warm, "first").unwrap();
     town.sync(&command);
     town.go_online(&server);
     drop_requests(&mut town, &command, |it| matches!(it, Request::Write { .. }));
