@@ -35,6 +35,7 @@ mod other_spenders;
 mod outages;
 mod outcomes;
 mod paying;
+mod payout_storms;
 mod payouts;
 mod recalled;
 mod recovery;
