@@ -31,6 +31,7 @@ mod links;
 mod machines;
 mod many;
 mod old_files;
+mod old_payouts;
 mod old_shops;
 mod one_rule;
 mod operator;

@@ -60,6 +60,11 @@ pub fn restore(folder: &Folder, wallet: &str, to: &str) {
     assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
 }
 
+/// Has the wallet's owner say that every copy runs this release.
+pub fn upgrade(folder: &Folder, wallet: &str) {
+    folder.run(&format!("wallet --dir {wallet} upgrade --yes"));
+}
+
 fn goes_on(release: &str) {
     let (_, folder, _) = &resume(release);
     let made = |name: &str| folder.read(&format!("{name}.json")).parse::<Value>().unwrap();
@@ -135,10 +140,14 @@ fn what_0_4_0_left_under_way_ends_as_it_would_have() {
         |wallet: &str, rest: &str| format!("wallet --dir {wallet} send {} {rest}", payee.trim());
     assert_eq!(folder.run("wallet --dir waiting history").matches("waiting").count(), 2);
     for (wallet, left) in
-        [("waiting", 68), ("proposed", 99), ("decided", 98), ("saved", 96), ("payroll", 52)]
+        [("waiting", 68), ("proposed", 99), ("decided", 98), ("saved", 96), ("payroll", 76)]
     {
         assert_eq!(folder.synced_balance(wallet), left * TOKEN, "{wallet}");
     }
+    assert_eq!(folder.synced_balance("payee"), 63 * TOKEN, "a sync paid a payout");
+    upgrade(folder, "payroll");
+    assert_eq!(folder.json("wallet --dir payroll payout pay.csv --id march")["paid"], 2);
+    assert_eq!(folder.synced_balance("payroll"), 52 * TOKEN);
     assert_eq!(folder.synced_balance("payee"), 87 * TOKEN);
     restore(folder, "waiting", "again");
     for wallet in ["waiting", "again"] {
@@ -224,16 +233,17 @@ fn a_send_that_0_3_0_left_half_done_is_paid_once() {
 
 /// `cut-short/0.2.0-payout` is from a payout of 3 to Bob that was killed as it stored its transfer.
 #[test]
-fn a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_takeover() {
+fn a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_correction() {
     let (_, folder, _) = &resume_with_march_half_done();
     let bob = folder.run("wallet --dir bob address");
     folder.write("fix.csv", &format!("address,amount\n{},4", bob.trim()));
     let payout = "wallet --dir alice payout";
     folder.output(&format!("{payout} pay.csv --id march --status"));
     assert_eq!(folder.synced_balance("bob"), 30 * TOKEN, "it paid for a status");
-    folder.refuses(&format!("{payout} fix.csv --id march"), "nothing new was paid");
+    folder.refuses(&format!("{payout} fix.csv --id march"), "wallet upgrade");
     assert_eq!(folder.synced_balance("bob"), 30 * TOKEN, "it paid for a refusal");
-    folder.run(&format!("{payout} fix.csv --id fix --ignore-unfinished"));
+    upgrade(folder, "alice");
+    folder.run(&format!("{payout} fix.csv --id fix"));
     folder.run("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 34 * TOKEN);
 }
@@ -338,8 +348,9 @@ fn a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits() {
 fn a_payout_of_0_2_0_that_has_been_finished_is_too_late_to_cancel_and_holds_up_no_other() {
     let (_, folder, _) = &resume_with_march_half_done();
     let april = "wallet --dir alice payout pay.csv --id april";
-    folder.refuses(april, "is unfinished");
+    folder.refuses(april, "wallet upgrade");
     folder.run("wallet --dir alice sync");
+    upgrade(folder, "alice");
     folder.refuses("wallet --dir alice payout pay.csv --id bonus", "paid a second time");
     folder.refuses("wallet --dir alice cancel march", "too late");
     folder.run(april);
@@ -355,6 +366,7 @@ fn a_cancel_at_another_copy_stops_the_batch_that_0_2_0_left_waiting() {
     let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
     assert_eq!(folder.synced_balance("bob"), 30 * TOKEN, "it paid after the cancel");
     assert!(told.contains("NOT PAID"), "{told}");
+    upgrade(folder, "office");
     folder.run("wallet --dir office payout pay.csv --id march");
     assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
 }
@@ -363,6 +375,8 @@ fn a_cancel_at_another_copy_stops_the_batch_that_0_2_0_left_waiting() {
 fn a_cancel_of_another_name_spares_the_batch_that_0_2_0_left_waiting() {
     let (_, folder, _) = &resume_with_march_half_done();
     folder.run("wallet --dir alice cancel april");
+    folder.run("wallet --dir alice sync");
+    upgrade(folder, "alice");
     assert_eq!(folder.json("wallet --dir alice payout pay.csv --id march")["already_paid"], 1);
     assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
 }
@@ -380,8 +394,8 @@ fn a_payout_that_0_4_0_booked_is_listed_cancelled_and_finished_at_any_copy() {
     folder.write("words", &folder.run("wallet --dir payroll seed-words"));
     let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
     assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
-    folder.refuses("wallet --dir again payout pay.csv --id slip", "is unfinished");
-    folder.refuses("wallet --dir again payout pay.csv --id april", "is unfinished");
+    folder.refuses("wallet --dir again payout pay.csv --id slip", "an unfinished payout");
+    folder.refuses("wallet --dir again payout pay.csv --id april", "an unfinished payout");
     folder.refuses("wallet --dir again cancel february", "too late");
     folder.run("wallet --dir again cancel march");
     assert_eq!(folder.synced_balance("payroll"), 76 * TOKEN, "it paid after the cancel");

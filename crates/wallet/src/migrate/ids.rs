@@ -54,7 +54,7 @@ impl Books {
             || !self.has_logged_id(id)?)
     }
 
-    pub(super) fn log_unpaid(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
+    pub(crate) fn log_unpaid(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
         if !self.has_logged_id(id)? {
             self.store.save(UNPAID, id.as_bytes(), &());
             self.log_life(id, life)?;

@@ -21,6 +21,8 @@ mod batch;
 mod booking;
 mod cancel;
 mod fold;
+#[cfg(test)]
+mod fold_tests;
 mod funds;
 mod items;
 mod listing;

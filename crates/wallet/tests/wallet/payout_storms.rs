@@ -86,7 +86,8 @@ impl Storm {
     /// Every command has `--again`, so that little but the fold protects it. An empty sheet is no file.
     fn start(&mut self, copy: usize, sheet: Vec<Payment>, aim: Aim) {
         let (copy, told) = (&self.copies[copy], Rc::clone(&self.told));
-        let run = run_as(copy.wallet.clone(), self.file(&sheet), ID.into(), (aim, true), heard(copy));
+        let run =
+            run_as(copy.wallet.clone(), self.file(&sheet), ID.into(), (aim, true), heard(copy));
         self.town.world.spawn(copy.id, async move {
             let Ok((results, _)) = run.await else { return };
             let mut told = told.borrow_mut();
@@ -99,7 +100,8 @@ impl Storm {
     /// What the treasurer does once a listing shows that the last edition is not the payout's.
     fn list(&mut self, copy: usize) {
         let (wallet, began) = (&self.copies[copy].wallet, heard(&self.copies[copy]));
-        let Ok(listed) = Payout::new(wallet, None, Some(ID), began).unwrap().rehearse(Aim::Pay) else {
+        let Ok(listed) = Payout::new(wallet, None, Some(ID), began).unwrap().rehearse(Aim::Pay)
+        else {
             return;
         };
         let sheet = Vec::from_iter(listed.results.listing.iter().map(|it| self.payment(it)));
@@ -133,7 +135,9 @@ impl Storm {
                 let sheet = self.edit();
                 self.start(copy, sheet, Aim::Amend);
             }
-            14 | 15 => drop(self.town.world.spawn(id, async move { wallet.cancel_by_name(ID).await })),
+            14 | 15 => {
+                drop(self.town.world.spawn(id, async move { wallet.cancel_by_name(ID).await }))
+            }
             16 => {
                 let told = Rc::clone(&self.told);
                 self.town.world.spawn(id, async move {
@@ -160,7 +164,9 @@ impl Storm {
         let (mut received, mut debts) = (BTreeSet::new(), BTreeSet::new());
         for (at, shop) in self.shops.iter().enumerate() {
             self.town.sync(shop);
-            for entry in shop.history().into_iter().filter(|it| matches!(it.kind, Kind::Received { .. })) {
+            for entry in
+                shop.history().into_iter().filter(|it| matches!(it.kind, Kind::Received { .. }))
+            {
                 assert!(debts.insert(entry.memo.clone()), "{:?} is paid twice", entry.memo);
                 received.insert((at, entry.amount.0, entry.memo));
             }

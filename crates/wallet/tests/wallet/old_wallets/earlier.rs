@@ -29,7 +29,7 @@ pub fn bytes(value: &impl BorshSerialize) -> Bytes {
 /// A copy of a wallet under an earlier release.
 pub struct Earlier {
     pub keys: WalletKeys,
-    network: NetworkId,
+    pub network: NetworkId,
     id: Id,
 }
 

@@ -3,24 +3,29 @@
 use std::time::Duration;
 
 use thistle_crypto::hash;
-use thistle_money::{Amount, Coin};
+use thistle_money::{Address, Amount, Coin, WalletAddress};
 use thistle_store::{Store, StoreExt, Table};
-use thistle_wallet::payout::{Aim, Digest, Objection, Payout, PayoutError, Row, Status};
-use thistle_wallet::{Cancelled, Payment, SendError};
+use thistle_wallet::payout::{
+    Aim, Digest, Name, Objection, Payout, PayoutError, ROWS_PER_BATCH, Row, Status,
+};
+use thistle_wallet::{Cancelled, Payment, SendError, address_of};
 
 use super::earlier::{ALL, Bytes, Earlier, Intent, bytes, granted};
 use super::gaps::Scene;
 use super::{ALICE, scene, takings};
-use crate::payouts::{cancel, heard, rows, run_as};
-use crate::town::{Holder, Town, recipient};
+use crate::payouts::{cancel, end, heard, rows, statuses};
+use crate::town::{Holder, Town, recipient, seed};
 
 const NAME: &str = "run-17";
 
 /// The one batch of the payout, which pays Bob 30 for "wages".
 fn batch(alice: &Earlier, coin: &Coin, bob: &Holder) -> Intent {
     let to = bob.wallet.address();
-    let id = Digest::of(Some(NAME), &[(to, Amount(30), "wages")]).batch_id(0);
-    alice.intent_with_memo(std::slice::from_ref(coin), &id, (to, 30, "wages"))
+    alice.intent_with_memo(std::slice::from_ref(coin), &wages_id(to), (to, 30, "wages"))
+}
+
+fn wages_id(to: WalletAddress) -> String {
+    Digest::of(Some(NAME), &[(to, Amount(30), "wages")]).batch_id(0)
 }
 
 /// The item of a page that books it.
@@ -35,6 +40,22 @@ fn wages(bob: &Holder) -> Vec<Row> {
     rows([(bob.wallet.address(), 30, "wages".to_owned())])
 }
 
+/// A command, after `wallet upgrade`.
+fn command(
+    town: &mut Town,
+    copy: &Holder,
+    rows: &[Row],
+    id: &str,
+    how: (Aim, bool),
+) -> Result<Vec<Status>, Objection> {
+    town.ask(copy, async |wallet| wallet.upgrade().await).unwrap();
+    match crate::payouts::command(town, copy, rows, id, how) {
+        Ok((results, _)) => Ok(statuses(&results)),
+        Err(PayoutError::Refused(objection)) => Err(objection),
+        Err(error) => panic!("{error}"),
+    }
+}
+
 fn pay(
     town: &mut Town,
     copy: &Holder,
@@ -42,13 +63,7 @@ fn pay(
     id: &str,
     again: bool,
 ) -> Result<Vec<Status>, Objection> {
-    let run =
-        run_as(copy.wallet.clone(), rows.to_vec(), id.to_owned(), (Aim::Pay, again), heard(copy));
-    match town.world.block_on(copy.id, run) {
-        Ok((results, _)) => Ok(results.rows.iter().map(|row| row.status).collect()),
-        Err(PayoutError::Refused(objection)) => Err(objection),
-        Err(error) => panic!("{error}"),
-    }
+    command(town, copy, rows, id, (Aim::Pay, again))
 }
 
 /// The payout is booked on the second of three pages, which also has its payment if it `is_paid`.
@@ -77,10 +92,11 @@ fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
         rows([late, (carol.wallet.address(), 5, "late")].map(|it| (it.0, it.1, it.2.into())));
     let (lost, _) = town.make_stall(alice.place(1));
     let copy = town.restore(ALICE);
-    for (id, leave) in [(NAME, false), (NAME, true), ("slip", true)] {
-        assert_eq!(pay(town, &copy, &longer, id, leave), Err(Objection::UnreadPages));
+    for (id, again) in [(NAME, false), (NAME, true), ("slip", true)] {
+        assert_eq!(pay(town, &copy, &longer, id, again), Err(Objection::UnreadPages));
     }
     town.reopen(&lost);
+    command(town, &copy, &longer, NAME, (Aim::Amend, true)).unwrap();
     let statuses = pay(town, &copy, &longer, NAME, true);
     assert_eq!(statuses, Ok(vec![Status::AlreadyPaid, Status::Paid]));
     assert_eq!(takings(town, &bob), ["wages"]);
@@ -171,7 +187,7 @@ fn a_runs_waiver_covers_the_lost_plan_that_its_own_sync_finds() {
     let booked = town.ask(&copy, async move |wallet| {
         let mut payout = Payout::new(&wallet, Some(&bonus), Some("bonus"), began)?;
         payout.waive_old_doubts().await?;
-        payout.learn().await?;
+        wallet.upgrade().await?;
         wallet.sync().await?;
         payout.book(Aim::Pay, || crate::payouts::PATIENCE).await.map(|booked| booked.rows())
     });
@@ -225,9 +241,8 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
     alice.post(town, &batch);
     alice.page(town, 0, &[granted(&coins[0], ""), granted(&coins[1], ""), batch.sent()], ALL);
     let (copy, file) = (town.restore(ALICE), |units| rows([(to, units, String::new())]));
-    let old = "made with Thistle 0.2.0";
-    for (units, id, cause) in [(2, "march", "with another amount"), (1, "", old), (1, "marhc", old)]
-    {
+    let (address, row) = ("its address was paid by", "the same row was paid by");
+    for (units, id, cause) in [(2, "march", address), (1, "", row), (1, "marhc", row)] {
         let error = pay(town, &copy, &file(units), id, false).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
@@ -236,4 +251,110 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
     }
     town.sync(&bob);
     assert_eq!(bob.wallet.balance().spendable, Amount(102));
+}
+
+/// Release 0.2.0 has paid the first batch of "march", whose last row is Carol's.
+fn half_of_march() -> (Town, Vec<Row>, [Holder; 2]) {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    let mut payees = [bob, town.create(3)];
+    payees.sort_by_key(|it| it.wallet.address());
+    let [many, last] = payees.each_ref().map(|it| (it.wallet.address(), 1, "wages".to_owned()));
+    let file = rows(std::iter::repeat_n(many.clone(), ROWS_PER_BATCH).chain([last]));
+    let id = Digest::of(Some("march"), &Vec::from_iter(file.iter().map(Row::contents))).batch_id(0);
+    let batch = alice.intent_of_rows(&coins[..1], &id, (many.0, 1, "wages"), ROWS_PER_BATCH);
+    alice.pay(&mut town, &batch);
+    alice.post(&mut town, &batch);
+    alice.page(&mut town, 0, &[granted(&coins[0], ""), granted(&coins[1], ""), batch.sent()], ALL);
+    (town, file, payees)
+}
+
+#[test]
+fn a_file_that_0_2_0_half_paid_is_listed_and_finished_at_any_copy() {
+    let (mut town, file, payees) = half_of_march();
+    let (town, mut expected) = (&mut town, vec![Status::AlreadyPaid; ROWS_PER_BATCH]);
+    let [copy, other] = [(); 2].map(|()| town.restore(ALICE));
+    let look = Payout::new(&copy.wallet, Some(&file), Some("march"), heard(&copy)).unwrap();
+    expected.push(Status::Unknown);
+    assert_eq!(statuses(&look.rehearse(Aim::Pay).unwrap().results), expected);
+    let corrected = rows([(file[0].address, 2, String::new())]);
+    for slip in [&file, &corrected] {
+        let refusal = pay(town, &copy, slip, "fix", false);
+        assert!(matches!(refusal, Err(Objection::Repeats { .. })), "{refusal:?}");
+    }
+    for (copy, last) in [(&copy, Status::Paid), (&other, Status::AlreadyPaid)] {
+        expected[ROWS_PER_BATCH] = last;
+        assert_eq!(pay(town, copy, &file, "march", false), Ok(expected.clone()));
+    }
+    assert_eq!(payees.each_ref().map(|it| takings(town, it).len()), [ROWS_PER_BATCH, 1]);
+    assert_eq!(copy.wallet.payouts(), town.restore(ALICE).wallet.payouts());
+}
+
+#[test]
+fn a_file_that_0_2_0_half_paid_pays_no_more_once_its_id_is_ended() {
+    let (mut town, file, [_, last]) = half_of_march();
+    let copy = town.restore(ALICE);
+    end(&mut town, &copy, "march");
+    let refusal = pay(&mut town, &copy, &file, "march", true);
+    assert!(matches!(refusal, Err(Objection::Differs { .. })), "{refusal:?}");
+    assert!(takings(&mut town, &last).is_empty());
+}
+
+/// The payout is booked, and a stalled cell has the old slot of its batch. Gives the lost nodes too.
+fn with_a_silent_slot(is_paid: bool) -> (Scene, Holder, Vec<thistle_world::Id>) {
+    let slot = |alice: &Earlier| {
+        let id = wages_id(address_of(&seed(2), alice.network));
+        Address::of(&alice.id_slot(&id).public())
+    };
+    let mut scene = Scene::with_room_for(slot);
+    let Scene { town, alice, coins, bob } = &mut scene;
+    let batch = batch(alice, &coins[1], bob);
+    alice.page(
+        town,
+        0,
+        &[granted(&coins[0], ""), granted(&coins[1], ""), booked(&batch, bob)],
+        ALL,
+    );
+    if is_paid {
+        alice.pay(town, &batch);
+        alice.post(town, &batch);
+    }
+    let (lost, _) = town.make_stall(slot(alice));
+    let copy = town.restore(ALICE);
+    (scene, copy, lost)
+}
+
+#[test]
+fn a_row_whose_old_slot_is_silent_is_neither_paid_nor_dropped_until_it_answers() {
+    for (is_paid, status) in [(true, Status::AlreadyPaid), (false, Status::Paid)] {
+        let (Scene { mut town, bob, .. }, copy, lost) = with_a_silent_slot(is_paid);
+        let (town, mut corrected) = (&mut town, wages(&bob));
+        corrected[0].amount = Amount(31);
+        assert_eq!(pay(town, &copy, &wages(&bob), NAME, true), Ok(vec![Status::Unknown]));
+        let refusal = command(town, &copy, &corrected, NAME, (Aim::Amend, true));
+        assert!(matches!(refusal, Err(Objection::TooLate { .. })), "{refusal:?}");
+        let refusal = pay(town, &copy, &corrected, "fix", false);
+        assert!(matches!(refusal, Err(Objection::Repeats { .. })), "{refusal:?}");
+        town.reopen(&lost);
+        assert_eq!(pay(town, &copy, &wages(&bob), NAME, false), Ok(vec![status]));
+        assert_eq!(takings(town, &bob), ["wages"]);
+    }
+}
+
+#[test]
+fn a_booking_that_is_read_after_the_fence_becomes_a_payout_at_every_copy() {
+    let (Scene { mut town, alice, bob, .. }, _) = with_a_booking_at_place_one(false);
+    let town = &mut town;
+    let (lost, _) = town.make_stall(alice.place(1));
+    let copy = town.restore(ALICE);
+    assert_eq!(pay(town, &copy, &wages(&bob), NAME, true), Err(Objection::UnreadPages));
+    town.reopen(&lost);
+    let refusal = pay(town, &copy, &wages(&bob), "slip", true);
+    assert!(matches!(refusal, Err(Objection::Owed { .. })), "{refusal:?}");
+    assert_eq!(
+        pay(town, &copy, &[], NAME, false),
+        Err(Objection::NeedsFile(Name::new(NAME).unwrap()))
+    );
+    assert_eq!(pay(town, &copy, &wages(&bob), NAME, false), Ok(vec![Status::Paid]));
+    assert_eq!(copy.wallet.payouts(), town.restore(ALICE).wallet.payouts());
+    assert_eq!(takings(town, &bob), ["wages"]);
 }
