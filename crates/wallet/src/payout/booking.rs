@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_payout_rules::{self as rules, Ask, File, Name, Objection, Plan, Refusal, Row};
-use thistle_store::short::Number;
 
 use super::batch::Batch;
 use super::items::{Standing, State, Terms, key_of};
@@ -204,7 +203,7 @@ impl<'a> Payout<'a> {
                 admit(dues.to_vec()).await?;
             }
             let Some((change, parts)) = change else {
-                let (lines, unpaid) = (self.lines(&payout, &plan), payout.unpaid as usize);
+                let (lines, unpaid) = (self.lines(&payout, &plan)?, payout.unpaid as usize);
                 let (is_held, version) = (payout.held_since.is_some(), payout.version);
                 return Ok(Booked { edits, is_held, version, lines, unpaid, _dues: dues });
             };
@@ -212,7 +211,8 @@ impl<'a> Payout<'a> {
             if !wallet.is_upgraded()? {
                 wallet.in_time(patience(), wallet.upgrade()).await??;
             } else if !lacking.is_empty() {
-                wallet.log_rows(&lacking, &patience).await?;
+                let is_moot = || Ok(wallet.standing(&self.name)?.version != payout.version);
+                wallet.log_rows(&lacking, &patience, is_moot).await?;
             } else {
                 let change = log::Record::Payout(Record::Change(change));
                 wallet.in_time(patience(), wallet.record(&change)).await??;
@@ -258,8 +258,8 @@ impl<'a> Payout<'a> {
             payout: self.name.clone(),
             version: payout.version,
             seen: wallet.read(|books| books.last_place())?,
-            drops: plan.drops.iter().copied().map(Number).collect(),
-            supplies: plan.supplies.iter().map(|(number, _)| Number(*number)).collect(),
+            drops: plan.drops.iter().copied().collect(),
+            supplies: plan.supplies.iter().map(|(number, _)| *number).collect(),
             rows: parts.iter().map(|part| part.hash).collect(),
             opens,
         };
@@ -312,11 +312,16 @@ impl<'a> Payout<'a> {
     }
 
     /// Each row's item and line. With no file, the lines count the items.
-    pub(super) fn lines(&self, payout: &Standing, plan: &Plan) -> Vec<(u32, u64)> {
-        match self.file {
-            Some(_) => plan.kept.iter().map(|(number, row)| (*number, row.line)).collect(),
-            None => (0..payout.items).zip(1..).collect(),
+    pub(super) fn lines(
+        &self,
+        payout: &Standing,
+        plan: &Plan,
+    ) -> Result<Vec<(u32, u64)>, WalletError> {
+        if self.file.is_some() {
+            return Ok(plan.kept.iter().map(|(number, row)| (*number, row.line)).collect());
         }
+        let items = (0..).zip(1..).zip(self.wallet.read_items(|books| books.items(payout.number))?);
+        Ok(items.filter(|(_, item)| item.state != State::Dropped).map(|(it, _)| it).collect())
     }
 }
 

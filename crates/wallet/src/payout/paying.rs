@@ -19,8 +19,10 @@ use crate::{SendError, Waiting, Wallet, WalletError};
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
-/// A batch that is saved makes room for the next after this long, even if an inbox is out of reach.
+/// A batch that is saved makes room for the next once no note has gone for this long, even if an inbox is out of reach.
 const TELLING_PLACE_TIME: Duration = Duration::from_secs(1);
+/// If nothing moves for this long, twice as many batches begin: one in a stalled cell must not stop the others.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 /// Why some rows are not paid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -161,8 +163,21 @@ impl Payout<'_> {
             let pay = async |batch: &Batch| {
                 self.pay_batch(batch, new).await.map(|answer| (batch.items.len(), answer))
             };
-            let mut answers = stream::iter(&batches).map(pay).buffer_unordered(BATCHES_IN_FLIGHT);
-            while let Some(answer) = self.unless_still(patience(), answers.next()).await? {
+            let (mut due, mut answers) = (batches.iter(), stream::FuturesUnordered::new());
+            loop {
+                let (pace, mut left) = (&wallet.0.posts.of_payouts, patience());
+                let mut places = pace.share_of(BATCHES_IN_FLIGHT);
+                let answer = loop {
+                    answers
+                        .extend(due.by_ref().take(places.saturating_sub(answers.len())).map(&pay));
+                    let wait = left.min(STUCK_AFTER);
+                    match self.unless_still(wait, answers.next()).await {
+                        Err(_) if left > wait => left -= wait,
+                        answer => break answer?,
+                    }
+                    places = BATCHES_IN_FLIGHT.min(2 * places);
+                };
+                let Some(answer) = answer else { break };
                 let (rows, answer) = answer?;
                 progress(rows);
                 refusal = answer.or(refusal);
@@ -172,13 +187,21 @@ impl Payout<'_> {
         }
     }
 
+    /// Waits for the `step` until no note of a payout has been posted within `patience`.
     async fn unless_still<T>(
         &self,
         patience: Duration,
         step: impl Future<Output = T>,
     ) -> Result<T, WalletError> {
-        let client = self.wallet.client();
-        client.timeout_when_still(patience, step).await.ok_or(WalletError::Unavailable)
+        let (client, pace) = (self.wallet.client(), &self.wallet.0.posts.of_payouts);
+        let mut step = std::pin::pin!(step);
+        loop {
+            let posted = pace.posted();
+            match client.timeout_when_still(patience, &mut step).await {
+                None if pace.posted() > posted => {}
+                ended => return ended.ok_or(WalletError::Unavailable),
+            }
+        }
     }
 
     fn is_stopped(&self, version: u32) -> Result<bool, WalletError> {
@@ -237,7 +260,7 @@ impl Payout<'_> {
             new.borrow_mut().insert(id);
             wallet.await_saved(&transaction).await;
             let told = wallet.await_order(&transaction, position);
-            wallet.client().timeout_when_still(TELLING_PLACE_TIME, told).await;
+            self.unless_still(TELLING_PLACE_TIME, told).await.ok();
             let is_burnt = wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
             return Ok(is_burnt.then_some(Refusal::Burnt));
         }
