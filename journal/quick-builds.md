@@ -1,0 +1,38 @@
+# A quick build, and a quick CI
+
+## The problem
+
+The README's demo took over 9 minutes from a fresh clone, and CI took 27. Nearly all of the first was the link of a release
+with fat link-time optimisation, which runs on one core. CI made that link four times.
+
+## The release profile
+
+Each row is one build from a fresh clone on a quiet 32-core VM, and three alternate runs of
+`experiments/turns/measure.py target/release/thistle-lab sparse`.
+
+| Profile | Until the demo has ended | Both programs | Node CPU for a payment, ms |
+|---|---|---|---|
+| Cargo's default | 102 s | 147 s | 56.2, 55.2, 54.8 |
+| **Thin LTO** | 85 s | 141 s | 51.9, 53.0, 52.0 |
+
+We expected thin LTO to slow the build. It did not: its link is parallel, and replaces the pass that Cargo's default makes within each crate.
+It was built second, so a warm page cache may explain its lead. It saves 6% of CPU, so `release` has it.
+
+Fat LTO with one unit saved 9 to 22% against the default in [an earlier trial](a-turn.md#each-change-by-itself). It is now the profile `dist`, for operators.
+We have not timed `dist` against thin LTO. The browser's profile inherits from it, so its download is built as before.
+
+## CI
+
+| Change | Why |
+|---|---|
+| One link of `dist`, in the background | It is the only check of that profile, and of an installation from git |
+| The README's installation reuses the release build's folder | Most dependencies are the same |
+| Mutants are hunted side by side, on 2 threads each | A hunt took all cores, and mostly ended at its first seed, so the other threads worked in vain |
+| Tests found their networks with `--expect-nodes 7` | See below |
+| Programs that run real nodes go in two waves | Most of their time is spent waiting for timeouts |
+| `checks/run` plays all its runs at once, and gains `town` and `copies-race` | Each wants 2 cores |
+
+We took the slow `commands` for a matter of timeouts. Under load, a list of processes showed 15 runs of `thistle genesis`, each over a minute old.
+That command prints what a captured group costs among 40,000 nodes, from a Monte Carlo model that takes 31 s of CPU in a release build. About a hundred tests paid for it, and never read it.
+
+The sleep of 65 s in `served.rs` stays. It is the longest gap between two of TCP's attempts to connect, and the test is that a cancel so late still counts.
