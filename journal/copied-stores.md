@@ -45,6 +45,6 @@ The mark ignored the store's progress, so [a backup of a run that crashed](bugs/
 | A flag in `head` for "has had the file" | A new format, so no node could go back to 0.5.0. A row does as well. |
 | **Rename one file after each sync** | Chosen. |
 
-The verdict is kept in the mark, which is emptied at once. Otherwise the copy's own syncs would catch up with the name. The file is made in the node's first turn, so a store that waits for a flag day stays as it was.
+The verdict is kept in the mark, which is emptied at once. Otherwise the copy's own syncs would catch up with the name. [Later changes](old-disks.md) closed more gaps.
 
 At first the rename was not synced, and after a power cut a backup [passed](bugs/power-cut-hides-a-restored-backup.md). We had guessed that stamps cover that, but they go back with the stores that hold them. It is synced now.

@@ -139,7 +139,7 @@ class Fleet:
         """The caller has picked them to stall a group. The rest change together, and they afterwards."""
         everyone = self._pick(None)
         self._kill(everyone)
-        self._program.path, self._program.is_released = path, False
+        self._change_program(path)
         self._start(number for number in everyone if number not in absent)
         with self._fault("stall", absent):
             yield
@@ -346,6 +346,13 @@ class Fleet:
         self._program.run("retire", {"node": number}, command)
         wait_for(f"node {number} to retire", lambda: self._nodes[number].poll() is not None)
         del self._nodes[number]
+
+    def _change_program(self, path: Path) -> None:
+        """All nodes are down. Stores of 0.5.0 then all count as copies, so their operators vouch for them."""
+        must_vouch = self._operate("--version").split()[1] == "0.5.0"
+        self._program.path, self._program.is_released = path, False
+        for number in self._nodes if must_vouch else []:
+            self._operate("node", "moved", "--yes", "--original-is-gone", f"--dir={_folder(number)}")
 
     def _go_back(self, victims: list[int]) -> None:
         self._kill(victims)

@@ -17,3 +17,5 @@ The mark is voided before the head is written again, so a failed start loses no 
 **Cost.** One false alarm, at the upgrade only: after a crash of 0.5.0 and then `chown`, `chmod` or a hard link, or after `touch`. The node then copies from its neighbours, or goes on after `node moved`.
 
 **What no later release can see.** A backup that 0.5.0 has run on since: its files then bear no trace. Nor do they after [a tool that keeps no times](backup-without-times-passes-at-the-upgrade.md), if it skips the unchanged mark or the file system has no birth times, or if 0.4.0 or earlier ran them last, since those made no mark.
+
+**Since 0.7.0.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. The code and the tests that passed such a store are gone.

@@ -1,4 +1,4 @@
-# A backup that is written back with no times passes at the upgrade (open)
+# A backup that is written back with no times passes at the upgrade
 
 **Found by** an independent tester (a model) of the fixes to nodes and stores, by reading. A fixer (a model) reproduced it.
 
@@ -22,4 +22,6 @@ If no journal filled in between, the same two files got the same bytes at the sa
 The first attempt was taken back. It stops a network that has only crashed, which is promised to return, and which `upgrade-VERSION` in the checks requires. The run that it would catch has at least three faulty members in a group.
 Nor would it close the hole: one start and stop of 0.5.0 removes the doubt.
 
-**Test.** `so_does_one_of_which_only_the_changed_files_were_written_back_with_no_times`, in `crates/store/tests/restores.rs`, is expected to fail.
+**Fix.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. It costs whoever skips 0.6.0 a new incarnation.
+
+**Test.** `so_does_one_of_which_only_the_changed_files_were_written_back_with_no_times`, in `crates/store/tests/restores.rs`, fails without it.

@@ -12,3 +12,5 @@ No money is at risk. By reading, another `node moved --original-is-gone` ends it
 **Test.** `nor_after_a_full_disk_and_a_move_that_0_5_0_ends`, in `crates/store/tests/restores.rs`.
 
 **Cost.** One look at the folder in each start.
+
+**Since 0.7.0.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. The code and the tests that passed such a store are gone.

@@ -1,4 +1,4 @@
-# An untouched store can count as a copy at its upgrade (partly open)
+# An untouched store can count as a copy at its upgrade (now the rule)
 
 **Found by** an independent tester (a model) of the fixes to nodes and stores.
 
@@ -9,10 +9,8 @@
 
 **Fix, for the first.** A start leaves a head alone that is right.
 
-**What is left.** The second. A store that `cp` wrote, its mark first and its head later, has the same times. Dropping that rule lets the backup pass, which is worse.
-Asking also that `tree/current` was written again, as `cp` would do, was rejected on paper: a restore that deletes `tree/` first would pass.
-`chown` after a crash is the same choice, since it leaves the head's times as `cp -a` does. Its mirror image is [a backup that looks like a crash](backup-without-times-passes-at-the-upgrade.md).
+**The second had no fix.** A store that `cp` wrote, its mark first and its head later, has the same times. So does `chown` after a crash. Their mirror image is [a backup that looks like a crash](backup-without-times-passes-at-the-upgrade.md).
 
-**Tests,** in `crates/store/tests/restores.rs`. `such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores` has the failed start. `nor_after_a_full_disk_and_a_crash` is expected to fail.
+**The end.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. Nobody is surprised any more: the manual says so, and `nodes upgrade` refuses unless told.
 
-**Cost.** None.
+**Test.** `a_store_that_0_5_0_ran_last_is_a_copy_until_it_is_marked_again`, in `crates/store/tests/restores.rs`, replaces the two that passed such stores.

@@ -12,6 +12,7 @@
 |---|---|
 | Count the members with new disks | Two of them and two liars would pass a disk that has gone back. |
 | Start as on an empty disk | That takes a new incarnation, which the lost jury would have to grant. |
+| Let `node moved` stand in for the missing stamps | Stamps are what still exposes a backup that is passed off as moved. Here they would be waived just when the three others that know least are the ones that answer. |
 | Have a new disk copy its neighbours' stamps | It could work, and changes the protocol. |
 
 **Test.** `so_does_one_whose_group_has_had_three_new_disks_meanwhile`, in `crates/node/tests/node/restarts.rs`, is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `and_it_can_move_the_store_meanwhile`.
 
 **Cost.** None.
+
+**Since 0.7.0.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. The code and the tests that passed such a store are gone.

@@ -1,4 +1,4 @@
-# A backup from before the upgrade passes under the new mark (partly open)
+# A backup from before the upgrade passes under the new mark
 
 **Found by** a fixer (a model), in repeating [a tester's case](restore-in-place-over-a-running-node.md).
 
@@ -8,7 +8,7 @@ A tester (a model) also saw the tool skip between two marks that 0.5.0 made in o
 
 **Cause.** `synced.N` is deleted, and the old journal lacks the row that says there was one. The store then looks like one that 0.5.0 stopped cleanly, and that has had a `chown`.
 
-**No fix was built for the rest.** These were weighed by reading.
+**At first no fix was built for the rest.** These were weighed by reading.
 
 | Idea | Why not |
 |---|---|
@@ -16,4 +16,6 @@ A tester (a model) also saw the tool skip between two marks that 0.5.0 made in o
 | A mark with the last slash, and no `synced.N`, makes a copy | That file is first made with a sync, so a mark can come before it. A crash in between would raise a false alarm, unless the order changes too. |
 | Doubt a head that is older than the mark, but was changed after it | `chown` after a clean stop would raise a false alarm. |
 
-**Test.** `and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_mark`, in `crates/store/tests/restores.rs`, is expected to fail.
+**Fix.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. So is a marked store that lacks `synced.N`. It costs whoever skips 0.6.0 a new incarnation.
+
+**Test.** `and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_mark`, in `crates/store/tests/restores.rs`, fails without it.

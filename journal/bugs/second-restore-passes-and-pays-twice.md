@@ -13,3 +13,5 @@
 **Option.** Voiding by a new file needs no further state, but without birth times a later mark can get the old inode again.
 
 **Cost.** Without birth times, a copy that went back to 0.5.0 and rejoined there copies once more at its upgrade.
+
+**Since 0.7.0.** [A store that 0.5.0 ran last is a copy](../old-disks.md), whatever its times. The code and the tests that passed such a store are gone.

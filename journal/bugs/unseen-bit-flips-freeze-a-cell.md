@@ -34,4 +34,4 @@ The copies are not synced, since no answer rests on them. The list is restored o
 - Over 4 bad pages in one MiB, a lost file of records, or damage to both copies of a frame.
 - Damage to a file that has no parity yet. An earlier release's files get theirs in the check's first pass.
 
-Three lost disks in a group are beyond the premise, and freeze its cell. The check misses rot beneath a page that the system has cached.
+Three lost disks in a group are beyond the premise, and freeze its cell.

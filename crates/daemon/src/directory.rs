@@ -138,8 +138,8 @@ impl NodeDirectory {
         }
         make_folder(path, Readers::Anyone)?;
         let disk = if files::exists(&store)? { &store } else { path };
-        if !origin::can_be_told(disk).map_err(DaemonError::file(disk))? {
-            return Err(DaemonError::HidesBackups(disk.into()));
+        if let Some(kind) = origin::unfit_file_system(disk).map_err(DaemonError::file(disk))? {
+            return Err(DaemonError::HidesBackups(disk.into(), kind));
         }
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
     }

@@ -44,10 +44,10 @@ pub enum DaemonError {
     Leftover(PathBuf),
     /// On this file system a backup could pass for the store.
     #[error(
-        "the file system of {0} has neither birth times nor file handles, so a backup could pass \
-         for a node's store there; choose one such as ext4 or XFS"
+        "the file system of {0} is {1}, which cannot tell a file from a later one, so a backup \
+         could pass for a node's store there; choose one such as ext4 or XFS"
     )]
-    HidesBackups(PathBuf),
+    HidesBackups(PathBuf, String),
     /// The directory's node gave up its seat.
     #[error("the node in {0} has retired; delete that directory and every backup of it")]
     Retired(PathBuf),

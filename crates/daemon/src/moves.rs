@@ -22,6 +22,11 @@ impl NodeDirectory {
         origin::of(&store, moves(path)?).map_err(DaemonError::file(&store))
     }
 
+    /// Whether release 0.5.0 last ran the node in `path`, whose store this one takes for a copy. It may be running.
+    pub fn was_run_by_0_5_0(path: &Path) -> bool {
+        origin::is_marked_by_0_5_0(&path.join(STORE_FOLDER)).unwrap_or(false)
+    }
+
     /// Voids the store, so that a copy that is made afterwards can take over. Returns false if it is itself
     /// a copy whose original may be in use. The node must be stopped.
     pub fn release_store(&self) -> Result<bool, DaemonError> {

@@ -138,7 +138,8 @@ impl Reporter {
             store_bytes: files::size_bytes(&store),
             free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
             damaged_stores: self.directory.damaged_stores(),
-            disk_hides_backups: thistle_store::origin::can_be_told(&store).is_ok_and(|it| !it),
+            disk_hides_backups: thistle_store::origin::unfit_file_system(&store)
+                .is_ok_and(|it| it.is_some()),
         })
     }
 }

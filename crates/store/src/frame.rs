@@ -38,6 +38,15 @@ pub fn seal(frame: &mut [u8], salt: u64, number: u64) {
     frame[..8].copy_from_slice(&checksum.to_le_bytes());
 }
 
+/// The number that a frame at the start of `bytes` would have, if they are long enough to show it.
+pub fn number_at(bytes: &[u8]) -> Option<u64> {
+    word(bytes, 8)
+}
+
+fn word(bytes: &[u8], at: usize) -> Option<u64> {
+    Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?))
+}
+
 /// A whole frame with a good checksum.
 pub struct Sealed<'a> {
     pub number: u64,
@@ -47,11 +56,11 @@ pub struct Sealed<'a> {
 impl<'a> Sealed<'a> {
     /// The frame at the start of `bytes`, if it is intact and `wanted` accepts its number.
     pub fn parse(bytes: &'a [u8], salt: u64, wanted: impl Fn(u64) -> bool) -> Option<Self> {
-        let word = |at: usize| Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
-        let number = word(8).filter(|&number| wanted(number))?;
-        let end = usize::try_from(word(16)?).ok()?.checked_add(HEADER_BYTES)?;
+        let number = number_at(bytes).filter(|&number| wanted(number))?;
+        let end = usize::try_from(word(bytes, 16)?).ok()?.checked_add(HEADER_BYTES)?;
         let frame = bytes.get(..end)?;
-        (xxh3_64_with_seed(&frame[8..], salt) == word(0)?).then_some(Self { number, bytes: frame })
+        (xxh3_64_with_seed(&frame[8..], salt) == word(bytes, 0)?)
+            .then_some(Self { number, bytes: frame })
     }
 
     /// Passes each write to `write`, in order.

@@ -1,4 +1,4 @@
-//! Restored files that lack a completed sync are a copy, and a store that was not restored never is.
+//! Restored files that lack a completed sync are a copy, and so is a store that 0.5.0 ran last. No other is.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -118,9 +118,12 @@ fn a_sync_in_the_background_counts_as_soon_as_it_is_reported() {
 #[test]
 fn crashes_lost_renames_and_chores_raise_no_alarm() {
     let site = Site::new();
-    sync(&mut site.start(), 3);
+    sync(&mut site.start(), 2);
+    site.shell("cp store/head .");
+    sync(&mut site.start(), 1);
     for chore in [
-        "mv store/synced.3 store/synced.0",
+        // A crash comes between a frame and its rename, which the head follows.
+        "cp head store; mv store/synced.3 store/synced.2",
         "chown -R $(id -u) store; chmod -R u+rw store",
         "touch store/* store/synced.new store/synced.01",
         "mv store elsewhere; mv elsewhere store",
@@ -171,38 +174,45 @@ fn an_open_store_notices_a_backup_that_is_written_over_it_in_place() {
 }
 
 #[test]
-fn a_release_that_follows_nothing_can_run_before_and_in_between() {
-    let site = Site::new();
-    for _ in 0..2 {
+fn a_store_that_0_5_0_ran_last_is_a_copy_until_it_is_marked_again() {
+    for (was_followed_before, syncs) in [(false, 2), (true, 2), (true, 0)] {
+        let site = Site::new();
+        if was_followed_before {
+            sync(&mut site.start(), 2);
+        }
         let mut open = DiskStore::open(site.store()).unwrap();
-        origin::mark(&site.store(), 0).unwrap();
-        sync(&mut open, 2);
+        sync(&mut open, syncs);
+        // It stops cleanly.
+        mark_as_0_5_0(&site);
         drop(open);
-        assert_eq!(site.origin(), Origin::Original);
-        sync(&mut site.start(), 2);
+        assert_eq!([site.origin(), site.origin()], [Origin::Copy; 2], "it passes");
+        // As `node moved` does, with no sync.
+        drop(site.start());
+        assert_eq!([site.origin(), site.origin()], [Origin::Original; 2], "a false alarm");
     }
 }
 
 #[test]
-fn and_it_can_move_the_store_meanwhile() {
+fn an_unmarked_store_outlives_a_crash_just_after_its_first_mark() {
     let site = Site::new();
-    sync(&mut site.start(), 2);
-    site.shell("mv store old; cp -a old store");
-    origin::mark(&site.store(), 0).unwrap();
+    sync(&mut DiskStore::open(site.store()).unwrap(), 2);
+    assert_eq!(site.origin(), Origin::Unmarked);
+    drop(site.start());
     assert_eq!(site.origin(), Origin::Original, "a false alarm");
 }
 
 #[test]
-fn or_end_the_wait_of_a_copy() {
+fn the_trace_of_progress_keeps_the_layout_that_0_6_0_reads() {
+    type Named = (u64, Option<u128>, Option<Vec<u8>>);
     let site = Site::new();
-    sync(&mut site.start(), 2);
-    site.shell("mv store old; cp -a old store");
-    assert_eq!(site.origin(), Origin::Copy);
-    // That release leaves this file where it is.
-    site.shell("mv store/copied-at .");
-    origin::mark(&site.store(), 0).unwrap();
-    site.shell("mv copied-at store");
-    assert_eq!([site.origin(), site.origin()], [Origin::Original; 2], "a false alarm");
+    sync(&mut site.start(), 3);
+    let bytes = std::fs::read(site.store().join("synced.3")).unwrap();
+    let [own, head] = borsh::from_slice::<[Named; 2]>(&bytes).unwrap();
+    let born = |name| {
+        let born = site.store().join(name).metadata().unwrap().created().ok()?;
+        Some(born.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos())
+    };
+    assert_eq!((own.1, head.1), (born("synced.3"), born("head")));
 }
 
 #[test]
@@ -280,9 +290,20 @@ fn crashed_unfollowed() -> Site {
     site
 }
 
+/// That release ended a mark with the plain path and one byte.
+fn mark_as_0_5_0(site: &Site) {
+    origin::mark(&site.store(), 0).unwrap();
+    let mark = site.store().join("origin");
+    let folder = site.store().canonicalize().unwrap().into_os_string().into_encoded_bytes();
+    let bytes = std::fs::read(&mark).unwrap();
+    let at = bytes.windows(folder.len()).position(|it| it == folder).unwrap();
+    let length = (folder.len() as u32).to_le_bytes();
+    std::fs::write(mark, [&bytes[..at - 4], &length, &folder, &[0]].concat()).unwrap();
+}
+
 fn crash_unfollowed(site: &Site) {
     let mut open = DiskStore::open(site.store()).unwrap();
-    origin::mark(&site.store(), 0).unwrap();
+    mark_as_0_5_0(site);
     site.shell("true");
     sync(&mut open, 1);
     site.shell("cp -a store backup");
@@ -327,7 +348,6 @@ fn so_does_one_that_was_restored_after_going_back_to_such_a_release() {
 }
 
 #[test]
-#[should_panic(expected = "it passes")] // Known bug: backup-without-times-passes-at-the-upgrade
 fn so_does_one_of_which_only_the_changed_files_were_written_back_with_no_times() {
     let site = crashed_unfollowed();
     site.shell("sleep 1.1; cp backup/journal-0 backup/head store");
@@ -335,7 +355,6 @@ fn so_does_one_of_which_only_the_changed_files_were_written_back_with_no_times()
 }
 
 #[test]
-#[should_panic(expected = "it passes")] // Known bug: old-backup-under-a-new-mark
 fn and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_mark() {
     let site = crashed_unfollowed();
     sync(&mut site.start(), 1);
@@ -346,14 +365,6 @@ fn and_one_from_before_the_upgrade_that_deletes_all_later_files_but_leaves_the_m
 #[test]
 fn a_tool_that_skips_files_of_the_same_size_and_time_brings_back_the_mark_of_0_5_0() {
     let site = crashed_unfollowed();
-    // The mark as that release wrote it, which ends with the plain path and one byte.
-    let old = site.0.path().join("backup/origin");
-    let folder = site.store().canonicalize().unwrap().into_os_string().into_encoded_bytes();
-    let bytes = std::fs::read(&old).unwrap();
-    let at = bytes.windows(folder.len()).position(|it| it == folder).unwrap();
-    let length = (folder.len() as u32).to_le_bytes();
-    std::fs::write(old, [&bytes[..at - 4], &length, &folder, &[0]].concat()).unwrap();
-
     sync(&mut site.start(), 1);
     site.shell("[ $(wc -c <store/origin) != $(wc -c <backup/origin) ] || rm backup/origin");
     site.shell("rm -r store/synced.* store/spare; cp -a backup/. store");
@@ -361,7 +372,6 @@ fn a_tool_that_skips_files_of_the_same_size_and_time_brings_back_the_mark_of_0_5
 }
 
 #[test]
-#[should_panic(expected = "it passes")] // Known bug: backup-just-after-a-start-passes
 fn a_backup_shows_whose_head_has_the_time_of_its_mark() {
     let site = crashed_unfollowed();
     site.shell("touch -t 202001010000 backup/origin backup/head; cp -a backup/. store");
@@ -369,7 +379,6 @@ fn a_backup_shows_whose_head_has_the_time_of_its_mark() {
 }
 
 #[test]
-#[should_panic(expected = "it passes")] // Known bug: restore-that-renames-passes
 fn so_does_one_that_is_put_back_by_a_tool_that_tracks_renames() {
     let site = Site::new();
     let mut open = site.start();
@@ -382,46 +391,4 @@ fn so_does_one_that_is_put_back_by_a_tool_that_tracks_renames() {
     );
     site.shell("cp -a backup/. store");
     assert_eq!(site.origin(), Origin::Copy, "it passes");
-}
-
-#[test]
-fn such_a_store_raises_no_alarm_after_a_crash_nor_after_a_stop_and_chores() {
-    let site = crashed_unfollowed();
-    site.shell("mv store elsewhere; mv elsewhere store");
-    assert_eq!(site.origin(), Origin::Original);
-
-    let site = crashed_unfollowed();
-    origin::mark(&site.store(), 0).unwrap();
-    site.shell("sleep 1.1");
-    // A start that fails.
-    drop(follow(&site.store()));
-    site.shell("chown -R $(id -u) store; chmod -R u+rw store");
-    assert_eq!(site.origin(), Origin::Original, "a false alarm");
-}
-
-#[test]
-#[should_panic(expected = "a false alarm")] // Known bug: honest-upgrade-is-called-a-copy
-fn nor_after_a_full_disk_and_a_crash() {
-    let site = Site::new();
-    crash_unfollowed(&site);
-    // Release 0.5.0 wrote its mark into the draft that an earlier start had left.
-    site.shell("sleep 1.1; touch store/origin store/head");
-    assert_eq!(site.origin(), Origin::Original, "a false alarm");
-}
-
-#[test]
-fn nor_after_a_full_disk_and_a_move_that_0_5_0_ends() {
-    let site = Site::new();
-    sync(&mut site.start(), 2);
-    site.shell("mv store old; cp -a old store");
-    // The draft that a full disk left. It already has what 0.5.0 will write into it.
-    origin::mark(&site.store(), 0).unwrap();
-    site.shell("mv store/origin store/origin.new; cp old/origin store; sleep 0.1");
-    assert_eq!(site.origin(), Origin::Copy);
-    if site.store().join("origin.new").exists() {
-        site.shell("mv store/origin.new store/origin");
-    } else {
-        origin::mark(&site.store(), 0).unwrap();
-    }
-    assert_eq!(site.origin(), Origin::Original, "a false alarm");
 }

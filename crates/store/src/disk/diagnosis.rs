@@ -11,11 +11,17 @@ use std::path::Path;
 use lsm_tree::Table;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::pages;
 use crate::StoreError;
 
 const READ_BYTES: usize = 256 << 10;
 
-pub fn may_be_damage(error: &lsm_tree::Error) -> bool {
+/// Whether parity may help against `error`.
+pub fn may_be_mended(error: &lsm_tree::Error) -> bool {
+    may_be_damage(error) || matches!(error, lsm_tree::Error::Io(it) if pages::is_unreadable(it))
+}
+
+fn may_be_damage(error: &lsm_tree::Error) -> bool {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     let lsm_tree::Error::Io(error) = error else { return true };
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
@@ -36,10 +42,10 @@ pub fn at_face_value(error: lsm_tree::Error) -> StoreError {
 /// What `error` means, which came of reading `tables`. It is damage only if one of them is gone, or
 /// can be read to its end and is not what was written.
 pub fn of<'a>(error: lsm_tree::Error, tables: impl IntoIterator<Item = &'a Table>) -> StoreError {
-    let suspicion = at_face_value(error);
-    if !matches!(suspicion, StoreError::Damaged(_)) {
-        return suspicion;
+    if !may_be_mended(&error) {
+        return at_face_value(error);
     }
+    let suspicion = at_face_value(error);
     for table in tables {
         match is_whole(table) {
             Ok(true) => {}
@@ -51,20 +57,19 @@ pub fn of<'a>(error: lsm_tree::Error, tables: impl IntoIterator<Item = &'a Table
 }
 
 /// Opens a tree whose tables lie in the folder `tables`. Their checksums are not known before that,
-/// so it is damaged if it fails twice, and in between all of them can be read, and `mend` has run.
+/// so it is damaged if it fails twice, and in between `mend` has run, and all of them can be read.
 pub fn open<T>(
     tables: &Path,
     mend: impl FnOnce() -> io::Result<()>,
     open: impl Fn() -> lsm_tree::Result<T>,
 ) -> Result<T, StoreError> {
-    match open().map_err(at_face_value) {
-        Err(StoreError::Damaged(_)) => {}
-        opened => return opened,
+    match open() {
+        Err(error) if may_be_mended(&error) => mend()?,
+        opened => return opened.map_err(at_face_value),
     }
     for table in fs::read_dir(tables)? {
         checksum(&table?.path())?;
     }
-    mend()?;
     open().map_err(at_face_value)
 }
 
@@ -75,12 +80,14 @@ pub fn is_whole(table: &Table) -> io::Result<bool> {
     }
 }
 
+/// Of what the disk holds, whatever is cached.
 fn checksum(path: &Path) -> io::Result<u128> {
     let (file, mut buffer, mut hasher) = (File::open(path)?, vec![0; READ_BYTES], Xxh3::new());
+    pages::uncache(&file);
     let length = file.metadata()?.len();
     for start in (0..length).step_by(READ_BYTES) {
         let part = &mut buffer[..(length - start).min(READ_BYTES as u64) as usize];
-        file.read_exact_at(part, start)?;
+        file.read_exact_at(part, start).map_err(|error| pages::blame(path, error))?;
         hasher.update(part);
     }
     Ok(hasher.digest128())

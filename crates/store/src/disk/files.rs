@@ -87,7 +87,7 @@ impl Files {
     /// Succeeds if it is worth another try after `error`, which came of reading `tables`.
     pub fn mend(&self, error: lsm_tree::Error, tables: &[&Table]) -> Result<(), StoreError> {
         let mut is_mended = false;
-        if diagnosis::may_be_damage(&error) {
+        if diagnosis::may_be_mended(&error) {
             for table in tables {
                 is_mended |= self.parity.mend(Name::of(table))?;
             }

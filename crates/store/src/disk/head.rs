@@ -6,14 +6,13 @@
 //! a gap between the copies, so a write that fails partway spoils only one.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{private, spare};
+use super::{pages, private, spare};
 use crate::StoreError;
 
 pub const NAME: &str = "head";
@@ -92,8 +91,9 @@ impl Head {
             return Err(StoreError::Damaged("its head file is missing".into()));
         }
         let file = private::open_file(&directory.join(NAME))?;
-        let mut bytes = Vec::new();
-        (&file).take((COPIES * SECTOR_BYTES) as u64).read_to_end(&mut bytes)?;
+        let mut bytes =
+            vec![0; file.metadata()?.len().min((COPIES * SECTOR_BYTES) as u64) as usize];
+        let is_readable = pages::read(&file, &mut bytes, 0)?.is_empty();
         let is_sound = if_sound(&bytes).is_some();
         bytes.resize(COPIES * SECTOR_BYTES, 0);
         let copies =
@@ -101,14 +101,17 @@ impl Head {
         // That is as old as the store's last opening. In a followed store the name `synced.N` shows a lost sync.
         let spare = || Contents::decode(&spare::head(directory));
         let mut readable = copies.filter(|it| !matches!(it, Err(StoreError::Damaged(_))));
-        Ok(Self { file, contents: readable.next().unwrap_or_else(spare)?, is_sound })
+        match readable.next().unwrap_or_else(spare) {
+            Err(_) if !is_readable => Err(pages::beyond_mending(&directory.join(NAME)).into()),
+            contents => Ok(Self { file, contents: contents?, is_sound }),
+        }
     }
 
     pub fn keep_spare(&self, directory: &Path) {
-        _ = spare::replace(&spare::folder(directory).join(NAME), &self.contents.encode(FORMAT));
+        spare::keep(directory, NAME, &self.contents.encode(FORMAT));
     }
 
-    /// [`Self::record`], but it leaves the file and its times alone if that says so already.
+    /// [`Self::record`], but it leaves the file alone if that says so already.
     pub fn put_right(&mut self, synced: u64) -> Result<(), StoreError> {
         if self.is_sound && self.synced() == synced { Ok(()) } else { self.record(synced) }
     }
@@ -134,7 +137,7 @@ impl Head {
         for sector in bytes.chunks_mut(SECTOR_BYTES) {
             sector[..COPY_BYTES].copy_from_slice(&copy);
         }
-        self.file.write_all_at(&bytes, 0)
+        pages::write_first(&self.file, &bytes)
     }
 }
 

@@ -3,21 +3,24 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::file_system::{FileSystem, Proof};
+
+/// When a file was made, in nanoseconds since 1970, if its file system says.
+pub type Birth = Option<u128>;
 
 /// A file as every file system can name it.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
     inode: u64,
-    born_ns: Option<u128>,
+    born_ns: Birth,
 }
 
 impl Identity {
     pub fn of(file: &File) -> io::Result<Self> {
-        // Some file systems that keep no such time give zero.
-        Ok(Self { inode: file.metadata()?.ino(), born_ns: born_ns(file).filter(|it| *it > 0) })
+        Ok(Self { inode: file.metadata()?.ino(), born_ns: born_ns(file) })
     }
 
     /// Inode numbers are used again, and some file systems deal new ones at each mount.
@@ -41,40 +44,40 @@ impl FullIdentity {
         Ok(Self { identity: Identity::of(file)?, handle: handle(file) })
     }
 
-    pub fn has_birth(&self) -> bool {
-        self.identity.born_ns.is_some()
+    /// Whether no later file can have it, on a file system with this `proof`.
+    pub fn is_unique(&self, proof: Proof) -> bool {
+        proof.has_births() && self.identity.born_ns.is_some()
+            || proof.has_handles() && self.handle.is_some()
     }
 
-    /// Whether no later file can have it.
-    pub fn is_unique(&self) -> bool {
-        self.has_birth() || self.handle.is_some()
+    /// Whether it has nothing else that lasts, on the file system of `file`.
+    pub fn is_only_an_inode(&self, file: &File) -> io::Result<bool> {
+        Ok(self.identity.born_ns.is_none() && !self.is_unique(FileSystem::of(file)?.proof()))
     }
 
-    pub fn is_same_file(&self, other: &Self) -> bool {
-        let lacks_birth = self.identity.born_ns.zip(other.identity.born_ns).is_none();
+    /// Whether `file` is the one that it was taken of.
+    pub fn names(&self, file: &File) -> io::Result<bool> {
+        Ok(self.is_same_file(&Self::of(file)?, FileSystem::of(file)?.proof()))
+    }
+
+    fn is_same_file(&self, other: &Self, proof: Proof) -> bool {
+        let has_births =
+            proof.has_births() && self.identity.born_ns.zip(other.identity.born_ns).is_some();
         match self.handle.as_ref().zip(other.handle.as_ref()) {
-            Some((handle, other)) if lacks_birth => handle == other,
+            Some((handle, other)) if proof.has_handles() && !has_births => handle == other,
             _ => self.identity.is_same_file(&other.identity),
         }
     }
 }
 
-/// Whether `file` is known to have been written over a second after it was made.
-pub fn was_written_again(file: &File) -> io::Result<bool> {
-    let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
-    let earliest_birth = written.saturating_sub(Duration::from_secs(1)).as_nanos();
-    Ok(Identity::of(file)?.born_ns.is_some_and(|born| born < earliest_birth))
-}
-
-/// Whether `file` is known to have been made after `time`.
-pub fn is_born_after(file: &File, time: SystemTime) -> io::Result<bool> {
-    let time = time.duration_since(UNIX_EPOCH).unwrap_or_default();
-    Ok(Identity::of(file)?.born_ns > Some(time.as_nanos()))
+pub fn born_ns(file: &File) -> Birth {
+    // Some file systems that keep no such time give zero.
+    stated_birth(file).filter(|it| *it > 0)
 }
 
 /// With musl, the standard library does not ask for it.
 #[cfg(target_os = "linux")]
-fn born_ns(file: &File) -> Option<u128> {
+fn stated_birth(file: &File) -> Birth {
     use rustix::fs::{AtFlags, StatxFlags, statx};
     let found = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok()?;
     let born = (found.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(found.stx_btime)?;
@@ -82,9 +85,9 @@ fn born_ns(file: &File) -> Option<u128> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn born_ns(file: &File) -> Option<u128> {
+fn stated_birth(file: &File) -> Birth {
     let born = file.metadata().ok()?.created().ok()?;
-    Some(born.duration_since(UNIX_EPOCH).ok()?.as_nanos())
+    Some(born.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos())
 }
 
 #[cfg(target_os = "linux")]
@@ -111,14 +114,33 @@ mod tests {
         assert!(!file(1, None).is_same_file(&file(2, None)));
     }
 
+    fn is_same(births: [Birth; 2], handles: [u8; 2], proof: Proof) -> bool {
+        let [was, is] = [0, 1].map(|at| FullIdentity {
+            identity: Identity { inode: 1, born_ns: births[at] },
+            handle: Some(vec![handles[at]]),
+        });
+        was.is_same_file(&is, proof)
+    }
+
     #[test]
     fn there_the_handle_tells_two_uses_of_an_inode_apart() {
-        let file = |born_ns, handle| FullIdentity {
-            identity: Identity { inode: 1, born_ns },
-            handle: Some(vec![handle]),
-        };
-        assert!(file(None, 7).is_same_file(&file(None, 7)));
-        assert!(!file(None, 7).is_same_file(&file(None, 8)));
-        assert!(file(Some(5), 7).is_same_file(&file(Some(5), 8)));
+        assert!(is_same([None; 2], [7, 7], Proof::Either));
+        assert!(!is_same([None; 2], [7, 8], Proof::Either));
+        assert!(is_same([Some(5); 2], [7, 8], Proof::Either));
+    }
+
+    #[test]
+    fn a_handle_that_each_mount_deals_anew_tells_nothing() {
+        assert!(is_same([None; 2], [7, 8], Proof::Birth));
+        assert!(!is_same([Some(5), Some(6)], [7, 7], Proof::Birth));
+        let file =
+            FullIdentity { identity: Identity { inode: 1, born_ns: None }, handle: Some(vec![7]) };
+        assert!(file.is_unique(Proof::Either) && !file.is_unique(Proof::Birth));
+    }
+
+    #[test]
+    fn where_a_later_file_can_get_the_same_birth_the_handle_decides() {
+        assert!(!is_same([Some(5); 2], [7, 8], Proof::Handle));
+        assert!(is_same([Some(5); 2], [7, 7], Proof::Handle));
     }
 }

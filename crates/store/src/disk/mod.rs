@@ -6,7 +6,7 @@
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
 //! | `parity/` | what mends a few bad pages in each of those files |
-//! | `spare/` | second copies of the head, the journals and the list of files, if the owner keeps them |
+//! | `spare/` | second copies of the other small files and the journals, if the owner keeps them |
 //! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `synced.N` | its own identity, under the number of the last sync, if the owner [follows](origin::follow) the store |
 //! | `copied-at` | in a copy, how many syncs it had when it was made |
@@ -18,6 +18,7 @@
 mod contents;
 pub mod damaged;
 mod diagnosis;
+mod file_system;
 mod files;
 mod head;
 mod identity;
@@ -25,6 +26,7 @@ pub(crate) mod journal;
 mod key;
 pub mod origin;
 mod owner;
+mod pages;
 mod parity;
 mod private;
 mod progress;
@@ -34,6 +36,7 @@ mod scrub;
 mod spare;
 mod strays;
 mod stripe;
+mod trace;
 mod tree;
 mod trickle;
 mod writer;
@@ -130,7 +133,8 @@ impl DiskStore {
 
     /// Starts looking for damage in what nobody reads, and mending it.
     pub fn scrub(&self) -> Result<Scrub, StoreError> {
-        Ok(self.tree.scrub(self.needs_checkpoint.clone())?)
+        let journals = self.journals.each_ref().map(|it| Arc::downgrade(&it.file()));
+        Ok(self.tree.scrub(journals, self.needs_checkpoint.clone())?)
     }
 
     /// Whether the folder `path` holds a store, or what is left of one. An empty mount point does not.
@@ -184,7 +188,7 @@ impl DiskStore {
             failure: None,
             _locks: locks,
         };
-        store.recover()?;
+        store.recover(path)?;
         progress::catch_up(path, store.synced)?;
         store.head.put_right(store.synced)?;
         Ok(store)
@@ -202,19 +206,27 @@ impl DiskStore {
     }
 
     /// Replays the syncs that the tree lacks, and proves that none is missing.
-    fn recover(&mut self) -> Result<(), StoreError> {
+    fn recover(&mut self, path: &Path) -> Result<(), StoreError> {
         let salt = self.head.salt();
         let [first, second] = [self.active, 1 - self.active];
         let older = self.journals[first].recover(salt, self.synced)?;
         let newer = self.journals[second].recover(salt, older.last)?;
         let reached = self.head.synced().max(older.beyond_gap).max(newer.beyond_gap);
+        // A disk that fails to read may work again, so it neither ends a run of frames nor counts as damage.
+        for (index, journal) in [(first, &older), (second, &newer)] {
+            if journal.has_unreadable && reached > newer.last
+                || journal.may_hide_frame && !progress::ends_by(path, newer.last)?
+            {
+                return Err(pages::beyond_mending(&journal::path(path, index)).into());
+            }
+        }
         if reached > newer.last {
             return Err(StoreError::Damaged(format!(
                 "it completed {reached} syncs, but only {} can be read",
                 newer.last
             )));
         }
-        if older.was_mended || newer.was_mended {
+        if self.journals[first].resume(&older)? | self.journals[second].resume(&newer)? {
             self.tree.files().parity.count_mend();
         }
         // Each start searches all that a rush has left.
@@ -276,7 +288,11 @@ impl DiskStore {
         let may_grow = is_in_background || (self.heeds_turnover && self.recent.has_turnover());
         let is_rushed = may_grow && (!has_flushed || self.turned_at.elapsed() < RUSH);
         let used_bytes = self.journals[self.active].used_bytes();
-        if self.needs_checkpoint.swap(false, Ordering::Relaxed)
+        let is_damaged = self.needs_checkpoint.swap(false, Ordering::Relaxed);
+        if is_damaged {
+            self.journals.iter_mut().for_each(Journal::suspect);
+        }
+        if is_damaged
             || used_bytes >= if is_rushed { RUSHED_JOURNAL_BYTES } else { full }
             || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
         {

@@ -2,7 +2,7 @@
 //!
 //! The file `origin` names itself and the head as the file system knows them. A copy has the same
 //! bytes in other files. A backup that is written over these very files shows once the store is
-//! [followed](follow), and before that by their times. A snapshot of the whole file system does not.
+//! [followed](follow). So a marked store that was not followed counts as a copy. A snapshot of a whole disk does not show.
 //!
 //! A move leaves the marked files behind, and they cannot know of it. So a copy takes over only once they
 //! are void: by a [`release`] before it was made, or because it can reach and [`supersede`] them. A mark also
@@ -10,14 +10,15 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::identity::{self, FullIdentity, Identity};
+use super::file_system::FileSystem;
+use super::identity::{FullIdentity, Identity};
 use super::progress::{self, Progress};
 use super::{DiskStore, KEEPS_PROGRESS, Lock, head, journal, private, spare};
 use crate::{Store, StoreError};
@@ -57,10 +58,8 @@ enum Standing {
 
 impl Mark {
     /// `None` if it is damaged or void.
-    fn read(file: &File) -> io::Result<Option<Self>> {
-        let mut bytes = Vec::new();
-        file.take(MOST_BYTES).read_to_end(&mut bytes)?;
-        Ok(borsh::from_slice(&bytes).ok())
+    fn read(store: &Path, file: &File) -> io::Result<Option<Self>> {
+        Ok(borsh::from_slice(&spare::read_or_take(store, file, NAME, MOST_BYTES)?).ok())
     }
 
     fn names(&self, files: &[Identity; 2]) -> bool {
@@ -79,52 +78,52 @@ fn identities(store: &Path, origin: &File) -> io::Result<[Identity; 2]> {
     Ok([Identity::of(origin)?, Identity::of(&File::open(store.join(head::NAME))?)?])
 }
 
-/// Whether the file system of `folder` tells a file from every later one. If not, a backup that replaces
-/// a deleted store there can pass for it.
-pub fn can_be_told(folder: &Path) -> io::Result<bool> {
-    Ok(FullIdentity::of(&File::open(folder)?)?.is_unique())
+/// The name of the file system of `folder`, if that does not tell a file from every later one. A backup that
+/// replaces a deleted store there can pass for it.
+pub fn unfit_file_system(folder: &Path) -> io::Result<Option<String>> {
+    let folder = File::open(folder)?;
+    let kind = FileSystem::of(&folder)?;
+    Ok((!FullIdentity::of(&folder)?.is_unique(kind.proof())).then(|| kind.name()))
 }
 
 /// Voids the mark of `open`, whose folder is `store`, if its files were restored. From then on each sync
 /// leaves a trace that no backup can undo, and a spare copy.
 pub fn follow(open: &mut DiskStore, store: &Path) -> Result<(), StoreError> {
-    remove_draft(store)?;
     open.keep_spares(store)?;
     open.has_kept_progress = open.get(KEEPS_PROGRESS.0, KEEPS_PROGRESS.1)?.is_some();
-    open.progress = Progress::find(store, open.synced, open.has_kept_progress)?;
+    let found = Progress::find(store, open.synced, open.has_kept_progress)?;
     let is_copy = of(store, 0)? == Origin::Copy;
-    if !is_copy && open.progress.is_some() && progress::noticed_at(store)?.is_none() {
-        return Ok(());
-    }
-    let is_marked_since = is_marked_since(store, open.progress.is_some())?;
-    // Any other copy needs its mark, to take over in a move.
-    if !is_marked_since && !is_copy {
-        void(store)?;
-    }
-    if !is_marked_since {
+    if is_copy || found.is_none() || progress::is_noted_as_copy(store)? {
+        // Any other copy needs its mark, to take over in a move.
+        if !is_copy {
+            void(store)?;
+        }
         progress::note_copying(store, open.synced)?;
     }
-    if open.progress.is_none() {
-        open.progress = Some(Progress::start_anew(store, open.synced)?);
+    let mut progress = found.map_or_else(|| Progress::start_anew(store, open.synced), Ok)?;
+    // A mark may come before the next sync, and counts only beside this file.
+    if !open.is_new() {
+        progress.begin(open.synced)?;
     }
-    if is_marked_since {
-        progress::forget_copying(store)?;
-    }
+    open.progress = Some(progress);
     Ok(())
 }
 
-/// Voids the mark of a store whose last syncs were not followed, if the times of its files allow that a backup was
-/// written over them. The store must be locked, and its head not yet written again.
+/// Voids the mark of a store that 0.5.0 ran last, since that release leaves nothing that a backup cannot bring back.
+/// The store must be locked, and its head, which says `synced`, not yet written again.
 pub(super) fn doubt_unfollowed(store: &Path, synced: u64) -> io::Result<()> {
-    let Some(file) = open(store)? else { return Ok(()) };
-    if progress::has_reached(store, synced)? || of(store, 0)? != Origin::Original {
+    if of(store, 0)? != Origin::Original {
         return Ok(());
     }
-    let (mark, head) = (file.metadata()?, store.join(head::NAME).metadata()?);
-    // A clean stop marks the store anew, and then every backup shows. `chown` after a crash looks the same.
-    let has_old_times_put_back = head.modified()? > mark.modified()?
-        && (head.ctime(), head.ctime_nsec()) != (head.mtime(), head.mtime_nsec());
-    if has_old_times_put_back || identity::was_written_again(&file)? { void(store) } else { Ok(()) }
+    let is_followed =
+        !is_marked_by_0_5_0(store)? && (synced == 0 || progress::has_reached(store, synced)?);
+    if is_followed { Ok(()) } else { void(store) }
+}
+
+/// Whether that release made the mark of `store`, which so counts as a copy from its next opening. It may be in use.
+pub fn is_marked_by_0_5_0(store: &Path) -> io::Result<bool> {
+    let Some(file) = open(store)? else { return Ok(false) };
+    Ok(Mark::read(store, &file)?.is_some_and(|it| !it.folder.ends_with(b"/")))
 }
 
 fn void(store: &Path) -> io::Result<()> {
@@ -134,19 +133,6 @@ fn void(store: &Path) -> io::Result<()> {
     File::open(store)?.sync_all()
 }
 
-/// Whether a release that follows nothing has marked the store since it was copied.
-fn is_marked_since(store: &Path, has_progress: bool) -> io::Result<bool> {
-    if of(store, 0)? != Origin::Original {
-        return Ok(false);
-    }
-    match progress::noticed_at(store)? {
-        Some(noticed) if has_progress => {
-            identity::is_born_after(&File::open(store.join(NAME))?, noticed)
-        }
-        _ => progress::has_another_head(store),
-    }
-}
-
 /// What the mark says of the store in the folder `store`, whose owner has counted `moves`. Only
 /// after [`follow`] does that cover all restored files.
 pub fn of(store: &Path, moves: u64) -> io::Result<Origin> {
@@ -154,7 +140,7 @@ pub fn of(store: &Path, moves: u64) -> io::Result<Origin> {
         return Ok(if moves == 0 { Origin::Unmarked } else { Origin::Copy });
     };
     let present = identities(store, &file)?;
-    let is_original = Mark::read(&file)?.is_some_and(|it| {
+    let is_original = Mark::read(store, &file)?.is_some_and(|it| {
         it.standing == Standing::InUse && it.names(&present) && it.moves >= moves
     });
     Ok(if is_original { Origin::Original } else { Origin::Copy })
@@ -205,14 +191,14 @@ impl Anchor {
 /// Whether `store` was [released](release), or copied from a store that had been.
 pub fn is_released(store: &Path) -> io::Result<bool> {
     let Some(file) = open(store)? else { return Ok(false) };
-    Ok(Mark::read(&file)?.is_some_and(|it| it.standing == Standing::Released))
+    Ok(Mark::read(store, &file)?.is_some_and(|it| it.standing == Standing::Released))
 }
 
 /// Voids the original of the copy in `store`, if that is still where it was marked and has not been
 /// marked or synced since. The copy must be [followed](follow). Returns whether it is void in favour of this copy.
 pub fn supersede(store: &Path) -> io::Result<bool> {
     let Some(own) = open(store)? else { return Ok(false) };
-    let Some(mut mark) = Mark::read(&own)? else { return Ok(false) };
+    let Some(mut mark) = Mark::read(store, &own)? else { return Ok(false) };
     let source = Path::new(OsStr::from_bytes(&mark.folder));
     let Some(theirs) = open(source)? else { return Ok(false) };
     // Another copy may lie there, and hide the original.
@@ -223,7 +209,7 @@ pub fn supersede(store: &Path) -> io::Result<bool> {
     let Ok(_lock) = Lock::take(private::open_file(&journal::path(source, 0))?.into()) else {
         return Ok(false);
     };
-    let found = Mark::read(&theirs)?;
+    let found = Mark::read(source, &theirs)?;
     let is_unchanged = found.as_ref() == Some(&mark) && !progress::has_gone_on(source, store)?;
     mark.standing = Standing::SupersededBy(identities(store, &own)?);
     if !is_unchanged || source == store.canonicalize()? {
@@ -235,7 +221,7 @@ pub fn supersede(store: &Path) -> io::Result<bool> {
     Ok(true)
 }
 
-/// Makes the store in the folder `store` the original, durably. The caller must have it open.
+/// Makes the store in the folder `store` the original, durably. The caller must have it open, and [follow] it.
 pub fn mark(store: &Path, moves: u64) -> io::Result<()> {
     write(store, moves, Standing::InUse)
 }
@@ -246,22 +232,19 @@ pub fn release(store: &Path, moves: u64) -> io::Result<()> {
 }
 
 fn write(store: &Path, moves: u64, standing: Standing) -> io::Result<()> {
-    // With a last slash it is longer than a mark of 0.5.0, so no restore skips it for its equal size and second.
+    // The last slash tells it from a mark of 0.5.0.
     let folder = store.canonicalize()?.join("").into_os_string().into_vec();
     let draft = store.join(DRAFT);
-    remove_draft(store)?;
+    // A backup may hold a draft's mark, which would pass again if it named the same file.
+    if draft.try_exists()? {
+        fs::remove_file(&draft)?;
+    }
     let mut file = private::open_file(&draft)?;
     let mark = borsh::to_vec(&Mark { files: identities(store, &file)?, moves, folder, standing })?;
     file.write_all(&mark)?;
     file.sync_all()?;
     fs::rename(draft, store.join(NAME))?;
-    spare::keep_mark(store, &mark);
+    spare::keep(store, NAME, &mark);
     progress::forget_copying(store)?;
     File::open(store)?.sync_all()
-}
-
-/// A mark that is written long after its birth looks restored, and 0.5.0 would write into an old draft.
-fn remove_draft(store: &Path) -> io::Result<()> {
-    let draft = store.join(DRAFT);
-    if draft.try_exists()? { fs::remove_file(draft) } else { Ok(()) }
 }

@@ -3,10 +3,10 @@
 //! No answer rests on it: a file is mended only if it then has the checksum that the tree lists for it. So parity is
 //! not synced, and may be missing. It is a checksum of the rest, the file's length, and its [stripes](Stripe).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError};
@@ -14,8 +14,9 @@ use std::sync::{Mutex, PoisonError};
 use lsm_tree::Table;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use super::pages::{self, PAGE_BYTES};
 use super::private;
-use super::stripe::{PAGE_BYTES, STRIPE_BYTES, Stripe};
+use super::stripe::{STRIPE_BYTES, Stripe};
 
 const FOLDER: &str = "parity";
 
@@ -74,7 +75,7 @@ impl Parity {
     }
 
     fn load(&self, name: Name) -> Option<(u64, Vec<Stripe>)> {
-        let bytes = fs::read(self.path(name)).ok()?;
+        let bytes = pages::read_uncached(&self.path(name)).ok()?;
         let is_sound = |(sum, body): &(&[u8; 8], &[u8])| xxh3_64(body).to_le_bytes() == **sum;
         let sound = bytes.split_first_chunk().filter(is_sound);
         let is_covered = |(length, stripes): &(u64, Vec<Stripe>)| {
@@ -90,7 +91,7 @@ impl Parity {
             return Ok(());
         };
         let (length, mut stripes) = (table.metadata()?.len(), Vec::new());
-        if walk(&table, length, |_, pages| stripes.push(Stripe::of(pages)))? != name.checksum {
+        if walk(&table, length, |_, pages, _| stripes.push(Stripe::of(pages)))? != name.checksum {
             return Ok(());
         }
         // Not its parents too: the store may have been renamed.
@@ -108,7 +109,7 @@ impl Parity {
     /// store was opened, as another thread may just have done it.
     pub fn mend(&self, name: Name) -> io::Result<bool> {
         let mut mended = self.mended.lock().unwrap_or_else(PoisonError::into_inner);
-        if self.rewrite_bad_pages(name)? {
+        if self.rewrite_bad_pages(name).map_err(|it| pages::blame(&self.table_path(name), it))? {
             mended.insert(name);
             self.count_mend();
         }
@@ -131,37 +132,41 @@ impl Parity {
         else {
             return Ok(false);
         };
-        let (mut stripes, mut patches) = (stripes.iter(), Vec::new());
-        let checksum = walk(&table, length, |start, pages| {
-            for at in stripes.next().and_then(|it| it.restore(pages)).unwrap_or_default() {
-                let place = start + at as u64;
-                let bytes = (length - place).min(PAGE_BYTES as u64) as usize;
-                patches.push((place, pages[at..][..bytes].to_vec()));
+        let (mut stripes, mut patches) = (stripes.iter(), BTreeMap::new());
+        let checksum = walk(&table, length, |start, pages, unreadable| {
+            let restored = stripes.next().and_then(|it| it.restore(pages));
+            // An unreadable page of zeros needs no restoring, but must be written too.
+            for at in restored.into_iter().flat_map(|it| [it, unreadable.to_vec()]).flatten() {
+                patches.insert(start + at as u64, pages[at..][..PAGE_BYTES].to_vec());
             }
         })?;
         if checksum != name.checksum || patches.is_empty() && table.metadata()?.len() == length {
             return Ok(false);
         }
         let table = File::options().write(true).open(path)?;
-        patches.iter().try_for_each(|(place, page)| table.write_all_at(page, *place))?;
+        patches.iter().try_for_each(|(place, page)| pages::write_whole(&table, page, *place))?;
         table.set_len(length)?;
         table.sync_all()?;
         Ok(true)
     }
 }
 
-/// Shows `visit` each stripe of a newly opened file, with its start, as if zeros followed the file's end.
+/// Shows `visit` each stripe of a file, with its start and its unreadable pages. Zeros fill those, and follow its end.
 /// Gives the checksum of the first `length` bytes, as `visit` leaves them.
-fn walk(file: &File, length: u64, mut visit: impl FnMut(u64, &mut [u8])) -> io::Result<u128> {
-    let (mut pages, mut hasher) = (Vec::new(), Xxh3::new());
+fn walk(
+    file: &File,
+    length: u64,
+    mut visit: impl FnMut(u64, &mut [u8], &[usize]),
+) -> io::Result<u128> {
+    let (mut stripe, mut hasher, present) = (Vec::new(), Xxh3::new(), file.metadata()?.len());
     for start in (0..length).step_by(STRIPE_BYTES) {
-        let bytes = (length - start).min(STRIPE_BYTES as u64) as usize;
-        pages.clear();
-        pages.reserve(bytes.next_multiple_of(PAGE_BYTES));
-        file.take(bytes as u64).read_to_end(&mut pages)?;
-        pages.resize(bytes.next_multiple_of(PAGE_BYTES), 0);
-        visit(start, &mut pages);
-        hasher.update(&pages[..bytes]);
+        let bytes = (length - start).min(STRIPE_BYTES as u64);
+        stripe.clear();
+        stripe.resize((bytes as usize).next_multiple_of(PAGE_BYTES), 0);
+        let held = &mut stripe[..present.saturating_sub(start).min(bytes) as usize];
+        let unreadable = pages::read(file, held, start)?;
+        visit(start, &mut stripe, &unreadable);
+        hasher.update(&stripe[..bytes as usize]);
     }
     Ok(hasher.digest128())
 }

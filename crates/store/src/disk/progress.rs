@@ -2,20 +2,18 @@
 //!
 //! A backup can bring back any bytes, but not that name. One that is written over the store leaves the later
 //! name beside its own. One that deletes it first makes a new file, and the bytes name the old one.
+//! The bytes also change with each name, or a tool that tracks renames would give the file its old name back.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
-use super::head::{self, Head};
-use super::identity::FullIdentity;
+use super::head::Head;
 use super::private;
+use super::trace::Trace;
 
 const PREFIX: &str = "synced.";
 const DRAFT: &str = "synced.new";
-const MOST_BYTES: u64 = 512;
 /// In a copy that has not been marked: how many syncs it had when it was made.
 const COPIED_AT: &str = "copied-at";
 
@@ -38,32 +36,17 @@ fn numbers(store: &Path) -> io::Result<Vec<u64>> {
     fs::read_dir(store)?.filter_map(|entry| entry.map(|it| number(it.path())).transpose()).collect()
 }
 
-fn identities(store: &Path, file: &File) -> io::Result<[FullIdentity; 2]> {
-    Ok([FullIdentity::of(file)?, FullIdentity::of(&File::open(store.join(head::NAME))?)?])
-}
-
-/// Gives `judge` the identities of that file and the head: as it names them, and as they are.
-fn compare(
-    store: &Path,
-    file: &File,
-    judge: impl Fn([FullIdentity; 2], [FullIdentity; 2]) -> bool,
-) -> io::Result<bool> {
-    let mut bytes = Vec::new();
-    file.take(MOST_BYTES).read_to_end(&mut bytes)?;
-    let present = identities(store, file)?;
-    Ok(borsh::from_slice(&bytes).is_ok_and(|named| judge(named, present)))
-}
-
-fn names_itself(store: &Path, file: &File) -> io::Result<bool> {
-    compare(store, file, |[was, _], [is, _]| was.is_same_file(&is))
-}
-
 /// Gives such a file its contents, durably.
 pub fn name_itself(store: &Path, file: &File) -> io::Result<()> {
-    let bytes = borsh::to_vec(&identities(store, file)?)?;
-    file.write_all_at(&bytes, 0)?;
-    file.set_len(bytes.len() as u64)?;
-    file.sync_all()
+    Trace::name_itself(store, file, numbers(store)?.into_iter().max().unwrap_or(0))
+}
+
+/// Whether the one with this `number` is the file that the store last wrote. Nothing may be syncing.
+fn is_own(store: &Path, number: u64) -> io::Result<bool> {
+    let file = File::open(path(store, number))?;
+    let Some(trace) = Trace::read(store, &file)? else { return Ok(false) };
+    trace.keep_spare(store);
+    Ok(trace.names(&file)? && !trace.has_changed_since(&file, number)?)
 }
 
 /// The only such file of a store in use, and whether it names itself. `None` also if it is just being renamed.
@@ -73,7 +56,8 @@ pub fn inspect(store: &Path) -> io::Result<Option<(File, bool)>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
-    names_itself(store, &file).map(|is_sound| Some((file, is_sound)))
+    let is_sound = Trace::read(store, &file)?.map_or(Ok(false), |it| it.names(&file))?;
+    Ok(Some((file, is_sound)))
 }
 
 /// Whether `store` has such a file for sync number `synced`, or a later one.
@@ -81,22 +65,19 @@ pub fn has_reached(store: &Path, synced: u64) -> io::Result<bool> {
     Ok(numbers(store)?.into_iter().any(|number| number >= synced))
 }
 
+/// Whether such a file shows that no sync after number `synced` has completed.
+pub fn ends_by(store: &Path, synced: u64) -> io::Result<bool> {
+    Ok(numbers(store)?.into_iter().max().is_some_and(|number| number <= synced))
+}
+
 /// Makes good a rename that a failure cut off, which would later look like a sync that was not followed.
 pub fn catch_up(store: &Path, synced: u64) -> io::Result<()> {
     match numbers(store)?[..] {
-        [number] if number < synced => {
+        [number] if number < synced && is_own(store, number)? => {
             Rename { store: store.into(), from: path(store, number), synced }.make()
         }
         _ => Ok(()),
     }
-}
-
-/// Whether birth times show that the head is another file than when the store was last followed.
-pub fn has_another_head(store: &Path) -> io::Result<bool> {
-    let [number] = numbers(store)?[..] else { return Ok(false) };
-    compare(store, &File::open(path(store, number))?, |[_, was], [_, is]| {
-        is.has_birth() && !was.is_same_file(&is)
-    })
 }
 
 /// Whether `source` has completed a sync since `copy` was made of it.
@@ -119,10 +100,9 @@ pub fn note_copying(store: &Path, synced: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// When `store` was found to be a copy, unless it is no longer one.
-pub fn noticed_at(store: &Path) -> io::Result<Option<SystemTime>> {
-    let path = store.join(COPIED_AT);
-    path.try_exists()?.then(|| path.metadata()?.modified()).transpose()
+/// Whether `store` was found to be a copy, and has not been marked since.
+pub fn is_noted_as_copy(store: &Path) -> io::Result<bool> {
+    store.join(COPIED_AT).try_exists()
 }
 
 /// The store is no longer a copy.
@@ -138,7 +118,7 @@ impl Progress {
         let numbers = numbers(store)?;
         let is_sound = match numbers[..] {
             [] => !has_had_file,
-            [number] => number <= synced && names_itself(store, &File::open(path(store, number))?)?,
+            [number] => number <= synced && is_own(store, number)?,
             _ => false,
         };
         Ok(is_sound.then(|| Self { store: store.into(), synced: numbers.first().copied() }))
@@ -179,6 +159,9 @@ pub struct Rename {
 impl Rename {
     /// Durably, or a power cut could bring back the name that a backup has.
     pub fn make(self) -> io::Result<()> {
+        let file = File::options().read(true).write(true).open(&self.from)?;
+        Trace::read(&self.store, &file)?.map_or(Ok(()), |it| it.renumber(&file, self.synced))?;
+        drop(file);
         fs::rename(self.from, path(&self.store, self.synced))?;
         File::open(self.store)?.sync_all()
     }

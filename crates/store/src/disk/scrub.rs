@@ -2,19 +2,20 @@
 //!
 //! Otherwise it would gather unseen, until one scan or power cut met it in all the copies of a cell at once.
 
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
-use std::{fs, io};
 
 use lsm_tree::Table;
 
 use super::files::{Files, Listing};
 use super::parity::{Name, Parity};
-use super::{diagnosis, head, journal, tree};
+use super::{diagnosis, head, journal, pages, tree};
 use crate::StoreError;
 
 const BYTES_PER_S: f64 = (1 << 20) as f64;
@@ -31,6 +32,8 @@ pub struct Scrub {
 struct Checker {
     store: PathBuf,
     listing: Weak<Listing>,
+    /// The store's own descriptors. On SMB its lock keeps out any other.
+    journals: [Weak<File>; 2],
     parity: Arc<Parity>,
     needs_checkpoint: Arc<AtomicBool>,
 }
@@ -39,6 +42,7 @@ impl Scrub {
     pub(super) fn start(
         store: PathBuf,
         listing: &Arc<Listing>,
+        journals: [Weak<File>; 2],
         needs_checkpoint: Arc<AtomicBool>,
     ) -> io::Result<Self> {
         let ((stop, stopped), (report, damage)) = (channel(), channel());
@@ -46,6 +50,7 @@ impl Scrub {
         let checker = Checker {
             store,
             listing: Arc::downgrade(listing),
+            journals,
             parity: parity.clone(),
             needs_checkpoint: needs_checkpoint.clone(),
         };
@@ -84,7 +89,8 @@ impl Checker {
             let mut is_sound = Ok(false);
             for _ in 0..3 {
                 if is_sound == Ok(false) {
-                    is_sound = self.would_open(files()?.as_ref());
+                    let journals = [self.journals[0].upgrade()?, self.journals[1].upgrade()?];
+                    is_sound = self.would_open(files()?.as_ref(), &journals);
                 }
             }
             match is_sound {
@@ -109,31 +115,38 @@ impl Checker {
     }
 
     /// Whether the head and the list of files are sound, and the journals hold each sync that `files` lack.
-    fn would_open(&self, files: &Files) -> Result<bool, StoreError> {
-        let read =
-            |path: &Path| fs::read(path).map_err(|error| diagnosis::at_face_value(error.into()));
+    fn would_open(&self, files: &Files, journals: &[Arc<File>; 2]) -> Result<bool, StoreError> {
+        let missing = |error: io::Error| diagnosis::at_face_value(error.into());
         // The head comes first, since it is never ahead of the journals.
-        let Some((salt, synced)) = head::if_sound(&read(&self.store.join(head::NAME))?) else {
-            return Ok(false);
+        let head = match pages::read_uncached(&self.store.join(head::NAME)) {
+            Err(error) if pages::is_unreadable(&error) => return Ok(false),
+            read => read.map_err(missing)?,
         };
+        let Some((salt, synced)) = head::if_sound(&head) else { return Ok(false) };
         let checkpoint = tree::Checkpoint::of(files)?;
         let (first, mut last) = (usize::from(checkpoint.second_journal), checkpoint.synced);
         for index in [first, 1 - first] {
-            let bytes = read(&journal::path(&self.store, index))?;
-            last += journal::run(&bytes, salt, last).count() as u64;
+            journal::path(&self.store, index).metadata().map_err(missing)?;
+            let Some(frames) = journal::count_on_disk(&journals[index], salt, last)? else {
+                return Ok(false);
+            };
+            last += frames;
         }
-        match tree::read_list_files(&self.store.join(tree::NAME)) {
-            Err(StoreError::Damaged(_)) => Ok(false),
-            read => read.map(|_| last >= synced),
-        }
+        let tree = self.store.join(tree::NAME);
+        let entries = tree.read_dir().into_iter().flatten().flatten();
+        entries.flat_map(|it| File::open(it.path())).for_each(|it| pages::uncache(&it));
+        Ok(tree::read_list_files(&tree).is_ok() && last >= synced)
     }
 
     /// Gives its size.
     fn check_table(&self, table: Table) -> Result<u64, StoreError> {
         let name = Name::of(&table);
-        if !(diagnosis::is_whole(&table)?
-            || self.parity.mend(name)? && diagnosis::is_whole(&table)?)
-        {
+        let mut is_whole = diagnosis::is_whole(&table);
+        if !matches!(is_whole, Ok(true)) {
+            self.parity.mend(name)?;
+            is_whole = diagnosis::is_whole(&table);
+        }
+        if !is_whole? {
             let reason = "a file of records is missing or fails its checksum";
             return Err(StoreError::Damaged(reason.into()));
         }

@@ -1,15 +1,17 @@
-//! Second copies of the files that change too often to have parity: the head, the journals, and the list of files.
+//! Second copies of the files that change too often to have parity: the head, the journals, the list of files,
+//! and the signs of the store's origin.
 //!
 //! Only a node's stores have the folder. No answer rests on it, so it is not synced, and a failure to write it is
 //! ignored. A frame goes there once it is durable, so one that passes its checksum is of a completed sync.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{head, origin, private, tree};
+use super::{head, origin, pages, private, tree};
 use crate::encode;
 
 const LIST: &str = "list";
@@ -21,19 +23,28 @@ pub fn folder(store: &Path) -> PathBuf {
     store.join("spare")
 }
 
-/// The last mark that a release with spares has made.
-fn mark_path(store: &Path) -> PathBuf {
-    folder(store).join(origin::NAME)
+pub fn keep(store: &Path, name: &str, bytes: &[u8]) {
+    _ = replace(&folder(store).join(name), bytes);
 }
 
-pub fn keep_mark(store: &Path, mark: &[u8]) {
-    _ = replace(&mark_path(store), mark);
+/// Up to `most_bytes` of `file`. If the disk cannot read it, they come from the spare `name`, if that is as long.
+pub fn read_or_take(store: &Path, file: &File, name: &str, most_bytes: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len().min(most_bytes) as usize];
+    match file.read_exact_at(&mut bytes, 0) {
+        Err(error) if pages::is_unreadable(&error) => {
+            let spare = fs::read(folder(store).join(name)).ok();
+            let spare = spare.filter(|it| it.len() == bytes.len());
+            spare.ok_or_else(|| pages::blame(&store.join(name), error))
+        }
+        read => read.map(|()| bytes),
+    }
 }
 
 /// The spare head, or no bytes if an earlier release has run since. That leaves the spares and `synced.N` as
 /// they are, so nothing would show that its syncs are lost.
 pub fn head(store: &Path) -> Vec<u8> {
-    let is_kept_up = fs::read(store.join(origin::NAME)).ok() == fs::read(mark_path(store)).ok();
+    let mark = |folder: &Path| fs::read(folder.join(origin::NAME)).ok();
+    let is_kept_up = mark(store) == mark(&folder(store));
     fs::read(folder(store).join(head::NAME)).ok().filter(|_| is_kept_up).unwrap_or_default()
 }
 
@@ -43,7 +54,7 @@ pub fn keep_list(store: &Path) {
         && let Ok(files) = tree::read_list_files(&store.join(tree::NAME))
     {
         let bytes = encode(&(xxh3_64(&encode(&files)), files));
-        _ = replace(&folder(store).join(LIST), &bytes);
+        keep(store, LIST, &bytes);
     }
 }
 
@@ -66,7 +77,7 @@ pub fn restore_list(store: &Path) -> io::Result<()> {
 
 /// Gives a file these contents, in place.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let mut file = private::open_file(path)?;
-    file.write_all(bytes)?;
+    let file = private::open_file(path)?;
+    pages::write_first(&file, bytes)?;
     file.set_len(bytes.len() as u64).map(|()| file)
 }

@@ -6,7 +6,7 @@ use std::fs;
 use std::io;
 use std::path::Path;
 
-use super::{contents, private};
+use super::{contents, pages, private};
 
 /// Where they go, in the store's folder.
 const FOLDER: &str = "strays";
@@ -19,11 +19,12 @@ pub fn remove(store: &Path, tree: &Path) -> io::Result<()> {
         "current" => is_file(path),
         _ => Ok(name.strip_prefix('v').is_some_and(is_number) && is_file(path)?),
     })?;
+    let is_spoilt = |path: &Path| contents::are_spoilt(path).map_err(|it| pages::blame(path, it));
     let tables = tree.join("tables");
     if tables.try_exists()? {
         // A spoilt table is damage only if the tree lists it, and then the library misses it.
         sweep(store, &tables, |name, path| {
-            Ok(is_number(name) && is_file(path)? && !contents::are_spoilt(path)?)
+            Ok(is_number(name) && is_file(path)? && !is_spoilt(path)?)
         })?;
     }
     Ok(())

@@ -6,7 +6,8 @@ use reed_solomon_simd::engine::Naive;
 use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub const PAGE_BYTES: usize = 4096;
+use super::pages::PAGE_BYTES;
+
 pub const STRIPE_BYTES: usize = 256 * PAGE_BYTES;
 const SPARE_PAGES: usize = 4;
 

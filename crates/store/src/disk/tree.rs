@@ -5,8 +5,8 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,7 +26,7 @@ use super::recent::Recent;
 use super::scrub::Scrub;
 use super::spare::{self, ListFiles};
 use super::trickle::Folder;
-use super::{contents, private, strays};
+use super::{contents, pages, private, strays};
 use crate::{StoreError, Table, decode, encode};
 
 pub const NAME: &str = "tree";
@@ -84,12 +84,12 @@ impl Tree {
         let tables = directory.join(NAME).join("tables");
         let parity = Parity::new(directory, tables.clone());
         let [(_, manifest), _] = match read_list_files(&directory.join(NAME)) {
-            Err(StoreError::Damaged(_)) => {
+            Err(_) => {
                 spare::restore_list(directory)?;
                 parity.count_mend();
                 read_list_files(&directory.join(NAME))?
             }
-            read => read?,
+            Ok(files) => files,
         };
         private::close(&directory.join(NAME))?;
         let protected = parity.names()?;
@@ -100,7 +100,7 @@ impl Tree {
         // These would be moved away with the strays.
         for name in &protected {
             let table = parity.table_path(*name);
-            if table.is_file() && contents::are_spoilt(&table)? {
+            if table.is_file() && contents::are_spoilt(&table).unwrap_or(true) {
                 mend(name)?;
             }
         }
@@ -140,8 +140,12 @@ impl Tree {
         self.listing.renew(&self.tree);
     }
 
-    pub fn scrub(&self, needs_checkpoint: Arc<AtomicBool>) -> io::Result<Scrub> {
-        Scrub::start(self.directory.clone(), &self.listing, needs_checkpoint)
+    pub fn scrub(
+        &self,
+        journals: [Weak<fs::File>; 2],
+        needs_checkpoint: Arc<AtomicBool>,
+    ) -> io::Result<Scrub> {
+        Scrub::start(self.directory.clone(), &self.listing, journals, needs_checkpoint)
     }
 
     pub fn import(
@@ -258,7 +262,7 @@ fn config(directory: &Path, writes: &SequenceNumberCounter) -> Config {
 pub fn read_list_files(tree: &Path) -> Result<ListFiles, StoreError> {
     let read = |name: String| match fs::read(tree.join(&name)) {
         Ok(bytes) => Ok((name, bytes)),
-        Err(error) => Err(at_face_value(error.into())),
+        Err(error) => Err(at_face_value(pages::blame(&tree.join(name), error).into())),
     };
     let current = read("current".into())?;
     let intact = match borsh::from_slice::<(u64, u128, u8)>(&current.1) {

@@ -117,6 +117,14 @@ fn an_upgrade_restarts_each_node_once_stalls_no_cell_and_ends_at_the_first_failu
     folder.refuses("nodes upgrade", "install this program there");
     assert_eq!(upgrade(&folder), (json!({"restarted": [], "passed_over": []}), None));
 
+    // A mark of 0.5.0 lacks the last slash of its path, which one byte follows.
+    let mark = folder.path("n3/store/origin");
+    let own = fs::read(&mark).unwrap();
+    fs::write(&mark, [&own[..own.len() - 2], b"_\0"].concat()).unwrap();
+    assert!(upgrade(&folder).1.unwrap().contains("from backups: n3. Install 0.6.0"));
+    assert!(installed(&folder, "nodes upgrade --as-copies").output().unwrap().status.success());
+    fs::write(&mark, own).unwrap();
+
     install(&folder);
     let blocker = TcpListener::bind(free_address()).unwrap();
     let setting = format!("metrics = \"{}\"", blocker.local_addr().unwrap());

@@ -27,6 +27,9 @@ pub struct Args {
     /// Also restart the nodes that run this program already, as after a change of their settings
     #[arg(long)]
     all: bool,
+    /// Also restart nodes of 0.5.0. Their stores count as copies, so each gets its records again
+    #[arg(long)]
+    as_copies: bool,
     /// How long one node may take to come back, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
@@ -44,6 +47,15 @@ pub fn run(folder: &Folder, args: &Args, format: Format) -> Result<()> {
         Build::of(&run.program)? == build,
         "the nodes are started with {}; install this program there, and run that one",
         run.program.display()
+    );
+    let is_old = |name: &&str| NodeDirectory::was_run_by_0_5_0(&folder.node(name));
+    let old = Vec::from_iter(run.nodes.keys().map(String::as_str).filter(is_old));
+    ensure!(
+        old.is_empty() || args.as_copies,
+        "release 0.5.0 last ran these nodes, and this one cannot tell their stores from backups: \
+         {}. Install 0.6.0 and upgrade to that first. Or add --as-copies, and each node copies its \
+         records from its neighbours",
+        old.join(", ")
     );
     let (mut restarted, mut needed, mut broken) = (Vec::new(), Vec::new(), Vec::new());
     // Those that have this program must first show that it works, or each repeat would cost another node.
