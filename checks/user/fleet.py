@@ -22,7 +22,9 @@ AUDIT = ["audit", f"--network={NETWORK}"]
 TREASURY = "net/treasury"
 SUPPLY_TOKENS = 1_000_000
 TICKET_TOKENS = 10
-TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}", "--expect-nodes=7"]
+TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}"]
+EXPECTED = "--expect-nodes=7"
+"""The `devnet` of an earlier release has no such option."""
 FAULTS = 2
 NAMED_SEEDS = 7
 FIRST_NAMED_PORT = 7300
@@ -42,6 +44,7 @@ class Fleet:
         """Lets `devnet` make the network, then runs its nodes as our own children."""
         log = self._program.folder / "devnet.log"
         command = ["devnet", "--dir=net", f"--nodes={size}", *TERMS, *options]
+        command += [] if self._program.is_released else [EXPECTED]
         with self._program.start(command, log) as devnet:
             try:
                 wait_for("the devnet to be ready", lambda: "ready" in log.read_text())
@@ -57,7 +60,7 @@ class Fleet:
         listens = [f"--listen=127.0.0.1:{FIRST_NAMED_PORT + number}" for number in range(size)]
         entries = [self._operate("node", "init", f"--dir=nodes/{n}", at) for n, at in enumerate(listens)]
         (folder / "founders.toml").write_text("\n".join(entries))
-        self._operate("genesis", "--founders=founders.toml", "--dir=net", *TERMS)
+        self._operate("genesis", "--founders=founders.toml", "--dir=net", *TERMS, EXPECTED)
         (folder / "nodes").rename(folder / "net/nodes")
         for number in range(size):
             self._operate("node", "found", f"--dir={_folder(number)}", f"--network={NETWORK}")
