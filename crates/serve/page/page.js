@@ -8,6 +8,7 @@ import { showHistory } from "./history.js";
 import { findLostOrders, getOrders, showOrders } from "./orders.js";
 import { showRequest } from "./receive.js";
 import { followAttempt, startSending } from "./send.js";
+import { followHistory, startFollowingHistory } from "./twins.js";
 
 /** @typedef {import("./api.js").Wallet} Wallet */
 
@@ -55,11 +56,13 @@ async function refreshOrders() {
 
 /** @param {Wallet} unlocked */
 async function refreshStatus(unlocked) {
+  await startFollowingHistory();
   const status = await get("status");
   if (status.address !== unlocked.address || status.access !== unlocked.access) {
     throw Object.assign(new Error("Another wallet answers."), { code: "unauthorized" });
   }
   say("connection", status.complete ? "" : sentence(`not up to date: ${status.trouble ?? NOT_CURRENT}`));
+  await followHistory(status);
   await showHistory(status);
   if (!element("request").value) await showRequest();
   return status;

@@ -8,11 +8,12 @@ import { ends, findPayment, get, host, mintId, pay, sentence } from "./api.js";
 import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
 import { followOrder, isUntold } from "./orders.js";
-import { areTwins, findTwins, lastEvent } from "./twins.js";
+import { offerAnswer, withdrawAnswer } from "./question.js";
+import { answerFor, dismissTwin, findTwins, followWaiting, noteTold, pastOfForm, recallPast, setPast } from "./twins.js";
 
 /**
  * @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string } & Past} Attempt
- * @typedef {{ since?: string, besideIds?: string[] }} Past What came before it: the events until then, and the twins that waited.
+ * @typedef {import("./twins.js").Past} Past
  */
 
 const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
@@ -36,11 +37,8 @@ const CANCELLING = "This payment is to be cancelled. Until the wallet confirms t
 let wallet = "";
 /** @type {Attempt | null} */
 let attempt = null;
-/**
- * The attempt that has ended unpaid, while the form still holds it. Another tab may have sent it again.
- * @type {Attempt | null}
- */
-let unpaid = null;
+/** The form, as it stands, has been sent in vain. Whoever saw that may have paid in another way. */
+let hasFailed = false;
 /** The wallet lists the attempt as under way, so the form is free for another. */
 let isHandedOver = false;
 let isBusy = false;
@@ -80,17 +78,19 @@ function remember(next) {
 
 function clearForm() {
   element("send").reset();
-  filledFields = [];
+  [filledFields, hasFailed] = [[], false];
+  setPast(null);
 }
 
 function stopAsking() {
   [twinIds, paidId, obstacle] = [[], "", ""];
-  Object.assign(element("twice"), { textContent: "Pay it a second time", hidden: true });
+  withdrawAnswer();
 }
 
 /** @param {Attempt} open */
 function reopen(open) {
-  isHandedOver = false;
+  [isHandedOver, hasFailed] = [false, true];
+  setPast(open);
   for (const field of FIELDS) element(field).value = open[field];
   filledFields = open.to.includes("?") ? ["amount", "memo"] : [];
   say("send-result", isCancelling(open.id) ? CANCELLING : UNKNOWN);
@@ -102,7 +102,6 @@ function reopen(open) {
  */
 function conclude(text, style) {
   if (style !== "error" && !isHandedOver) clearForm();
-  unpaid = style === "error" && !isHandedOver ? attempt : null;
   remember(null);
   stopAsking();
   say("send-result", text, style);
@@ -114,7 +113,8 @@ function conclude(text, style) {
  * @param {bigint} units
  * @param {string} verb
  */
-function concludePaid({ isRequest }, units, verb = "Sent") {
+function concludePaid({ id, isRequest }, units, verb = "Sent") {
+  noteTold(id);
   const tokens = `${toTokens(units)} tokens`;
   if (isRequest) conclude(`This request has been paid once, with ${tokens}. The history shows whether by this payment or an earlier one.`, "hint");
   else conclude(`${verb} ${tokens}.`, "done");
@@ -128,16 +128,17 @@ function askAboutTwin({ orders, refused }) {
   const isWaiting = orders.some(({ id }) => twinIds.includes(id));
   if (!isWaiting && twinIds.every((id) => refused.some((it) => it.id === id))) {
     stopAsking();
-    return say("send-result", "The payment that was waiting was not sent, nor was this one. If you still want it paid, send it now.", "hint");
+    return say("send-result", "The payment that was waiting was not sent, nor was this one.", "hint");
   }
-  const ended = `The same payment was ${attempt || unpaid ? "made meanwhile" : "waiting"}, so this one was not sent. The history shows what became of that one.`;
+  const ended = "The same payment was made meanwhile or was waiting, so this one was not sent. The history shows what became of that one.";
   say("send-result", isWaiting ? "The same payment is already waiting, so this one was not sent." : ended);
-  element("twice").hidden = false;
+  offerAnswer();
 }
 
 /** @param {() => Promise<unknown>} work */
 async function whileBusy(work) {
-  isBusy = element("twice").hidden = true;
+  isBusy = true;
+  withdrawAnswer();
   // A shorter answer would pull the next button under the finger.
   for (const answer of ANSWERS) answer.style.minHeight = `${answer.offsetHeight}px`;
   showControls();
@@ -167,7 +168,8 @@ async function fillFromRequest(event) {
 /** What was said of one payment must not stand under the next. The history goes on with it. */
 function forgetLastPayment() {
   if (isHandedOver) remember(null);
-  unpaid = null;
+  hasFailed = false;
+  pastOfForm();
   stopAsking();
   say("send-result", "");
   for (const answer of ANSWERS) answer.style.minHeight = "";
@@ -177,50 +179,41 @@ function forgetLastPayment() {
 const termsOf = (request, amount, memo) => ({ to: request.address, amount, memo: memo || request.memo });
 
 /**
- * The ids of the payments with an attempt's terms that the wallet has taken since, which may include its own.
- * @param {Attempt} made
+ * Asks about the form's twins, or about those that a wallet which is behind may not know. False if there is nothing to ask.
+ * @param {Awaited<ReturnType<typeof findTwins>>} found
+ * @param {boolean} isAnswer The person has just answered a question.
  */
-async function findLaterTwins(made) {
-  const terms = termsOf(await get("request", { text: made.to }), toUnits(made.amount), made.memo);
-  return (await findTwins(terms, made.since)).filter((id) => !made.besideIds?.includes(id));
-}
-
-/** The status also waits until the history has all that the wallet knows. */
-const isUpToDate = async () => (await get("balance")).complete && (await get("status")).complete;
-
-function askWhileBehind() {
-  say("send-result", (obstacle = BEHIND));
-  Object.assign(element("twice"), { textContent: "Send it anyway", hidden: false });
-  return null;
-}
-
-/**
- * Whether the form's last attempt, if that ended unpaid, may have been paid unseen, and the ids under which it was seen.
- * @returns {Promise<[boolean, string[]]>}
- */
-async function lookForUnpaid() {
-  const last = unpaid;
-  return last ? [!(await isUpToDate()), await findLaterTwins(last)] : [false, []];
+function holdBack({ ids, isComplete, lists }, isAnswer) {
+  twinIds = ids;
+  if (ids.length) askAboutTwin(lists);
+  else if (isComplete || isAnswer || !hasFailed) return false;
+  else {
+    say("send-result", (obstacle = BEHIND));
+    offerAnswer("Send it anyway");
+  }
+  return true;
 }
 
 /**
- * Null if its request is paid, or if the same payment is waiting or has replaced the form's last, since that may be this one.
- * @param {boolean} isMeantTwice
+ * Null if it is held back, or if its request is paid or waiting.
+ * @param {boolean} isAnswer
  */
-async function newAttempt(isMeantTwice) {
+async function newAttempt(isAnswer) {
   const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
-  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId(), lastEvent(), lookForUnpaid()]);
-  const [request, lists, minted, since, [isBehind, laterIds]] = await asked.catch((error) => {
+  const unsent = (/** @type {unknown} */ error) => {
+    hasFailed = true;
     throw new Error(`${failure(error).message} Nothing was paid.`);
-  });
+  };
+  const [request, minted] = await Promise.all([get("request", { text: to }), mintId()]).catch(unsent);
   // Not before, since a request that is cut short has filled in no amount.
   const units = toUnits(amount);
   // A field drops line breaks, and the recipient needs a request's memo as it is.
   const memo = shownMemo === request.memo.replace(/[\r\n]/g, "") ? request.memo : shownMemo;
-  const id = request.payment_id ?? minted.id;
-  const { orders, refused } = lists;
-  const besideIds = orders.filter((it) => areTwins(it, termsOf(request, units, memo))).map((it) => it.id);
-  const fields = { wallet, to, amount, memo, since, besideIds };
+  const isRequest = Boolean(request.payment_id) && !(isAnswer && paidId === request.payment_id);
+  const id = (isRequest && request.payment_id) || minted.id;
+  const isPaid = isRequest && (paidId === id || Boolean(await findPayment(id).catch(() => null)));
+  const found = await findTwins(termsOf(request, units, memo)).catch(unsent);
+  const { orders, refused } = found.lists;
   const earlier = orders.find((it) => it.id === id);
   if (earlier?.waiting === "refusal" || isCancelling(id)) {
     conclude("This request was still being cancelled or refused, so it was not sent again. Send it once that has ended.", "error");
@@ -230,63 +223,58 @@ async function newAttempt(isMeantTwice) {
     conclude("This request was waiting already, so nothing more was sent. It is paid only once.", "hint");
     return null;
   }
-  const isRequest = Boolean(request.payment_id);
-  if (isRequest && (paidId === id || (await findPayment(id).catch(() => null)))) {
-    if (isMeantTwice && paidId === id) return { ...fields, id: minted.id, isRequest: false };
-    [paidId, twinIds] = [id, []];
-    say("send-result", besideIds.length ? `${PAID_BEFORE} Another payment of it is waiting, too.` : PAID_BEFORE, "hint");
-    element("twice").hidden = false;
+  const paidIds = found.ids.filter((it) => found.sentIds.includes(it));
+  if (isPaid || (isRequest && paidIds.length)) {
+    [paidId, twinIds] = [id, paidIds];
+    say("send-result", isPaid ? PAID_BEFORE : PAID_OTHERWISE, "hint");
+    offerAnswer();
     return null;
   }
-  twinIds = isMeantTwice ? [] : [...new Set([...twinIds, ...besideIds, ...laterIds])];
-  if (twinIds.length) askAboutTwin(lists);
-  if (twinIds.length) return null;
-  if (isBehind && !isMeantTwice) return askWhileBehind();
+  // One id pays once, so it is no twin of itself.
+  if (holdBack({ ...found, ids: found.ids.filter((it) => it !== id) }, isAnswer)) return null;
   const after_refusal = [...refused, lastRefused].find((it) => it.id === id)?.refusal ?? undefined;
-  return { ...fields, id, isRequest, after_refusal };
+  return { wallet, to, amount, memo, id, isRequest, after_refusal };
 }
 
 /**
- * Null if the wallet lacks the attempt, and has taken the same payment since, as from another tab.
+ * Null if it is held back. One that the wallet has needs no question.
  * @param {Attempt} open
- * @param {boolean} isMeantTwice
+ * @param {boolean} isAnswer
  */
-async function repeatedAttempt(open, isMeantTwice) {
-  if (isMeantTwice) return open;
+async function repeatedAttempt(open, isAnswer) {
   try {
-    const complete = await isUpToDate();
-    const ids = await findLaterTwins(open);
-    twinIds = ids.includes(open.id) ? [] : ids;
-    if (!twinIds.length && !complete && !ids.includes(open.id)) return askWhileBehind();
-    if (!twinIds.length) return open;
-    askAboutTwin(await get("payments", { limit: 1000 }));
-    return null;
+    const found = await findTwins(termsOf(await get("request", { text: open.to }), toUnits(open.amount), open.memo));
+    const isTaken = found.lists.orders.some(({ id }) => id === open.id) || found.sentIds.includes(open.id);
+    return !isTaken && holdBack({ ...found, ids: found.ids.filter((it) => it !== open.id) }, isAnswer) ? null : open;
   } catch (error) {
     throw new Error(`${failure(error).message} ${UNKNOWN}`);
   }
 }
 
-/** @param {boolean} isMeantTwice */
-async function send(isMeantTwice) {
+/** @param {boolean} isAnswer It holds for the payments that the question was about, and for no later one. */
+async function send(isAnswer) {
   if (isHandedOver) remember(null);
+  if (isAnswer) answerFor(paidId ? [...twinIds, paidId] : twinIds);
   const isFirst = !attempt;
-  const current = await (attempt ? repeatedAttempt(attempt, isMeantTwice) : newAttempt(isMeantTwice));
-  if (!current) return;
-  unpaid = null;
+  const checked = await (attempt ? repeatedAttempt(attempt, isAnswer) : newAttempt(isAnswer));
+  if (!checked) return;
+  const current = { ...checked, ...pastOfForm() };
+  // Until it is known to be paid or waiting.
+  hasFailed = true;
   stopAsking();
   remember(current);
   say("send-result", "Sending…", "hint");
   try {
     const { amount, repeated } = await pay(current, toUnits(current.amount));
     // A browser resends by itself if a connection breaks, so even a first click may be answered as a repeat.
-    if (repeated) concludePaid(current, amount);
-    else conclude(`Sent ${toTokens(amount)} tokens.`, "done");
+    concludePaid({ ...current, isRequest: repeated && current.isRequest }, amount);
   } catch (error) {
     const { code, message, refusal } = failure(error);
     if (refusal) lastRefused = { id: current.id, refusal };
     if (code === "conflict" && current.isRequest) {
       conclude(PAID_OTHERWISE, "error");
-      [paidId, element("twice").hidden] = [current.id, false];
+      paidId = current.id;
+      offerAnswer();
     } else if (code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(code)) conclude(message, "error");
     else if (code === "unavailable") say("send-result", `${(obstacle = message)} ${UNKNOWN}`);
@@ -308,6 +296,7 @@ function giveUp() {
 
 /** @type {(id: string, isPaid: boolean) => void} */
 function concludeCancel(id, isPaid) {
+  if (!isPaid) dismissTwin(id);
   if (attempt?.id !== id || isHandedOver || isBusy) return;
   if (isPaid) concludePaid(attempt, toUnits(attempt.amount), "Too late to cancel: sent");
   else conclude(`Cancelled. ${isGivenUpForTwin ? "The history shows what became of the other payment." : "Nothing was paid."}`, "hint");
@@ -328,7 +317,8 @@ function handOver(text) {
  */
 export async function followAttempt(lists) {
   const [asked, { orders, count, refused }] = [attempt, lists];
-  if (twinIds.length && !isBusy) askAboutTwin(lists);
+  followWaiting(lists);
+  if (twinIds.length && !paidId && !isBusy) askAboutTwin(lists);
   if (!asked || isBusy) return;
   const ended = refused.find((order) => ends(order, asked));
   const waiting = orders.find((order) => order.id === asked.id);
@@ -359,6 +349,7 @@ export async function followAttempt(lists) {
 /** @param {string} address The wallet that is unlocked. An attempt at any other is dropped. */
 export function startSending(address) {
   wallet = address;
+  recallPast(address);
   /** @type {Attempt | null} */
   const earlier = JSON.parse(host.memory.getItem("attempt") ?? "null");
   remember(earlier?.wallet === address ? earlier : null);

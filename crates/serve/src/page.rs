@@ -8,7 +8,7 @@ use axum::routing::get;
 use crate::shop::Shop;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/amounts.js", SCRIPT, include_str!("../page/amounts.js")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str, &str); 14] = [
     ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
     ("/history.js", SCRIPT, include_str!("../page/history.js")),
     ("/page.js", SCRIPT, include_str!("../page/page.js")),
+    ("/question.js", SCRIPT, include_str!("../page/question.js")),
     ("/receive.js", SCRIPT, include_str!("../page/receive.js")),
     ("/orders.js", SCRIPT, include_str!("../page/orders.js")),
     ("/send.js", SCRIPT, include_str!("../page/send.js")),

@@ -193,6 +193,17 @@ impl Browser {
         self.session.get("/window").unwrap()["value"].take()
     }
 
+    pub fn turn_to(&self, tab: &Value) {
+        self.order("/window", &json!({ "handle": tab }));
+    }
+
+    /// Opens an empty tab in front, and gives its handle.
+    pub fn add_tab(&self) -> Value {
+        let tab = self.order("/window/new", &json!({ "type": "tab" }))["handle"].take();
+        self.turn_to(&tab);
+        tab
+    }
+
     /// Closes the tab, with all that it has stored, and opens an empty one.
     pub fn replace_tab(&self) {
         let fresh = self.order("/window/new", &json!({ "type": "tab" }))["handle"].take();

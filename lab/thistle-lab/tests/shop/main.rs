@@ -20,6 +20,7 @@ mod page_orders;
 mod page_outcomes;
 mod page_repeats;
 mod page_retries;
+mod page_twins;
 mod payees;
 mod phone;
 mod phone_wallet;
