@@ -149,5 +149,9 @@ export async function awaitCancels() {
 /** @param {string} address The wallet that is unlocked. Cancels for any other wait for that one. */
 export function resumeCancels(address) {
   storageKey = `cancels/${address}`;
-  JSON.parse(host.memory.getItem(storageKey) ?? "[]").forEach(deliver);
+  /** @type {Cancel[]} */
+  const stored = JSON.parse(host.memory.getItem(storageKey) ?? "[]");
+  // Each delivery saves the list, which must be whole by then.
+  for (const asked of stored) kept.set(asked.id, asked);
+  stored.forEach(deliver);
 }

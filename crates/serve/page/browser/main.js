@@ -6,7 +6,7 @@ import { showDoor } from "./elements.js";
 import { callEngine, startEngine } from "./engine.js";
 import { keepBundle, updateIfReloaded } from "./install.js";
 import { showFirstDoor } from "./keys.js";
-import { getUnsaved, keepUnsaved, memory } from "./memory.js";
+import { memory } from "./memory.js";
 import "./scanner.js";
 
 /** So long out of sight, it lets go of its keys and its gateway. */
@@ -24,17 +24,12 @@ setHost({
 /** Ends once this is the one tab that has the wallet. */
 async function awaitTurn() {
   const tabs = new BroadcastChannel("thistle");
-  tabs.addEventListener("message", ({ data }) => data.unsaved && keepUnsaved(data.unsaved));
   onSubmit("elsewhere", () => tabs.postMessage("yield"));
   const timer = setTimeout(() => showDoor("elsewhere"), ELSEWHERE_MS);
   await new Promise((resolve, reject) => navigator.locks.request("thistle", () => new Promise(() => resolve(null))).catch(reject));
   clearTimeout(timer);
   showDoor(null);
-  tabs.onmessage = ({ data }) => {
-    if (data !== "yield") return;
-    tabs.postMessage({ unsaved: getUnsaved() });
-    lock();
-  };
+  tabs.onmessage = ({ data }) => data === "yield" && lock();
 }
 
 function lockWhenLeft() {

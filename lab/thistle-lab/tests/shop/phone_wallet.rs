@@ -372,7 +372,6 @@ fn such_a_cancel_outlasts_a_tab_that_is_closed_while_locked() {
 
 #[test]
 #[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
-#[should_panic(expected = "this tab has no cancel")] // Known bug: waiting-tab-loses-a-cancel
 fn such_a_cancel_reaches_a_tab_that_was_waiting_already() {
     let phone = Phone::with_money();
     let [first, second] = visit_in_a_new_tab(&phone);
@@ -381,4 +380,40 @@ fn such_a_cancel_reaches_a_tab_that_was_waiting_already() {
     phone.order("/refresh", &json!({}));
     phone.order("/window", &json!({ "handle": second }));
     unlock_and_see_it_cancelled(&phone);
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+fn such_a_cancel_outlasts_its_own_tab() {
+    let phone = Phone::with_money();
+    cancel_unheard(&phone);
+    phone.replace_tab();
+    phone.visit();
+    unlock_and_see_it_cancelled(&phone);
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and a toolchain for wasm32"]
+fn a_cancel_that_has_counted_does_not_count_again_when_a_crash_brings_it_back() {
+    let phone = Phone::with_money();
+    let request = crate::page_outcomes::request(&phone.market);
+    let leave_waiting = || {
+        phone.strike_three(FaultKind::Pause);
+        phone.paste("#to", &request);
+        phone.await_value("amount", "2");
+        phone.click("#pay");
+        phone.await_text("#orders", "Waiting −2");
+    };
+    leave_waiting();
+    let unstored = phone
+        .evaluate("(document.querySelector('#orders button').click(), { ...localStorage })");
+    assert!(unstored.to_string().contains("unstored/"));
+    phone.await_text("#orders", "record that it is refused");
+    phone.strike_three(FaultKind::Resume);
+    phone.await_text("#send-result", "cancelled");
+    leave_waiting();
+    phone.evaluate(&format!("void Object.assign(localStorage, {unstored})"));
+    phone.reopen();
+    phone.strike_three(FaultKind::Resume);
+    phone.await_balance("48");
 }
