@@ -70,6 +70,9 @@ export function sentence(message) {
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }
 
+/** @param {number} ms */
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
 export let isLocked = false;
 
 /**
@@ -123,10 +126,11 @@ export function get(path, query = {}) {
 /**
  * @param {{ id: string, to: string, memo: string, after_refusal?: string }} fields
  * @param {bigint} units
+ * @param {AbortController} request
  * @returns {Promise<Receipt>}
  */
-export const pay = ({ id, to, memo, after_refusal }, units) =>
-  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`);
+export const pay = ({ id, to, memo, after_refusal }, units, request) =>
+  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`, request);
 
 /** @type {(id: string) => Promise<Receipt>} */
 export const findPayment = (id) => call(`payment?${new URLSearchParams({ id })}`);

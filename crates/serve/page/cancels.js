@@ -1,7 +1,7 @@
 // Cancels, which the tab keeps and repeats until the wallet has them. A reload does not lose one.
 
 import { toTokens } from "./amounts.js";
-import { cancelPayment, ends, get, host } from "./api.js";
+import { cancelPayment, ends, get, host, pause } from "./api.js";
 import { failure, say } from "./elements.js";
 import { markLateCancel } from "./history.js";
 
@@ -13,6 +13,8 @@ const RETRY_MS = 300;
 const SILENCE_MS = 1000;
 // In an outage each request stays open. A browser has 6 connections to a server, and the lists and Send need theirs.
 const MOST_OPEN = 4;
+// All tabs share those connections, so none holds one for long. A question waits 10 s for its turn and its answer.
+const OPEN_MS = MOST_OPEN * SILENCE_MS;
 const KEEP_OPEN = "Keep this page open: it goes on trying.";
 
 /** @type {Map<string, Cancel>} */
@@ -57,9 +59,6 @@ function warn(id, text) {
 /** @param {Cancel} asked */
 const sayUnconfirmed = (asked) => warn(asked.id, `The cancellation is not confirmed, so ${nameOf(asked)} may still be sent.`);
 
-/** @param {number} ms */
-const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-
 /** @param {AbortController} request */
 function end(request) {
   open.delete(request);
@@ -72,7 +71,7 @@ function end(request) {
  */
 function makeRoom(next) {
   const all = [...open];
-  const timeMs = all.some(([, { asked }]) => asked === next) ? MOST_OPEN * SILENCE_MS : RETRY_MS;
+  const timeMs = all.some(([, { asked }]) => asked === next) ? OPEN_MS : RETRY_MS;
   const spent = all.find(([, { asked }]) => kept.get(asked.id) !== asked) ?? all.find(([, { sinceMs }]) => performance.now() - sinceMs >= timeMs);
   if (spent) end(spent[0]);
 }
@@ -81,6 +80,7 @@ function makeRoom(next) {
 async function ask(asked) {
   const [{ id }, request] = [asked, new AbortController()];
   open.set(request, { asked, sinceMs: performance.now() });
+  setTimeout(() => end(request), OPEN_MS);
   const answer = await cancelPayment(id, request).catch(failure);
   if (!open.delete(request)) return;
   // A conflict is about a payout of that name. The payment, which is what the page means, is stopped.
@@ -104,7 +104,7 @@ async function deliver(asked) {
   save();
   const [begun, doubt] = [`Cancelling ${nameOf(asked)}…`, `The wallet has not answered, so ${nameOf(asked)} may still be sent. ${KEEP_OPEN}`];
   warn(asked.id, begun);
-  setTimeout(() => warnings.get(asked.id) === begun && warn(asked.id, doubt), MOST_OPEN * SILENCE_MS);
+  setTimeout(() => warnings.get(asked.id) === begun && warn(asked.id, doubt), OPEN_MS);
   while (kept.get(asked.id) === asked) {
     if (open.size >= MOST_OPEN) makeRoom(asked);
     if (open.size < MOST_OPEN) await Promise.race([ask(asked), pause(SILENCE_MS)]);
@@ -132,14 +132,17 @@ export function followCancels({ orders, count, refused }) {
     sayUnconfirmed(asked);
   }
   for (const id of warnings.keys()) {
-    if (!kept.has(id) && count === orders.length && !orders.some((it) => it.id === id)) warn(id, "");
+    if (kept.has(id) || count > orders.length || orders.some((it) => it.id === id)) continue;
+    warn(id, "");
+    // If it has ended unpaid, the history has no row to mark.
+    if (!refused.some((it) => it.id === id)) markLateCancel(id);
   }
 }
 
 /** Ends once the wallet has them all. In an outage it confirms none, so it is enough that it answers throughout a round of repeats. */
 export async function awaitCancels() {
   let reachedMs = 0;
-  while (hasCancels() && reachedMs < MOST_OPEN * SILENCE_MS) {
+  while (hasCancels() && reachedMs < OPEN_MS) {
     const answer = await get("payments", { limit: 1 }).catch(failure);
     reachedMs = answer instanceof Error ? 0 : reachedMs + RETRY_MS;
     await pause(RETRY_MS);

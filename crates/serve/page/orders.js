@@ -45,6 +45,13 @@ const markOf = ({ unix_ms, id }) => `${unix_ms}/${[...id].reduce((sum, it) => (s
  */
 const dismissed = () => JSON.parse(localStorage.dismissed ?? "[]");
 
+/** @type {(details: HTMLElement, note: string) => HTMLElement} */
+function withNote(details, note) {
+  const item = make("div", "order");
+  item.append(details, make("p", "hint", note));
+  return item;
+}
+
 /**
  * @param {HTMLElement} details
  * @param {string} note
@@ -52,10 +59,9 @@ const dismissed = () => JSON.parse(localStorage.dismissed ?? "[]");
  * @param {() => unknown} action
  */
 function withButton(details, note, label, action) {
-  const [item, footer, button] = [make("div", "order"), make("p", "hint", note), make("button", "quiet", label)];
+  const [item, button] = [withNote(details, note), make("button", "quiet", label)];
   onFirstClick(button, action);
-  footer.append(button);
-  item.append(details, footer);
+  item.lastElementChild?.append(button);
   return item;
 }
 
@@ -68,6 +74,7 @@ const cancelOrder = (order) => cancel(followed.get(order.id) ?? order, order.amo
 /** @param {import("./api.js").Order} order */
 function waitingRow(order) {
   const details = row("waiting", "Waiting", `−${toTokens(order.amount)}`, order, factsOf(order));
+  if (order.waiting === "refusal") return withNote(details, `It is ${order.reason}.`);
   const isProposed = order.waiting === "saving";
   const note = `It is ${order.reason}${isProposed ? ", so it may be too late to cancel" : ""}.`;
   return withButton(details, note, isProposed ? "Try to cancel" : "Cancel", () => cancelOrder(order));

@@ -1,13 +1,13 @@
 // The balance, and the loop that keeps the page current.
 
 import { toTokens } from "./amounts.js";
-import { get, host, lock, sentence } from "./api.js";
+import { get, host, lock, pause, sentence } from "./api.js";
 import { awaitCancels, followCancels, hasCancels, resumeCancels } from "./cancels.js";
 import { element, failure, say } from "./elements.js";
 import { showHistory } from "./history.js";
 import { findLostOrders, getOrders, showOrders } from "./orders.js";
 import { showRequest } from "./receive.js";
-import { followAttempt, startSending } from "./send.js";
+import { followAttempt, leaveToWallet, startSending } from "./send.js";
 import { followHistory, startFollowingHistory } from "./twins.js";
 
 /** @typedef {import("./api.js").Wallet} Wallet */
@@ -51,6 +51,7 @@ async function refreshOrders() {
   showOrders(underWay);
   const counted = underWay.count === 1 ? "A payment is" : `${underWay.count} payments are`;
   say("waiting", underWay.count ? `${counted} already waiting: see the history.` : "", "hint");
+  if (!balance?.complete) await leaveToWallet(underWay);
   await Promise.all([followAttempt(underWay), findLostOrders(underWay)]);
 }
 
@@ -85,7 +86,7 @@ async function follow(unlocked) {
       say("connection", `${message} Trying again…`);
       showBalance(unlocked, false);
       showHistory(null);
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      await pause(RETRY_MS);
     }
   }
 }

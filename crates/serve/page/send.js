@@ -4,7 +4,7 @@
 // tell its outcome, and to repeat it under the same id while nobody knows whether it arrived.
 
 import { toTokens, toUnits } from "./amounts.js";
-import { ends, findPayment, get, host, mintId, pay, sentence } from "./api.js";
+import { ends, findPayment, get, host, mintId, pause, pay, sentence } from "./api.js";
 import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
 import { followOrder, isUntold } from "./orders.js";
@@ -33,6 +33,8 @@ const WAITING = "The wallet has this payment, and sends it as soon as it can.";
 const UNTOLD = "This payment is paid, but its recipient has not been told yet.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
 const CANCELLING = "This payment is to be cancelled. Until the wallet confirms that, it may still go through. Keep this page open.";
+/** Most payments are answered by then. */
+const PROMPT_MS = 3000;
 
 let wallet = "";
 /** @type {Attempt | null} */
@@ -42,6 +44,8 @@ let hasFailed = false;
 /** The wallet lists the attempt as under way, so the form is free for another. */
 let isHandedOver = false;
 let isBusy = false;
+/** The last request to pay. */
+let posted = { request: new AbortController(), sinceMs: 0 };
 /**
  * The fields that belong to a request in `to`.
  * @type {("amount" | "memo")[]}
@@ -264,8 +268,9 @@ async function send(isAnswer) {
   stopAsking();
   remember(current);
   say("send-result", "Sending…", "hint");
+  posted = { request: new AbortController(), sinceMs: performance.now() };
   try {
-    const { amount, repeated } = await pay(current, toUnits(current.amount));
+    const { amount, repeated } = await pay(current, toUnits(current.amount), posted.request);
     // A browser resends by itself if a connection breaks, so even a first click may be answered as a repeat.
     concludePaid({ ...current, isRequest: repeated && current.isRequest }, amount);
   } catch (error) {
@@ -309,6 +314,17 @@ function handOver(text) {
   isHandedOver = true;
   stopAsking();
   say("send-result", text, "hint");
+}
+
+/**
+ * Stops waiting for the answer to an order that the wallet lists. In an outage none comes, and other tabs need the connection.
+ * @param {import("./api.js").Answers["payments"]} lists
+ */
+export async function leaveToWallet({ orders }) {
+  if (!isBusy || performance.now() - posted.sinceMs < PROMPT_MS || !orders.some(({ id }) => id === attempt?.id)) return;
+  posted.request.abort();
+  // The click's work ends first.
+  await pause(0);
 }
 
 /**

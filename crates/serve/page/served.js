@@ -1,6 +1,6 @@
 // The page of `thistle wallet serve`: the wallet is behind HTTP, and a token unlocks it.
 
-import { get, isLocked, lock, setHost, takeLockReason } from "./api.js";
+import { get, isLocked, lock, pause, setHost, takeLockReason } from "./api.js";
 import { hasCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { RETRY_MS, showWallet } from "./page.js";
@@ -44,7 +44,7 @@ async function resume() {
     if (status.code === "unauthorized") return lock("The token was replaced, or another wallet is served here now.");
     say("connection", `${status.message} Trying again…`);
     element("lock").hidden = false;
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    await pause(RETRY_MS);
   }
 }
 

@@ -7,6 +7,7 @@ use crate::browser::Browser;
 use crate::market::{Market, address};
 use crate::page::send;
 use crate::page_outcomes::till;
+use crate::page_twins::second_tab;
 use crate::proxy::Sends;
 
 fn leave_eight_waiting(market: &Market, browser: &Browser) {
@@ -252,4 +253,39 @@ fn in_silence_no_cancel_waits_behind_repeats_and_the_page_warns() {
         std::thread::sleep(std::time::Duration::from_millis(600));
     }
     browser.await_text("#order-result", "Keep this page open");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn tabs_that_send_and_cancel_in_an_outage_give_their_connections_back() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    let tabs = second_tab(&market, &browser, &proxy);
+    market.strike_three(FaultKind::Pause);
+    for (tab, amount) in tabs.iter().zip(["3", "5"]) {
+        browser.turn_to(tab);
+        // The server would end such a request only after 25 s, with a 504.
+        browser.evaluate(
+            "void (window.held = 0, window.fetch = ((real) => async (url, options) => {
+                if (!/payments$|cancel/.test(url)) return real(url, options);
+                held++;
+                const answer = await real(url, options).finally(() => held--);
+                window.isTimedOut ||= answer.status === 504;
+                return answer;
+            })(window.fetch.bind(window)))",
+        );
+        send(&browser, &market.customer, amount);
+        browser.await_text("#orders button", "Cancel");
+        browser.click("#orders button");
+        browser.await_text("#send-result", "is being cancelled");
+    }
+    for tab in &tabs {
+        browser.turn_to(tab);
+        market.wait_until("it holds no connection", || browser.evaluate("held") == 0);
+        assert_ne!(browser.evaluate("window.isTimedOut"), true, "it holds a connection to the end");
+        assert!(!browser.text("#connection").contains("cannot be reached"));
+    }
+    market.strike_three(FaultKind::Resume);
+    market.wait_until("both are refused", || browser.count("#refused > *") == 2);
+    market.await_balance(&market.shop, 50_000_000);
 }

@@ -27,7 +27,7 @@ fn assert_asks(browser: &Browser, market: &Market, button: &str) {
 }
 
 /// Opens the till in another tab. Gives the handles of the first tab and of that one, which is in front.
-fn second_tab(market: &Market, browser: &Browser, proxy: &Proxy) -> [Value; 2] {
+pub fn second_tab(market: &Market, browser: &Browser, proxy: &Proxy) -> [Value; 2] {
     let tabs = [browser.tab(), browser.add_tab()];
     browser.unlock(&Api::new(proxy.url.clone(), market.shop.full.token.clone()));
     browser.await_text("#history", "float");
