@@ -12,11 +12,13 @@ export function toTokens(units) {
 /**
  * A decimal comma is taken, since many phones' number pads have no point.
  * @param {string} typed
+ * @returns {bigint}
  */
 export function toUnits(typed) {
   const text = typed.trim();
   if (/^[1-9]\d{0,2},\d{3}$/.test(text)) {
-    throw new Error(`${text} can be read in two ways. Write ${text.replace(",", "")} or ${text}0.`);
+    const small = toTokens(toUnits(text.replace(",", ".")));
+    throw new Error(`${text} can be read in two ways. Write ${text.replace(",", "")} or ${small}.`);
   }
   const parts = /^(?=[.,]?\d)(\d*)(?:[.,](\d{0,6}))?$/.exec(text);
   if (!parts) throw new Error("Write an amount like 12.5, with at most 6 decimals and no grouping.");

@@ -7,7 +7,7 @@
  *   & Record<FormId, HTMLFormElement>
  *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search", HTMLInputElement>
  *   & Record<"request" | "to", HTMLTextAreaElement>
- *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older", HTMLButtonElement>
+ *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older" | "unfold", HTMLButtonElement>
  *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }
  *   & import("./browser/elements.js").Elements} Elements
  */

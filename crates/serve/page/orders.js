@@ -9,6 +9,10 @@ import { isSentAgain, markOpenOrders, onHistoryChange, row, showNote } from "./h
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
 /** @typedef {import("./api.js").Follower} Follower */
 
+/** More rows of unsent payments would bury the history, so they are folded away. */
+const MOST_UNFOLDED = 2;
+
+let isUnfolded = false;
 /** @type {Lists} */
 let lists = { orders: [], count: 0, refused: [] };
 let shown = "";
@@ -170,12 +174,16 @@ export function showOrders(current) {
   const lostRows = [...lost].filter(([, isClosed]) => !isClosed || !foundIds);
   const listed = [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]));
   const resent = [...refused, ...lost.keys()].map(isSentAgain);
-  const summary = JSON.stringify([count, listed, resent, lostRows.map(([{ id }, isClosed]) => [id, isClosed])]);
+  const summary = JSON.stringify([isUnfolded, count, listed, resent, lostRows.map(([{ id }, isClosed]) => [id, isClosed])]);
   if (summary === shown) return;
   shown = summary;
   element("orders").replaceChildren(...orders.map(waitingRow));
   if (count > orders.length) element("orders").append(make("p", "hint", `${count - orders.length} more are waiting.`));
-  element("refused").replaceChildren(...lostRows.map(lostRow), ...refused.map(refusedRow));
+  const rows = [...refused].sort((one, other) => other.unix_ms - one.unix_ms).map(refusedRow);
+  const older = rows.slice(MOST_UNFOLDED);
+  for (const it of older) it.hidden = !isUnfolded;
+  element("refused").replaceChildren(...lostRows.map(lostRow), ...rows);
+  Object.assign(element("unfold"), { hidden: !older.length, textContent: `${isUnfolded ? "Hide" : "Show"} ${older.length} more not sent` });
   showNote();
 }
 
@@ -185,6 +193,10 @@ element("search").addEventListener("input", async () => {
   showOrders(lists);
 });
 
+onFirstClick(element("unfold"), () => {
+  isUnfolded = !isUnfolded;
+  showOrders(lists);
+});
 onHistoryChange(() => showOrders(lists));
 onCancelOutcome((id, isPaid) => {
   const order = followed.get(id);

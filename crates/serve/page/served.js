@@ -5,6 +5,8 @@ import { hasCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { RETRY_MS, showWallet } from "./page.js";
 
+const NO_TOKEN = "That is not one of this wallet's tokens.";
+
 /** @type {string} */
 let token = sessionStorage.token ?? "";
 
@@ -22,6 +24,8 @@ setHost({
 
 async function unlock() {
   token = element("token").value.trim();
+  // No header can carry these, so the request would fail as in an outage.
+  if (/[^ -~]/.test(token)) return say("unlock-result", `${NO_TOKEN} Leave out any quotation marks.`);
   try {
     const status = await get("status");
     if (element("unlock").hidden) return;
@@ -31,7 +35,7 @@ async function unlock() {
     showWallet(status);
   } catch (error) {
     const { code, message } = failure(error);
-    say("unlock-result", code === "unauthorized" ? "That is not one of this wallet's tokens." : message);
+    say("unlock-result", code === "unauthorized" ? NO_TOKEN : message);
   }
 }
 

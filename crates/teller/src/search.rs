@@ -1,16 +1,49 @@
 //! Finding a payment by what people remember of it.
 
 use thistle_money::Amount;
+use unicode_normalization::UnicodeNormalization;
 
 /// Any shorter text is in some code.
 const LEAST_CODE_CHARACTERS: usize = 8;
 const GROUP_MARKS: [char; 4] = [',', '.', ' ', '\''];
 
+/// The accents of Latin, Greek and Cyrillic letters. In other scripts a mark makes another word.
+const ACCENTS: std::ops::RangeInclusive<char> = '\u{300}'..='\u{36f}';
+
 /// What is looked for. It may be written as the page shows it, or as its forms take it.
+///
+/// A payment is found by the whole text, or by all of its words in any order, each in any of its fields.
+/// Case and accents do not count.
 pub struct Search {
+    whole: Term,
+    /// None, unless there are several and they are not the groups of a number.
+    words: Vec<Term>,
+}
+
+struct Term {
     text: String,
     /// Each that the text can mean: "1,500" is 1.5 in one country, and 1500 in another.
     amounts: Vec<Amount>,
+}
+
+/// `text` as somebody types it who has only a plain keyboard.
+fn plain(text: &str) -> String {
+    let mut plain = String::with_capacity(text.len());
+    for letter in text.nfkd().filter(|it| !ACCENTS.contains(it)).flat_map(char::to_lowercase) {
+        match letter {
+            'ß' => plain.push_str("ss"),
+            'æ' => plain.push_str("ae"),
+            'œ' => plain.push_str("oe"),
+            'ø' => plain.push('o'),
+            'ł' => plain.push('l'),
+            'đ' => plain.push('d'),
+            'ı' => plain.push('i'),
+            'ς' => plain.push('σ'),
+            '‘' | '’' => plain.push('\''),
+            letter => plain.push(letter),
+        }
+    }
+    plain
 }
 
 /// `number` without the `mark`s between its thousands, if that is where they all stand.
@@ -23,22 +56,55 @@ fn ungrouped(number: &str, mark: char) -> Option<String> {
     is_grouped.then(|| whole.replace(mark, "") + &number[whole.len()..])
 }
 
-impl Search {
-    /// A search for what was typed.
-    pub fn new(typed: &str) -> Self {
-        let text = typed.trim().to_lowercase();
+impl Term {
+    fn new(text: &str) -> Self {
         let number = text.trim_start_matches(['+', '-', '−']);
         let readings = GROUP_MARKS.into_iter().filter_map(|mark| ungrouped(number, mark));
         let amounts = readings
             .chain((!number.is_empty()).then(|| format!("0{number}")))
             .filter_map(|reading| reading.replace(',', ".").parse().ok())
             .collect();
-        Self { text, amounts }
+        Self { text: text.to_owned(), amounts }
+    }
+
+    fn finds(&self, amount: Amount, memo: &str, id: Option<&str>, codes: &[String]) -> bool {
+        let wanted = self.text.as_str();
+        let is_code = |code: &String| {
+            code.contains(wanted)
+                || wanted
+                    .split_once("...")
+                    .is_some_and(|(start, end)| code.starts_with(start) && code.ends_with(end))
+        };
+        // Random ids are full of digits.
+        let is_id = |id: &str| match self.amounts.first() {
+            Some(_) => {
+                id == wanted
+                    || id.split(|it: char| !it.is_alphanumeric()).any(|word| word == wanted)
+            }
+            None => id.contains(wanted),
+        };
+        (wanted.len() >= LEAST_CODE_CHARACTERS && codes.iter().any(is_code))
+            || memo.contains(wanted)
+            || id.is_some_and(is_id)
+            || self.amounts.contains(&amount)
+    }
+}
+
+impl Search {
+    /// A search for what was typed.
+    pub fn new(typed: &str) -> Self {
+        let text = plain(typed);
+        let whole = Term::new(text.trim());
+        let mut words = Vec::from_iter(text.split_whitespace().map(Term::new));
+        if words.len() == 1 || !whole.amounts.is_empty() {
+            words.clear();
+        }
+        Self { whole, words }
     }
 
     /// Whether it finds everything.
     pub fn is_empty(&self) -> bool {
-        self.text.is_empty()
+        self.whole.text.is_empty()
     }
 
     /// Whether it finds this payment. `codes` are its key, payee and transaction.
@@ -49,24 +115,43 @@ impl Search {
         id: Option<&str>,
         codes: impl IntoIterator<Item = String>,
     ) -> bool {
-        let wanted = self.text.as_str();
-        let is_code = |code: String| {
-            code.contains(wanted)
-                || wanted
-                    .split_once('…')
-                    .is_some_and(|(start, end)| code.starts_with(start) && code.ends_with(end))
-        };
-        // Random ids are full of digits.
-        let is_id = |id: &str| match self.amounts.first() {
-            Some(_) => {
-                id == wanted
-                    || id.split(|it: char| !it.is_alphanumeric()).any(|word| word == wanted)
-            }
-            None => id.to_lowercase().contains(wanted),
-        };
-        (wanted.len() >= LEAST_CODE_CHARACTERS && codes.into_iter().any(is_code))
-            || memo.to_lowercase().contains(wanted)
-            || id.is_some_and(is_id)
-            || self.amounts.contains(&amount)
+        let (memo, id, codes) = (plain(memo), id.map(plain), Vec::from_iter(codes));
+        let finds = |term: &Term| term.finds(amount, &memo, id.as_deref(), &codes);
+        finds(&self.whole) || (!self.words.is_empty() && self.words.iter().all(finds))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn finds(typed: &str, memo: &str) -> bool {
+        let code = "thistle1abcdefghijklmnop".to_owned();
+        Search::new(typed).finds(Amount(12_500_000), memo, Some("Büro-7"), [code])
+    }
+
+    #[test]
+    fn case_and_accents_do_not_count() {
+        for (typed, memo) in [
+            ("cafe", "Café"),
+            ("CAFÉ", "cafe\u{301}"),
+            ("café", "cafe"),
+            ("strasse", "Straße"),
+            ("lodz", "Łódź"),
+            ("joe's", "Joe’s"),
+            ("buro", ""),
+        ] {
+            assert!(finds(typed, memo), "{typed} misses {memo}");
+        }
+        assert!(!finds("caff", "Café"));
+    }
+
+    #[test]
+    fn words_are_found_apart_in_any_order_and_in_any_field() {
+        for typed in ["rent march", "march  rent", "12,5 rent", "rent thistle1…mnop", "7 flat"] {
+            assert!(finds(typed, "Rent of the flat for March"), "{typed} is missed");
+        }
+        assert!(!finds("rent april", "Rent of the flat for March"));
+        assert!(!finds("1 500", "1 of 500"), "a number is taken apart");
     }
 }

@@ -1,7 +1,7 @@
 //! The page's small things: what its fields take, what it says, and where a click lands.
 
 use serde_json::json;
-use thistle_bench::Served;
+use thistle_bench::{Api, Served};
 use thistle_history::FaultKind;
 
 use crate::browser::Browser;
@@ -44,6 +44,7 @@ fn an_outage_brings_no_unlock_form_and_a_cancel_no_talk_of_ids() {
     });
     browser.click("#orders button");
     browser.await_text("#orders", "record that it is refused");
+    assert_eq!(browser.count("#orders button"), 0, "a cancelled row offers Cancel");
     market.strike_three(FaultKind::Resume);
     browser
         .await_text("#refused", "This payment was cancelled or refused. Nothing was paid. Dismiss");
@@ -156,5 +157,41 @@ fn a_search_finds_each_amount_that_its_digits_can_mean() {
         let events = page["events"].as_array().unwrap().iter();
         let found = Vec::from_iter(events.map(|it| it["amount"].as_u64().unwrap()));
         assert_eq!(found, amounts, "{text} finds others");
+    }
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn old_unsent_payments_are_folded_away_above_the_history() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    for tokens in 91..=96 {
+        let (to, amount) = (address(&market.customer), tokens * 1_000_000);
+        let payment = json!({ "id": tokens.to_string(), "to": to, "amount": amount });
+        assert_eq!(market.shop.full.call("/v1/payments", Some(&payment)).unwrap().0, 422);
+    }
+    let shown = || browser.text("#refused").matches("Not sent").count();
+    market.wait_until("all are listed", || browser.count("#refused > *") == 6);
+    assert_eq!(shown(), 2, "they bury the history");
+    browser.await_text("#refused", "Not sent 96");
+    browser.await_text("#unfold", "Show 4 more");
+    browser.look("folded");
+    browser.click("#unfold");
+    assert_eq!(shown(), 6);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn the_page_names_a_quoted_token_and_both_readings_of_an_amount() {
+    let market = Market::open(None);
+    let (browser, api) = (Browser::open(&market), &market.customer.full);
+    browser.unlock(&Api::new(api.url.clone(), format!("“{}”", api.token)));
+    browser.await_text("#unlock-result", ".");
+    assert!(browser.text("#unlock-result").contains("not one of"), "it is called an outage");
+    browser.unlock(api);
+    for (amount, advice) in [("1,500", "Write 1500 or 1.5."), ("2,000", "Write 2000 or 2.")] {
+        send(&browser, &market.shop, amount);
+        browser.await_text("#send-result", "two ways");
+        assert!(browser.text("#send-result").ends_with(advice), "the advice is odd");
     }
 }

@@ -405,8 +405,8 @@ fn a_cancel_that_has_counted_does_not_count_again_when_a_crash_brings_it_back() 
         phone.await_text("#orders", "Waiting −2");
     };
     leave_waiting();
-    let unstored = phone
-        .evaluate("(document.querySelector('#orders button').click(), { ...localStorage })");
+    let unstored =
+        phone.evaluate("(document.querySelector('#orders button').click(), { ...localStorage })");
     assert!(unstored.to_string().contains("unstored/"));
     phone.await_text("#orders", "record that it is refused");
     phone.strike_three(FaultKind::Resume);
