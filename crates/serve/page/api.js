@@ -114,13 +114,19 @@ export async function call(path, body, request = new AbortController()) {
 }
 
 /**
+ * A bare `+` would have two readings.
+ * @param {Record<string, string | number | bigint>} query
+ */
+const encode = (query) => String(new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]))).replaceAll("+", "%20");
+
+/**
  * @template {keyof Answers} Path
  * @param {Path} path
  * @param {Record<string, string | number | bigint>} query
  * @returns {Promise<Answers[Path]>}
  */
 export function get(path, query = {}) {
-  return call(`${path}?${new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]))}`);
+  return call(`${path}?${encode(query)}`);
 }
 
 /**
@@ -133,10 +139,10 @@ export const pay = ({ id, to, memo, after_refusal }, units, request) =>
   call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`, request);
 
 /** @type {(id: string) => Promise<Receipt>} */
-export const findPayment = (id) => call(`payment?${new URLSearchParams({ id })}`);
+export const findPayment = (id) => call(`payment?${encode({ id })}`);
 
 /** @type {(id: string, request: AbortController) => Promise<{ paid: boolean }>} */
-export const cancelPayment = (id, request) => call(`payment/cancel?${new URLSearchParams({ id })}`, "{}", request);
+export const cancelPayment = (id, request) => call(`payment/cancel?${encode({ id })}`, "{}", request);
 
 /** @type {() => Promise<{ id: string }>} */
 export const mintId = () => call("payment-ids", "{}");

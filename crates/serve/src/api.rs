@@ -21,6 +21,7 @@ const SYNC_DUE_PAYMENTS: u64 = 2048;
 pub(crate) fn router(shop: Shop) -> Router {
     let batches = post(payments::send_batch).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES));
     let payout_limit = DefaultBodyLimit::max(payouts::MAX_BODY_BYTES);
+    let id_check = middleware::map_request_with_state(shop.clone(), payments::check_id_in_query);
     let plain = Router::new()
         .route("/v1/status", get(status))
         .route("/v1/balance", get(balance))
@@ -44,7 +45,7 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payment", get(payments::find))
         .route("/v1/payment/cancel", post(payments::cancel))
         .route("/v1/payment/prepare", post(payments::prepare))
-        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit))
+        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit).route_layer(id_check))
         .route("/v1/events", get(events::list))
         .route("/v1/history", get(events::history))
         .route("/v1/history.csv", get(events::export))

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, Uri};
 use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
@@ -19,7 +19,7 @@ use thistle_wallet::{
 use crate::access::{Access, Biller};
 use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, Status, memo_of};
-use crate::names::{Name, Subject};
+use crate::names::{Name, Subject, ambiguous, other_reading};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 
@@ -209,6 +209,14 @@ fn missing(archive: &Result<(), WalletError>) -> Failure {
     }
 }
 
+/// Fails if this reading of a reference has an invoice.
+async fn ensure_unused(shop: &Shop, other: Option<&str>) -> Result<(), Failure> {
+    match other {
+        Some(it) if look_up(shop, it, NETWORK_PATIENCE).await?.is_some() => Err(ambiguous(it)),
+        _ => Ok(()),
+    }
+}
+
 pub(crate) async fn create(
     _: Biller,
     State(shop): State<Shop>,
@@ -280,7 +288,10 @@ pub(crate) async fn find(
     let look_up = || look_up(&shop, &reference, NETWORK_PATIENCE);
     if look_up().await?.is_none() {
         let archive = read_archive(&shop).await?;
-        name.vet(&shop, look_up().await?.ok_or_else(|| missing(&archive))).await?;
+        if look_up().await?.is_none() {
+            ensure_unused(&shop, name.other.as_deref()).await?;
+            return name.vet(&shop, Err(missing(&archive))).await;
+        }
     }
     let has_all_payments = shop.has_payments(Some(&reference)).await?;
     let found = look_up().await?.ok_or_else(Failure::busy)?;
@@ -306,6 +317,7 @@ pub(crate) struct List {
 pub(crate) async fn list(
     _: Access,
     State(shop): State<Shop>,
+    uri: Uri,
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<List>, Failure> {
     let ListQuery { after, limit, status, overpaid } = query?.0;
@@ -317,6 +329,9 @@ pub(crate) async fn list(
     let after = match after {
         Some(reference) => {
             let found = look_up(&shop, &reference, NETWORK_PATIENCE).await?;
+            if found.is_none() {
+                ensure_unused(&shop, other_reading(&uri, "after").as_deref()).await?;
+            }
             Some(found.ok_or_else(|| missing(&archive))?.invoice)
         }
         None => None,

@@ -3,12 +3,17 @@
 //! Proxies pass a query on as it is. A path they may decode and tidy, so that `%2Fa` arrives as `a`,
 //! and nothing shows that it was ever another name. So a name in a path gets no "not paid" and no
 //! cancel while the wallet has another that a proxy would turn into it.
+//!
+//! A bare `+` is a space to some clients, and itself to others. Such a name has a second reading, and "not paid"
+//! is said only if it is true of both.
 
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 
 use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::Uri;
 use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
 use thistle_wallet::{Entry, Kind, Wallet};
 use tokio::sync::Mutex;
 
@@ -38,6 +43,8 @@ impl Subject {
 /// The payment or the invoice that a request is about.
 pub(crate) struct Name {
     pub text: String,
+    /// What else a bare `+` in it can mean.
+    pub other: Option<String>,
     subject: Subject,
     is_from_path: bool,
 }
@@ -46,12 +53,16 @@ impl Name {
     pub async fn of(subject: Subject, parts: &mut Parts) -> Result<Self, Failure> {
         let in_path = <Option<Path<String>>>::from_request_parts(parts, &()).await?;
         if let Some(Path(text)) = in_path {
-            return Ok(Self { text, subject, is_from_path: true });
+            let path = parts.uri.path();
+            let other = has_only_bare_pluses(path).then(|| text.replace('+', " "));
+            let other = other.filter(|_| !path.contains("%20"));
+            return Ok(Self { text, other, subject, is_from_path: true });
         }
         let Query(mut query) = Query::<Vec<(String, String)>>::try_from_uri(&parts.uri)?;
         match (query.pop(), subject.field()) {
             (Some((given, text)), field) if given == field && query.is_empty() => {
-                Ok(Self { text, subject, is_from_path: false })
+                let other = other_reading(&parts.uri, field);
+                Ok(Self { text, other, subject, is_from_path: false })
             }
             (_, field) => Err(Code::Invalid
                 .because(format!("the query takes one `{field}`, percent-encoded, and no more"))),
@@ -77,6 +88,26 @@ impl Name {
         }
         answer
     }
+}
+
+/// Whoever encodes one plus means no other by a bare one.
+fn has_only_bare_pluses(encoded: &str) -> bool {
+    encoded.contains('+') && !encoded.contains("%2B") && !encoded.contains("%2b")
+}
+
+/// A field of the query with each bare `+` left as it is, if the sender may have meant that.
+pub(crate) fn other_reading(uri: &Uri, field: &str) -> Option<String> {
+    let mut pairs = uri.query()?.split('&').filter_map(|pair| pair.split_once('='));
+    let (_, value) = pairs.find(|(name, _)| *name == field)?;
+    has_only_bare_pluses(value).then(|| percent_decode_str(value).decode_utf8_lossy().into_owned())
+}
+
+/// For a request whose name's other reading is in use.
+pub(crate) fn ambiguous(other: &str) -> Failure {
+    Code::Invalid.because(format!(
+        "a bare + can mean itself or a space, and this wallet has {other:?}. Write a plus as %2B, and \
+         a space as %20"
+    ))
 }
 
 /// What is left of `name` in a tidied path, if that is another name. More than one segment has no route.

@@ -2,17 +2,18 @@
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{FromRequestParts, Query, State};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde_json::Value;
 use thistle_embed::{Line, Pay};
 pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, check_id};
+use thistle_wallet::Wallet;
 
 use crate::access::{Payer, Reader};
 use crate::failure::{Code, Failure};
-use crate::names::{Name, Subject};
+use crate::names::{Name, Subject, ambiguous, other_reading};
 use crate::shop::Shop;
 
 /// The payment's id in a request's path or query.
@@ -64,12 +65,49 @@ pub(crate) async fn send_batch(
     payments::answer(&wallet, id, tokio::task::block_in_place(start)).await.map(Json)
 }
 
+async fn has_order(shop: &Shop, id: &str) -> Result<bool, Failure> {
+    Ok(shop.wallet.ask(Wallet::orders).await??.iter().any(|order| order.id == id))
+}
+
+async fn has_payout(shop: &Shop, id: &str) -> Result<bool, Failure> {
+    Ok(shop.wallet.ask(Wallet::payout_names).await??.values().any(|name| name == id))
+}
+
+/// Fails if this reading of an id has paid, or is under way, or if that is unknown.
+async fn ensure_unused(shop: &Shop, other: Option<&str>) -> Result<(), Failure> {
+    let Some(other) = other else { return Ok(()) };
+    if has_order(shop, other).await? {
+        return Err(ambiguous(other));
+    }
+    match payments::find(&shop.wallet, other.to_owned()).await {
+        // A lookup is not about payouts, but it has read the log.
+        Err(failure) if failure.is_denial() && !has_payout(shop, other).await? => Ok(()),
+        Err(failure) if !failure.is_denial() && !matches!(failure.code, Code::Conflict) => {
+            Err(failure)
+        }
+        _ => Err(ambiguous(other)),
+    }
+}
+
+/// A payout that has begun under one reading of its `id` would pay again under the other.
+pub(crate) async fn check_id_in_query(
+    _: Reader,
+    State(shop): State<Shop>,
+    request: Request,
+) -> Result<Request, Failure> {
+    ensure_unused(&shop, other_reading(request.uri(), "id").as_deref()).await.map(|()| request)
+}
+
 pub(crate) async fn find(
     _: Reader,
     State(shop): State<Shop>,
     Id(name): Id,
 ) -> Result<Json<Value>, Failure> {
-    name.vet(&shop, payments::find(&shop.wallet, name.text.clone()).await).await.map(Json)
+    let answer = payments::find(&shop.wallet, name.text.clone()).await;
+    if answer.as_ref().is_err_and(Failure::is_denial) {
+        ensure_unused(&shop, name.other.as_deref()).await?;
+    }
+    name.vet(&shop, answer).await.map(Json)
 }
 
 pub(crate) async fn cancel(
@@ -79,7 +117,19 @@ pub(crate) async fn cancel(
 ) -> Result<Json<Value>, Failure> {
     let name = Name::of(Subject::Payment, &mut request).await?;
     name.ensure_meant(&shop).await?;
-    payments::cancel(&wallet, name.text).await.map(Json)
+    let Some(other) = name.other else {
+        return payments::cancel(&wallet, name.text).await.map(Json);
+    };
+    // An order's cancel must not wait for the network.
+    if has_order(&shop, &other).await? || !has_order(&shop, &name.text).await? {
+        ensure_unused(&shop, Some(&other)).await?;
+    }
+    let answer = payments::cancel(&wallet, name.text).await?;
+    // A late request or another copy could still pay the other reading.
+    if answer["paid"] == false && payments::cancel(&wallet, other.clone()).await?["paid"] == true {
+        return Err(ambiguous(&other));
+    }
+    Ok(Json(answer))
 }
 
 pub(crate) async fn mint(Payer(wallet): Payer) -> Result<Json<Value>, Failure> {

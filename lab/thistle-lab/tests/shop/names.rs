@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::market::{Market, address, assert_fails};
+use crate::market::{FORTUNE, Market, address, assert_fails};
 
 fn encoded(name: &str) -> String {
     name.bytes().map(|byte| format!("%{byte:02X}")).collect()
@@ -63,5 +63,47 @@ fn no_path_that_a_proxy_has_tidied_says_that_a_paid_name_is_unpaid() {
         assert_fails(till, "/v1/payment?id=c", None, 404, "no finished payment");
         assert_fails(till, "/v1/payments/f", None, 404, "no finished payment");
         market.reopen_shop(None, |_| {});
+    }
+}
+
+#[test]
+fn a_bare_plus_is_called_unpaid_only_if_that_is_true_of_both_readings() {
+    let market = Market::open(None);
+    let (payer, till, to) = (&market.customer.full, &market.shop.full, address(&market.shop));
+    let copy = market.restore(0, "copy");
+    let empty = || Some(json!({}));
+    market.pay("a+b", &to, 1, "");
+    market.pay("c d", &to, 1, "");
+    till.call("/v1/invoices", Some(&json!({ "reference": "a+b" }))).unwrap();
+    let payout = json!({ "id": "e+f", "rows": [{ "to": to, "amount": 1 }] });
+    payer.post("/v1/payouts", &payout).unwrap();
+    market.await_balance(&copy, FORTUNE - 3);
+    for api in [payer, &copy.full] {
+        for (path, body) in [
+            ("/v1/payment?id=a+b", None),
+            ("/v1/payment/cancel?id=a+b", empty()),
+            ("/v1/payments/c+d", None),
+            ("/v1/payments/c+d/cancel", empty()),
+            ("/v1/payment?id=e+f", None),
+            ("/v1/payment/cancel?id=e+f", empty()),
+            ("/v1/payouts/file?mode=status&id=e+f", empty()),
+        ] {
+            assert_fails(api, path, body, 400, "%2B");
+        }
+        // Generated clients write a space so.
+        assert_eq!(api.get("/v1/payment?id=c+d").unwrap()["id"], "c d");
+        assert_eq!(api.post("/v1/payment/cancel?id=c+d", &json!({})).unwrap()["paid"], true);
+        assert_fails(api, "/v1/payment?id=a%20b", None, 404, "no finished payment");
+        assert_fails(api, "/v1/payment?id=g+h", None, 404, "no finished payment");
+    }
+    for path in ["/v1/invoice?reference=a+b", "/v1/invoices?after=a+b"] {
+        assert_fails(till, path, None, 400, "%2B");
+    }
+
+    // Its request may be late, in either spelling.
+    assert_eq!(payer.post("/v1/payment/cancel?id=g+h", &json!({})).unwrap()["paid"], false);
+    for id in ["g+h", "g h"] {
+        let late = json!({ "id": id, "to": to, "amount": 1 });
+        assert_fails(payer, "/v1/payments", Some(late), 422, "cancelled");
     }
 }
