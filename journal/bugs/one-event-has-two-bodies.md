@@ -30,5 +30,7 @@ For parts, let each server have heard of another one. Each sees the run in which
 
 **Looked at again.** Taking out what can differ was weighed once more, and not built: no field on which a shop credits or delivers differs, so users would only lose. The API said "An event never changes", and now names the fields that are each list's own.
 
+**A second list.** Since 0.7.0 a shop can choose to wait: [`order=log`](../events-in-the-logs-order.md) is equal at every copy. The default list is as it was, by the argument above.
+
 **Tests.** `rebuilt_books_and_a_restore_give_the_events_that_were_given_before` and `two_servers_that_heard_of_parts_at_once_rebuild_the_same_events`, in `lab/thistle-lab/tests/shop/copies.rs`, compare whole events.
 `two_servers_that_tell_of_an_unlogged_payment_differ_only_in_its_date` bounds what is left, and `two_servers_that_tell_of_an_unlogged_payment_give_it_one_date` is expected to fail.

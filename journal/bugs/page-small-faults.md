@@ -12,3 +12,13 @@
 The fifth is open: [a second request for the same amount and memo is taken for the first](equal-requests-are-one.md).
 
 **Cost.** None.
+
+## Five more, in 0.6.0
+
+| How it showed | Fix | Test |
+|---|---|---|
+| Old "Not sent" rows buried the history | All but the newest two are folded away | `page_forms::old_unsent_payments_are_folded_away_above_the_history` |
+| "cafe" missed "café", and two words had to be neighbours | Accents do not count, and each word may be in any field | Those of `crates/teller/src/search.rs` |
+| A token in curly quotes was called an outage, since no header can carry it | The form refuses it | `page_forms::the_page_names_a_quoted_token_and_both_readings_of_an_amount` |
+| "Write 1500 or 1,5000" | "Write 1500 or 1.5" | The same |
+| A cancelled row still offered Cancel | It has no button | `page_forms::an_outage_brings_no_unlock_form_and_a_cancel_no_talk_of_ids` |

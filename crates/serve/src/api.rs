@@ -89,7 +89,7 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
     let (has_all, has_shared) = tokio::join!(shop.has_all_payments(), shop.has_shared());
     let complete = has_all? && has_shared && !shop.copied.borrow().holds_back;
     let cursors = *shop.clerk.cursors.borrow();
-    let end = shop.clerk.read(move |books| books.place(cursors.last_event)).await?;
+    let next = shop.clerk.read(move |books| books.cursor(cursors.last_event)).await?;
     let webhook = shop
         .webhook_error
         .map(|error| json!({ "delivered": cursors.delivered, "error": *error.borrow() }));
@@ -100,7 +100,7 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
         "watch_only": shop.is_watch_only,
         "run": hex::encode(shop.nonce),
         "last_event": cursors.last_event,
-        "next": end.cursor(),
+        "next": next,
         "complete": complete,
         "webhook": webhook,
     });

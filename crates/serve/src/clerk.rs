@@ -89,6 +89,10 @@ impl Clerk {
             .map_err(|_| Failure::busy())
     }
 
+    pub fn has_stopped(&self) -> bool {
+        self.jobs.is_closed()
+    }
+
     /// Returns once the thread has ended.
     pub async fn stopped(&self) {
         self.jobs.closed().await;

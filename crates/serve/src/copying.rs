@@ -25,7 +25,7 @@ use crate::clerk::Clerk;
 use crate::invoice::{Invoice, memo_of, reference_in};
 use crate::shop::unix_ms;
 
-const RECORDS_PER_COPY: usize = 1024;
+pub(crate) const RECORDS_PER_COPY: usize = 1024;
 /// Another copy tells nobody when it adds to the log. So that is read this often, and at once for a payment
 /// whose invoice this copy lacks, but after a pause that bounds what strangers' memos can cost.
 const MAX_READING_GAP: Duration = Duration::from_secs(5);
@@ -46,11 +46,24 @@ pub(crate) struct Copied {
     pub is_shared: bool,
 }
 
-enum Step {
+pub(crate) enum Step {
     Record(Entry, Past),
     Name(Entry),
     Adopt(String, Terms, Past),
     Mark(Bookmark),
+}
+
+impl Step {
+    /// Returns false if its event has to wait. `unix_ms` dates terms that have no date.
+    pub fn apply(self, books: &mut Books, unix_ms: u64) -> Result<bool, StoreError> {
+        match self {
+            Self::Record(entry, past) => return books.record(entry, past),
+            Self::Mark(bookmark) => books.set_bookmark(bookmark),
+            Self::Name(entry) => books.record_name(entry)?,
+            Self::Adopt(reference, terms, past) => books.adopt(&reference, terms, past, unix_ms)?,
+        }
+        Ok(true)
+    }
 }
 
 pub(crate) struct Copier<'a> {
@@ -111,14 +124,7 @@ impl<'a> Copier<'a> {
         let job = self.ask(move |books| {
             let mut holds_back = false;
             for step in steps {
-                match step {
-                    Step::Record(entry, past) => holds_back |= !books.record(entry, past)?,
-                    Step::Mark(bookmark) => books.set_bookmark(bookmark),
-                    Step::Name(entry) => books.record_name(entry)?,
-                    Step::Adopt(reference, terms, past) => {
-                        books.adopt(&reference, terms, past, unix_ms())?
-                    }
-                }
+                holds_back |= !step.apply(books, unix_ms())?;
             }
             Ok(holds_back)
         });
@@ -152,12 +158,12 @@ impl<'a> Copier<'a> {
                     at.last_trade += 1;
                     match trade {
                         Trade::Sale(entry) if told.remove(&entry.sequence) => {}
-                        Trade::Sale(entry) => self.take_entry(*entry, &mut steps)?,
+                        Trade::Sale(entry) => take_entry(self.wallet, *entry, &mut steps)?,
                         Trade::Attachment(attachment) => {
                             if attachment.name.starts_with(COMPLETED_PREFIX) {
                                 last_mark = last_mark.max(at.last_trade);
                             }
-                            steps.extend(self.adoption(&attachment)?);
+                            steps.extend(adoption(wallet, &attachment)?);
                         }
                     }
                     continue;
@@ -168,7 +174,7 @@ impl<'a> Copier<'a> {
                     first_unnamed = first_unnamed.min(entry.sequence);
                 }
                 if !is_for_invoice(&entry) {
-                    self.take_entry(entry, &mut steps)?;
+                    take_entry(self.wallet, entry, &mut steps)?;
                 } else if !wallet.is_logged(&entry.key)? {
                     unlogged.push(entry);
                 }
@@ -223,43 +229,13 @@ impl<'a> Copier<'a> {
                 if !self.wallet.is_logged(&entry.key)? {
                     told.insert(entry.sequence);
                 }
-                self.take_entry(entry, steps)?;
+                take_entry(self.wallet, entry, steps)?;
             } else {
                 self.last_unbilled.update(|last| last.max(entry.sequence));
                 self.lacks_terms.notify_all();
                 unlogged.push(entry);
             }
         }
-        Ok(())
-    }
-
-    /// What the books make of an invoice's terms, or of news of its past.
-    fn adoption(&self, attachment: &Attachment) -> Result<Option<Step>, WalletError> {
-        let terms = match attachment.name.strip_prefix(COMPLETED_PREFIX) {
-            Some(memo) => self.wallet.attachment(memo)?,
-            None => Some(attachment.clone()),
-        };
-        let Some(terms) = terms else { return Ok(None) };
-        let Some(reference) = reference_in(&terms.name) else { return Ok(None) };
-        let past = self.wallet.past_of_invoice(&terms.name)?;
-        Ok(Some(Step::Adopt(reference.to_owned(), Terms::of(&terms)?, past)))
-    }
-
-    fn take_entry(&self, entry: Entry, steps: &mut Vec<Step>) -> Result<(), WalletError> {
-        let wallet = self.wallet;
-        let is_sale = is_for_invoice(&entry);
-        let past = if is_sale { wallet.past_of_invoice(&entry.memo)? } else { Past::Open };
-        // An earlier release may have archived these terms long after it had them.
-        if let Past::Completed(Completion::Payment(_)) = past
-            && let Some(terms) = wallet.attachment(&entry.memo)?
-        {
-            steps.extend(self.adoption(&terms)?);
-        }
-        let was_unnamed = matches!(entry.kind, Kind::Sent { .. })
-            && wallet.attachment(&format!("{UNNAMED_PREFIX}{}", entry.key))?.is_some();
-        let name = was_unnamed.then(|| Step::Name(entry.clone()));
-        steps.push(Step::Record(entry, past));
-        steps.extend(name);
         Ok(())
     }
 
@@ -339,6 +315,42 @@ impl<'a> Copier<'a> {
             after = last;
         }
     }
+}
+
+/// What the books make of an invoice's terms, or of news of its past.
+pub(crate) fn adoption(
+    wallet: &Wallet,
+    attachment: &Attachment,
+) -> Result<Option<Step>, WalletError> {
+    let terms = match attachment.name.strip_prefix(COMPLETED_PREFIX) {
+        Some(memo) => wallet.attachment(memo)?,
+        None => Some(attachment.clone()),
+    };
+    let Some(terms) = terms else { return Ok(None) };
+    let Some(reference) = reference_in(&terms.name) else { return Ok(None) };
+    let past = wallet.past_of_invoice(&terms.name)?;
+    Ok(Some(Step::Adopt(reference.to_owned(), Terms::of(&terms)?, past)))
+}
+
+pub(crate) fn take_entry(
+    wallet: &Wallet,
+    entry: Entry,
+    steps: &mut Vec<Step>,
+) -> Result<(), WalletError> {
+    let is_sale = is_for_invoice(&entry);
+    let past = if is_sale { wallet.past_of_invoice(&entry.memo)? } else { Past::Open };
+    // An earlier release may have archived these terms long after it had them.
+    if let Past::Completed(Completion::Payment(_)) = past
+        && let Some(terms) = wallet.attachment(&entry.memo)?
+    {
+        steps.extend(adoption(wallet, &terms)?);
+    }
+    let was_unnamed = matches!(entry.kind, Kind::Sent { .. })
+        && wallet.attachment(&format!("{UNNAMED_PREFIX}{}", entry.key))?.is_some();
+    let name = was_unnamed.then(|| Step::Name(entry.clone()));
+    steps.push(Step::Record(entry, past));
+    steps.extend(name);
+    Ok(())
 }
 
 fn is_for_invoice(entry: &Entry) -> bool {

@@ -11,12 +11,16 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream::try_unfold;
 use serde::Deserialize;
 use thistle_teller::limits::MAX_WAIT_S;
-use thistle_wallet::Place;
+use tokio::time::{Instant, timeout_at};
 
 use crate::access::{Access, Reader};
-use crate::books::{History, Page};
+use crate::books::{Books, History, Page};
 use crate::failure::{Code, Failure};
+use crate::measured::exactly;
 use crate::shop::{Shop, page_limit};
+
+const FOREIGN_CURSOR: &str = "this cursor is from other books, whose events differ from these. Start again from 0, and \
+                              skip the ids that you know";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +30,16 @@ pub(crate) struct EventsQuery {
     limit: Option<usize>,
     #[serde(default)]
     wait: u64,
+    #[serde(default)]
+    order: Order,
+}
+
+#[derive(Default, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum Order {
+    #[default]
+    Arrival,
+    Log,
 }
 
 pub(crate) async fn list(
@@ -33,20 +47,33 @@ pub(crate) async fn list(
     State(shop): State<Shop>,
     query: Result<Query<EventsQuery>, QueryRejection>,
 ) -> Result<Json<Page>, Failure> {
-    let EventsQuery { after, limit, wait } = query?.0;
-    let (limit, clerk) = (page_limit(limit)?, &shop.clerk);
+    let EventsQuery { after, limit, wait, order } = query?.0;
+    let limit = page_limit(limit)?;
     if wait > MAX_WAIT_S {
         return Err(Code::Invalid.because(format!("`wait` is at most {MAX_WAIT_S} seconds")));
     }
-    let place = clerk.read(move |books| books.place(Place::count_in(after))).await?;
-    if !place.is(after) {
-        return Err(Code::Conflict.because(
-            "this cursor is from other books, whose events differ from these. Start again from 0, and skip the ids that you know"
-        ));
-    }
-    let after = place.count;
+    let end = Instant::now() + Duration::from_secs(wait);
+    let clerk = match order {
+        Order::Arrival => shop.clerk,
+        Order::Log => shop.log_order.clerk(&shop.wallet).await?,
+    };
+    let after = loop {
+        let locate =
+            move |books: &Books| Ok((books.locate(after)?, books.is_behind(after), books.cursors));
+        match clerk.read(locate).await? {
+            (Some(sequence), ..) => break sequence,
+            // In the log's order, this copy will come to have the same events.
+            (None, true, cursors) if order == Order::Log => {
+                let Ok(woken) = timeout_at(end, clerk.await_event(cursors.last_event)).await else {
+                    return Ok(Json(Page { events: Vec::new(), next: after }));
+                };
+                woken?;
+            }
+            _ => return Err(Code::Conflict.because(FOREIGN_CURSOR)),
+        }
+    };
     // Time running out only means an empty page.
-    let _ = tokio::time::timeout(Duration::from_secs(wait), clerk.await_event(after)).await;
+    let _ = timeout_at(end, clerk.await_event(after)).await;
     Ok(Json(clerk.read(move |books| books.page(after, limit, access.sees_only_income())).await?))
 }
 
@@ -95,11 +122,15 @@ pub(crate) async fn export(
     ];
     // Without chunks, a broken connection looks like the end.
     let length = match version {
-        Version::HTTP_10 => Some([("content-length", export.bytes_left().await?.to_string())]),
+        Version::HTTP_10 => Some(export.bytes_left().await?),
         _ => None,
     };
-    let parts = try_unfold(export, async |mut export| {
-        export.read().await.map(|part| part.map(|part| (part, export)))
-    });
-    Ok((headers, length, Body::from_stream(parts)).into_response())
+    let parts =
+        try_unfold(export, async |mut export| Ok(export.read().await?.map(|part| (part, export))));
+    let body = match length {
+        // A row gains its payee if the wallet learns that meanwhile.
+        Some(bytes) => Body::from_stream(exactly(bytes, parts)),
+        None => Body::from_stream(parts),
+    };
+    Ok((headers, length.map(|bytes| [("content-length", bytes.to_string())]), body).into_response())
 }

@@ -14,6 +14,8 @@ mod events;
 mod invoice;
 mod invoices;
 mod listener;
+mod log_order;
+mod measured;
 mod monitoring;
 mod names;
 mod page;

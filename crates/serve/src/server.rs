@@ -26,12 +26,14 @@ use crate::allowance::Allowances;
 use crate::books::Books;
 use crate::clerk::Clerk;
 use crate::copying::{Copied, Copier};
+use crate::log_order::LogOrder;
 use crate::names::Doubles;
 use crate::shop::Shop;
 use crate::webhook::{self, Webhook};
 use crate::{Args, api, listener, payouts};
 
 const BOOKS_FOLDER: &str = "books";
+const LOG_ORDER_FOLDER: &str = "log-order";
 const HTTP_THREADS: usize = 2;
 const OWNER_ONLY: u32 = 0o700;
 
@@ -111,6 +113,7 @@ impl Server {
             monitor: Arc::default(),
             wallet: handle,
             clerk: clerk.clone(),
+            log_order: LogOrder::new(folder.join(LOG_ORDER_FOLDER)),
             copied: copied.subscribe(),
             nonce: client.random_bytes(),
             unanswered: Default::default(),

@@ -16,6 +16,7 @@ use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::Failure;
 use crate::invoices::Unanswered;
+use crate::log_order::LogOrder;
 use crate::monitoring::Monitor;
 use crate::names::Doubles;
 
@@ -30,6 +31,7 @@ pub(crate) struct Shop {
     pub monitor: Arc<Monitor>,
     pub wallet: Handle,
     pub clerk: Clerk,
+    pub log_order: LogOrder,
     pub copied: watch::Receiver<Copied>,
     /// Follows the terms that this run offers, since another copy may offer the very same.
     pub nonce: [u8; 16],

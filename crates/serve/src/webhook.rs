@@ -47,7 +47,7 @@ struct Waiting {
 
 impl Waiting {
     fn of(event: Stored, books: &Books) -> Result<Self, StoreError> {
-        let cursor = books.place(event.sequence)?.cursor();
+        let cursor = books.cursor(event.sequence)?;
         Ok(Self {
             sequence: event.sequence,
             cursor,

@@ -7,9 +7,9 @@ use sha2::{Digest, Sha256};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
 use thistle_store::{Store, StoreError, StoreExt};
 use thistle_teller::Search;
-use thistle_wallet::{Completion, Entry, Kind, Past, Place};
+use thistle_wallet::{Completion, Entry, Kind, Past};
 
-use super::{Books, DIGESTS, EVENT_IDS, EVENTS, MOST_SEARCHED};
+use super::{Books, EVENT_IDS, EVENTS, MOST_SEARCHED};
 use crate::invoice::{Invoice, Status, memo_of, reference_in};
 
 /// What [`EVENT_IDS`] has for a `sent` event that does not say whom it paid.
@@ -278,17 +278,9 @@ impl Books {
         self.store.save(EVENTS, &sequence.to_be_bytes(), &Stored { sequence, is_incoming, text });
         self.move_cursors(|cursors| cursors.last_event = sequence);
         self.digest(&event.id);
-    }
-
-    pub(super) fn digest(&mut self, next_id: &str) {
-        self.end.pass(&next_id);
-        self.store.save(DIGESTS, &self.end.count.to_be_bytes(), &self.end.digest);
-    }
-
-    /// The place after `count` events, or the start if there are fewer.
-    pub fn place(&self, count: u64) -> Result<Place, StoreError> {
-        let digest = self.store.load(DIGESTS, &count.to_be_bytes())?;
-        Ok(digest.map(|digest| Place { count, digest }).unwrap_or_default())
+        if matches!(event.kind, EventKind::Matched { completes_invoice: false, .. }) {
+            self.set_aside(sequence, &event.id);
+        }
     }
 
     /// Up to `limit` events after `after`.
@@ -305,7 +297,7 @@ impl Books {
         is_incoming_only: bool,
     ) -> Result<Page, StoreError> {
         let events = self.events(after, limit)?;
-        let next = self.place(events.last().map_or(after, |event| event.sequence))?.cursor();
+        let next = self.cursor(events.last().map_or(after, |event| event.sequence))?;
         let shown = events.into_iter().filter(|event| event.is_incoming || !is_incoming_only);
         Ok(Page { events: shown.map(Stored::into_json).collect::<Result<_, _>>()?, next })
     }

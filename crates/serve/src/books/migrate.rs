@@ -1,4 +1,4 @@
-//! All that reads the books of releases 0.1.0 to 0.5.0.
+//! All that reads the books of releases 0.1.0 to 0.6.0.
 
 use thistle_money::Amount;
 use thistle_store::{Store, StoreError, StoreExt, Table};
@@ -24,10 +24,14 @@ impl Books {
     pub(super) fn upgrade(&mut self, version: u8) -> Result<(), StoreError> {
         for after in (0..self.cursors.last_event).step_by(MOST_SEARCHED) {
             for event in self.events(after, MOST_SEARCHED)? {
-                self.digest(&event.facts()?.id);
+                let Facts { id, completes_invoice, .. } = event.facts()?;
+                self.digest(&id);
+                if id.starts_with("matched-") && !completes_invoice {
+                    self.set_aside(event.sequence, &id);
+                }
             }
         }
-        if version == FOURTH_FORMAT {
+        if version >= FOURTH_FORMAT {
             return Ok(());
         }
         if version == 1 {

@@ -4,6 +4,7 @@
 //! copied rather than served from it, since the wallet's store is a cache, and numbers its entries anew
 //! when it is rebuilt, while a shop relies on its cursor.
 
+mod cursors;
 mod events;
 mod invoices;
 mod migrate;
@@ -33,8 +34,10 @@ const LISTED: Table = Table(6);
 const OLD_COMPLETIONS: Table = Table(9);
 /// Sequence to the digest of the events up to it.
 const DIGESTS: Table = Table(10);
+/// Sequence of an event that no cursor counts, to that and the digest of all such events up to it.
+const ASIDES: Table = Table(11);
 
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
 
 /// The most records that one request looks at, so that no search holds up the events.
 const MOST_SEARCHED: usize = 2000;
@@ -55,6 +58,7 @@ pub(crate) struct Books {
     pub cursors: Cursors,
     /// After the last event.
     end: Place,
+    asides: Vec<cursors::Aside>,
 }
 
 impl Books {
@@ -64,8 +68,8 @@ impl Books {
         address_at: impl Fn(u32) -> WalletAddress + Send + 'static,
     ) -> anyhow::Result<Self> {
         let (owner, address_at) = (address_at(0).to_string(), Box::new(address_at));
-        let mut books =
-            Self { store, owner, address_at, cursors: Cursors::default(), end: Place::default() };
+        let (cursors, end, asides) = Default::default();
+        let mut books = Self { store, owner, address_at, cursors, end, asides };
         let mut version = 1_u8;
         if let Some(head) = books.store.get(HEAD, b"head")? {
             anyhow::ensure!(
@@ -83,6 +87,7 @@ impl Books {
             books.sync()?;
         }
         books.end = books.place(books.cursors.last_event)?;
+        books.asides = books.load_asides()?;
         Ok(books)
     }
 

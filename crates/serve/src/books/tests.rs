@@ -405,12 +405,17 @@ fn the_stored_format_is_pinned() {
     let head = stored(HEAD, b"head");
     assert_eq!(
         (head[0], hex::encode(&head[head.len() - 24..])),
-        (5, format!("01{}", "0".repeat(46)))
+        (6, format!("01{}", "0".repeat(46)))
     );
     assert_eq!(
         stored(EVENTS, &1_u64.to_be_bytes()),
         borsh::to_vec(&(1_u64, true, first_event())).unwrap()
     );
+    books.set_aside(2, "a");
+    let mut place = Place::default();
+    place.pass(&"a");
+    let aside = books.store.get(ASIDES, &2_u64.to_be_bytes()).unwrap().unwrap();
+    assert_eq!(aside, [2, place.digest].map(u64::to_le_bytes).concat());
 }
 
 #[test]
@@ -445,5 +450,47 @@ fn books_of_the_fourth_format_give_the_cursors_that_new_ones_do() {
         let books = open(&folder, 1).unwrap();
         assert_eq!(books.end, end);
         assert_eq!(serde_json::to_value(books.page(0, 2, false).unwrap()).unwrap(), page);
+    }
+}
+
+/// Books that have told of three payments, with the terms after `made_after` of them.
+fn sold(folder: &tempfile::TempDir, made_after: usize) -> Books {
+    let mut books = open(folder, 1).unwrap();
+    sell(&mut books, [0, 1, 2], made_after, Past::Open);
+    books
+}
+
+#[test]
+fn a_cursor_holds_at_books_that_lack_a_matched_event_which_completes_nothing() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (watcher, other) = (sold(&folders[0], 1), sold(&folders[1], 0));
+    let found = |giver: &Books, taker: &Books| {
+        let sequences = 0..=giver.cursors.last_event;
+        Vec::from_iter(sequences.map(|it| taker.locate(giver.cursor(it).unwrap()).unwrap()))
+    };
+    // The watcher's second event is the one that the other lacks.
+    assert_eq!(found(&watcher, &other), [0, 1, 1, 2, 3, 4].map(Some));
+    assert_eq!(found(&other, &watcher), [0, 1, 3, 4, 5].map(Some));
+    assert_eq!(found(&watcher, &watcher), [0, 1, 2, 3, 4, 5].map(Some));
+
+    let third = tempfile::tempdir().unwrap();
+    let mut shuffled = open(&third, 1).unwrap();
+    sell(&mut shuffled, [2, 0, 1], 1, Past::Open);
+    assert_eq!(found(&watcher, &shuffled), [Some(0), None, None, None, None, Some(5)]);
+}
+
+#[test]
+fn the_cursors_of_0_6_0_hold_and_upgraded_books_give_those_of_new_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = sold(&folder, 1);
+    let cursors = |books: &Books| Vec::from_iter((0..=5).map(|it| books.cursor(it).unwrap()));
+    let (before, ids) = (cursors(&books), field(&books.page(0, 9, false).unwrap(), "id"));
+    books.store.delete(ASIDES, &2_u64.to_be_bytes());
+    let books = upgraded(books, &folder, 5);
+    assert_eq!(cursors(&books), before);
+    let mut old = Place::default();
+    for id in ids.as_array().unwrap() {
+        old.pass(&id.as_str().unwrap());
+        assert_eq!(books.locate(old.cursor()).unwrap(), Some(old.count));
     }
 }

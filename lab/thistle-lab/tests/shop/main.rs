@@ -9,6 +9,7 @@ mod example;
 mod fates;
 mod invoices;
 mod limits;
+mod log_order;
 mod lost_payers;
 mod market;
 mod names;

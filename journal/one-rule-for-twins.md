@@ -1,0 +1,39 @@
+# One rule for a payment that is entered again
+
+## The problem
+
+The page mints an id for each form, so the wallet cannot tell a payment that was entered again from a second one. Up to 0.6.0 the page had a guard for each known way: an equal order waits now,
+a lost attempt is tried again, a form has ended unpaid, a form was held back. Each kept its own starting point, and all began at a click on Send. [Four scenes](bugs/page-pays-twice-unasked.md) fell between them.
+
+## The rule
+
+Ask if an equal payment waited or was sent at any time since the form was filled in (`twins.js`). Every Send, first or repeated, goes through it.
+
+| Choice | Why | Rejected |
+|---|---|---|
+| The form's past ends at its first touch, at what the page had seen | That needs no server, and can only be too early | Asking the wallet then: it may be down. A date: copies have their own |
+| No edit moves it, and a reload keeps it until a payment leaves the form | Whoever retypes a field, or refills the form, means the same payment | Keeping the fields too: a browser's wallet would sync its disk at each key |
+| The page remembers the orders that it saw | A backup or a standby lists none of them, and they may still pay | |
+| A twin that ended unpaid does not count | Cancel and send again is the usual way to correct a payment | |
+| An answer covers only the payments that its question was about | It used to switch all checks off | |
+| Each Send first has the wallet look at the network | Another copy's payment shows up to 5 s late otherwise | |
+| A wallet that is behind asks only if this form has failed before | Otherwise every payment in an outage would ask, and nobody would read the question | |
+
+**Cost.** Send takes one look at the network more, and in an outage 2 s before the order is taken. A form that was touched and left asks about an equal payment made elsewhere, even days later.
+
+## A question that was read
+
+| Option | Result |
+|---|---|
+| Put the answer's text where Send was | This was 0.6.0. Any link, banner or keyboard that moves the page undoes it |
+| Ignore taps for some time | A run of taps can be any length |
+| Ignore a tap at the last tap's spot | The button is dead for whoever has scrolled it there |
+| Type a word | Safe, but the heaviest on a phone |
+| **Keep the button out of the last tap's column** | Chosen. Everything moves the page up or down, and nothing sideways (`question.js`) |
+
+The button is then a third of the row wide, and changes sides if a tap falls above or below it.
+
+## What is left
+
+The page asks only about what its wallet can know. An order that waits at another copy is in no log, unless this tab saw it there. And two Sends within the same few milliseconds, or a request that
+is still in a proxy, pass each other. Ids that follow from the terms and the last payment would close both. That was not built: a cancelled id of that kind must be asked for again, as only a request's can.
