@@ -69,7 +69,7 @@ function showControls() {
   element("payment").disabled = isOpen || isBusy;
   const isGivenUp = isOpen && isCancelling(attempt?.id ?? "");
   element("pay").disabled = element("give-up").disabled = isBusy || isGivenUp;
-  element("pay").textContent = isOpen && !isBusy ? "Try again" : "Send";
+  element("pay").textContent = isBusy ? "Please wait…" : isOpen ? "Try again" : "Send";
   element("give-up").hidden = !isOpen || isBusy;
 }
 

@@ -112,7 +112,7 @@ fn a_form_that_was_held_back_asks_about_the_payment_that_replaced_its_twin() {
     browser.click("#orders button");
     browser.await_text("#orders", "record that it is refused");
     market.strike_three(FaultKind::Resume);
-    browser.await_text("#send-result", "cancelled");
+    browser.await_text("#send-result", "Nothing was paid");
     send(&browser, &market.customer, "8");
     browser.await_text("#send-result", "Sent 8 tokens");
     browser.turn_to(&second);

@@ -410,7 +410,8 @@ fn a_cancel_that_has_counted_does_not_count_again_when_a_crash_brings_it_back() 
     assert!(unstored.to_string().contains("unstored/"));
     phone.await_text("#orders", "record that it is refused");
     phone.strike_three(FaultKind::Resume);
-    phone.await_text("#send-result", "cancelled");
+    phone.await_text("#refused", "cancelled");
+    phone.await_text("#send-result", "Nothing was paid");
     leave_waiting();
     phone.evaluate(&format!("void Object.assign(localStorage, {unstored})"));
     phone.reopen();
