@@ -22,7 +22,9 @@ AUDIT = ["audit", f"--network={NETWORK}"]
 TREASURY = "net/treasury"
 SUPPLY_TOKENS = 1_000_000
 TICKET_TOKENS = 10
-TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}", "--expect-nodes=7"]
+TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}"]
+EXPECTED = "--expect-nodes=7"
+"""The `devnet` of an earlier release has no such option."""
 FAULTS = 2
 NAMED_SEEDS = 7
 FIRST_NAMED_PORT = 7300
@@ -42,6 +44,7 @@ class Fleet:
         """Lets `devnet` make the network, then runs its nodes as our own children."""
         log = self._program.folder / "devnet.log"
         command = ["devnet", "--dir=net", f"--nodes={size}", *TERMS, *options]
+        command += [] if self._program.is_released else [EXPECTED]
         with self._program.start(command, log) as devnet:
             try:
                 wait_for("the devnet to be ready", lambda: "ready" in log.read_text())
@@ -57,7 +60,7 @@ class Fleet:
         listens = [f"--listen=127.0.0.1:{FIRST_NAMED_PORT + number}" for number in range(size)]
         entries = [self._operate("node", "init", f"--dir=nodes/{n}", at) for n, at in enumerate(listens)]
         (folder / "founders.toml").write_text("\n".join(entries))
-        self._operate("genesis", "--founders=founders.toml", "--dir=net", *TERMS)
+        self._operate("genesis", "--founders=founders.toml", "--dir=net", *TERMS, EXPECTED)
         (folder / "nodes").rename(folder / "net/nodes")
         for number in range(size):
             self._operate("node", "found", f"--dir={_folder(number)}", f"--network={NETWORK}")
@@ -139,7 +142,7 @@ class Fleet:
         """The caller has picked them to stall a group. The rest change together, and they afterwards."""
         everyone = self._pick(None)
         self._kill(everyone)
-        self._program.path, self._program.is_released = path, False
+        self._change_program(path)
         self._start(number for number in everyone if number not in absent)
         with self._fault("stall", absent):
             yield
@@ -346,6 +349,13 @@ class Fleet:
         self._program.run("retire", {"node": number}, command)
         wait_for(f"node {number} to retire", lambda: self._nodes[number].poll() is not None)
         del self._nodes[number]
+
+    def _change_program(self, path: Path) -> None:
+        """All nodes are down. Stores of 0.5.0 then all count as copies, so their operators vouch for them."""
+        must_vouch = self._operate("--version").split()[1] == "0.5.0"
+        self._program.path, self._program.is_released = path, False
+        for number in self._nodes if must_vouch else []:
+            self._operate("node", "moved", "--yes", "--original-is-gone", f"--dir={_folder(number)}")
 
     def _go_back(self, victims: list[int]) -> None:
         self._kill(victims)

@@ -1,9 +1,11 @@
 // The page of `thistle wallet serve`: the wallet is behind HTTP, and a token unlocks it.
 
-import { get, isLocked, lock, setHost, takeLockReason } from "./api.js";
+import { get, isLocked, lock, pause, setHost, takeLockReason } from "./api.js";
 import { hasCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { RETRY_MS, showWallet } from "./page.js";
+
+const NO_TOKEN = "That is not one of this wallet's tokens.";
 
 /** @type {string} */
 let token = sessionStorage.token ?? "";
@@ -22,6 +24,8 @@ setHost({
 
 async function unlock() {
   token = element("token").value.trim();
+  // No header can carry these, so the request would fail as in an outage.
+  if (/[^ -~]/.test(token)) return say("unlock-result", `${NO_TOKEN} Leave out any quotation marks.`);
   try {
     const status = await get("status");
     if (element("unlock").hidden) return;
@@ -31,7 +35,7 @@ async function unlock() {
     showWallet(status);
   } catch (error) {
     const { code, message } = failure(error);
-    say("unlock-result", code === "unauthorized" ? "That is not one of this wallet's tokens." : message);
+    say("unlock-result", code === "unauthorized" ? NO_TOKEN : message);
   }
 }
 
@@ -44,7 +48,7 @@ async function resume() {
     if (status.code === "unauthorized") return lock("The token was replaced, or another wallet is served here now.");
     say("connection", `${status.message} Trying again…`);
     element("lock").hidden = false;
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    await pause(RETRY_MS);
   }
 }
 
