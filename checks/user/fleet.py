@@ -24,7 +24,6 @@ SUPPLY_TOKENS = 1_000_000
 TICKET_TOKENS = 10
 TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}"]
 EXPECTED = "--expect-nodes=7"
-"""The `devnet` of an earlier release has no such option."""
 FAULTS = 2
 NAMED_SEEDS = 7
 FIRST_NAMED_PORT = 7300
@@ -44,7 +43,6 @@ class Fleet:
         """Lets `devnet` make the network, then runs its nodes as our own children."""
         log = self._program.folder / "devnet.log"
         command = ["devnet", "--dir=net", f"--nodes={size}", *TERMS, *options]
-        command += [] if self._program.is_released else [EXPECTED]
         with self._program.start(command, log) as devnet:
             try:
                 wait_for("the devnet to be ready", lambda: "ready" in log.read_text())
