@@ -10,6 +10,11 @@ use thistle_client::sync::{Notify, Semaphore};
 
 const FEWEST: usize = 8;
 const FIRST: usize = 32;
+/// A link that has no room for this many is *narrow*. There only a few are under way beside a single payment.
+const NARROW: usize = 64;
+const BESIDE_A_PAYMENT: usize = 2;
+/// A batch's spend alone takes a narrow link seconds.
+const NARROW_STRETCH: u32 = 5;
 /// A post is late if it takes this much longer than the quickest. A payment waits as long in each round trip.
 const MOST_DELAY: Duration = Duration::from_millis(300);
 
@@ -50,9 +55,21 @@ impl Pace {
         self.posted.get()
     }
 
-    pub async fn room(&self) -> Room<'_> {
+    fn is_narrow(&self) -> bool {
+        self.late.get() > 0 && self.window.get() < NARROW
+    }
+
+    /// How long nothing may move on this link, where a wide one would get `wait`.
+    pub fn allow(&self, wait: Duration) -> Duration {
+        if self.is_narrow() { wait * NARROW_STRETCH } else { wait }
+    }
+
+    /// `is_paying` says whether a single payment is under way.
+    pub async fn room(&self, is_paying: impl Fn() -> bool) -> Room<'_> {
         let _turn = self.turn.acquire().await;
-        while self.under_way.get() >= self.window.get() {
+        let limit =
+            || if self.is_narrow() && is_paying() { BESIDE_A_PAYMENT } else { self.window.get() };
+        while self.under_way.get() >= limit() {
             self.ended.notified().await;
         }
         if self.under_way.replace(self.under_way.get() + 1) == 0 {
@@ -67,7 +84,8 @@ impl Pace {
         let is_late = taken - self.quickest.get() > MOST_DELAY;
         self.posted.update(|count| count + 1);
         self.late.update(|count| count + u64::from(is_late));
-        self.resize(if is_late { -1 } else { 1 });
+        let is_used = 2 * self.under_way.get() > self.window.get();
+        self.resize(if is_late { -1 } else { is_used.into() });
     }
 
     fn resize(&self, step: isize) {

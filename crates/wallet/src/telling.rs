@@ -15,6 +15,7 @@ use crate::pace::{Pace, Room};
 use crate::payment::{Destination, Order};
 use crate::payout::is_batch;
 use crate::plan::Built;
+use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
 /// Enough to fill a long link, and few enough that a post's time is its inbox's and not our queue's.
@@ -165,6 +166,15 @@ impl Wallet {
         self.post(inbox, note, false, false).await
     }
 
+    /// Whether this run has lately begun a payment that is no payout's.
+    fn is_paying_singly(&self) -> bool {
+        let is_single =
+            |it: &Built| it.plan.orders.iter().any(|it| !it.id.as_deref().is_some_and(is_batch));
+        let mut transfers = self.0.transfers.all().into_iter();
+        self.0.pool.borrow().proposals().any(|it| is_single(&it.built))
+            || transfers.any(|it| self.since(it.opened_at) < STALL && is_single(&it.built))
+    }
+
     async fn post(
         &self,
         inbox: Inbox,
@@ -176,7 +186,8 @@ impl Wallet {
         let attempt = async |client: Client| {
             let share = if gives_way { Some(part.acquire().await) } else { None };
             let pace = &self.0.posts.of_payouts;
-            let room = if is_paced { Some(pace.room().await) } else { None };
+            let room =
+                if is_paced { Some(pace.room(|| self.is_paying_singly()).await) } else { None };
             let permit = (share, self.0.posts.all.acquire().await);
             let (was_stalled, start) = (self.is_stalled(&inbox.address()), self.now());
             let mut post = pin!(async {

@@ -170,7 +170,7 @@ impl Payout<'_> {
                 let answer = loop {
                     answers
                         .extend(due.by_ref().take(places.saturating_sub(answers.len())).map(&pay));
-                    let wait = left.min(STUCK_AFTER);
+                    let wait = left.min(pace.allow(STUCK_AFTER));
                     match self.unless_still(wait, answers.next()).await {
                         Err(_) if left > wait => left -= wait,
                         answer => break answer?,
@@ -260,7 +260,7 @@ impl Payout<'_> {
             new.borrow_mut().insert(id);
             wallet.await_saved(&transaction).await;
             let told = wallet.await_order(&transaction, position);
-            self.unless_still(TELLING_PLACE_TIME, told).await.ok();
+            self.unless_still(wallet.0.posts.of_payouts.allow(TELLING_PLACE_TIME), told).await.ok();
             let is_burnt = wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
             return Ok(is_burnt.then_some(Refusal::Burnt));
         }
