@@ -7,6 +7,7 @@
 mod copy;
 mod table;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -56,10 +57,17 @@ struct Failure {
     check: String,
 }
 
-/// The programs that have every mutant in them.
-struct Programs {
-    simulator: PathBuf,
-    log_tests: PathBuf,
+/// The packages of the simulator, and of the tests that catch mutants.
+const PACKAGES: [&str; 4] =
+    ["thistle-sim", "thistle-log", "thistle-payout-rules", "thistle-wallet"];
+
+/// The programs that have every mutant in them, by their names.
+struct Programs(HashMap<String, PathBuf>);
+
+impl Programs {
+    fn get(&self, name: &str) -> Result<&PathBuf> {
+        self.0.get(name).with_context(|| format!("cargo built no {name}"))
+    }
 }
 
 /// The part of one of cargo's messages that matters here.
@@ -90,9 +98,9 @@ pub fn run(args: Args) -> Result<Report> {
 }
 
 fn judge(programs: &Programs, mutant: Mutant) -> Result<Verdict> {
-    let caught = match &mutant.log_test {
-        Some(test) => catch_by_test(&programs.log_tests, test, &mutant)?,
-        None => catch(&programs.simulator, &mutant)?,
+    let caught = match &mutant.test {
+        Some((program, test)) => catch_by_test(programs.get(program)?, test, &mutant)?,
+        None => catch(programs.get("sim")?, &mutant)?,
     };
     match &caught {
         Some(Failure { seed, check }) => {
@@ -112,24 +120,27 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
     );
     let root = std::path::absolute(source.join("target/mutants"))?;
     copy::write(&root, &copy::mutated(source, mutants)?)?;
+    let mut programs = cargo(&root, "build --example sim --test log --test rules")?;
+    programs.extend(cargo(&root, "test --no-run --lib")?);
+    Ok(Programs(programs))
+}
+
+/// Gives the programs that the command has built. All name the same packages, and so share their dependencies.
+fn cargo(root: &Path, command: &str) -> Result<HashMap<String, PathBuf>> {
     let output = Command::new("cargo")
-        .args(["build", "--release", "--package", "thistle-sim", "--example", "sim"])
-        .args(["--package", "thistle-log", "--test", "log"])
-        .arg("--message-format=json-render-diagnostics")
+        .args(command.split(' '))
+        .args(PACKAGES.iter().flat_map(|package| ["--package", package]))
+        .args(["--release", "--message-format=json-render-diagnostics"])
         .env("CARGO_TARGET_DIR", root.join("target"))
         .env("CARGO_PROFILE_RELEASE_LTO", "off")
-        .current_dir(&root)
+        .current_dir(root)
         .stderr(Stdio::inherit())
         .output()
         .context("cannot run cargo")?;
     ensure!(output.status.success(), "the mutated copy in {} does not build", root.display());
-    let messages = str::from_utf8(&output.stdout)?;
-    let program = |name: &str| {
-        let artifacts = messages.lines().filter_map(|line| serde_json::from_str(line).ok());
-        let mut named = artifacts.filter(|artifact: &Artifact| artifact.target.name == name);
-        named.next().map(|it| it.executable).with_context(|| format!("cargo built no {name}"))
-    };
-    Ok(Programs { simulator: program("sim")?, log_tests: program("log")? })
+    let messages = str::from_utf8(&output.stdout)?.lines();
+    let artifacts = messages.filter_map(|line| serde_json::from_str(line).ok());
+    Ok(artifacts.map(|it: Artifact| (it.target.name, it.executable)).collect())
 }
 
 /// A failure with expected words, of a test that passes once the mutant is switched off.

@@ -19,8 +19,8 @@ pub struct Mutant {
     /// The arguments of `sim` that must catch it.
     #[serde(default)]
     pub hunt: Vec<String>,
-    /// Or else the one of the log's tests that must.
-    pub log_test: Option<String>,
+    /// Or else the test that must, after the name of its program.
+    pub test: Option<(String, String)>,
     /// The checks, or words of the test's failure, that count as catching it. A failure of any other kind does not.
     pub caught_by: Vec<String>,
     #[serde(rename = "edit")]
