@@ -109,7 +109,9 @@ impl Wallet {
             let mut ids = draft.plan.ids();
             let is_cancelled =
                 ids.try_fold(false, |any, id| self.is_being_cancelled(id).map(|it| any || it))?;
-            if is_cancelled || !self.is_awake() {
+            // The fence has made a batch void, so to offer it pays nothing.
+            let is_void = self.is_upgraded()? && draft.plan.ids().any(crate::payout::is_batch);
+            if !is_void && (is_cancelled || !self.is_awake()) {
                 return Ok(false);
             }
         }

@@ -55,9 +55,9 @@ impl Books {
             let mut payout = self.standing_or_new(&name)?;
             payout.was_stopped = true;
             if old.is_stopped {
-                // Nothing dates the cancel. While a payout owed an address, no other could pay it.
-                let since = if payout.born.is_some() { self.last_place()? } else { Place::MIN };
-                payout.held_since = Some(since);
+                // While a payout owed an address, no other could pay it.
+                let undated = if payout.born.is_some() { self.last_place()? } else { Place::MIN };
+                payout.held_since = self.place_of_old_cancel(name.as_str())?.or(Some(undated));
                 payout.heard = old.heard.unwrap_or(StopsHeard::UNCOUNTED);
             }
             self.save_standing(&payout);

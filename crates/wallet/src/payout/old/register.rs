@@ -24,6 +24,8 @@ const CLOSED: Table = Table(84);
 const UNBOOKED: Table = Table(85);
 /// A paid id to [`Knowledge`]. This copy writes it ahead of the log, so no entry's count depends on it.
 const KNOWLEDGE: Table = Table(86);
+/// A stopped name to the length of this copy's history when it was cancelled. Earlier releases kept none.
+const CANCELLED_AFTER: Table = Table(158);
 
 /// The place of what the log itself has booked: after every page of an earlier release.
 pub(super) const IN_THE_LOG: u64 = u64::MAX;
@@ -110,6 +112,9 @@ impl Books {
 
     pub fn fold_old_cancel(&mut self, name: &str) -> Result<(), StoreError> {
         let heard = self.hear_stop()?;
+        if !self.standing(&Name::Given(name.to_owned()))?.is_stopped {
+            self.store.save(CANCELLED_AFTER, name.as_bytes(), &self.totals.last_sequence);
+        }
         self.change_standing(&Name::Given(name.to_owned()), |it| {
             (it.cancels, it.is_stopped, it.heard) = (it.cancels + 1, true, Some(heard));
         })
@@ -295,6 +300,11 @@ impl Books {
     pub(super) fn cancelled_names(&self) -> Result<Vec<(String, Standing)>, StoreError> {
         let all = self.range::<Standing>(NAMES, &[], usize::MAX)?.into_iter();
         Ok(all.filter(|(_, it)| it.cancels > 0).map(with_text_key).collect())
+    }
+
+    /// Where the name's cancel stands in this copy's history, if that is known.
+    pub(super) fn place_of_old_cancel(&self, name: &str) -> Result<Option<u64>, StoreError> {
+        self.store.load(CANCELLED_AFTER, name.as_bytes())
     }
 
     /// When the batch paid, if it had no booking then.
