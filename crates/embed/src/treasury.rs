@@ -42,7 +42,11 @@ pub async fn list_payouts(
     client: &Client,
     patience: Duration,
 ) -> Result<Payouts, WalletError> {
-    let complete = client.timeout(patience, wallet.read_archive()).await == Some(Ok(()));
+    let read = async {
+        let read = wallet.read_archive().await;
+        wallet.ask_after_old_payouts().await.and_then(|are_known| read.map(|()| are_known))
+    };
+    let complete = client.timeout(patience, read).await == Some(Ok(true));
     Ok(Payouts { payouts: wallet.payouts()?.into_iter().map(Summary::from).collect(), complete })
 }
 

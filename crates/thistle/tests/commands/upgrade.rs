@@ -391,6 +391,8 @@ fn a_payout_that_0_4_0_booked_is_listed_cancelled_and_finished_at_any_copy() {
     folder.write("words", &folder.run("wallet --dir payroll seed-words"));
     let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
     assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+    let march = &folder.json("wallet --dir again payouts")["payouts"][1];
+    assert_eq!([&march["unpaid"], &march["committed"]], [2, 0]);
     folder.refuses("wallet --dir again payout pay.csv --id slip", "an unfinished payout");
     folder.refuses("wallet --dir again payout pay.csv --id april", "an unfinished payout");
     folder.refuses("wallet --dir again cancel february", "too late");

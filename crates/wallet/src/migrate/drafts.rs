@@ -83,7 +83,7 @@ impl Wallet {
     }
 
     /// Returns the coins of the drafts that remain, which must not be logged as free yet.
-    pub(super) async fn settle_drafts(&self) -> Result<BTreeSet<OneTimeKey>, WalletError> {
+    pub(crate) async fn settle_drafts(&self) -> Result<BTreeSet<OneTimeKey>, WalletError> {
         let mut held = BTreeSet::new();
         for draft in self.read(Books::drafts)? {
             match self.settle_draft(&draft).await {

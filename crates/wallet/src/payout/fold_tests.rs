@@ -4,11 +4,11 @@ use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, NetworkId, TxId, WalletKeys};
 use thistle_payout_rules::{Digest, Name, Request};
 use thistle_store::MemoryStore;
-use thistle_store::short::{List, Number};
+use thistle_store::short::List;
 
 use super::batch::Batch;
 use super::items::{Standing, State, Terms, key_of};
-use super::record::{Cancel, Change, Record};
+use super::record::{Cancel, Change, Numbers, Record};
 use super::rows::Part;
 use crate::books::Books;
 use crate::keyring::Keyring;
@@ -63,8 +63,8 @@ impl Log {
             payout: name,
             version,
             seen: self.0.last_place().unwrap(),
-            drops: drops.iter().copied().map(Number).collect(),
-            supplies: List(Vec::new()),
+            drops: drops.iter().copied().collect(),
+            supplies: Numbers::from_iter([]),
             rows: parts.iter().map(|it| it.hash).collect(),
             opens: false,
         }
@@ -276,7 +276,7 @@ fn an_old_item_pays_only_the_terms_that_its_mark_stands_for() {
     assert_eq!(log.pays_items(0..1), None);
     for (units, counts) in [(2, false), (1, true), (1, false)] {
         let change = log.draft(MARCH, &[], &[row(units)]);
-        let change = Change { supplies: List(vec![Number(0)]), ..change };
+        let change = Change { supplies: Numbers::from_iter([0]), ..change };
         assert_eq!(log.counts(&change), counts, "an old item gets other terms");
     }
     log.pays_items(0..1).unwrap();

@@ -62,6 +62,9 @@ impl<'a> Payout<'a> {
     /// It comes before each check.
     pub(in crate::payout) async fn ask_earlier_releases(&mut self) -> Result<(), WalletError> {
         self.wallet.explain_old_joins().await?;
+        if self.wallet.is_upgraded()? && !self.wallet.drafted_batches()?.is_empty() {
+            self.wallet.settle_drafts().await?;
+        }
         self.find_old_name()?;
         let mut ids = self.wallet.read(|books| books.unseen_batches())?;
         if self.wallet.standing(&self.name)?.born.is_none() || self.is_old_file()? {
@@ -232,6 +235,14 @@ impl<'a> Payout<'a> {
 }
 
 impl Wallet {
+    /// Asks whether an earlier release has paid the batches that it booked. Until some copy has had the
+    /// answer, their rows count as committed. False if a stalled cell or an outage hides any.
+    pub async fn ask_after_old_payouts(&self) -> Result<bool, WalletError> {
+        let unseen = self.read(|books| books.unseen_batches())?;
+        self.see_old_slots(&unseen).await?;
+        Ok(self.read(|books| books.unseen_batches())?.is_empty())
+    }
+
     /// Has the fold learn what the ids' old slots say, and returns those that do not answer.
     pub(crate) async fn consult_all(&self, ids: &[String]) -> Result<HashSet<String>, WalletError> {
         let consult = async |id: &String| {
