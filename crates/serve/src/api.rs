@@ -21,6 +21,7 @@ const SYNC_DUE_PAYMENTS: u64 = 2048;
 pub(crate) fn router(shop: Shop) -> Router {
     let batches = post(payments::send_batch).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES));
     let payout_limit = DefaultBodyLimit::max(payouts::MAX_BODY_BYTES);
+    let id_check = middleware::map_request_with_state(shop.clone(), payments::check_id_in_query);
     let plain = Router::new()
         .route("/v1/status", get(status))
         .route("/v1/balance", get(balance))
@@ -46,7 +47,7 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payment", get(payments::find))
         .route("/v1/payment/cancel", post(payments::cancel))
         .route("/v1/payment/prepare", post(payments::prepare))
-        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit))
+        .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit).route_layer(id_check))
         .route("/v1/events", get(events::list))
         .route("/v1/history", get(events::history))
         .route("/v1/history.csv", get(events::export))
@@ -90,7 +91,7 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
     let (has_all, has_shared) = tokio::join!(shop.has_all_payments(), shop.has_shared());
     let complete = has_all? && has_shared && !shop.copied.borrow().holds_back;
     let cursors = *shop.clerk.cursors.borrow();
-    let end = shop.clerk.read(move |books| books.place(cursors.last_event)).await?;
+    let next = shop.clerk.read(move |books| books.cursor(cursors.last_event)).await?;
     let webhook = shop
         .webhook_error
         .map(|error| json!({ "delivered": cursors.delivered, "error": *error.borrow() }));
@@ -101,7 +102,7 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
         "watch_only": shop.is_watch_only,
         "run": hex::encode(shop.nonce),
         "last_event": cursors.last_event,
-        "next": end.cursor(),
+        "next": next,
         "complete": complete,
         "webhook": webhook,
     });
