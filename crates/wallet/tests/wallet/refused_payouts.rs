@@ -92,7 +92,7 @@ fn a_run_leaves_its_money_to_another_for_as_long_as_that_lasts() {
         let start = |rows: _, id| Payout::new(&wallet, Some(rows), Some(id), began).unwrap();
         let running = start(&wages, "wages").book(Aim::Pay, || PATIENCE).await.unwrap();
         let repeated = start(&wages, "wages").book(Aim::Pay, || PATIENCE).await.unwrap();
-        let refusal = start(&grants, "grants").book(Aim::Pay, || PATIENCE).await.err().expect("it was not refused");
+        let refusal = start(&grants, "grants").book(Aim::Pay, || PATIENCE).await.expect_err("it was not refused");
         assert!(matches!(refusal, PayoutError::Refused(Objection::Promised { left, .. }) if left.0 == 1999));
         drop((running, repeated));
         start(&grants, "grants").book(Aim::Pay, || PATIENCE).await.unwrap();
