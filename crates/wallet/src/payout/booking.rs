@@ -223,7 +223,8 @@ impl<'a> Payout<'a> {
 
     /// What the file means for the payout as it stands now.
     pub(super) fn check(&self, aim: Aim) -> Result<Plan<'a>, PayoutError> {
-        let (past, now) = (Known::new(&self.wallet, &self.name)?, self.wallet.unix_ms() / 1000);
+        let (past, now) =
+            (Known::new(&self.wallet, &self.name, aim)?, self.wallet.unix_ms() / 1000);
         let ask = Ask { name: &self.name, again: self.again, now };
         let plan = match (aim, &self.file) {
             (Aim::Amend, Some(file)) => rules::amend(&past, &ask, file)?,

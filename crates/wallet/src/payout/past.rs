@@ -8,6 +8,7 @@ use thistle_payout_rules::{
 };
 
 use super::batch::is_batch;
+use super::booking::Aim;
 use super::items::{Item, Standing, State};
 use super::old::Unadopted;
 use crate::books::Books;
@@ -20,8 +21,8 @@ pub(super) struct Known<'a>(&'a Wallet, Unadopted);
 
 impl<'a> Known<'a> {
     /// For a check of the payout with this name.
-    pub fn new(wallet: &'a Wallet, name: &Name) -> Result<Self, WalletError> {
-        Ok(Self(wallet, wallet.unadopted(name)?))
+    pub fn new(wallet: &'a Wallet, name: &Name, aim: Aim) -> Result<Self, WalletError> {
+        Ok(Self(wallet, wallet.unadopted(name, aim)?))
     }
 }
 

@@ -146,9 +146,11 @@ impl<'a> Payout<'a> {
             _ if self.wallet.standing(&self.name)?.born.is_none() => {
                 Err(Objection::Unknown(self.name.clone()).into())
             }
-            Some(file) => {
-                Ok(rules::compare(&Known::new(&self.wallet, &self.name)?, &self.name, file)?)
-            }
+            Some(file) => Ok(rules::compare(
+                &Known::new(&self.wallet, &self.name, Aim::Pay)?,
+                &self.name,
+                file,
+            )?),
             None => Ok(Plan::default()),
         }
     }

@@ -15,6 +15,8 @@ mod cancel;
 mod register;
 mod rows;
 mod runs;
+#[cfg(test)]
+mod tests;
 mod unadopted;
 mod unbooked;
 

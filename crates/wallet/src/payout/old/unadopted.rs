@@ -4,7 +4,8 @@
 
 use std::collections::HashMap;
 
-use thistle_payout_rules::{Dealing, Name, Payee, Summary, names_near};
+use thistle_payout_rules::{Dealing, Name, Payee, Place, Summary, names_near};
+use thistle_store::StoreError;
 
 use super::adopt::birth;
 use super::register::Knowledge;
@@ -12,6 +13,7 @@ use super::rows;
 use super::unbooked::OldFile;
 use crate::books::Books;
 use crate::payment::Order;
+use crate::payout::Aim;
 use crate::{OpenOrder, Payment, Wallet, WalletError};
 
 #[derive(Default)]
@@ -30,12 +32,18 @@ impl Wallet {
     }
 
     /// For a check of the payout with this name. A batch that waits counts as paid.
-    pub(in crate::payout) fn unadopted(&self, name: &Name) -> Result<Unadopted, WalletError> {
+    pub(in crate::payout) fn unadopted(
+        &self,
+        name: &Name,
+        aim: Aim,
+    ) -> Result<Unadopted, WalletError> {
         let guesses = [names_near(name.as_str()), vec![name.as_str().to_owned()]].concat();
         let (waiting, mut all) = (self.drafted_batches()?, Unadopted::default());
+        // That release had no guard. What it paid before a payout began says nothing against finishing that.
+        let began = self.standing(name)?.born.filter(|_| aim != Aim::Amend);
         self.read(|books| {
             let files = books.old_files(self.0.keys.network, &guesses, &waiting)?;
-            files.iter().try_for_each(|file| all.add(books, file, name))
+            files.iter().try_for_each(|file| all.add(books, file, name, began))
         })?;
         Ok(all)
     }
@@ -47,7 +55,8 @@ impl Unadopted {
         books: &Books,
         file: &OldFile,
         asked: &Name,
-    ) -> Result<(), thistle_store::StoreError> {
+        began: Option<Place>,
+    ) -> Result<(), StoreError> {
         let guessed = match &file.payout {
             rows::Name::Given(id) => Name::new(id).ok(),
             _ => None,
@@ -62,7 +71,7 @@ impl Unadopted {
             is_from_archive: true,
             ..Summary::default()
         };
-        for (_, booking) in &file.batches {
+        for (date, booking) in &file.batches {
             if books.payout_of(&booking.id)?.is_some() {
                 continue;
             }
@@ -70,7 +79,7 @@ impl Unadopted {
             payout.is_reported &= books.knowledge_of(&booking.id)? > None
                 && books.knowledge_of(&booking.id)? != Some(Knowledge::Found);
             let committed = Some(books.place_of_old(&booking.id)?);
-            for (mark, _) in booking.rows.iter().copied() {
+            for (mark, _) in booking.rows.iter().copied().filter(|_| Some(birth(*date)) > began) {
                 let dealing = Dealing { payout: payout.number, mark, committed };
                 self.dealings.entry(mark.payee).or_default().push(dealing);
             }

@@ -253,24 +253,33 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
     assert_eq!(bob.wallet.balance().spendable, Amount(102));
 }
 
-/// Release 0.2.0 has paid the first batch of "march", whose last row is Carol's.
-fn half_of_march() -> (Town, Vec<Row>, [Holder; 2]) {
+/// Release 0.2.0 has paid the first of the two batches of "march". Before or after that, another of its
+/// payouts has paid the last row too.
+fn half_of_march(other_place: Option<u64>) -> (Town, Vec<Row>, [Holder; 2]) {
     let (mut town, alice, coins, bob) = scene(1, 7);
     let mut payees = [bob, town.create(3)];
     payees.sort_by_key(|it| it.wallet.address());
     let [many, last] = payees.each_ref().map(|it| (it.wallet.address(), 1, "wages".to_owned()));
-    let file = rows(std::iter::repeat_n(many.clone(), ROWS_PER_BATCH).chain([last]));
+    let file = rows(std::iter::repeat_n(many.clone(), ROWS_PER_BATCH).chain([last.clone()]));
     let id = Digest::of(Some("march"), &Vec::from_iter(file.iter().map(Row::contents))).batch_id(0);
     let batch = alice.intent_of_rows(&coins[..1], &id, (many.0, 1, "wages"), ROWS_PER_BATCH);
     alice.pay(&mut town, &batch);
     alice.post(&mut town, &batch);
-    alice.page(&mut town, 0, &[granted(&coins[0], ""), granted(&coins[1], ""), batch.sent()], ALL);
+    let mut pages =
+        [coins.each_ref().map(|it| granted(it, "")).to_vec(), vec![batch.sent()], vec![]];
+    if let Some(place) = other_place {
+        let id = Digest::of(Some("other"), &[(last.0, Amount(1), "wages")]).batch_id(0);
+        let other = alice.intent_with_memo(&coins[1..], &id, (last.0, 1, "wages"));
+        alice.pay(&mut town, &other);
+        pages[place as usize].push(other.sent());
+    }
+    (0..).zip(&pages).for_each(|(place, page)| alice.page(&mut town, place, page, ALL));
     (town, file, payees)
 }
 
 #[test]
 fn a_file_that_0_2_0_half_paid_is_listed_and_finished_at_any_copy() {
-    let (mut town, file, payees) = half_of_march();
+    let (mut town, file, payees) = half_of_march(None);
     let (town, mut expected) = (&mut town, vec![Status::AlreadyPaid; ROWS_PER_BATCH]);
     let [copy, other] = [(); 2].map(|()| town.restore(ALICE));
     let look = Payout::new(&copy.wallet, Some(&file), Some("march"), heard(&copy)).unwrap();
@@ -291,12 +300,24 @@ fn a_file_that_0_2_0_half_paid_is_listed_and_finished_at_any_copy() {
 
 #[test]
 fn a_file_that_0_2_0_half_paid_pays_no_more_once_its_id_is_ended() {
-    let (mut town, file, [_, last]) = half_of_march();
+    let (mut town, file, [_, last]) = half_of_march(None);
     let copy = town.restore(ALICE);
     end(&mut town, &copy, "march");
     let refusal = pay(&mut town, &copy, &file, "march", true);
     assert!(matches!(refusal, Err(Objection::Differs { .. })), "{refusal:?}");
     assert!(takings(&mut town, &last).is_empty());
+}
+
+#[test]
+fn a_file_that_0_2_0_began_is_compared_only_with_what_that_release_paid_after_it() {
+    for (place, is_refused) in [(0, false), (2, true)] {
+        let (mut town, file, _) = half_of_march(Some(place));
+        let copy = town.restore(ALICE);
+        match pay(&mut town, &copy, &file, "march", false) {
+            Err(Objection::Repeats { rows, .. }) => assert!(is_refused && rows.len() == 1),
+            statuses => assert!(!is_refused && statuses.unwrap().ends_with(&[Status::Paid])),
+        }
+    }
 }
 
 /// The payout is booked, and a stalled cell has the old slot of its batch. Gives the lost nodes too.
