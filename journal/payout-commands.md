@@ -24,9 +24,8 @@ raise the payout's version, so two cancels had one name, and a request that foll
 
 ## What costs more now
 
-- After a cancel, the guard doubts the next payout to the same addresses unless that is next month's. The `town` check names
-  its payouts by serial number and cancels a third of them, so it now passes `--again`.
-- A monthly request that `send` has paid needs `--again` once, even if a month without it lies between. Release 0.6.0 paid it.
+After a cancel, the guard doubts the next payout to the same addresses unless that is next month's. The `town` check names
+its payouts by serial number and cancels a third of them, so it now passes `--again`.
 
 ## Tests that were replaced
 
@@ -36,12 +35,11 @@ raise the payout's version, so two cancels had one name, and a request that foll
 | `a_takeovers_dry_run_says_what_it_would_close` | `an_amendments_dry_run_says_what_it_would_drop_and_changes_nothing` | The same |
 | `no_refusal_advises_finishing_a_cancelled_payout` | `a_cancelled_payouts_refusals_lead_to_its_amendment` | The same |
 | `a_stalled_home_hides_no_booking_from_a_cancel_or_a_takeover` | `…_or_an_amendment` | The same |
-| `a_takeover_ends_a_batch_that_waits_for_a_stalled_cell_and_does_not_wait_for_it` | `a_row_that_a_stalled_cell_cuts_off_holds_up_no_other_and_is_amended` | A batch has no old slot, so only an inbox can hold it up |
+| `a_takeover_ends_a_batch_that_waits_for_a_stalled_cell_and_does_not_wait_for_it` | `neither_an_amendment_nor_an_end_waits_for_a_row_that_is_stuck_in_a_stalled_cell` | A batch has no old slot, so only its coin can hold it up |
 | `a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled` | `no_old_slot_in_a_stalled_cell_holds_up_a_row_or_hides_a_cancel` | The same |
 | `the_refusal_of_one_batch_is_not_told_as_that_of_the_run`, and the two `a_send_under_a_cancelled_batchs_id_…` | `neither_a_send_nor_a_cancel_under_a_batchs_id_keeps_the_payout_from_paying` | A batch cannot be cancelled alone |
 | `a_sync_tells_of_the_waiting_rows_that_it_could_not_pay` | `a_sync_tells_of_the_rows_that_it_leaves_unpaid` | Folders store no batches |
 | The three tests of a `send` of a waiting row's request | `no_copy_sends_the_request_of_an_unpaid_row_until_that_is_dropped` | The fold now refuses the `send` |
-| `a_send_stands_for_one_month_only_also_after_a_restore` | `a_send_stands_until_a_row_has_paid_its_request_also_after_a_restore` | The rule is stricter |
 | The checker's `takeovers`, `corrections`, `counts` and `veils` | `unfinished`, `corrections` and `amendments` | Each refusal that the driver gets past still needs its cause |
 
 `leave_waiting` killed a run as it stored a batch. No such moment is left, so it books through the wallet's API and stops.

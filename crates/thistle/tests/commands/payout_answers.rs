@@ -260,7 +260,7 @@ fn a_monthly_request_that_was_sent_early_is_not_paid_by_its_row() {
 }
 
 #[test]
-fn a_send_stands_until_a_row_has_paid_its_request_also_after_a_restore() {
+fn a_send_stands_for_one_month_only_also_after_a_restore() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
     let request = save_rent(folder, 1);
@@ -270,10 +270,8 @@ fn a_send_stands_until_a_row_has_paid_its_request_also_after_a_restore() {
     folder.refuses("wallet --dir office payout pay.csv --id 2027-04", "a payment of its own");
     folder.write("rest.csv", &format!("address,amount\n{bob},1\n"));
     folder.run(&format!("{PAYOUT} rest.csv --id 2027-04"));
-    folder.refuses("wallet --dir office payout pay.csv --id 2027-05", "a payment of its own");
-    folder.run("wallet --dir office payout pay.csv --id 2027-05 --again");
-    folder.run(&format!("{PAYOUT} pay.csv --id 2027-06"));
-    assert_eq!(folder.synced_balance("bob"), 21 * TOKEN);
+    folder.run("wallet --dir office payout pay.csv --id 2027-05");
+    assert_eq!(folder.synced_balance("bob"), 16 * TOKEN);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use thistle_client::{Ballot, Client, Host, Inbox};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 use thistle_daemon::control;
 use thistle_embed::local::{Directory, Session, seed_words};
-use thistle_embed::{Cursor, Error, Handle, Pay, PaymentUri};
+use thistle_embed::{Cursor, DecimalMark, Error, Handle, Pay, PaymentUri, Payout, Sheet};
 use thistle_money::{Address, Amount, NetworkId, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
@@ -268,6 +268,19 @@ impl Stall {
         name
     }
 
+    /// Gives `alice` a small coin in the cell, and returns its amount.
+    fn pay_into_the_cell(&self) -> Amount {
+        let alice = self.look("alice", Wallet::address);
+        let lands_in_the_cell = |amount: &Amount| {
+            let paid =
+                self.folder.json(&format!("wallet --dir net/treasury send {alice} {amount}"));
+            self.hides(&paid["key"].as_str().unwrap().parse().unwrap())
+        };
+        let amount = (1..).map(Amount).find(lands_in_the_cell).unwrap();
+        self.folder.run("wallet --dir alice sync");
+        amount
+    }
+
     /// Loses the three nodes, and waits until clients hear of it.
     fn begin(&self) {
         self.begin_with(|| ());
@@ -302,8 +315,9 @@ fn no_old_slot_in_a_stalled_cell_holds_up_a_row_or_hides_a_cancel() {
     stall.begin();
     let payout = |name| format!("wallet --dir alice payout {name} --id {name}");
     stall.folder.refuses(&payout(&cancelled), "was cancelled");
-    for name in [&cancelled, &stalled] {
-        assert_eq!(stall.folder.json(&payout(name))["paid"], ROWS_PER_BATCH + 1);
+    // The second has the same payee.
+    for line in [payout(&cancelled), payout(&stalled) + " --again"] {
+        assert_eq!(stall.folder.json(&line)["paid"], ROWS_PER_BATCH + 1);
     }
 }
 
@@ -361,26 +375,31 @@ fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalle
 }
 
 #[test]
-fn a_row_that_a_stalled_cell_cuts_off_holds_up_no_other_and_is_amended() {
+fn neither_an_amendment_nor_an_end_waits_for_a_row_that_is_stuck_in_a_stalled_cell() {
     let stall = Stall::new();
-    let folder = &stall.folder;
+    let (folder, payee) = (&stall.folder, stall.payee());
     stall.payer(Hidden::Home, |_| ());
-    let address = |number: u32| address_of(&Seed(hash("lost", &number).0), stall.network);
-    let is_cut_off = |address: &WalletAddress| {
-        let key = address.inbox_key();
-        stall.hides(&key) && stall.hides(&thistle_client::spare_inbox(&key).1)
-    };
-    let (lost, payee) = ((0..).map(address).find(is_cut_off).unwrap(), stall.payee());
-    let found = (0..).map(address).find(|it| !stall.hides_inbox(it)).unwrap();
-    folder.write("wages", &format!("address,amount\n{payee},1\n{lost},2\n"));
-    folder.write("fixed", &format!("address,amount\n{payee},1\n{found},2\n"));
-    stall.begin();
-    let payout = |copy, file| format!("wallet --dir {copy} payout {file} --id wages");
-    folder.refuses(&payout("alice", "wages"), "row 3: both inboxes");
-    folder.run(&format!("{} --amend", payout("alice", "fixed")));
-    let report = folder.json(&payout("alice", "fixed"));
-    assert_eq!([&report["paid"], &report["already_paid"]], [1, 1]);
-    folder.refuses(&payout("office", "wages"), "the file differs");
+    let (alice, amount) = (stall.look("alice", Wallet::address), stall.pay_into_the_cell());
+    let stuck = format!("address,amount\n{payee},{amount}\n");
+    let sheet = Sheet::read(stuck.as_bytes(), stall.network, Some(DecimalMark::Point)).unwrap();
+    let online = Handle::open(folder.path("alice"), "").wait().unwrap();
+    let held = online.hold_payout(Payout::new("wages", sheet)).wait().unwrap();
+    stall.begin_with(|| {
+        drop(online.payout(Payout::existing("wages").after_refusal(held.refusal)));
+        let wages = || online.ask(|wallet| wallet.payout("wages")).wait().unwrap().unwrap();
+        wait_until("the log has its intent", || wages().unwrap().unpaid == 0);
+    });
+    online.close().wait().unwrap();
+
+    folder.write("changed", &format!("address,amount\n{payee},1\n"));
+    folder.write("longer", &format!("{stuck}{alice},1\n"));
+    let amend =
+        |file| format!("wallet --dir office payout {file} --id wages --amend --decimal point");
+    folder.refuses(&amend("changed"), "What is paid cannot be changed");
+    let listed = folder.json(&amend("longer"))["results"].take();
+    assert_eq!([&listed[0]["status"], &listed[1]["status"]], ["committed", "unpaid"]);
+    let ended = folder.json("wallet --dir office cancel wages --for-good");
+    assert_eq!([&ended["dropped"], &ended["paid"]], [1, 1]);
 }
 
 #[test]
@@ -474,13 +493,7 @@ fn a_new_id_passes_an_equal_send_that_is_stuck_once_its_user_has_been_warned() {
     let stall = Stall::new();
     let (folder, payee) = (&stall.folder, stall.payee());
     stall.payer(Hidden::Home, |_| ());
-    let alice = stall.look("alice", |wallet| wallet.address());
-    let lands_in_the_cell = |amount: &Amount| {
-        let paid = folder.json(&format!("wallet --dir net/treasury send {alice} {amount}"));
-        stall.hides(&paid["key"].as_str().unwrap().parse().unwrap())
-    };
-    let amount = (1..).map(Amount).find(lands_in_the_cell).unwrap();
-    folder.run("wallet --dir alice sync");
+    let amount = stall.pay_into_the_cell();
     let send = |rest| format!("wallet --dir alice send {payee} {amount} {rest}");
     let request =
         PaymentUri { address: payee, amount: Some(amount), memo: String::new(), expires: None };
