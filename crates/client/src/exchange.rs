@@ -113,11 +113,25 @@ impl Exchange {
         Self::start_with(client, request, client.quorum().majority()).await
     }
 
+    /// The same, for what members answer even in a stalled cell. There too it ends after a [`PROBE`].
+    pub async fn start_despite_stall(client: &Client, request: Request) -> Result<Self, Error> {
+        Self::start_unless(false, client, request, usize::MAX).await
+    }
+
     async fn start_with(client: &Client, request: Request, first: usize) -> Result<Self, Error> {
+        Self::start_unless(!client.may_try(&request.address()), client, request, first).await
+    }
+
+    async fn start_unless(
+        is_futile: bool,
+        client: &Client,
+        request: Request,
+        first: usize,
+    ) -> Result<Self, Error> {
         let address = request.address();
         let is_unroutable =
             client.routes().frozen && client.routes().zone(position_of(&address)).is_none();
-        if is_unroutable || !client.may_try(&address) {
+        if is_unroutable || is_futile {
             client.sleep(FUTILE_PAUSE).await;
             return Err(Error::Unavailable);
         }

@@ -4,6 +4,7 @@
 //! members may deny it. Between the two, a read asks those again who lack the mark, until time runs out.
 //! A later group is sure of less, so its members abstain while they have heard of a mark.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use thistle_money::{Address, BurnProof, Compact, Lock, OneTimeKey, Signed, TxId};
@@ -172,6 +173,22 @@ impl Client {
             (self.label, self.now(), Operation::ReadSettle { tx, is_saved });
         self.report(&Report { label, key, start, end, group: Some(&group), operation });
         Ok(is_saved)
+    }
+
+    /// How many members of a stalled cell say that they have marked the settle of `lock`, up to a majority. With
+    /// one, a spend of its outputs should pass. They need not be sealed, so this shows no payment final.
+    pub async fn count_repeaters(&self, lock: Lock) -> usize {
+        let check = Request::Check(lock.address());
+        let Ok(mut exchange) = Exchange::start_despite_stall(self, check).await else { return 0 };
+        let (marked, mut markers) = (Reply::State(SpendState::Marked(lock.tx)), BTreeSet::new());
+        let mut count = 0;
+        while count < self.quorum().majority()
+            && let Ok(answer) = exchange.next().await
+        {
+            markers.extend(answer.filter(|it| it.reply == marked).map(|it| it.from.key));
+            count = exchange.group().count(|key| markers.contains(key));
+        }
+        count
     }
 
     /// What a group says in short. A burn is one member's true proof, which has not been written back.

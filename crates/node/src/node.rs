@@ -395,7 +395,7 @@ impl Node {
                 self.openings.wake(shared.now);
             }
             if shared.is_due(requests.next_deadline()) {
-                requests.serve(shared, spends, inboxes)?;
+                requests.serve(shared, spends, inboxes, self.stalls.listed())?;
             }
             if !spends.is_idle() {
                 spends.advance(shared)?;

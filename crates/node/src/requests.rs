@@ -7,6 +7,7 @@ use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::slot::Slot;
+use thistle_protocol::stalls::Stalls;
 use thistle_protocol::{Record, Refusal, Reply, Request, Sender, ShortId, Time, position_of};
 use thistle_ticket::DrawRequest;
 
@@ -124,6 +125,7 @@ impl Requests {
         shared: &mut Shared,
         spends: &mut Spends,
         inboxes: &mut Inboxes,
+        stalls: &Stalls,
     ) -> Result {
         while let Some((_, bytes, mut arrival)) =
             self.held.pop_front_if(|held| held.0 <= shared.now)
@@ -134,6 +136,12 @@ impl Requests {
         let knows_roster = self.roster_check.holds(shared.now);
         while let Some(arrival) = self.arrived.pop_front() {
             let Some(arrival) = self.serve_unsealed(shared, spends, arrival)? else { continue };
+            if let Request::Check(address) = &arrival.request
+                && stalls.contains(address)
+                && spends::repeat_settle(shared, arrival.asker, address)?
+            {
+                continue;
+            }
             let Some((arrival, group)) = self.admit(shared, arrival) else { continue };
             let Arrival { asker, address, request } = &arrival;
             let lacks_mark = matches!(request, Request::Write { .. } | Request::Settle { .. })

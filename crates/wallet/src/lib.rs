@@ -59,6 +59,7 @@ mod telling;
 mod tending;
 mod terms;
 mod trade;
+mod thaw;
 mod transfer;
 mod wallet;
 

@@ -89,7 +89,7 @@ impl Wallet {
             return Ok(());
         }
         let was_concerned = self.is_concerned_by_stalls();
-        let before = self.write(|books| books.set_stalls(Stalls::clone(&stalls)))?;
+        let before = self.write(|books| books.set_stalls(client.now(), Stalls::clone(&stalls)))?;
         if was_concerned && before.cells().iter().any(|cell| !stalls.lists(cell)) {
             // What was out of reach may hold notes.
             self.0.freshness.doubt();
@@ -125,12 +125,15 @@ impl Wallet {
             || (!stalls.is_empty() && (hides_inbox() || self.0.claims.may_be_final(memo)))
     }
 
-    /// Keeps an online wallet's balance in step with the list.
+    /// Keeps an online wallet's balance in step with the list, and thaws what it can.
     pub(crate) async fn follow_stalls(&self) -> Result<(), WalletError> {
-        loop {
-            self.heed_stalls()?;
-            self.client().stalls_changed().await;
-        }
+        let heed = async {
+            loop {
+                self.heed_stalls()?;
+                self.client().stalls_changed().await;
+            }
+        };
+        select(pin!(heed), pin!(self.keep_thawing())).await.factor_first().0
     }
 
     /// Whether each recipient could be told of its coin, and could spend it.

@@ -89,6 +89,7 @@ impl Wallet {
         if result.is_ok() {
             // An idle sync moves no money.
             let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
+            self.thaw().await?;
             self.merge_some_dust(merges).await?;
             result = self.archive().await;
         }

@@ -31,7 +31,7 @@ use self::herald::Herald;
 use self::kept::Kept;
 use self::parents::Verdict;
 pub(crate) use self::parents::{ParentChecks, Purpose};
-pub(crate) use self::settles::settle;
+pub(crate) use self::settles::{repeat_settle, settle};
 use crate::Result;
 use crate::backlog::parent_count;
 use crate::outbox::Asker;

@@ -1,8 +1,8 @@
 //! A settle at one member. It waits for nothing, and asks nobody.
 
 use thistle_money::{Address, Lock, Transaction, TxId};
-use thistle_overlay::Group;
-use thistle_protocol::{Record, SpendState, Stance};
+use thistle_overlay::{Group, GroupId};
+use thistle_protocol::{Record, Reply, SpendState, Stance, position_of};
 use thistle_rules::{Grant, Pledge, Vouches};
 
 use crate::Result;
@@ -41,6 +41,30 @@ pub(crate) fn settle(
     shared.counters.acknowledged += u64::from(pledge.is_some());
     shared.outbox.answer_settle(asker, group.id(), settle, parent);
     Ok(())
+}
+
+/// Answers a check in a stalled cell, if this node is an unsealed member that has marked a settle there. Returns
+/// whether it did.
+///
+/// That mark rests on a majority's vouches, so the settle has no rival, and no seal is needed to repeat it. But it may
+/// not be saved. So a client's answer names no group, and counts towards no reading.
+pub(crate) fn repeat_settle(
+    shared: &mut Shared,
+    mut asker: Asker,
+    address: &Address,
+) -> Result<bool> {
+    if !shared.is_member(address) || shared.sealed_group(address).is_some() {
+        return Ok(false);
+    }
+    let is_marked_settle = |own: &Record| own.held.is_settle() && own.is_marked();
+    let Some(own) = shared.records.spend(address)?.filter(is_marked_settle) else {
+        return Ok(false);
+    };
+    let group = shared.roster().group(position_of(address)).id();
+    let named = if shared.is_node(&asker.peer) { group } else { GroupId::NONE };
+    shared.correct(&mut asker, address, group);
+    shared.answer(&asker, address, named, Reply::State(own.state()));
+    Ok(true)
 }
 
 /// Whether a spend that holds so much of its transaction has a settle. A ticket and a draw have none.

@@ -38,6 +38,7 @@ mod settles;
 mod shares;
 mod slots;
 mod spends;
+mod stalled_parents;
 mod stalls;
 mod standbys;
 mod voided_disks;

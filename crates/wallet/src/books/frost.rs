@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use thistle_client::Stalls;
 use thistle_money::{Coin, MAX_INPUTS, OneTimeKey};
 use thistle_overlay::Position;
-use thistle_protocol::position_of;
+use thistle_protocol::{Time, position_of};
 use thistle_store::{StoreError, StoreExt};
 
 use super::{Books, STALLS, UNCHECKED};
@@ -14,6 +14,8 @@ use super::{Books, STALLS, UNCHECKED};
 pub(crate) struct Frost {
     /// The stalled cells, as last heard.
     pub stalls: Stalls,
+    /// When this run last added one.
+    pub listed_at: Option<Time>,
     /// Some coin that is in doubt cannot be checked.
     pub hides_a_doubt: bool,
     /// Coins in doubt that wait for another slot in one. They count as being there themselves.
@@ -65,12 +67,21 @@ impl Books {
     }
 
     /// Returns the list that it replaces.
-    pub fn set_stalls(&mut self, stalls: Stalls) -> Result<Stalls, StoreError> {
+    pub fn set_stalls(&mut self, now: Time, stalls: Stalls) -> Result<Stalls, StoreError> {
+        if stalls.cells().iter().any(|cell| !self.frost.stalls.covers(*cell)) {
+            self.frost.listed_at = Some(now);
+        }
         self.store.save(STALLS, b"list", &(&stalls, false));
         let before = std::mem::replace(&mut self.frost.stalls, stalls);
         self.frost.stuck.clear();
         self.find_frozen_coins(&before)?;
         Ok(before)
+    }
+
+    /// The coin, if it is frozen for its parents' sake alone.
+    pub fn movable(&self, key: &OneTimeKey) -> Result<Option<Coin>, StoreError> {
+        let is_movable = self.is_frozen(key) && !self.frost.hides(key) && !self.is_doubted(key)?;
+        if is_movable { self.unspent(key) } else { Ok(None) }
     }
 
     /// Freezes those of the coins that are still in doubt, until the list changes.

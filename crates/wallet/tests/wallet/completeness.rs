@@ -269,7 +269,6 @@ fn a_sync_that_nobody_answers_ends_within_a_minute_however_much_it_has_to_ask() 
 }
 
 #[test]
-#[should_panic(expected = "a coin elsewhere is frozen")] // Known bug: small-stall-freezes-a-whole-wallet
 fn a_stall_of_its_payers_cell_freezes_no_coin() {
     let (mut town, shop, gone) = stall_a_final_payment(0, false);
     town.reopen(&gone);

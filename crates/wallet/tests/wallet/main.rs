@@ -49,6 +49,7 @@ mod stale_payers;
 mod stalls;
 mod storm;
 mod telling;
+mod thawing;
 mod town;
 mod treasurers;
 mod troubling_notes;

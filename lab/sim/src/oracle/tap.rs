@@ -109,6 +109,8 @@ impl Tap {
             }
             Message::Reply { id, group, body } => match (body, self.requests.get(&(*to, *id))) {
                 (Reply::Done, Some((_, Some(subject)))) => Word::Vouches(*subject, *group),
+                // A stalled member's word to a client, which counts for nothing. Its mark is read from its log.
+                (Reply::State(_), _) if *group == GroupId::NONE => return,
                 (Reply::State(SpendState::Marked(tx)), Some((asked, _))) if asked.len() == 1 => {
                     Word::Vouches(Subject::Spend(asked[0], *tx), *group)
                 }

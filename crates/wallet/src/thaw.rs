@@ -1,0 +1,184 @@
+//! Freeing the coins that a stalled cell has paid, and that lie outside it.
+//!
+//! The cell's members repeat its settles to other nodes, but sign nothing. So the wallet cannot be sure that a
+//! spend will pass until it has signed, and liars could tie up an order and its other coins. It therefore asks first,
+//! and then pays each coin alone to itself. The coin counts as frozen until that is final.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use thistle_money::{Amount, Lock, TxId};
+use thistle_overlay::Cell;
+use thistle_protocol::position_of;
+
+use crate::choose::Candidate;
+use crate::finality::{Finality, finality};
+use crate::tending::MAX_MERGES;
+use crate::transfer::Transfer;
+use crate::{Wallet, WalletError};
+
+/// How many transactions' coins one cell is asked about at once. If it frees none of them, the rest are left.
+const ASKED_AT_ONCE: usize = 16;
+/// How long each step is waited for. It outlasts one parent check that fails, and the next.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A cell is listed after about 35 s, and the grace period lasts 45.
+const EVICTED_WITHIN: Duration = Duration::from_secs(12);
+const RECOUNT_PAUSE: Duration = Duration::from_millis(200);
+/// An online wallet tries again after a pause, which doubles for as long as the list stays the same.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+
+/// The coins of one transaction, which share their parents.
+struct Brood {
+    parents: Vec<Lock>,
+    coins: Vec<Candidate>,
+}
+
+impl Wallet {
+    /// An online wallet's part. It sends nothing while no coin waits for a parent.
+    pub(crate) async fn keep_thawing(&self) -> Result<(), WalletError> {
+        let (client, mut pause) = (self.client(), SHORTEST_PAUSE);
+        loop {
+            while client.stalls().is_empty() {
+                client.stalls_changed().await;
+            }
+            let changed = client.stalls_changed();
+            self.run(async |wallet| wallet.thaw().await).await?;
+            client.sleep(SHORTEST_PAUSE).await;
+            pause = match client.timeout(pause - SHORTEST_PAUSE, changed).await {
+                Some(()) => SHORTEST_PAUSE,
+                None => LONGEST_PAUSE.min(pause * 2),
+            };
+        }
+    }
+
+    /// Moves the frozen coins that can be moved, and waits for the open transactions that can finish.
+    pub(crate) async fn thaw(&self) -> Result<(), WalletError> {
+        if self.is_watch_only() || self.client().stalls().is_empty() {
+            return Ok(());
+        }
+        self.heed_stalls()?;
+        let mut stuck = self.0.transfers.unsaved();
+        stuck.retain(|it| it.is_stuck(&self.client().stalls()));
+        for transfers in stuck.chunks(ASKED_AT_ONCE) {
+            if !try_join_all(transfers.iter().map(|it| self.unstick(it))).await?.contains(&true) {
+                break;
+            }
+        }
+        try_join_all(self.broods()?.values().map(|it| self.thaw_cell(it))).await.map(drop)
+    }
+
+    /// The coins that only their parents keep frozen, by a cell that has one. The most valuable come first.
+    fn broods(&self) -> Result<BTreeMap<Cell, Vec<Brood>>, WalletError> {
+        let (stalls, mut broods) = (self.client().stalls(), BTreeMap::<TxId, Brood>::new());
+        for key in self.read(|books| Ok(Vec::from_iter(books.frost.coins.keys().copied())))? {
+            let Some(coin) = self.read(|books| books.movable(&key))? else { continue };
+            let parents = coin.origin.locks(self.0.keys.network);
+            if let Some(&Lock { tx, .. }) = parents.first() {
+                let brood = broods.entry(tx).or_insert(Brood { parents, coins: Vec::new() });
+                brood.coins.push((coin.input.amount.0, key));
+            }
+        }
+        let mut broods = Vec::from_iter(broods.into_values());
+        broods.sort_by_cached_key(|it| std::cmp::Reverse(crate::choose::total(&it.coins)));
+        let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+        for brood in broods {
+            let has_parent =
+                |cell: &&Cell| brood.parents.iter().any(|it| cell.contains(position_of(&it.address())));
+            if let Some(cell) = stalls.cells().iter().find(has_parent) {
+                by_cell.entry(*cell).or_default().push(brood);
+            }
+        }
+        Ok(by_cell)
+    }
+
+    async fn thaw_cell(&self, broods: &[Brood]) -> Result<(), WalletError> {
+        for broods in broods.chunks(ASKED_AT_ONCE) {
+            let verdicts = join_all(broods.iter().map(|it| self.would_pass(&it.parents))).await;
+            let passing = broods.iter().zip(verdicts).filter(|(_, would_pass)| *would_pass);
+            let coins = Vec::from_iter(passing.flat_map(|(brood, _)| &brood.coins));
+            if coins.is_empty() {
+                break;
+            }
+            for coins in coins.chunks(MAX_MERGES) {
+                if !try_join_all(coins.iter().map(|it| self.move_coin(**it))).await?.contains(&true) {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether members would find these parents good, as far as their groups tell a wallet.
+    async fn would_pass(&self, parents: &[Lock]) -> bool {
+        let client = self.client().with_patience(PATIENCE);
+        let passes = async |lock: &Lock| match self.is_stalled(&lock.address()) {
+            true => self.is_repeated(*lock).await,
+            false => self.settle(&client, *lock, None).await.is_ok(),
+        };
+        !join_all(parents.iter().map(passes)).await.contains(&false)
+    }
+
+    /// A cell is listed a little before its lost members are evicted, and their successors make the majority. So
+    /// a command that has just heard of the stall waits for that, if an honest member has the mark.
+    async fn is_repeated(&self, lock: Lock) -> bool {
+        let (client, quorum) = (self.client(), self.client().network().quorum());
+        loop {
+            let count = client.count_repeaters(lock).await;
+            let listed_at = self.0.books.borrow().frost.listed_at;
+            let is_news = listed_at.is_some_and(|time| self.since(time) < EVICTED_WITHIN);
+            if count >= quorum.majority() || count < quorum.witnesses() || !is_news {
+                return count >= quorum.majority();
+            }
+            client.sleep(RECOUNT_PAUSE).await;
+        }
+    }
+
+    /// Pays a coin alone to this wallet. False if that is held up.
+    async fn move_coin(&self, (units, key): Candidate) -> Result<bool, WalletError> {
+        let client = self.client().with_patience(PATIENCE);
+        match finality(&client, key).await {
+            Finality::NotYet => {}
+            Finality::Unknown => return Ok(false),
+            // The next look at the log, or at the coins, takes it out of the balance.
+            Finality::Final(_) | Finality::Forfeited => return Ok(true),
+        }
+        if client.timeout_when_still(PATIENCE, self.lead()).await.transpose()?.is_none() {
+            return Ok(false);
+        }
+        self.heed_stalls()?;
+        if self.read(|books| books.movable(&key))?.is_none() || self.0.pool.borrow().is_held(&key) {
+            return Ok(true);
+        }
+        let Some(proposal) = self.propose(&[(units, key)], Vec::new(), vec![Amount(units)], false)?
+        else {
+            return Ok(false);
+        };
+        let moved = self.run(async |wallet| {
+            if let Some(built) = wallet.conduct(proposal).await? {
+                wallet.await_saved(&built.id()).await;
+            }
+            Ok::<_, WalletError>(())
+        });
+        Ok(client.timeout_when_still(PATIENCE, moved).await.transpose()?.is_some())
+    }
+
+    /// Waits for a transaction that only parents hold up, if they would pass. A command waits for it nowhere else.
+    async fn unstick(&self, transfer: &Rc<Transfer>) -> Result<bool, WalletError> {
+        let (id, mut parents) = (transfer.built.id(), Vec::new());
+        for input in &transfer.built.plan.inputs {
+            let coin = self.read(|books| books.coin(&input.key))?;
+            let Some(coin) = coin.filter(|_| !self.is_stalled(&input.key.address())) else {
+                return Ok(false);
+            };
+            parents.extend(coin.origin.locks(self.0.keys.network));
+        }
+        if !self.would_pass(&parents).await {
+            return Ok(false);
+        }
+        self.finish_transfer(&id);
+        Ok(self.client().timeout_when_still(PATIENCE, self.await_saved(&id)).await.is_some())
+    }
+}
