@@ -39,6 +39,8 @@ pub(crate) struct Duties {
     me: Option<Me>,
     /// The cells in which it is a member, or likely to be one soon.
     likely: Vec<Cell>,
+    /// The cells in which what it has signed [could count again](crate::own_groups).
+    answerable: Vec<Cell>,
     /// Absent once the roster has changed nearby.
     holdings: Option<Holdings>,
     replicator: Replicator,
@@ -179,9 +181,10 @@ impl Duties {
             self.stirred.seals = true;
             self.courtesy.step_back(shared);
             self.siblings.outdate();
+            crate::past_views::note(shared)?;
+            self.answerable = crate::own_groups::note(shared, position)?;
             self.choose_cells(shared);
             self.replicator.change_view();
-            crate::past_views::note(shared)?;
         }
         Ok(())
     }
@@ -205,6 +208,7 @@ impl Duties {
         // The stored life may still answer for them.
         let released = handover.released_cells().filter(|_| !shared.records.is_provisional);
         let unwanted = released.flat_map(|cell| cell.without(holdings.cells()));
+        let unwanted = unwanted.flat_map(|cell| cell.without(self.answerable.iter().copied()));
         self.sweeper.aim(shared.now, unwanted.collect());
         self.replicator.hold(shared, holdings);
     }

@@ -29,6 +29,7 @@ mod inspection;
 mod marks;
 mod node;
 mod outbox;
+mod own_groups;
 mod pacer;
 mod past_views;
 mod pipelines;

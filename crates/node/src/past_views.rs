@@ -18,7 +18,7 @@ pub(crate) const KEPT: usize = 64;
 const KEY: &[u8] = b"views";
 
 /// Oldest first.
-fn load(shared: &Shared) -> Result<Vec<View>> {
+pub(crate) fn load(shared: &Shared) -> Result<Vec<View>> {
     let store = shared.records.store();
     store.load(PAST_VIEWS, KEY)?.map_or_else(|| migrate::listed_views(store), Ok)
 }

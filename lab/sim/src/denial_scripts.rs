@@ -62,7 +62,26 @@ pub fn dropped_denial(trial: &mut Trial) -> Checked {
     trial.expect_undecided(spend.key)
 }
 
-/// The same, but only the newcomer has its word. The stayer has only the other's, and does not hear the newcomer.
+/// One member acknowledges a spend, and is displaced for long enough to drop the cell. Then its group forms again,
+/// and that acknowledgement helps another member and the liar to save the spend.
+pub fn returners_denial(trial: &mut Trial) -> Checked {
+    let [newcomer, unheard, _, _liar, displaced] = trial.cast();
+    let facts = trial.newcomers(&[newcomer])?;
+    trial.set_tactic(Tactic::Deny);
+    let spend = trial.scripted_purse().pay(1).0;
+    trial.mark_alone(displaced, &spend)?;
+    trial.announce(&facts, &[])?;
+    trial.run_for(REPAIR_LIMIT)?;
+    trial.put_out(newcomer)?;
+    trial.run_for(SCENE)?;
+    trial.silence(vec![unheard]);
+    trial.offer(unheard, &spend);
+    trial.run_for(SCENE)?;
+    require!("script", trial.oracle.saved_at(spend.address()).is_some(), "it is not saved");
+    trial.expect_undecided(spend.key)
+}
+
+/// As in [`dropped_denial`], but only the newcomer has its word. The stayer has only the other's, and does not hear the newcomer.
 pub fn unnamed_denial(trial: &mut Trial) -> Checked {
     let [newcomer, marker, stayer, _liar, displaced] = trial.cast();
     let facts = trial.newcomers(&[newcomer])?;
@@ -183,7 +202,9 @@ impl Trial {
         self.announce(&[left], &[])
     }
 
+    /// A displaced member keeps the cell while its group could form again, so it is evicted too.
     fn await_drop(&mut self, id: Id, spend: &Spend) -> Checked {
+        self.put_out(id)?;
         self.wait_until("script", REPAIR_LIMIT, |trial| {
             let held = trial.world.node(id).and_then(|it| record(it, spend.address()));
             held.map(|_| format!("{id:?} keeps the spend"))

@@ -17,7 +17,7 @@ use crate::age_scripts::{CROWD, long_stall, lost_stand_in, old_certificates};
 use crate::burst_scripts::{BULLETINS, LEAVES_CAST, bulletins};
 use crate::denial_scripts::{
     distant_denial, dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial,
-    sleepers_denial, unnamed_denial, untold_denial, wiped_denial,
+    returners_denial, sleepers_denial, unnamed_denial, untold_denial, wiped_denial,
 };
 use crate::disk_scripts::{
     crowded_exit, displaced_empty_start, empty_starts, late_empty_start, listed_stall,
@@ -127,6 +127,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "relayed-denial", cast: 7, liar: 3, play: relayed_denial },
     Script { name: "wiped-denial", cast: 5, liar: 3, play: wiped_denial },
     Script { name: "dropped-denial", cast: 5, liar: 3, play: dropped_denial },
+    Script { name: "returners-denial", cast: 5, liar: 3, play: returners_denial },
     Script { name: "unnamed-denial", cast: 5, liar: 3, play: unnamed_denial },
     Script { name: "early-denial", cast: 5, liar: 3, play: early_denial },
     Script { name: "sleepers-denial", cast: 6, liar: 3, play: sleepers_denial },
