@@ -254,8 +254,9 @@ impl Node {
         self.released_at.is_some_and(|since| has_waited(since) || is_empty_handed())
     }
 
-    /// Saves the neighbours' stamps that were waiting for a write. The last call before a clean stop.
+    /// Saves the neighbours' stamps and the witnesses that were waiting for a write. The last call before a clean stop.
     pub fn close(&mut self) -> std::result::Result<(), Fatal> {
+        self.guarded(self.shared.now, |node| node.shared.records.store_witnesses());
         self.shared.membership.save_all(self.shared.records.store_mut());
         self.commit()
     }
@@ -474,6 +475,7 @@ impl Node {
             self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
+        self.shared.records.tend_witnesses(now)?;
         self.strays.offer(&mut self.shared)?;
         self.duties.tick(&mut self.shared)
     }

@@ -1,5 +1,7 @@
 //! Schedules in which a group changes while few of its members have marked a spend.
 
+use std::time::Duration;
+
 use thistle_client::{Reading, Standing};
 use thistle_liar::Tactic;
 use thistle_money::Spend;
@@ -181,8 +183,10 @@ impl Trial {
     fn mark_alone(&mut self, marker: Id, spend: &Spend) -> Checked {
         let gag = self.silence(vec![marker]);
         self.offer(marker, spend);
-        self.run_for(SCENE)?;
+        // It would store the witness a second later.
+        self.run_for(Duration::from_secs(1))?;
         self.restart(marker);
+        self.run_for(SCENE)?;
         self.lift(gag);
         self.run_for(SCENE)
     }

@@ -92,7 +92,7 @@ pub(crate) struct Records {
     in_chunk: Option<Entry>,
     tickets: admissions::Tickets,
     pub news: hearsay::News,
-    pub witnesses: Witnesses,
+    witnesses: Witnesses,
 }
 
 impl Records {

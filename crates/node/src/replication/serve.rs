@@ -202,9 +202,9 @@ fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
         }
         // The asker has the mark from the log. With the witness it does not depend on others' words.
         if let Some(Item::Spend(record)) = &mut item
-            && let Some(spend) = shared.records.witnesses.of(record)
+            && let Some(spend) = shared.records.witness_of(record)?
         {
-            record.held = Held::Whole(Box::new(spend.clone()));
+            record.held = Held::Whole(spend);
         }
         if let Some(Item::Spend(record)) = &mut item {
             cut_to_fit(record);

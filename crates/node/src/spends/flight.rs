@@ -242,7 +242,8 @@ impl Flight {
                 }
             }
             if marked == Some(index) {
-                shared.records.witnesses.add(*address, attempt.spend);
+                let settle = has_settle(attempt.spend.transaction()).then_some(lock);
+                shared.records.add_witness(shared.now, attempt.spend, settle)?;
             }
         }
         Ok(())

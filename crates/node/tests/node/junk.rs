@@ -481,9 +481,70 @@ fn a_spend_that_one_member_took_reaches_all_with_no_allowance_left() {
     scene.await_records(&nodes, spend.address(), Record::is_marked);
 }
 
+/// One member takes a spend, and `befall` happens before any other can read its log.
+fn assert_spreads_after(befall: impl FnOnce(&mut Scene, Id)) {
+    let mut scene = Scene::of(Plan { outputs: Purse::outputs(2000), ..tight(7, 0, 1000) });
+    let (nodes, spend) = (scene.world.nodes(), scene.paid(5000).pay(5001).0);
+    let marker = nodes[0];
+    let gag = scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if envelope.from == marker => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.offer(marker, &spend);
+    befall(&mut scene, marker);
+    scene.world.lift(gag);
+    scene.world.run_for(SOON);
+    scene.await_records(&nodes, spend.address(), Record::is_marked);
+}
+
+#[test]
+fn so_does_one_whose_member_loses_power_some_seconds_later() {
+    assert_spreads_after(|scene, marker| {
+        scene.world.run_for(SOON / 2);
+        scene.world.restart(marker);
+    });
+}
+
+#[test]
+fn and_one_whose_member_at_once_takes_more_writes_than_it_keeps_witnesses_in_memory() {
+    assert_spreads_after(|scene, marker| {
+        for coin in 1..2000 {
+            let write = Request::write(Box::new(scene.world.purse(coin).pay(1).0));
+            let message = Message::request(coin.into(), GroupId::NONE, write);
+            scene.world.send(scene.client, marker, message);
+            scene.world.run_for(Duration::from_micros(500));
+        }
+    });
+}
+
+#[test]
+fn a_payment_stores_no_witness_and_a_late_settle_deletes_its_own() {
+    let mut scene = Scene::new(7);
+    let stored = |scene: &Scene| {
+        let (disk, mut rows) = (scene.world.disk(scene.world.nodes()[0]), 0);
+        let count = &mut |_: &[u8], _: &[u8]| {
+            rows += 1;
+            std::ops::ControlFlow::Continue(())
+        };
+        disk.scan(thistle_store::Table(26), &[], count).unwrap();
+        rows
+    };
+    let spend = scene.paid(100).pay(101).0;
+    for _ in 0..100 {
+        scene.world.run_for(SOON / 100);
+        assert_eq!(stored(&scene), 0);
+    }
+    scene.vouches(&spend);
+    scene.world.run_for(SOON);
+    assert_eq!(stored(&scene), 1);
+    scene.write(&spend).unwrap();
+    scene.world.run_for(SOON);
+    assert_eq!(stored(&scene), 0);
+}
+
 #[test]
 #[should_panic(expected = "reached no other")] // Known bug: acknowledged-half-leaves-with-a-retiring-node
-fn so_does_one_whose_witness_that_member_has_lost() {
+fn a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left() {
     let mut scene = Scene::of(tight(7, 0, 1000));
     let nodes = scene.world.nodes();
     let address = lone_marks(&mut scene, nodes[0], 0..1)[0];
