@@ -28,10 +28,10 @@ impl Draw {
         self.dealings.iter().flat_map(Dealing::holders).collect()
     }
 
-    /// Whether the holders that are `present` have enough shares of every secret.
-    pub fn can_open(&self, present: impl Fn(&PublicKey) -> bool) -> bool {
+    /// Whether the holders that are `present` have enough shares of every secret, whichever `liars` of them keep theirs.
+    pub fn can_open(&self, liars: usize, present: impl Fn(&PublicKey) -> bool) -> bool {
         let has_enough =
-            |it: &Dealing| it.holders().filter(&present).count() >= it.commitments.len();
+            |it: &Dealing| it.holders().filter(&present).count() >= it.commitments.len() + liars;
         self.dealings.iter().all(has_enough)
     }
 }

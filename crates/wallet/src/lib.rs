@@ -58,8 +58,8 @@ mod sync;
 mod telling;
 mod tending;
 mod terms;
-mod trade;
 mod thaw;
+mod trade;
 mod transfer;
 mod wallet;
 

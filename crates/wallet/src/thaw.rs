@@ -85,8 +85,9 @@ impl Wallet {
         broods.sort_by_cached_key(|it| std::cmp::Reverse(crate::choose::total(&it.coins)));
         let mut by_cell = BTreeMap::<_, Vec<_>>::new();
         for brood in broods {
-            let has_parent =
-                |cell: &&Cell| brood.parents.iter().any(|it| cell.contains(position_of(&it.address())));
+            let has_parent = |cell: &&Cell| {
+                brood.parents.iter().any(|it| cell.contains(position_of(&it.address())))
+            };
             if let Some(cell) = stalls.cells().iter().find(has_parent) {
                 by_cell.entry(*cell).or_default().push(brood);
             }
@@ -103,7 +104,8 @@ impl Wallet {
                 break;
             }
             for coins in coins.chunks(MAX_MERGES) {
-                if !try_join_all(coins.iter().map(|it| self.move_coin(**it))).await?.contains(&true) {
+                if !try_join_all(coins.iter().map(|it| self.move_coin(**it))).await?.contains(&true)
+                {
                     return Ok(());
                 }
             }
@@ -152,7 +154,8 @@ impl Wallet {
         if self.read(|books| books.movable(&key))?.is_none() || self.0.pool.borrow().is_held(&key) {
             return Ok(true);
         }
-        let Some(proposal) = self.propose(&[(units, key)], Vec::new(), vec![Amount(units)], false)?
+        let Some(proposal) =
+            self.propose(&[(units, key)], Vec::new(), vec![Amount(units)], false)?
         else {
             return Ok(false);
         };

@@ -24,9 +24,9 @@ pub(crate) fn is_unfit(
     }
     let (address, quorum) = (spend.address(), shared.network.quorum());
     let Some(ticket) = paid_ticket(&shared.network, spend) else { return Ok(true) };
-    let (is_waiver, Ticket { draw, form, .. }) = (ticket.is_waiver(), ticket);
+    let (is_waiver, Ticket { draw, form, .. }) = (ticket.is_waiver(), &ticket);
     // Liars may have kept it until it can no longer be opened. So it takes a pardon.
-    let is_unbidden = form == Form::Apart;
+    let is_unbidden = *form == Form::Apart;
     Ok(match shared.records.spend_version(&address)? {
         // It has no shares to go stale, and nobody checks the dealers of any that it brings.
         _ if form.pardoned().is_some() => !draw.dealings.is_empty(),
@@ -41,9 +41,9 @@ pub(crate) fn is_unfit(
         }
         // It gets no mark in any case, only an answer or a burn.
         Some(version) if version.tx != tx || version.is_marked() || version.is_burnt => false,
-        Some(_) if orphans::is_orphan(shared, &address, &draw, tx)? => true,
+        Some(_) if orphans::is_orphan(shared, &address, &ticket, tx)? => true,
         // Others may have marked it, so it is finished if that is safe.
-        Some(_) => !was_fair(shared, &address, &draw)?,
+        Some(_) => !was_fair(shared, &address, draw)?,
     })
 }
 

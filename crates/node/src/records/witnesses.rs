@@ -74,10 +74,15 @@ impl Records {
         let (from, mut rows) = (std::mem::take(&mut self.witnesses.prune_from), Vec::new());
         self.store.scan(UNSETTLED, &from, &mut |key, row| {
             rows.push((key.to_vec(), decode::<(Lock, Spend)>(UNSETTLED, row)));
-            if rows.len() > PRUNED_AT_ONCE { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if rows.len() > PRUNED_AT_ONCE {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         })?;
         self.witnesses.has_no_rows = from.is_empty() && rows.is_empty();
-        self.witnesses.prune_from = rows.get(PRUNED_AT_ONCE).map(|it| it.0.clone()).unwrap_or_default();
+        self.witnesses.prune_from =
+            rows.get(PRUNED_AT_ONCE).map(|it| it.0.clone()).unwrap_or_default();
         for (key, row) in rows {
             if !self.awaits_settle(row?.0)? {
                 self.store.delete(UNSETTLED, &key);

@@ -113,7 +113,8 @@ fn nothing_is_signed_while_the_cell_repeats_no_settle() {
     let (silence, writes) = (hush(&mut town, parent, |_| true), Rc::new(Cell::new(0)));
     let counter = Rc::clone(&writes);
     town.world.filter(move |it| {
-        counter.update(|count| count + u32::from(matches!(request(it), Some(Request::Write { .. }))));
+        counter
+            .update(|count| count + u32::from(matches!(request(it), Some(Request::Write { .. }))));
         Verdict::Pass
     });
     assert_eq!(town.sync(&shop).balance, partly_frozen());
