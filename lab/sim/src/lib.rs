@@ -31,6 +31,7 @@ mod scripts;
 mod settle_scripts;
 mod shape;
 mod siege;
+mod stall_scripts;
 mod storm;
 mod ticket_scripts;
 mod tickets;

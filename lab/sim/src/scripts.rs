@@ -37,6 +37,7 @@ use crate::settle_scripts::{
     burn_after_settle, inherited_settle, late_settle, parked_settle, refused_settle, stale_roster,
     stolen_keys,
 };
+use crate::stall_scripts::{stalled_mark, stalled_parent, stalled_settle};
 use crate::ticket_scripts::{
     burnt_draw, forgotten_dealers, late_escrow, own_dealers, rival_draws, second_pick, stale_draw,
     unaware_holder, unpaid_draw,
@@ -159,6 +160,9 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "forgotten-mark", cast: 4, liar: 3, play: forgotten_mark },
     Script { name: "passed-over", cast: 5, liar: 3, play: passed_over },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
+    Script { name: "stalled-parent", cast: 8, liar: 3, play: stalled_parent },
+    Script { name: "stalled-settle", cast: 6, liar: 3, play: stalled_settle },
+    Script { name: "stalled-mark", cast: 6, liar: 3, play: stalled_mark },
     Script { name: "lost-stand-in", cast: 8, liar: 7, play: lost_stand_in },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "chosen-facts", cast: 6, liar: 4, play: chosen_facts },

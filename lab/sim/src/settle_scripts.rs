@@ -126,7 +126,8 @@ pub fn refused_settle(trial: &mut Trial) -> Checked {
 /// With two former members' keys, the liar signs for their group that a spend which nobody has seen is
 /// vouched for, and settled.
 pub fn stolen_keys(trial: &mut Trial) -> Checked {
-    let (lock, child) = trial.unpaid_far_child();
+    let (unsent, child) = trial.far_child();
+    let lock = lock_of(&unsent);
     let (past, keys) = trial.steal_keys(lock, &[])?;
     for vouches in trial.forgeries(&past, (lock.key.address(), lock.tx), &keys) {
         for id in trial.world.group(lock.address()) {
@@ -138,7 +139,8 @@ pub fn stolen_keys(trial: &mut Trial) -> Checked {
 
 /// The same, where two members of the child's group still believe in the past group, and agree with each other.
 pub fn stale_roster(trial: &mut Trial) -> Checked {
-    let (lock, child) = trial.unpaid_far_child();
+    let (unsent, child) = trial.far_child();
+    let lock = lock_of(&unsent);
     let sleepers = trial.world.group(child.address());
     let (past, keys) = trial.steal_keys(lock, &sleepers[..2])?;
     trial.run_for(ROSTER_LIMIT)?;
@@ -201,13 +203,13 @@ impl Trial {
         Ok(())
     }
 
-    /// The lock of a spend that is never sent, and a child of it that lies with the extras.
-    fn unpaid_far_child(&mut self) -> (Lock, Spend) {
+    /// A spend that has not been sent, and a child of it that lies with the extras.
+    pub fn far_child(&mut self) -> (Spend, Spend) {
         let (purse, extras) = (self.scripted_purse(), &self.world.nodes()[..EXTRAS]);
         let is_far = |address| self.world.group(address).iter().all(|id| extras.contains(id));
         let far = (1..).map(|name| purse.pay(name)).find(|(_, coin)| is_far(coin.key().address()));
         let (parent, coin) = far.expect("half of all addresses are far");
-        (lock_of(&parent), coin.pay(0).0)
+        (parent, coin.pay(0).0)
     }
 
     /// Evicts two members, unknown to the `sleepers`. Returns the group as it was, and their keys with the liar's.

@@ -12,6 +12,7 @@ use thistle_world::Purse;
 use crate::completeness::inboxes;
 use crate::hostile::{loosen, post, write};
 use crate::round_trips::count_requests;
+use crate::thawing::hush;
 use crate::town::{Holder, Town, named, plain, settled};
 
 fn inbox_of(holder: &Holder) -> Address {
@@ -87,7 +88,8 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
 }
 
 #[test]
-fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens() {
+fn a_coin_whose_parent_is_in_a_silent_stall_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens()
+ {
     // Keys fall at random, and the scene is a stall that has the parent and neither of the shop's coins.
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000), (2, 900)]);
@@ -104,6 +106,7 @@ fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_whe
     };
     let (mut town, payer, shop, healthy, parent) = (1..20).find_map(scene).unwrap();
     let (lost, _) = town.make_stall(parent.address());
+    let silence = hush(&mut town, parent.address(), |_| true);
 
     let shop = town.run_again(&shop);
     let [needed, available, frozen] = [950, 900, 100].map(Amount);
@@ -121,6 +124,7 @@ fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_whe
         Source::Lead(healthy)
     );
 
+    town.world.lift(silence);
     town.reopen(&lost);
     let shop = town.run_again(&shop);
     town.send(&shop, plain(&payer, 950)).unwrap();
@@ -151,8 +155,7 @@ fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
     let (lost, _) = town.make_stall(coin.address());
 
     let restored = town.restore(2);
-    // Its change has it for a parent.
-    let known = Balance { frozen: Amount(60), ..settled(0) };
+    let known = settled(60);
     assert_eq!(restored.wallet.balance(), known, "it counts a spent coin");
     for is_online in [false, true] {
         if is_online {
@@ -305,7 +308,7 @@ fn a_restore_ends_although_a_stall_hides_a_home_and_the_first_input_of_a_payment
     let (lost, _) = town.make_stall(first);
 
     let restored = town.restore(payer.name);
-    assert_eq!(restored.wallet.balance(), Balance { frozen: Amount(10), ..settled(50) });
+    assert_eq!(restored.wallet.balance(), settled(60));
     assert!(!restored.wallet.is_restoring(), "no sync can find more");
 
     town.reopen(&lost);

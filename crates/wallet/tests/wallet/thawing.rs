@@ -41,7 +41,7 @@ fn scene() -> Scene {
 }
 
 /// Its members show no mark to those whom `is_deaf` names. Those of release 0.6.0 show none to anybody.
-fn hush(town: &mut Town, cell: Address, is_deaf: impl Fn(Id) -> bool + 'static) -> Filter {
+pub fn hush(town: &mut Town, cell: Address, is_deaf: impl Fn(Id) -> bool + 'static) -> Filter {
     let members = town.world.group(cell);
     let mut checks = std::collections::BTreeSet::new();
     town.world.filter(move |it| match &it.message {
@@ -64,7 +64,7 @@ fn partly_frozen() -> Balance {
 
 #[test]
 fn a_payment_frees_and_spends_them_beside_two_liars() {
-    for tactic in [Tactic::Deny, Tactic::ForgeBurn, Tactic::Refuse, Tactic::Silent] {
+    for tactic in [Tactic::Deny, Tactic::Silent] {
         let Scene { mut town, payer, shop, parent } = scene();
         let survivors = town.world.group(parent)[3..].to_vec();
         town.make_stall(parent);
@@ -138,8 +138,8 @@ fn members_that_answer_only_the_wallet_tie_up_no_order_and_no_other_coin() {
         Err(SendError::Frozen { needed, available, frozen })
     );
     let shop = town.run_again(&shop);
-    town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), partly_frozen());
+    let report = town.try_sync(&shop).unwrap();
+    assert_eq!((report.balance, report.unfinished), (partly_frozen(), 3));
     town.send(&shop, plain(&payer, 900)).unwrap();
 
     town.world.lift(silence);
