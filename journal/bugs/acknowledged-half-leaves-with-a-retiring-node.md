@@ -1,6 +1,6 @@
 # An acknowledged half leaves with a retiring node
 
-**Fixed as found, and open if the witness is lost. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
+**Fixed, but for a crash within 5 s of the mark. Found by** an independent tester (a model) of the rules for [lone items](../lone-items.md).
 
 **How it showed.** A payer burnt 30 coins, with a wide third spend of each at one member alone. A spend that only this member then took reached no other. The member retired, and the spend's rival never burnt.
 
@@ -8,13 +8,19 @@
 
 **Fix.** A lone spend that comes with its witness is taken as a write from its lister, which needs no allowance. And marks beside a burn count as relayed. It costs a parent check, as copying that spend did before.
 
-**What it leaves.** A payer can still use the allowance up, with marks whose witnesses are gone. A half is then lost if its only holder also loses the witness, by a restart or 1,000 later writes, before any neighbour has read its log. That half was never saved.
+**What that left.** A payer can still use the allowance up, with marks whose witnesses are gone. A half was then lost if its only holder also lost the witness, by a restart or 1,000 later writes, before any neighbour had read its log. That half was never saved.
 
-Without its witness, such a mark is a signature and a claim, and so is a liar's junk. Two ways round that were built, and taken back.
+**Second fix.** A member stores the witness if it has not marked the spend's settle 2 s later, at its next tick. It does so at once at a clean stop, or when the witness would leave memory. It deletes the row once the settle is marked, or the cell is dropped.
+A payment's settle follows within a round trip, so it writes nothing more. A spend that is never settled keeps its row, beside a record that stays for ever anyway. So the table needs no fixed room that a flood could fill.
 
-| Attempt | Outcome |
+| Option that lost | Why |
 |---|---|
-| Waive no marked spend of a leaver | `a_leaver_is_released_however_many_lone_items_it_has` fails. Any payer could hold a retiring node for days. |
-| Keep each witness on disk, and serve it from there | The open test passes. But it is a new table, and a second row for every payment. A flood pushes a witness out of any fixed room, so each must stay until its mark has spread, and nothing tracks that yet. This is the way to a fix. |
+| Waive no marked spend of a leaver | Built. `a_leaver_is_released_however_many_lone_items_it_has` fails. Any payer could hold a retiring node for days. |
+| Keep every witness on disk | Built. It is a second row for every payment. |
+| Store it unless 3 members list the mark within 2 s | This was the plan. Quiet logs are read every 6 s, so ordinary payments would have stored theirs. |
+| Put it among the kept writes | Their room is fixed, and a flood takes it. |
 
-**Test.** `a_spend_that_one_member_took_reaches_all_with_no_allowance_left`, in `crates/node/tests/node/junk.rs`. `so_does_one_whose_witness_that_member_has_lost` is expected to fail.
+**What is left.** The holder crashes within 2 to 5 s of its mark, before any neighbour has read its log, and the payer has used its allowance up. When the member answers, a lone write looks just like an ordinary one, so only a row for every payment closes that.
+Without its witness, the mark is a signature and a claim, and so is a liar's junk.
+
+**Tests,** in `crates/node/tests/node/junk.rs`: `a_spend_that_one_member_took_reaches_all_with_no_allowance_left` and the three after it. `a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left` is expected to fail. No test covers the clean stop.

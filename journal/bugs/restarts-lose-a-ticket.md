@@ -1,4 +1,4 @@
-# Three restarts beside two liars lose a ticket (partly open)
+# Three restarts beside two liars lose a ticket
 
 **Found by** reading: trustees kept [escrows](../draw-escrow.md) only in memory. 66 real joins under restarts, with no liars, lost nothing.
 
@@ -28,8 +28,14 @@ Rule 3 can write a draw late, in the moment in which its joiner writes a replace
 | A late trustee that is shown two shares records the draw itself, if no holder has gone | After one reboot at any time, liars that step out and return could time that to burn the replacement. |
 | The joiner waits for all 7 takers | It passes the test below and saves no ticket: the first relay gives liars the draw anyway. |
 
-**What is left.** Beside two liars, three honest trustees reboot, or are down or cut off for over 12 s, and **one of them had not taken the escrow.** The liars then deny the fifth word that rule 3 needs.
-`a_draw_that_one_of_three_rebooted_trustees_never_took_costs_no_ticket_when_liars_offer_it_stale` is expected to fail. It is this bug's first test, with reboots for its restarts.
+**What that left.** Beside two liars, three honest trustees reboot, or are down or cut off for over 12 s, and **one of them had not taken the escrow.** The liars then deny the fifth word that rule 3 needs.
+`a_draw_that_one_of_three_rebooted_trustees_never_took_costs_no_ticket_when_liars_offer_it_stale` was expected to fail. It is this bug's first test, with reboots for its restarts.
 
 Nothing stored can close that. A trustee that rebooted before it took the escrow sees two members relay two shares, under a stamp that it cannot date. It sees just the same when two liars replay a lapsed escrow, and must then keep its share.
-A fix needs another rule for marking a draw that few holders are left to open, such as the pardon that old draws take.
+
+**Second fix.** A member marked a copied draw while any 3 holders were there, and 2 of those may lie. At a ticket's first key it now needs 5. With fewer, the draw is refused, and its joiner takes the [waiver or the pardon](../draw-pardon.md). That test now passes, with a new draw.
+
+The plan was to give no stale draw a first-hand mark. But a draw is stale as soon as 3 holders ask to retire, although they wait to open it, and the script `forgotten-dealers` rests on that. And a second key has no waiver, so its draw could be neither finished nor replaced.
+
+**Cost.** A draw with 3 or 4 honest holders left used to be finished. It is now replaced, or pardoned after 2 minutes.
+At a second key 3 holders still do. So a ticket can be lost this way only if its first key was waived, and the same faults then strike its second draw.

@@ -15,7 +15,8 @@ pub struct Balance {
     /// Change on its way back, and all the coins of a payment that the log may yet refuse. Also payments that
     /// were made to a key in a stalled cell, and in a watch-only wallet, uncollected ones of earlier releases.
     pub pending: Amount,
-    /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens.
+    /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens, and the
+    /// latter also once a sync has moved them.
     pub frozen: Amount,
     /// A stalled cell holds an inbox, a key that a note pays, or records of an earlier release, and may hide
     /// payments from before it stalled. No sync makes the balance `complete` until it reopens.
