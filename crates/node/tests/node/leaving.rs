@@ -73,7 +73,22 @@ fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
     let have_dropped =
         |world: &World| nodes[6..8].iter().all(|far| record(world, *far, address).is_none());
     // The members keep holders back for 2 minutes, and no longer, while the draw is unopened.
-    assert!(!scene.world.run_until(12 * SOON, have_dropped));
+    let are_released = |world: &World| {
+        let is_here = |name: &str| {
+            name.parse::<thistle_overlay::Cell>()
+                .unwrap()
+                .contains(thistle_protocol::position_of(&address))
+        };
+        let mut cells = nodes[6..8].iter().flat_map(|far| world.node(*far).unwrap().status().cells);
+        !cells.any(|cell| is_here(&cell.name))
+    };
+    assert!(!scene.world.run_until(12 * SOON, are_released));
+    assert!(scene.world.run_until(6 * SOON, are_released));
+    // They keep the cell while their group could form again.
+    assert!(!scene.world.run_until(3 * SOON, have_dropped));
+    scene.world.crash(nodes[0]);
+    run_until_evicted(&mut scene, nodes[0]);
+    scene.world.restart(nodes[0]);
     assert!(scene.world.run_until(6 * SOON, have_dropped));
     // Of the four holders of shares, only the two displaced ones may answer.
     let stayers = nodes[..2].to_vec();
