@@ -76,8 +76,7 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     let (earlier, batches) = (Untold::list(session)?, Batches::list(session)?);
     let synced = session.sync(patience.for_sync());
     let report = synced.as_ref().ok();
-    let mut balance = report.map_or_else(|| session.wallet.balance(), |report| report.balance);
-    balance.complete &= report.is_some();
+    let balance = report.map_or_else(|| session.wallet.balance().into(), |report| report.balance);
     let mut text = report::describe(balance);
     if let Some(SyncReport { received, waiting_notes, unknown_notes, stalled_notes, .. }) = report {
         text.insert_str(0, &format!("Payments received: {received}\n"));

@@ -7,7 +7,7 @@ use crate::plan::Plan;
 use crate::pool::SILENT_AFTER;
 use crate::{Wallet, WalletError};
 
-/// What a wallet has. Only final money is spendable.
+/// What a wallet has, by a sync or a [look](Wallet::checked_balance) that began after the question. Only final money is spendable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
     /// Final money that no payment is using. Merging coins does not change it.
@@ -25,23 +25,43 @@ pub struct Balance {
     pub complete: bool,
 }
 
+/// What a copy has counted so far. It has no `complete`, since payments in and out may have been made since its last
+/// look, and the wallet may never have had these amounts. The fields are those of [`Balance`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LastBalance {
+    /// See [`Balance::spendable`].
+    pub spendable: Amount,
+    /// See [`Balance::pending`].
+    pub pending: Amount,
+    /// See [`Balance::frozen`].
+    pub frozen: Amount,
+    /// See [`Balance::has_stalled_records`].
+    pub has_stalled_records: bool,
+}
+
+/// Nothing has checked it, so it is incomplete.
+impl From<LastBalance> for Balance {
+    fn from(LastBalance { spendable, pending, frozen, has_stalled_records }: LastBalance) -> Self {
+        Self { spendable, pending, frozen, has_stalled_records, complete: false }
+    }
+}
+
 impl Wallet {
     /// The balance as of this copy's last look at the network, less what it has paid since.
     /// [`Wallet::checked_balance`] looks again.
-    pub fn balance(&self) -> Balance {
+    pub fn balance(&self) -> LastBalance {
         let Shares { at_hand, merging, returning, proposed, frozen } = self.shares();
         let income = self.0.books.borrow().totals.unsettled_units;
-        Balance {
+        LastBalance {
             spendable: Amount(at_hand.saturating_add(merging)),
             pending: Amount(returning.saturating_add(proposed).saturating_add(income)),
             frozen: Amount(frozen),
             has_stalled_records: self.hides_records(),
-            complete: self.is_up_to_date() && self.0.moments.are_in_order(),
         }
     }
 
     /// The same, without the payments that have come in since the entry `last`, and that the log lacks.
-    pub(crate) fn balance_without_news(&self, last: u64) -> Result<Balance, WalletError> {
+    pub(crate) fn balance_without_news(&self, last: u64) -> Result<LastBalance, WalletError> {
         let mut balance = self.balance();
         self.read(|books| {
             for (_, posting) in books.postings(last, usize::MAX)? {
@@ -49,7 +69,7 @@ impl Wallet {
                 let is_spent = books.knows_coin(key)? && books.unspent(key)?.is_none();
                 let is_income = matches!(posting.cause, Cause::Received { .. });
                 if is_income && !is_spent && !books.is_income_logged(key)? {
-                    let Balance { frozen, spendable, .. } = &mut balance;
+                    let LastBalance { frozen, spendable, .. } = &mut balance;
                     let Amount(share) = if books.is_frozen(key) { frozen } else { spendable };
                     *share = share.saturating_sub(posting.output.amount.0);
                 }

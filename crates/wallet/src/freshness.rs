@@ -152,7 +152,9 @@ impl Wallet {
         self.0.books.borrow().totals.restoring
     }
 
-    pub(crate) fn is_up_to_date(&self) -> bool {
+    /// Whether this copy's last search left nothing open, and nothing has cast doubt on it. That says nothing of
+    /// later payments, or of the [amounts](Wallet::balance).
+    pub fn was_up_to_date(&self) -> bool {
         self.knows(&Scope::Coins, self.0.freshness.knows_the_past())
             && !self.is_hidden(&Scope::Coins)
     }
@@ -191,7 +193,7 @@ impl Wallet {
             if let Some(balance) = client.timeout(patience, &mut check).await {
                 return balance;
             } else if answers.get() - before < STEADY_ANSWERS {
-                return Balance { complete: false, ..self.balance() };
+                return self.balance().into();
             }
         }
     }
@@ -222,6 +224,7 @@ impl Wallet {
                 _ => outlook = Outlook::Behind,
             }
         }
+        let mut balance = Balance::from(balance);
         balance.complete = outlook == Outlook::Complete && !balance.has_stalled_records;
         balance.has_stalled_records |= outlook == Outlook::Hidden;
         balance
@@ -250,7 +253,6 @@ impl Wallet {
     }
 
     async fn confirm(&self, scope: &Scope, patience: Duration) -> Outlook {
-        let start = self.moment();
         let is_confirmed = if self.is_online() {
             self.await_look(scope, patience).await
         } else {
@@ -262,12 +264,7 @@ impl Wallet {
             }
             self.knows(scope, outlook == Outlook::Complete) && !self.is_hidden(scope)
         };
-        if !is_confirmed {
-            return Outlook::Behind;
-        } else if scope.memo().is_none() {
-            self.0.moments.listed_from(start);
-        }
-        Outlook::Complete
+        if is_confirmed { Outlook::Complete } else { Outlook::Behind }
     }
 
     /// A glance passes over stalled cells, so it is repeated if one reopens meanwhile.

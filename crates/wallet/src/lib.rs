@@ -65,7 +65,7 @@ mod wallet;
 
 pub use addresses::MAX_ADDRESSES;
 pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
-pub use balance::Balance;
+pub use balance::{Balance, LastBalance};
 pub use bookmark::Bookmark;
 pub use books::StopsHeard;
 pub use claim::treasury_delivery;

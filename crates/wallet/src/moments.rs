@@ -14,7 +14,7 @@ use thistle_protocol::Time;
 use crate::history::Cause;
 use crate::log::Interest;
 use crate::search::Search;
-use crate::{Balance, Wallet, WalletError};
+use crate::{Balance, LastBalance, Wallet, WalletError};
 
 /// A sync is incomplete if so many rounds have all had news of both kinds.
 const MAX_ROUNDS: usize = 8;
@@ -26,29 +26,13 @@ const PAUSE: Duration = Duration::from_secs(2);
 pub(crate) struct Moments {
     /// How many payments this run has learnt of that the log may have ahead of earlier income.
     unordered: Cell<u64>,
-    /// That count as of the last that another copy made, and as of the last listing of the inboxes.
-    foreign: Cell<u64>,
-    listed: Cell<u64>,
     /// How often an order has followed income since the last pause, and when it last did.
     turns: Cell<(u32, Time)>,
 }
 
 impl Moments {
-    pub fn count_unordered(&self, is_own: bool) {
+    pub fn count_unordered(&self) {
         self.unordered.update(|count| count + 1);
-        if !is_own {
-            self.foreign.set(self.unordered.get());
-        }
-    }
-
-    /// All the income from before `then` is in the books.
-    pub fn listed_from(&self, then: Moment) {
-        self.listed.update(|it| it.max(then.unordered));
-    }
-
-    /// Whether the books have the income that came before each payment of another copy.
-    pub fn are_in_order(&self) -> bool {
-        self.foreign.get() <= self.listed.get()
     }
 }
 
@@ -97,7 +81,7 @@ impl Wallet {
         &self,
         mut listed: Moment,
     ) -> Result<Balance, WalletError> {
-        let read = || Balance { complete: self.is_up_to_date(), ..self.balance() };
+        let read = || Balance { complete: self.was_up_to_date(), ..self.balance().into() };
         let (mut rounds, mut balance) = (0..MAX_ROUNDS, read());
         while self.must_list_again(&mut listed) {
             if rounds.next().is_none() {
@@ -107,7 +91,6 @@ impl Wallet {
             // Another copy may have moved a note to the log, so an empty listing shows nothing by itself.
             Search::new(self).take_new_notes().await?;
             self.catch_up(Interest::Money).await?;
-            self.0.moments.listed_from(listed);
             if !self.has_received_since(listed)? {
                 break;
             }
@@ -123,8 +106,8 @@ impl Wallet {
         &self,
         start: Moment,
         patience: Duration,
-        mut balance: Balance,
-    ) -> Result<Balance, WalletError> {
+        mut balance: LastBalance,
+    ) -> Result<LastBalance, WalletError> {
         let (mut listed, mut counted) = (start, start);
         while self.must_list_again(&mut listed) {
             if !self.has_all_receipts(patience).await {
@@ -140,7 +123,7 @@ impl Wallet {
 
     /// The balance with no income that is newer than its spending. Other copies may have paid before any
     /// credit, so it reads the log, and leaves out what only a note has brought meanwhile.
-    pub(crate) async fn balance_by_log(&self) -> Result<Balance, WalletError> {
+    pub(crate) async fn balance_by_log(&self) -> Result<LastBalance, WalletError> {
         let credited = self.entries_made();
         self.catch_up(Interest::Money).await?;
         self.until(|| self.read(|books| Ok(books.doubted_coins == 0))).await?;

@@ -135,8 +135,7 @@ impl Wallet {
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         let look =
             async { self.catch_up(Interest::Watchers).await.and(search.check_spending().await) };
-        look.await.inspect_err(|_| self.0.freshness.doubt())?;
-        if self.0.moments.are_in_order() { Ok(()) } else { search.run(LogCheck::Read).await }
+        look.await.inspect_err(|_| self.0.freshness.doubt())
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.

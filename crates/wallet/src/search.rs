@@ -70,7 +70,7 @@ impl<'a> Search<'a> {
     pub async fn run(&self, log_check: LogCheck) -> Result<(), WalletError> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.begin_finishing();
-        let (start, start_unix_ms, moment) = (freshness.start(), wallet.unix_ms(), wallet.moment());
+        let (start, start_unix_ms) = (freshness.start(), wallet.unix_ms());
         let found = self.collect().await;
         self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
         wallet.heed_stalls()?;
@@ -101,7 +101,6 @@ impl<'a> Search<'a> {
             })?;
             if !wallet.is_restoring() {
                 freshness.searched_from(start);
-                wallet.0.moments.listed_from(moment);
                 wallet.0.progress.notify_all();
             }
             Ok::<_, WalletError>(())

@@ -16,7 +16,7 @@ pub(crate) const STALL: Duration = Duration::from_secs(10);
 /// What a sync did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
-    /// What the wallet had at one moment of the sync. [`Wallet::balance`] may count later spending, and is then incomplete.
+    /// What the wallet had at one moment of the sync. [`Wallet::balance`] may count later spending.
     pub balance: Balance,
     /// Incoming payments that this copy learnt are final.
     pub received: u64,
@@ -57,8 +57,8 @@ impl Wallet {
                 wallet.0.freshness.doubt();
             }
             report.unfinished += unchecked?;
-            report.balance = wallet.balance();
-            if wallet.is_up_to_date() {
+            report.balance = wallet.balance().into();
+            if wallet.was_up_to_date() {
                 let entries = wallet.entries_made();
                 let collected = wallet.collect_up_to_spending(start).await;
                 report.balance = collected.inspect_err(|_| wallet.0.freshness.doubt())?;
@@ -72,7 +72,7 @@ impl Wallet {
     }
 
     /// A [sync](Wallet::sync) that wakes no order and waits for none, for a request that may yet be refused.
-    /// It finishes only the payments that the log has decided.
+    /// It finishes only the payments that the log has decided, and checks no balance.
     pub async fn refresh(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| wallet.sync_now(LogCheck::Confirm).await).await
     }
@@ -115,7 +115,7 @@ impl Wallet {
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
         let open = (self.transfers_in_flight() - self.transfers_after(due).count()) as u64;
         Ok(SyncReport {
-            balance: self.balance(),
+            balance: self.balance().into(),
             received: self.received_since(first_sequence)?,
             unfinished: unknown
                 + self.count_letters()

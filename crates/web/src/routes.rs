@@ -12,7 +12,7 @@ use thistle_embed::local::unix_ms;
 use thistle_teller::failure::{Code, Failure};
 use thistle_teller::limits::{MAX_WAIT_S, NETWORK_PATIENCE};
 use thistle_teller::{balance, payments, requests};
-use thistle_wallet::{Balance, Waiting, Wallet};
+use thistle_wallet::{LastBalance, Waiting, Wallet};
 
 use crate::history;
 use crate::link::Trouble;
@@ -38,7 +38,7 @@ struct Query {
 #[derive(PartialEq)]
 struct Glance {
     last_entry: u64,
-    balance: Balance,
+    balance: LastBalance,
     orders: Vec<Waiting>,
     trouble: Option<Trouble>,
     is_stuck: bool,
@@ -125,7 +125,7 @@ impl Routes {
             let glance = Glance {
                 last_entry,
                 // It lapses with time alone.
-                balance: Balance { complete: false, ..wallet.balance() },
+                balance: wallet.balance(),
                 orders: orders.iter().map(|order| order.waiting).collect(),
                 trouble: trouble.get(),
                 is_stuck: client

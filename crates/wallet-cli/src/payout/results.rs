@@ -11,7 +11,7 @@ use thistle_program::destination::Destination;
 use thistle_program::files::Readers;
 use thistle_program::output::Format;
 use thistle_sheets::{Collection, Report, Row, RowResult, Sheet, inert};
-use thistle_wallet::Balance;
+use thistle_wallet::LastBalance;
 use thistle_wallet::payout::{Rehearsal, Results, Survey, TakenOver};
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
@@ -65,14 +65,14 @@ impl<'s> Printer<'s> {
         Ok(Printer { sheet, path: path.map(usable).transpose()?, columns, format })
     }
 
-    pub fn report(&self, results: &Results, balance: Balance) -> Result<()> {
+    pub fn report(&self, results: &Results, balance: LastBalance) -> Result<()> {
         let mut report = self.sheet.report(results, balance.spendable, false);
         let rows = std::mem::take(&mut report.results);
         self.print(&report, &rows, &summary(&report), self.path.as_ref())
     }
 
     /// A payout that could not go on has its rows listed too, but replaces no file.
-    pub fn rehearsal(&self, rehearsal: &Rehearsal, balance: Balance) -> Result<()> {
+    pub fn rehearsal(&self, rehearsal: &Rehearsal, balance: LastBalance) -> Result<()> {
         let mut report = self.sheet.rehearsal(rehearsal, balance.spendable);
         let rows = std::mem::take(&mut report.results);
         let verdict = if rehearsal.lack.is_none() { "" } else { ", which is NOT enough" };

@@ -81,7 +81,7 @@ impl Wallet {
             return Ok(());
         }
         if !plan.orders.is_empty() && !intent.follows_income(&plan) {
-            self.0.moments.count_unordered(own.is_some());
+            self.0.moments.count_unordered();
         }
         let built = match &own {
             Some(own) => Rc::clone(&own.built),

@@ -186,7 +186,7 @@ impl Wallet {
             let found = join_all(plan.inputs.iter().map(|it| finality(&client, it.key))).await;
             let is_unpaid = self.is_watch_only() && found.iter().all(|it| *it == Finality::NotYet);
             if found.contains(&Finality::Final(intent.transaction)) {
-                self.0.moments.count_unordered(false);
+                self.0.moments.count_unordered();
                 self.open_transfer(self.rebuild(plan, intent.transaction)?, Author::Another)?;
             } else if !is_unpaid && !found.iter().any(|it| matches!(it, Finality::Final(_))) {
                 result = Err(WalletError::Undecided);

@@ -21,16 +21,10 @@ fn close_town(grants: &[(u32, u64)]) -> Town {
 
 #[test]
 fn a_sync_neither_waits_for_the_later_payments_of_another_copy_nor_counts_them() {
-    [2, 3].into_iter().for_each(|distance| sync_beside_a_payer(distance, false));
+    [2, 3].into_iter().for_each(sync_beside_a_payer);
 }
 
-#[test]
-#[should_panic(expected = "its last balance is incomplete")] // Known bug: last-balance-stays-incomplete-after-another-copy-pays
-fn the_balance_is_still_complete_after_such_a_sync() {
-    [2, 3].into_iter().for_each(|distance| sync_beside_a_payer(distance, true));
-}
-
-fn sync_beside_a_payer(distance: u32, must_stay_complete: bool) {
+fn sync_beside_a_payer(distance: u32) {
     let mut town = close_town(&[(1, 1_000_000)]);
     let (near, shop, mut far) = (town.create(1), town.create(2), town.restore(1));
     town.go_online(&near);
@@ -49,10 +43,7 @@ fn sync_beside_a_payer(distance: u32, must_stay_complete: bool) {
         let start = town.world.now();
         let report = town.try_sync(&far).unwrap();
         let took = town.world.now() - start;
-        assert!(
-            !must_stay_complete || far.wallet.balance().complete,
-            "its last balance is incomplete"
-        );
+        assert!(far.wallet.was_up_to_date(), "later payments have put it in doubt");
         let is_right = report.unfinished == 0 && report.balance.complete;
         assert!(
             is_right && took < Duration::from_secs(10),
@@ -110,8 +101,6 @@ fn shown(
         };
         let total = |it: Balance| it.complete.then_some(it.spendable.0 + it.pending.0);
         shown.extend(total(balance));
-        let after = total(far.wallet.balance());
-        assert!(after.is_none_or(|it| (1000..=1100).contains(&it)), "it never had {after:?}");
     }
     assert!(shown.iter().all(|it| *it <= 1100), "{shown:?}");
     assert!(far.history().iter().all(|it| it.kind != thistle_wallet::Kind::Lost));
@@ -200,7 +189,7 @@ fn an_order_that_has_waited_since_its_listing_leaves_readers_to_list_again() {
     });
     town.world.run_for(Duration::from_secs(5));
     town.try_sync(&far).unwrap();
-    assert_eq!(far.wallet.balance(), settled(100));
+    assert_eq!(far.balance(), settled(100));
     let id = shop.id;
     town.world.filter(move |it| match &it.message {
         Message::Reply { body: Reply::Notes(_), .. } if it.to == id => Verdict::Drop,
@@ -212,17 +201,22 @@ fn an_order_that_has_waited_since_its_listing_leaves_readers_to_list_again() {
         town.world.finish(send).unwrap();
     }
     town.ask(&far, async |wallet| wallet.read_archive().await).unwrap();
-    let balance = far.wallet.balance();
+    let balance = look(&mut town, &far);
     assert!(!balance.complete || balance == settled(100), "it never had {balance:?}");
+    assert_eq!(town.sync(&far).balance, settled(100));
 }
 
 #[test]
-#[should_panic(expected = "it never had")] // Known bug: last-balance-lacks-income-before-an-own-payment
 fn a_complete_balance_has_the_income_that_came_before_its_own_payment() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
     let (shop, bank) = (town.create(1), town.create(2));
     town.send(&bank, plain(&shop, 100)).unwrap();
     town.send(&shop, plain(&bank, 100)).unwrap();
-    let balance = shop.wallet.balance();
-    assert!(!balance.complete || balance == settled(1000), "it never had {balance:?}");
+    let unseen = Balance { complete: false, ..settled(900) };
+    assert_eq!([shop.wallet.balance().into(), look(&mut town, &shop)], [unseen; 2]);
+    assert_eq!(town.sync(&shop).balance, settled(1000));
+    town.go_online(&shop);
+    town.send(&bank, plain(&shop, 100)).unwrap();
+    town.send(&shop, plain(&bank, 100)).unwrap();
+    assert_eq!(look(&mut town, &shop), settled(1000));
 }

@@ -69,7 +69,7 @@ fn a_cancel_ends_a_stored_proposal_that_no_member_has() {
         let payer = town.open(1, payer.disk);
         assert!(!is_paid(&mut town, &payer, "rent"), "the cancel paid it");
         let payer = restart(&mut town, payer);
-        assert_eq!(payer.wallet.balance().spendable.0, 100, "the cancel paid it, or kept its coin");
+        assert_eq!(payer.balance().spendable.0, 100, "the cancel paid it, or kept its coin");
         assert_shop_has(&mut town, &[&payer], &shop, 0);
     }
 }

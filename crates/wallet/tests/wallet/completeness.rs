@@ -101,7 +101,7 @@ fn a_stalled_inbox_counts_although_its_address_is_learnt_after_the_stall() {
     let (mut town, stale, _) = stall_an_inbox_of_a_later_address(0);
     assert!(!look(&mut town, &stale).complete);
     town.sync(&stale);
-    let balance = stale.wallet.balance();
+    let balance = stale.balance();
     assert!(balance.has_stalled_records && !balance.complete, "an inbox is unread");
 }
 
@@ -180,7 +180,7 @@ fn a_run_that_asks_nobody_remembers_that_a_payment_may_be_final() {
         let (mut town, standby, _) = stall_a_final_payment(1, is_old);
         town.sync(&standby);
         let command = town.run_again(&standby);
-        assert!(command.wallet.balance().has_stalled_records, "its history passes for whole");
+        assert!(command.balance().has_stalled_records, "its history passes for whole");
     }
 }
 
@@ -265,7 +265,7 @@ fn a_sync_that_nobody_answers_ends_within_a_minute_however_much_it_has_to_ask() 
     assert!(took <= Duration::from_secs(60), "the sync took {took:?}");
     town.world.lift(filter);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(6000));
+    assert_eq!(shop.balance(), settled(6000));
 }
 
 #[test]
@@ -273,10 +273,10 @@ fn a_stall_of_its_payers_cell_freezes_no_coin() {
     let (mut town, shop, gone) = stall_a_final_payment(0, false);
     town.reopen(&gone);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(100));
+    assert_eq!(shop.balance(), settled(100));
     town.make_stall(shop.wallet.payers().unwrap()[0].address());
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance().frozen, Amount::ZERO, "a coin elsewhere is frozen");
+    assert_eq!(shop.balance().frozen, Amount::ZERO, "a coin elsewhere is frozen");
 }
 
 /// A move would show the payer that the coins have one owner, and could land in a stall that is not yet listed.

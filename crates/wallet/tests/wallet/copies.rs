@@ -77,7 +77,7 @@ fn kill_a_send_at_every_message(how: Recovery) {
         town.send(&payer, named("a", &shop, 70)).unwrap();
         town.drain(&payer, 30 - other);
         town.sync(&shop);
-        assert_eq!(shop.wallet.balance(), settled(70 + other), "killed after {messages} messages");
+        assert_eq!(shop.balance(), settled(70 + other), "killed after {messages} messages");
         let sent =
             payer.history().into_iter().filter(|entry| matches!(entry.kind, Kind::Sent { .. }));
         assert_eq!(sent.map(|entry| entry.amount.0).sum::<u64>(), 100);
@@ -114,11 +114,11 @@ fn a_send_without_an_id_is_paid_wholly_or_not_at_all() {
         let was_cut =
             kill_after(&mut town, &payer, messages, |town| town.start(&payer, plain(&shop, 70)));
         let payer = town.restore(payer.name);
-        let left = payer.wallet.balance().spendable.0;
+        let left = payer.balance().spendable.0;
         assert!(left == 100 || left == 30, "{left} after {messages} messages");
         town.drain(&payer, left);
         town.sync(&shop);
-        assert_eq!(shop.wallet.balance(), settled(100 - left), "killed after {messages} messages");
+        assert_eq!(shop.balance(), settled(100 - left), "killed after {messages} messages");
         if !was_cut {
             return;
         }
@@ -141,11 +141,7 @@ fn a_recipient_killed_at_any_message_of_a_sync_is_credited_once() {
         for how in [Recovery::SameDisk, Recovery::OldBackup, Recovery::SeedOnly] {
             let copy = recover(&mut town, &shop, backup.snapshot(), how);
             town.sync(&copy);
-            assert_eq!(
-                (copy.wallet.balance(), copy.history().len()),
-                (settled(7), 1),
-                "{messages}"
-            );
+            assert_eq!((copy.balance(), copy.history().len()), (settled(7), 1), "{messages}");
         }
         if !was_cut {
             return;
@@ -182,7 +178,7 @@ fn copies_that_race_on_a_bad_network_pay_each_id_once() {
         assert_eq!(shop.received(), ids, "seed {seed}");
         for copy in &copies {
             town.sync(copy);
-            assert_eq!(copy.wallet.balance(), settled(40), "seed {seed}");
+            assert_eq!(copy.balance(), settled(40), "seed {seed}");
         }
         town.drain(&copies[0], 40);
     }
@@ -204,7 +200,7 @@ fn an_intent_that_another_copy_has_overtaken_adds_nothing_to_the_balance_and_tak
         town.world.run_for(ROUND_TRIP * 3);
         task
     });
-    let units = || slow.wallet.balance().spendable.0 + slow.wallet.balance().pending.0;
+    let units = || slow.balance().spendable.0 + slow.balance().pending.0;
     assert_eq!((units(), slow.wallet.funds().0), (1000, 550));
     town.send(&quick, named("shared", &shop, 200)).unwrap();
     let (writer, reader) = (quick.wallet.clone(), slow.wallet.clone());
@@ -219,7 +215,7 @@ fn an_intent_that_another_copy_has_overtaken_adds_nothing_to_the_balance_and_tak
         town.world.finish(task).unwrap();
     }
     town.sync(&slow);
-    assert_eq!(slow.wallet.balance(), settled(550));
+    assert_eq!(slow.balance(), settled(550));
 }
 
 #[test]
@@ -236,9 +232,8 @@ fn two_online_copies_settle_the_same_notes_and_agree() {
     assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1, "{results:?}");
     town.drain(&copies[0], 200);
     // With no sync, the other copy learns of it from the log.
-    let caught_up = town
-        .world
-        .run_until(Duration::from_secs(700), |_| copies[1].wallet.balance() == settled(0));
+    let caught_up =
+        town.world.run_until(Duration::from_secs(700), |_| copies[1].balance() == settled(0));
     assert!(caught_up);
 }
 
@@ -273,7 +268,7 @@ fn a_liar_that_hides_a_transactions_outputs_does_not_hide_the_change() {
             .for_each(|(from, message)| town.world.send(from, victim, message));
     }
     assert_eq!(sync.try_take().unwrap().unwrap().unfinished, 0);
-    assert_eq!(other.wallet.balance(), settled(70));
+    assert_eq!(other.balance(), settled(70));
     town.world.lift(filter);
     town.drain(&other, 70);
 }
@@ -304,7 +299,7 @@ fn a_spend_that_only_a_silent_witness_holds_is_finished_from_its_intent() {
     town.world.run_for(ROUND_TRIP * 8);
     town.crash(&payer);
     let restored = town.restore(1);
-    assert_eq!(restored.wallet.balance(), settled(70));
+    assert_eq!(restored.balance(), settled(70));
     town.world.lift(filter);
     town.drain(&shop, 30);
 }
@@ -346,5 +341,5 @@ fn a_note_is_not_cleared_because_another_copy_has_logged_an_entry_equal_to_a_lat
     town.read_archive(&stale).unwrap();
     town.world.run_for(Duration::from_secs(5));
     town.crash(&stale);
-    assert_eq!(town.restore(2).wallet.balance(), settled(30));
+    assert_eq!(town.restore(2).balance(), settled(30));
 }

@@ -54,7 +54,7 @@ fn look(is_lost: fn(&Request) -> bool, has_collected: bool) -> ((u64, usize), u3
             credited += u64::from(matches!(entry.kind, Kind::Received { .. }));
             read = entry.sequence;
         }
-        let balance = shop.wallet.balance();
+        let balance = shop.balance();
         let short = credited - balance.spendable.0;
         assert_eq!(short, balance.pending.0, "money is in neither amount");
         moments += u32::from(short > 0);

@@ -18,7 +18,7 @@ fn for_both_kinds(scene: fn(&mut Town, [&Holder; 3], &str) -> u64) {
         let units = scene(&mut town, [&first, &second, &shop], &id);
         town.world.run_for(Duration::from_secs(30));
         town.sync(&shop);
-        assert_eq!(shop.wallet.balance(), settled(units));
+        assert_eq!(shop.balance(), settled(units));
         let restored = town.restore(1);
         town.drain(&restored, 2000 - units);
     }

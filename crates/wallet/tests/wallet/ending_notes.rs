@@ -39,7 +39,7 @@ fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
         town.sync(&shop);
         decide(&mut town, contest, spend);
         town.sync(&shop);
-        assert_eq!(shop.wallet.balance(), settled(100), "the payment is lost");
+        assert_eq!(shop.balance(), settled(100), "the payment is lost");
     }
 }
 
@@ -54,7 +54,7 @@ fn a_view_key_clears_no_payment() {
     let client = town.world.client(payer.id);
     town.world.block_on(payer.id, async move { client.clear(&secret, &ids).await }).unwrap();
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(25), "the payment is lost");
+    assert_eq!(shop.balance(), settled(25), "the payment is lost");
     assert_eq!(inbox(&mut town, &shop), []);
 }
 
@@ -83,7 +83,7 @@ fn a_key_that_binds_no_memo_pays_a_new_seed_with_none() {
     post(&mut town, &shop, vec![note("invoice:1")]);
     town.sync(&shop);
     for copy in [shop, town.restore(2)] {
-        assert_eq!((copy.received(), copy.wallet.balance()), (vec![String::new()], settled(100)));
+        assert_eq!((copy.received(), copy.balance()), (vec![String::new()], settled(100)));
     }
 }
 

@@ -70,7 +70,7 @@ fn three_honest_marks_are_not_final_until_they_have_spread() {
     // The wallet agrees with the proof.
     assert_eq!(town.try_sync(&watcher).unwrap().unknown_notes, 1);
     let unknown = thistle_wallet::Balance { complete: false, ..settled(0) };
-    assert_eq!(watcher.wallet.balance(), unknown);
+    assert_eq!(watcher.balance(), unknown);
     town.crash(&shop);
     town.world.heal();
     town.world.lift(hush);
@@ -78,7 +78,7 @@ fn three_honest_marks_are_not_final_until_they_have_spread() {
     let task = check(&mut town, checker, &proof);
     assert_eq!(town.world.finish(task), Ok(true));
     town.sync(&watcher);
-    assert_eq!(watcher.wallet.balance(), settled(100));
+    assert_eq!(watcher.balance(), settled(100));
     let restored = town.restore(2);
     town.drain(&restored, 100);
 }
@@ -97,13 +97,13 @@ fn a_final_payment_that_laggards_deny_for_long_is_unknown_and_not_contested() {
     town.world.partition(&nodes[..2], &town.world.clients());
     for _ in 0..8 {
         _ = town.try_sync(&shop);
-        assert_ne!(shop.wallet.balance(), settled(0));
+        assert_ne!(shop.balance(), settled(0));
         town.world.run_for(Duration::from_secs(5));
     }
     town.world.heal();
     town.world.run_for(Duration::from_secs(120));
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(100));
+    assert_eq!(shop.balance(), settled(100));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn one_honest_mark_and_two_liars_are_not_final() {
     let said = check_with_false_marks(&mut town, &nodes[1..3], Lock { key, tx }, &proof);
     assert_eq!(said, Err(ProofError::Unavailable), "three honest marks look the same");
     assert_eq!(verify(&mut town, &proof), Err(ProofError::Burnt));
-    assert_eq!(town.restore(2).wallet.balance(), settled(0));
+    assert_eq!(town.restore(2).balance(), settled(0));
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_settle_whose_write_is_never_answered_is_judged_by_reading() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     // No member ever marks it, so its write gets neither confirmations nor refusals.
     let (shop, ..) = burn_under_a_settle(&mut town, 0);
-    assert!(!shop.wallet.balance().complete);
+    assert!(!shop.balance().complete);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(0));
+    assert_eq!(shop.balance(), settled(0));
 }

@@ -80,5 +80,5 @@ fn notes_of_a_transaction_that_is_half_saved_leave_the_store_too() {
     post(&mut town, &shop, (0..50).map(note).collect());
     town.sync(&shop);
     assert_eq!(inbox(&mut town, &shop), []);
-    assert_eq!((parked(&shop), shop.wallet.balance()), (0, settled(0)), "junk stays");
+    assert_eq!((parked(&shop), shop.balance()), (0, settled(0)), "junk stays");
 }

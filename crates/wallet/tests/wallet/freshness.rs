@@ -57,7 +57,7 @@ fn one_sync_checks_every_coin_however_many() {
     town.world.run_for(Duration::from_millis(500));
     town.crash(&first);
     town.sync(&second);
-    assert_eq!(second.wallet.balance(), settled(302_000 - 140));
+    assert_eq!(second.balance(), settled(302_000 - 140));
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn a_copy_that_is_offline_looks_and_changes_nothing() {
     let backup = alice.disk.snapshot();
     let look = |town: &mut Town| {
         let copy = town.open(1, backup.snapshot());
-        assert!(!copy.wallet.balance().complete);
+        assert!(!copy.balance().complete);
         let id = copy.id;
         town.world.filter(move |envelope| {
             use Request::{Check, List, Locate, Peek, Take};
@@ -140,10 +140,10 @@ fn a_backup_from_before_the_first_payment_catches_up_at_once() {
     town.sync(&shop);
     town.crash(&shop);
     let (again, start) = (town.open(2, backup), town.world.now());
-    assert!(!again.wallet.balance().complete);
+    assert!(!again.balance().complete);
     town.go_online(&again);
-    assert!(town.world.run_until(PATIENCE, |_| again.wallet.balance().complete));
-    assert_eq!(again.wallet.balance(), settled(70));
+    assert!(town.world.run_until(PATIENCE, |_| again.balance().complete));
+    assert_eq!(again.balance(), settled(70));
     assert!(town.world.now() - start < Duration::from_secs(2));
 }
 
@@ -162,7 +162,7 @@ fn two_copies_never_hand_out_the_same_fresh_address() {
         assert_eq!(BTreeSet::from_iter(addresses.iter().map(ToString::to_string)).len(), 6);
         let recipients = addresses.iter().map(|address| recipient(*address, 1, "")).collect();
         town.send(&copies[0], Payment { id: None, recipients }).unwrap();
-        assert_eq!(town.restore(1).wallet.balance(), settled(1000));
+        assert_eq!(town.restore(1).balance(), settled(1000));
     }
 }
 
@@ -184,7 +184,7 @@ fn interrupt_collection(collect: impl FnOnce(&mut Town, &Holder)) -> (Town, Hold
     town.world.cut(&nodes[..3], &others);
     town.world.lift(slow);
     town.world.run_for(Duration::from_secs(70));
-    assert!(!shop.wallet.balance().complete && shop.wallet.last_sequence() < 3000);
+    assert!(!shop.balance().complete && shop.wallet.last_sequence() < 3000);
     town.world.heal();
     (town, shop)
 }
@@ -199,7 +199,7 @@ fn one_sync_after_an_outage_brings_all() {
     town.crash(&shop);
     let shop = town.open(2, shop.disk.clone());
     assert_eq!(town.sync(&shop).waiting_notes, 0);
-    assert_eq!(shop.wallet.balance(), settled(4000));
+    assert_eq!(shop.balance(), settled(4000));
 }
 
 #[test]
@@ -218,7 +218,7 @@ fn a_note_without_an_answer_is_unknown_and_not_unpaid() {
     let filter = drop_requests(&mut town, &shop, |it| matches!(it, Request::Settle { .. }));
     let report = town.try_sync(&shop).unwrap();
     assert_eq!((report.unknown_notes, report.unfinished, report.waiting_notes), (1, 1, 0));
-    assert!(!shop.wallet.balance().complete);
+    assert!(!shop.balance().complete);
     town.world.lift(filter);
     town.drain(&shop, 70);
 }
@@ -237,8 +237,7 @@ fn merges_never_lower_the_balance_wherever_a_sync_is_cut_short() {
         let filter = drop_requests(&mut town, &shop, stop);
         let wallet = shop.wallet.clone();
         let sync = town.world.spawn(shop.id, async move { wallet.sync().await });
-        let amounts =
-            |shop: &Holder| (shop.wallet.balance().spendable.0, shop.wallet.balance().pending.0);
+        let amounts = |shop: &Holder| (shop.balance().spendable.0, shop.balance().pending.0);
         assert!(town.world.run_until(PATIENCE, |_| amounts(&shop) == (2000, 0)));
         while !sync.is_finished() {
             town.world.step();
@@ -313,7 +312,10 @@ fn the_seed_alone_finds_a_treasury_that_never_synced() {
                 .unwrap();
         let copy = wallet.clone();
         world.block_on(id, async move { copy.sync().await }).unwrap();
-        assert_eq!(wallet.balance(), settled(units));
+        assert_eq!(
+            Balance { complete: wallet.was_up_to_date(), ..wallet.balance().into() },
+            settled(units)
+        );
     }
 }
 
@@ -327,11 +329,11 @@ fn merges_that_the_log_never_took_lower_no_balance() {
     for round in 1..=3 {
         shower(&mut town, &payer, &shop, 1, 1);
         assert_eq!(town.try_sync(&shop).err(), Some(thistle_wallet::WalletError::Unavailable));
-        assert_eq!(shop.wallet.balance(), Balance { complete: false, ..settled(3600 + round) });
+        assert_eq!(shop.balance(), Balance { complete: false, ..settled(3600 + round) });
     }
     town.world.lift(filter);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(3603));
+    assert_eq!(shop.balance(), settled(3603));
 }
 
 #[test]
@@ -350,7 +352,7 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     let stuck_merges = [1, 2].map(|round| {
         shower(&mut town, &payer, &shop, 1, 1);
         let unfinished = town.try_sync(&shop).unwrap().unfinished;
-        assert_eq!(shop.wallet.balance(), settled(3600 + round));
+        assert_eq!(shop.balance(), settled(3600 + round));
         unfinished
     });
     // One sync begins at most 64 merges, of 16 coins each.
@@ -381,7 +383,7 @@ fn a_check_finds_what_another_copy_has_just_settled() {
         town.wait_for(&other, 100);
         town.world.lift(behind);
         town.world.heal();
-        assert_eq!(served.wallet.balance(), settled(0), "the test needs a copy that is behind");
+        assert_eq!(served.balance(), settled(0), "the test needs a copy that is behind");
         let wallet = served.wallet.clone();
         assert!(town.world.block_on(served.id, async move { wallet.has_all_receipts(LOOK).await }));
         assert_eq!(served.received(), ["cheat"]);

@@ -16,7 +16,7 @@ fn the_most_recipients_with_the_longest_memos_are_paid_and_restored() {
     town.crash(&payer);
     let restored = town.restore(1);
     assert_eq!(town.send(&restored, payment).unwrap().outputs, receipt.outputs);
-    assert_eq!(restored.wallet.balance(), settled(500));
+    assert_eq!(restored.balance(), settled(500));
     town.sync(&shop);
     assert_eq!(shop.received(), vec![memo; MAX_RECIPIENTS]);
 }

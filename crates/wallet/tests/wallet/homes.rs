@@ -149,7 +149,7 @@ fn one_slot_of_a_page_restores_it_and_with_none_the_balance_is_unknown() {
         assert_eq!(look(&mut town, &restored).complete, silent == 2);
         town.world.lift(filter);
         town.sync(&restored);
-        assert_eq!(restored.wallet.balance(), settled(UNITS));
+        assert_eq!(restored.balance(), settled(UNITS));
     }
 }
 
@@ -186,7 +186,7 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
         for copy in &copies {
             town.sync(copy);
             assert_eq!(town.ask(copy, async |it| it.id_use("other").await), Ok(IdUse::Closed));
-            assert_eq!(copy.wallet.balance(), settled(UNITS - 20));
+            assert_eq!(copy.balance(), settled(UNITS - 20));
         }
         town.sync(&bank);
         assert_eq!(bank.received().iter().filter(|memo| !memo.is_empty()).count(), 2);
@@ -224,7 +224,7 @@ fn whichever_home_a_stall_takes_no_copy_calls_a_short_balance_complete_or_repeat
                 paid += 1;
             }
             town.try_sync(copy).expect(&case);
-            let balance = copy.wallet.balance();
+            let balance = copy.balance();
             let shown = balance.spendable.0 + balance.pending.0 + balance.frozen.0;
             assert!(!balance.complete || shown == paid, "{case}: {shown} of {paid}");
             certain += u32::from(balance.complete);
@@ -232,7 +232,7 @@ fn whichever_home_a_stall_takes_no_copy_calls_a_short_balance_complete_or_repeat
         town.world.run_for(Duration::from_secs(5));
         for copy in &copies {
             town.sync(copy);
-            assert_eq!(copy.wallet.balance(), settled(paid), "seed {world_seed}");
+            assert_eq!(copy.balance(), settled(paid), "seed {world_seed}");
         }
     }
     assert!(certain > 0);

@@ -149,7 +149,7 @@ fn a_payment_burnt_before_it_is_settled_is_never_shown_and_blocks_nothing() {
     assert!(write(&mut town, spend) && !write(&mut town, conflict));
     town.send(&payer, plain(&shop, 5)).unwrap();
     assert_eq!(town.sync(&shop).received, 1);
-    assert_eq!(shop.wallet.balance(), settled(5));
+    assert_eq!(shop.balance(), settled(5));
     assert_eq!(town.sync(&shop).waiting_notes, 0);
     assert_eq!(inbox(&mut town, &shop), []);
     town.drain(&shop, 5);
@@ -217,7 +217,7 @@ fn a_settle_with_three_marks_is_not_shown_until_it_can_be_spent() {
     // Any five answers now include the three marks.
     town.world.cut(&nodes[5..], &town.world.clients());
     _ = town.try_sync(&shop);
-    assert_eq!(shop.wallet.balance().spendable, Amount::ZERO);
+    assert_eq!(shop.balance().spendable, Amount::ZERO);
     town.world.heal();
     town.world.lift(hush);
     town.world.run_for(Duration::from_secs(30));
@@ -243,7 +243,7 @@ fn a_payer_who_comes_back_much_later_still_pays() {
     town.go_online(&shop);
     die_before(&mut town, &payer, plain(&shop, 100), |it| matches!(it, Request::Write { .. }));
     town.world.run_for(Duration::from_secs(200));
-    assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
+    assert_eq!((shop.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
     town.crash(&shop);
     town.restore(1);
     let restored = town.restore(2);
@@ -312,7 +312,7 @@ fn a_sync_finds_one_that_no_payment_has_chosen() {
     let (mut town, alice, shop) = burn_a_coin(900);
     town.send(&alice, plain(&shop, 40)).unwrap();
     town.sync(&alice);
-    assert_eq!(alice.wallet.balance(), settled(60));
+    assert_eq!(alice.balance(), settled(60));
     assert!(has_lost(&alice, 900));
     assert!(town.send(&alice, plain(&shop, 500)).unwrap_err().is_refusal());
     town.drain(&alice, 60);

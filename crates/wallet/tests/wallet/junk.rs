@@ -69,7 +69,7 @@ fn junk_of_every_kind_soon_leaves_the_inbox_and_the_store() {
     let restored = town.seed_only(2);
     for copy in [shop, restored] {
         assert_eq!(town.sync(&copy).waiting_notes, 0);
-        assert_eq!((parked(&copy), copy.wallet.balance()), (0, settled(0)));
+        assert_eq!((parked(&copy), copy.balance()), (0, settled(0)));
     }
 }
 
@@ -83,10 +83,7 @@ fn promises_whose_coin_went_elsewhere_end_at_once() {
     post(&mut town, &shop, notes);
     assert!(write(&mut town, spends[7].clone()));
     town.sync(&shop);
-    assert_eq!(
-        (parked(&shop), inbox(&mut town, &shop), shop.wallet.balance()),
-        (0, vec![], settled(100))
-    );
+    assert_eq!((parked(&shop), inbox(&mut town, &shop), shop.balance()), (0, vec![], settled(100)));
 }
 
 #[test]
@@ -100,7 +97,7 @@ fn a_payer_who_comes_back_after_a_year_still_pays() {
     assert_eq!((parked(&shop), inbox(&mut town, &shop)), (0, vec![]));
     town.restore(1);
     let shop = visit(&mut town, &shop, 366);
-    assert_eq!(shop.wallet.balance(), settled(100));
+    assert_eq!(shop.balance(), settled(100));
 }
 
 /// Leaves 4,000 pieces of junk, and an honest payer that is held up. It has paid on return.
@@ -129,7 +126,7 @@ fn one_sync_finds_a_late_payment_under_any_amount_of_junk() {
     let shop = town.create(2);
     bury_an_honest_note(&mut town, &shop, |town| assert_eq!(town.sync(&shop).waiting_notes, 0));
     assert_eq!(town.sync(&shop).received, 1);
-    assert_eq!(shop.wallet.balance(), settled(70));
+    assert_eq!(shop.balance(), settled(70));
 }
 
 #[test]
@@ -181,6 +178,6 @@ fn a_restore_tries_a_note_that_another_copy_archives_meanwhile() {
         let _archiving = town.world.spawn(shop.id, async move { other.archive().await });
         let report = town.world.finish(sync).unwrap();
         assert_eq!((report.unknown_notes, report.unfinished), (0, 0), "after {trips}");
-        assert_eq!(restored.wallet.balance(), settled(70), "after {trips}");
+        assert_eq!(restored.balance(), settled(70), "after {trips}");
     }
 }

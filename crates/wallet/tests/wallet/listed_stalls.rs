@@ -73,7 +73,7 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
         let history = holder.history();
         let received = history.iter().filter(|it| matches!(it.kind, Kind::Received { .. }));
         received.for_each(|entry| assert!(paid.remove(&entry.key).is_none_or(|to| to == number)));
-        let Balance { spendable, pending, frozen: shown, .. } = holder.wallet.balance();
+        let Balance { spendable, pending, frozen: shown, .. } = holder.balance();
         assert_eq!((spendable.0, pending.0, shown.0), (owned[number], 0, frozen[number]));
     }
     assert_eq!(paid, BTreeMap::new(), "these were paid, and never credited");
@@ -81,7 +81,7 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
     for (number, holder) in holders.iter().enumerate().step_by(5) {
         town.crash(holder);
         let restored = town.restore(holder.name);
-        let balance = restored.wallet.balance();
+        let balance = restored.balance();
         assert!(balance.spendable.0 == owned[number] || balance.has_stalled_records, "{balance:?}");
         town.send(&restored, plain(&holders[1], balance.spendable.0)).unwrap();
     }
@@ -115,10 +115,7 @@ fn a_coin_whose_parent_is_in_a_silent_stall_takes_no_healthy_coin_with_it_and_th
         Err(SendError::Frozen { needed, available, frozen })
     );
     let shop = town.run_again(&shop);
-    assert_eq!(
-        (shop.wallet.balance().spendable, shop.wallet.balance().frozen),
-        (available, frozen)
-    );
+    assert_eq!((shop.balance().spendable, shop.balance().frozen), (available, frozen));
     assert_eq!(
         town.send(&shop, plain(&payer, 50)).unwrap().outputs[0].source,
         Source::Lead(healthy)
@@ -129,7 +126,7 @@ fn a_coin_whose_parent_is_in_a_silent_stall_takes_no_healthy_coin_with_it_and_th
     let shop = town.run_again(&shop);
     town.send(&shop, plain(&payer, 950)).unwrap();
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(0));
+    assert_eq!(shop.balance(), settled(0));
 }
 
 #[test]
@@ -156,7 +153,7 @@ fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
 
     let restored = town.restore(2);
     let known = settled(60);
-    assert_eq!(restored.wallet.balance(), known, "it counts a spent coin");
+    assert_eq!(restored.balance(), known, "it counts a spent coin");
     for is_online in [false, true] {
         if is_online {
             town.go_online(&restored);
@@ -171,7 +168,7 @@ fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
     }
     town.reopen(&lost);
     town.sync(&restored);
-    assert_eq!(restored.wallet.balance(), settled(60));
+    assert_eq!(restored.balance(), settled(60));
 }
 
 #[test]
@@ -208,7 +205,7 @@ fn an_old_payment_whose_collection_is_aimed_at_a_stall_is_not_credited_until_tha
     assert!(write(&mut town, spend));
     post(&mut town, &shop, vec![note]);
     assert_eq!(town.sync(&shop).stalled_notes, 1);
-    assert_eq!(shop.wallet.balance(), Balance { pending: Amount(100), ..settled(0) });
+    assert_eq!(shop.balance(), Balance { pending: Amount(100), ..settled(0) });
     assert_eq!(shop.received(), [""; 0]);
     assert!(matches!(town.send(&shop, plain(&payer, 1)), Err(SendError::Insufficient { .. })));
 
@@ -225,13 +222,11 @@ fn an_address_whose_inbox_is_in_a_stall_is_still_paid_and_says_what_it_cannot_kn
     town.send(&payer, plain(&shop, 20)).unwrap();
     town.sync(&shop);
     let partial = |units| Balance { has_stalled_records: true, complete: false, ..settled(units) };
-    assert_eq!(shop.wallet.balance(), partial(20));
+    assert_eq!(shop.balance(), partial(20));
 
     town.go_online(&shop);
     town.send(&payer, plain(&shop, 300)).unwrap();
-    assert!(
-        town.world.run_until(Duration::from_secs(1), |_| shop.wallet.balance() == partial(320))
-    );
+    assert!(town.world.run_until(Duration::from_secs(1), |_| shop.balance() == partial(320)));
     town.reopen(&lost);
     town.wait_for(&shop, 327);
 }
@@ -266,7 +261,7 @@ fn a_bare_key_in_a_stall_is_refused() {
     let recipients =
         vec![Recipient { payee: Payee::Key(key), amount: Amount(5), memo: String::new() }];
     assert_eq!(town.send(&payer, Payment { id: None, recipients }), Err(SendError::Stalled));
-    assert_eq!(payer.wallet.balance().spendable, Amount(1000));
+    assert_eq!(payer.balance().spendable, Amount(1000));
 }
 
 #[test]
@@ -284,7 +279,7 @@ fn a_server_that_slept_through_a_stall_at_its_inbox_lists_the_spare() {
     let wallet = server.wallet.clone();
     let look = async move { wallet.has_all_receipts(Duration::from_secs(5)).await };
     assert!(town.world.block_on(server.id, look));
-    assert_eq!(server.wallet.balance().spendable.0, 30);
+    assert_eq!(server.balance().spendable.0, 30);
 }
 
 #[test]
@@ -308,13 +303,13 @@ fn a_restore_ends_although_a_stall_hides_a_home_and_the_first_input_of_a_payment
     let (lost, _) = town.make_stall(first);
 
     let restored = town.restore(payer.name);
-    assert_eq!(restored.wallet.balance(), settled(60));
+    assert_eq!(restored.balance(), settled(60));
     assert!(!restored.wallet.is_restoring(), "no sync can find more");
 
     town.reopen(&lost);
     let restored = town.run_again(&restored);
     town.sync(&restored);
-    assert_eq!(restored.wallet.balance(), settled(60));
+    assert_eq!(restored.balance(), settled(60));
 }
 
 #[test]
@@ -324,8 +319,7 @@ fn a_cell_that_reopens_sends_only_the_wallets_that_it_concerns_searching() {
     holders.iter().for_each(|holder| town.go_online(holder));
     let (lost, _) = town.make_stall(inbox_of(&holders[0]));
     holders.iter().for_each(|holder| _ = town.sync(holder));
-    let are_concerned =
-        Vec::from_iter(holders.iter().map(|it| it.wallet.balance().has_stalled_records));
+    let are_concerned = Vec::from_iter(holders.iter().map(|it| it.balance().has_stalled_records));
     assert!(are_concerned[0] && are_concerned.contains(&false));
     let requests = Vec::from_iter(holders.iter().map(|it| count_requests(&mut town, it.id)));
     town.reopen(&lost);

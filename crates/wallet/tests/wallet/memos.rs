@@ -47,7 +47,7 @@ fn a_proofs_holder_cannot_rewrite_the_memo() {
         post(&mut town, &shop, forged.collect());
         town.sync(&shop);
         assert_eq!(shop.received(), ["invoice:alice"]);
-        assert_eq!(shop.wallet.balance(), settled(100));
+        assert_eq!(shop.balance(), settled(100));
     }
 }
 

@@ -104,13 +104,13 @@ fn a_payment_that_a_synced_backup_lacks_never_comes_back() {
 
     town.world.partition(&[backup.id], &[lone]);
     town.sync(&backup);
-    assert_eq!(backup.wallet.balance(), settled(100));
+    assert_eq!(backup.balance(), settled(100));
     let command = town.run_again(&backup);
     town.world.partition(&[command.id], &town.world.nodes()[5..]);
     town.send(&command, plain(&shop, 5)).unwrap();
     town.sync(&command);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(5), "it came back");
+    assert_eq!(shop.balance(), settled(5), "it came back");
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
     let spare = Inbox { key: spare_inbox(&first.key).1, ..first };
     town.world.block_on(payer.id, async move { client.post(spare, &note).await }).unwrap();
     town.world.run_for(SECOND);
-    assert_eq!(shop.wallet.balance(), settled(100), "it is not credited");
+    assert_eq!(shop.balance(), settled(100), "it is not credited");
 }
 
 /// Alice has coins of 900 and 100, and other software has spent the first.
@@ -184,7 +184,7 @@ fn no_sync_counts_a_coin_that_other_software_has_spent() {
         let copy = copy(&mut town, &alice);
         for synced in [&copy, &alice, &copy] {
             town.sync(synced);
-            assert_eq!(synced.wallet.balance(), settled(100), "a spent coin counts");
+            assert_eq!(synced.balance(), settled(100), "a spent coin counts");
             assert_eq!(synced.history().iter().filter(|it| it.kind == Kind::Lost).count(), 1);
         }
     }
@@ -250,7 +250,7 @@ fn no_sync_is_complete_while_a_coins_group_is_silent() {
     let alice = town.create(1);
     let quiet = silence(&mut town, &alice, vec![alice.wallet.coins().unwrap()[0].key.address()]);
     let unfinished = town.try_sync(&alice).unwrap().unfinished;
-    assert_eq!((unfinished, alice.wallet.balance().complete), (1, false), "it may be spent");
+    assert_eq!((unfinished, alice.balance().complete), (1, false), "it may be spent");
     town.world.lift(quiet);
     town.drain(&alice, 900);
 }

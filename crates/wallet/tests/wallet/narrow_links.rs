@@ -27,7 +27,7 @@ fn sync_slowly(town: &mut Town, holder: &Holder, queue_ms: u64) {
     let synced = town.try_sync(holder);
     println!("{queue_ms} ms: {} bytes, {:?}", link.offered_bytes(), town.world.now() - start);
     assert!(synced.is_ok(), "the sync failed behind a queue of {queue_ms} ms");
-    assert_eq!(holder.wallet.balance(), settled(PAYMENTS));
+    assert_eq!(holder.balance(), settled(PAYMENTS));
 }
 
 /// They hold 11 and 40 KB.
@@ -61,7 +61,7 @@ fn one_sync_at_a_gateways_rate_finishes_the_merges_of_a_thousand_payments() {
     let (mut town, shop) = paid_shop(0, 1000);
     town.world.narrow(&[shop.id], Width { kbit_per_s: 8000, queue: Duration::from_secs(1) });
     assert_eq!(town.try_sync(&shop).unwrap().unfinished, 0, "the sync left merges behind");
-    assert_eq!(shop.wallet.balance(), settled(1000));
+    assert_eq!(shop.balance(), settled(1000));
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn a_sync_of_a_thousand_payments_at_one_megabit_ends_within_a_minute() {
     let report = town.try_sync(&shop);
     let (took, bytes) = (town.world.now() - start, link.offered_bytes());
     assert!(took < Duration::from_secs(60), "the sync took {took:?} and {bytes} bytes: {report:?}");
-    assert_eq!(shop.wallet.balance(), settled(1000));
+    assert_eq!(shop.balance(), settled(1000));
 }
 
 /// Most of the bytes are merges. No sync is quicker than its link carries what it sends over a wide one.
@@ -97,7 +97,7 @@ fn a_sync_of_a_thousand_payments_at_one_megabit_with_loss_ends_right_and_wastes_
             let width = Width { kbit_per_s, queue: Duration::from_secs(1) };
             let (link, start) = (town.world.narrow(&[shop.id], width), town.world.now());
             link.lose(loss);
-            assert_eq!((town.sync(&shop).received, shop.wallet.balance()), (1000, settled(1000)));
+            assert_eq!((town.sync(&shop).received, shop.balance()), (1000, settled(1000)));
             (link.offered_bytes(), town.world.now() - start)
         });
     assert!(needed < 43_000_000, "a wide link carries {needed} bytes");

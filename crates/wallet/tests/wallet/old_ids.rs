@@ -28,7 +28,7 @@ fn an_id_in_a_stall_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
     assert_eq!(town.send(&payer, named(&id, &shop, 20)), Err(SendError::IdInUse));
     assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Stalled);
     town.sync(&payer);
-    assert_eq!(payer.wallet.balance().spendable, Amount(1000));
+    assert_eq!(payer.balance().spendable, Amount(1000));
 
     // An id that the wallet makes has no old slot, wherever that would lie.
     let (mut payer, mut backups) = (town.run_again(&payer), Vec::new());
@@ -53,7 +53,7 @@ fn an_id_in_a_stall_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
     }
     town.sync(&payer);
     town.sync(&shop);
-    assert_eq!((payer.wallet.balance(), shop.wallet.balance()), (settled(989), settled(11)));
+    assert_eq!((payer.balance(), shop.balance()), (settled(989), settled(11)));
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn and_whichever_home_stalls_afterwards() {
         let (watcher, home) = (watch_only(&mut town, 2), town.homes(2)[home]);
         crate::town::silence(&mut town, &watcher, vec![home]);
         assert!(town.try_sync(&watcher).is_ok(), "it is blind");
-        assert_eq!(watcher.wallet.balance(), settled(7));
+        assert_eq!(watcher.balance(), settled(7));
     }
 }
 
@@ -73,7 +73,7 @@ fn a_server_watches_an_open_address_and_gives_it_to_nobody() {
     assert_eq!(watcher.wallet.address_at(1), Ok(None));
     town.send(&payer, Payment::to(address, Amount(7))).unwrap();
     town.world.run_for(Duration::from_secs(1));
-    assert_eq!(watcher.wallet.balance(), settled(7), "it is blind");
+    assert_eq!(watcher.balance(), settled(7), "it is blind");
 }
 
 #[test]

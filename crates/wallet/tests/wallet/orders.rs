@@ -43,7 +43,7 @@ pub fn assert_shop_has(town: &mut Town, copies: &[&Holder], shop: &Holder, units
         assert_eq!(copy.wallet.orders(), Ok(vec![]));
     }
     town.sync(shop);
-    assert_eq!(shop.wallet.balance(), settled(units));
+    assert_eq!(shop.balance(), settled(units));
 }
 
 #[test]

@@ -71,12 +71,8 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
         let looked = town.world.block_on(keeper.id, look);
         town.sync(&keeper);
         town.sync(&shop);
-        let paid = shop.wallet.balance().spendable.0;
-        assert_eq!(
-            keeper.wallet.balance(),
-            settled(1100 - paid),
-            "killed after {messages} messages"
-        );
+        let paid = shop.balance().spendable.0;
+        assert_eq!(keeper.balance(), settled(1100 - paid), "killed after {messages} messages");
         let shown = looked.spendable.0 + looked.pending.0;
         // No reading need show a head that two homes do not have.
         let is_unseen = heads.borrow().values().filter(|members| members.len() == 7).count() < 2;
@@ -164,7 +160,7 @@ fn a_watch_only_copy_asks_after_each_coin_and_follows_each_payment() {
     for (units, left) in [(500, 90), (40, 50), (45, 5)] {
         town.send(&owner, plain(&shop, units)).unwrap();
         town.sync(&watcher);
-        assert_eq!(watcher.wallet.balance(), settled(left));
+        assert_eq!(watcher.balance(), settled(left));
     }
 }
 
@@ -208,7 +204,7 @@ fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
                 _ => {
                     let (wallet, signed) = (copy.wallet.clone(), signed.borrow().clone());
                     let sync = town.world.spawn(copy.id, async move {
-                        let is_complete = wallet.sync().await.is_ok() && wallet.balance().complete;
+                        let is_complete = wallet.sync().await.is_ok_and(|it| it.balance.complete);
                         let is_spent = |key| signed.contains(key);
                         let coins = wallet.coins().unwrap();
                         assert!(

@@ -32,7 +32,7 @@ fn a_valid_note_is_cleared_only_once_the_log_has_its_payment() {
     assert_eq!((shop.received(), inbox(&mut town, &shop)), (vec!["cheat".into()], vec![note]));
     town.world.lift(no_log);
     town.sync(&shop);
-    assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(100), vec![]));
+    assert_eq!((shop.balance(), inbox(&mut town, &shop)), (settled(100), vec![]));
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn two_liars_and_two_slow_members_do_not_make_a_true_note_junk_or_a_balance_shor
         lie_and_lag(&mut town, 2);
         assert!(!look(&mut town, &copy).complete);
         town.sync(&copy);
-        assert_eq!(copy.wallet.balance(), settled(100));
+        assert_eq!(copy.balance(), settled(100));
     }
 }
 
@@ -126,5 +126,5 @@ fn an_early_note_that_was_contested_does_not_use_up_the_wait_of_the_true_one() {
     post(&mut town, &shop, vec![note]);
     lie_and_lag(&mut town, 1);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(100));
+    assert_eq!(shop.balance(), settled(100));
 }

@@ -53,7 +53,7 @@ fn a_payment_is_final_in_under_five_round_trips() {
     let (mut town, payer, shop) = online_pair();
     let times = final_times(&mut town, &payer, &shop, 5, Duration::from_secs(1));
     assert!(times.iter().all(|round_trips| *round_trips < 5.0), "{times:?}");
-    assert_eq!(shop.wallet.balance(), settled(5000));
+    assert_eq!(shop.balance(), settled(5000));
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn dust_is_merged_and_the_whole_balance_can_be_sent() {
     assert_eq!(town.sync(&shop).received, 600);
     town.drain(&shop, 600);
     let restored = town.restore(2);
-    assert_eq!((restored.wallet.balance(), restored.history().len()), (settled(0), 601));
+    assert_eq!((restored.balance(), restored.history().len()), (settled(0), 601));
 }
 
 #[test]
@@ -321,7 +321,7 @@ fn one_sync_merges_a_bounded_share_of_many_coins_and_leaves_nothing_pending() {
     }
     town.sync(&shop);
     assert_eq!(
-        (shop.wallet.balance(), shop.wallet.coins().unwrap().len()),
+        (shop.balance(), shop.wallet.coins().unwrap().len()),
         (settled(1500), 1500 - 64 * 15)
     );
     // With no sync in between, the payment has to merge the rest for itself.
@@ -348,7 +348,7 @@ fn coins_in_a_merge_that_is_stuck_are_not_at_hand() {
             let wallet = shop.wallet.clone();
             town.world.block_on(shop.id, async move { wallet.await_change(Amount(200)).await })
         };
-        assert_eq!(shop.wallet.balance().spendable, Amount(200));
+        assert_eq!(shop.balance().spendable, Amount(200));
         assert!(at_hand(&mut town).unwrap() <= Amount(200 - 16), "it counts on the merge");
         town.world.lift(lost);
         town.world.run_for(Duration::from_secs(60));

@@ -143,7 +143,7 @@ fn time_out_a_cancel_of_wages(town: &mut Town, copy: &Holder) {
 
 /// The longest that a server takes for a cancel, which needs only a turn, and for a payment, after another copy was
 /// killed with 16 batches of a payout unfinished.
-fn waits_after_a_killed_payout(is_unprompted: bool) -> (Duration, Duration) {
+fn waits_after_a_killed_payout() -> (Duration, Duration) {
     let mut town = Town::new(1, 7, &[(1, 1000); 24]);
     let (command, server, shop) = (town.create(1), town.restore(1), town.create(2));
     let command = kill(&mut town, &command);
@@ -167,25 +167,14 @@ fn waits_after_a_killed_payout(is_unprompted: bool) -> (Duration, Duration) {
             (cancels.max(middle - start), payments.max(town.world.now() - middle));
     }
     let left = settled(24_000 - 16 * ROWS_PER_BATCH as u64 - 2);
-    if is_unprompted {
-        assert!(
-            town.world.run_until(PATIENCE, |_| server.wallet.balance() == left),
-            "its last balance is incomplete"
-        );
-    }
-    assert!(
-        town.world.run_until(PATIENCE, |_| server.wallet.balance().spendable == left.spendable)
-    );
-    assert_eq!(
-        (crate::completeness::look(&mut town, &server), server.wallet.balance()),
-        (left, left)
-    );
+    assert!(town.world.run_until(PATIENCE, |_| server.balance() == left));
+    assert_eq!((crate::completeness::look(&mut town, &server), server.balance()), (left, left));
     (cancels, payments)
 }
 
 #[test]
 fn a_server_does_not_wait_behind_another_copys_killed_payout() {
-    let (cancels, payments) = waits_after_a_killed_payout(false);
+    let (cancels, payments) = waits_after_a_killed_payout();
     println!("a cancel took {cancels:?}, and a payment {payments:?}");
     assert!(cancels < 5 * SECOND, "it waited for its turn");
     assert!(payments < SECOND, "it waited behind the payout's notes");
@@ -536,10 +525,4 @@ fn a_cancel_that_is_too_late_for_a_batch_says_paid_only_once_its_spends_are_save
     for cancel in cancels {
         assert_eq!(town.world.finish(cancel), Ok(Cancelled::PayoutPaid { paid: 1, batches: 1 }));
     }
-}
-
-#[test]
-#[should_panic(expected = "its last balance is incomplete")] // Known bug: last-balance-stays-incomplete-after-another-copy-pays
-fn a_server_is_complete_by_itself_after_another_copys_killed_payout() {
-    waits_after_a_killed_payout(true);
 }

@@ -28,7 +28,7 @@ fn a_repeat_that_recalls_a_payment_archives_its_payee() {
             (Some(shop.wallet.address()), Some("order"), "order"),
             "the restore lacks the payee"
         );
-        assert_eq!((copy.history().len(), copy.wallet.balance().spendable.0), (2, 990));
+        assert_eq!((copy.history().len(), copy.balance().spendable.0), (2, 990));
         let order = copy.wallet.order("order").unwrap();
         assert!(matches!(order, OrderState::Paid(it) if it.outputs == receipt.outputs));
         assert!(copy.wallet.prove(&key).unwrap().is_some());

@@ -41,7 +41,7 @@ fn recovery(seed: u64, round_trip: Duration) -> Duration {
     let (first, repeats) = receipts.split_at(ORDERS as usize);
     assert!(first.iter().zip(repeats).all(|(one, other)| one.outputs == other.outputs));
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(10 * u64::from(ORDERS)));
+    assert_eq!(shop.balance(), settled(10 * u64::from(ORDERS)));
     taken
 }
 

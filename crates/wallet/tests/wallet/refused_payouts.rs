@@ -104,7 +104,7 @@ fn a_batch_that_is_refused_for_one_rows_inboxes_names_that_row() {
         let other = people.find(|it| !stalls.contains(&inboxes(it)[0])).unwrap();
         let payees = [other, cut_off].map(|to| (to, 5, String::new()));
         let _ = town.try_sync(&copy);
-        if copy.wallet.funds().0 == 0 || copy.wallet.balance().has_stalled_records {
+        if copy.wallet.funds().0 == 0 || copy.balance().has_stalled_records {
             return false;
         }
         let run =
@@ -128,7 +128,7 @@ fn a_run_that_needs_frozen_money_says_so() {
         town.make_stall(copy.wallet.coins().unwrap()[0].key.address());
         let _ = town.try_sync(&copy);
         let (rows, began) = (rows([(shop.wallet.address(), 3000, String::new())]), heard(&copy));
-        if copy.wallet.balance().frozen.0 > 0 {
+        if copy.balance().frozen.0 > 0 {
             let booked = town.ask(&copy, async move |wallet| {
                 let payout = Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began);
                 payout?.book().await.map(drop)

@@ -68,7 +68,7 @@ fn a_note_that_its_inbox_has_lost_is_posted_again_once_so_that_the_seed_finds_th
         assert!(posted.len() == 1 && posted[0] != note, "{posted:?}");
         town.world.run_for(HOUR);
         assert_eq!(inbox(&mut town, &watcher), posted);
-        assert_eq!((watcher.wallet.balance(), watcher.history().len()), (settled(100), 1));
+        assert_eq!((watcher.balance(), watcher.history().len()), (settled(100), 1));
 
         town.crash(&watcher);
         let restored = town.restore(2);

@@ -127,7 +127,7 @@ fn a_view_key_shows_a_request_as_paid_once_its_maker_does_wherever_the_payer_is_
             town.world.run_for(SECOND);
             let watcher = crate::restoring::watch_only(&mut town, 1);
             [&shop, &watcher].into_iter().for_each(|it| _ = town.sync(it));
-            assert!(watcher.wallet.balance().complete && town.read_archive(&watcher).is_ok());
+            assert!(watcher.balance().complete && town.read_archive(&watcher).is_ok());
             assert!(watcher.history().len() > shop.history().len(), "it lacks the send");
             !was_cut
         });

@@ -49,7 +49,7 @@ fn the_seed_restores_the_balance_and_the_very_same_history() {
     }
     assert_eq!(inbox(&mut town, &alice), []);
     let restored = town.seed_only(1);
-    assert!(!restored.wallet.balance().complete);
+    assert!(!restored.balance().complete);
     town.sync(&restored);
     assert_eq!(restored.history(), alice.history());
     assert!(town.send(&restored, named("to bob 3", &bob, 100)).unwrap().repeated);
@@ -74,7 +74,7 @@ fn a_restore_has_each_payment_and_its_proof_as_soon_as_it_is_made() {
         facts.sort();
         facts
     };
-    assert_eq!((restored.wallet.balance(), facts(&restored)), (settled(240), facts(&alice)));
+    assert_eq!((restored.balance(), facts(&restored)), (settled(240), facts(&alice)));
     let key = alice.history().last().unwrap().key;
     assert_eq!(restored.wallet.prove(&key).unwrap().unwrap().to, bob.wallet.address());
 }
@@ -94,7 +94,7 @@ fn a_note_that_comes_again_credits_once() {
     let copy = town.open(2, MemoryStore::new());
     copy.wallet.import(&note).unwrap();
     town.sync(&copy);
-    assert_eq!((copy.wallet.balance(), copy.received().len()), (settled(0), 1));
+    assert_eq!((copy.balance(), copy.received().len()), (settled(0), 1));
 }
 
 #[test]
@@ -104,18 +104,18 @@ fn a_watch_only_wallet_follows_the_balance_and_changes_nothing() {
     let watcher = watch_only(&mut town, 1);
     town.send(&bob, plain(&alice, 70)).unwrap();
     town.sync(&watcher);
-    assert_eq!(watcher.wallet.balance(), settled(1070));
+    assert_eq!(watcher.balance(), settled(1070));
     assert_eq!(inbox(&mut town, &alice).len(), 1);
     town.go_online(&alice);
     town.wait_for(&alice, 1070);
     town.send(&alice, plain(&bob, 1050)).unwrap();
     town.sync(&watcher);
-    assert_eq!(watcher.wallet.balance(), settled(20));
+    assert_eq!(watcher.balance(), settled(20));
     assert_eq!(town.send(&watcher, plain(&bob, 1)), Err(SendError::WatchOnly));
     town.sync(&alice);
     let late = watch_only(&mut town, 1);
     town.sync(&late);
-    assert_eq!((late.wallet.balance(), late.history()), (settled(20), alice.history()));
+    assert_eq!((late.balance(), late.history()), (settled(20), alice.history()));
 }
 
 #[test]

@@ -310,7 +310,7 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
             ),
             "for {id}"
         );
-        assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
+        assert_eq!(shop.balance(), settled((1..=coins).sum()));
     }
 }
 

@@ -130,7 +130,7 @@ fn neither_a_receipt_nor_change_comes_before_every_settle_is_saved() {
         let filter = drop_requests(&mut town, &payer, is_lost);
         let sending = town.start(&payer, rent(&shop));
         town.world.run_for(60 * SECOND);
-        assert_eq!((sending.is_finished(), payer.wallet.balance().spendable.0), (false, 0));
+        assert_eq!((sending.is_finished(), payer.balance().spendable.0), (false, 0));
         town.world.lift(filter);
         town.world.finish(sending).unwrap();
     }
@@ -153,7 +153,7 @@ fn any_copy_finishes_for_a_payer_that_died_after_any_step() {
         die_before(&mut town, &payer, rent(&shop), move |it| is_lost(it, keys[1]));
         let watcher = watch_only(&mut town, 2);
         town.sync(&watcher);
-        assert_eq!(watcher.wallet.balance(), settled(found), "after {step}");
+        assert_eq!(watcher.balance(), settled(found), "after {step}");
         let copy = if has_disk { town.open(1, payer.disk) } else { town.seed_only(1) };
         town.drain(&copy, 100);
         (0..2).for_each(|index| burn(&mut town, 1, index));
@@ -195,9 +195,9 @@ fn one_input_that_is_burnt_before_its_settle_pays_nobody() {
         move |it: &Request| matches!(it, Request::Settle { lock, .. } if lock.key == keys[1]);
     die_before(&mut town, &payer, rent(&shop), is_lost);
     burn(&mut town, 1, 1);
-    assert_eq!((town.sync(&shop).waiting_notes, shop.wallet.balance()), (0, settled(0)));
+    assert_eq!((town.sync(&shop).waiting_notes, shop.balance()), (0, settled(0)));
     let copy = town.restore(1);
-    assert_eq!((copy.wallet.receipt("rent"), copy.wallet.balance()), (Ok(None), settled(0)));
+    assert_eq!((copy.wallet.receipt("rent"), copy.balance()), (Ok(None), settled(0)));
 }
 
 #[test]

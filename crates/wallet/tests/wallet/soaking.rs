@@ -45,7 +45,7 @@ fn soak(town: &mut Town, holder: &Holder, work: impl FnOnce(&mut Town)) -> [f64;
     };
     let total: u64 = coins.iter().map(|it| it.amount.0).sum();
     let at_rest: u64 = coins.iter().filter(is_there).map(|it| it.amount.0).sum();
-    let balance = holder.wallet.balance();
+    let balance = holder.balance();
     let [at_rest, tied] =
         [at_rest, balance.pending.0 + balance.frozen.0].map(|it| it as f64 / total as f64);
     [stalls.cells().iter().map(|cell| cell.share()).sum(), at_rest, tied]

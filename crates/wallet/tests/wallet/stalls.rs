@@ -35,7 +35,7 @@ fn a_stuck_coin_blocks_no_other() {
     assert!(town.world.now() - start < Duration::from_secs(3));
     let restored = town.seed_only(1);
     assert_eq!(town.try_sync(&restored).unwrap().unfinished, 1, "the silent coin may be spent");
-    assert_eq!(restored.wallet.balance(), Balance { complete: false, ..settled(960) });
+    assert_eq!(restored.balance(), Balance { complete: false, ..settled(960) });
     town.send(&restored, plain(&shop, 10)).unwrap();
     town.world.lift(filter);
     town.world.finish(large).unwrap();
@@ -57,7 +57,7 @@ fn a_stuck_inbox_blocks_no_other_recipient_and_its_note_outlives_the_payers_disk
     assert_eq!(town.try_sync(&far), Err(WalletError::Unavailable));
     town.world.lift(filter);
     let restored = town.restore(1);
-    assert_eq!(restored.wallet.balance(), settled(800));
+    assert_eq!(restored.balance(), settled(800));
     town.drain(&far, 100);
 }
 

@@ -194,7 +194,7 @@ impl Storm {
             let copies = self.copies.iter().map(|copy| &copy.holder).filter(|it| it.name == name);
             for holder in copies.chain([&restored]) {
                 self.town.sync(holder);
-                assert_eq!(holder.wallet.balance(), settled(units), "seed {}", self.seed);
+                assert_eq!(holder.balance(), settled(units), "seed {}", self.seed);
                 let mut received = holder.received();
                 received.retain(|memo| !memo.is_empty());
                 assert_eq!(received, ids, "seed {}", self.seed);

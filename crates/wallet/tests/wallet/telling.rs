@@ -79,7 +79,7 @@ fn any_later_run_of_any_copy_finishes_the_telling() {
             }
             town.crash(&later);
             town.sync(&shop);
-            assert_eq!(shop.wallet.balance(), settled(30), "after {run} from {copy}");
+            assert_eq!(shop.balance(), settled(30), "after {run} from {copy}");
         }
     }
 }

@@ -74,8 +74,8 @@ fn a_payment_frees_and_spends_them_beside_two_liars() {
         let shop = town.run_again(&shop);
         town.send(&shop, plain(&payer, 1150)).unwrap();
         town.sync(&shop);
-        assert_eq!(shop.wallet.balance(), settled(50), "{tactic:?}");
-        assert_eq!(town.restore(2).wallet.balance(), settled(50), "{tactic:?}");
+        assert_eq!(shop.balance(), settled(50), "{tactic:?}");
+        assert_eq!(town.restore(2).balance(), settled(50), "{tactic:?}");
     }
 }
 
@@ -97,10 +97,10 @@ fn two_online_copies_free_them_unasked_and_the_history_shows_nothing() {
     let (copy, history) = (town.restore(2), shop.history());
     [&shop, &copy].into_iter().for_each(|it| town.go_online(it));
     town.make_stall(parent);
-    assert!([&shop, &copy].iter().any(|it| it.wallet.balance().spendable == Amount(1200)));
+    assert!([&shop, &copy].iter().any(|it| it.balance().spendable == Amount(1200)));
     for holder in [&shop, &copy] {
         town.sync(holder);
-        assert_eq!(holder.wallet.balance(), settled(1200));
+        assert_eq!(holder.balance(), settled(1200));
     }
     assert_eq!(shop.history(), history);
 }
@@ -144,5 +144,5 @@ fn members_that_answer_only_the_wallet_tie_up_no_order_and_no_other_coin() {
 
     town.world.lift(silence);
     let restored = town.restore(2);
-    assert_eq!(restored.wallet.balance(), settled(300));
+    assert_eq!(restored.balance(), settled(300));
 }

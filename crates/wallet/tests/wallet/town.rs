@@ -181,17 +181,17 @@ impl Town {
     }
 
     pub fn wait_for(&mut self, holder: &Holder, units: u64) {
-        let reached = self.world.run_until(PATIENCE, |_| holder.wallet.balance() == settled(units));
-        assert!(reached, "{:?} is not {units}", holder.wallet.balance());
+        let reached = self.world.run_until(PATIENCE, |_| holder.balance() == settled(units));
+        assert!(reached, "{:?} is not {units}", holder.balance());
     }
 
     /// Shows that no coin is stranded, by paying the whole balance, which must be `units`.
     pub fn drain(&mut self, holder: &Holder, units: u64) {
         self.sync(holder);
-        assert_eq!(holder.wallet.balance(), settled(units));
+        assert_eq!(holder.balance(), settled(units));
         let nobody = thistle_wallet::address_of(&seed(u32::MAX), self.world.network().id());
         self.send(holder, Payment::to(nobody, Amount(units))).unwrap();
-        assert_eq!(holder.wallet.balance(), settled(0));
+        assert_eq!(holder.balance(), settled(0));
     }
 }
 
@@ -206,6 +206,11 @@ pub fn settled(units: u64) -> Balance {
 }
 
 impl Holder {
+    /// The last balance. It is `complete` here if the last search left nothing open.
+    pub fn balance(&self) -> Balance {
+        Balance { complete: self.wallet.was_up_to_date(), ..self.wallet.balance().into() }
+    }
+
     pub fn history(&self) -> Vec<Entry> {
         self.wallet.history(0, usize::MAX).unwrap()
     }

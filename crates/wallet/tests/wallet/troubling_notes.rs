@@ -70,7 +70,7 @@ fn of_two_origins_for_one_key_every_copy_keeps_the_one_that_paid() {
                 town.world.run_for(Duration::from_secs(1));
             }
             town.sync(&shop);
-            assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(100), 0));
+            assert_eq!((shop.balance(), parked(&shop)), (settled(100), 0));
             let spender = if order[0] == 0 { town.restore(2) } else { shop };
             town.drain(&spender, 100);
         }
@@ -86,16 +86,16 @@ fn a_dead_note_for_the_same_key_leaves_a_payment_pending() {
     town.go_online(&watcher);
     town.world.run_for(Duration::from_secs(600));
     let pending = Balance { pending: Amount(100), ..settled(0) };
-    assert_eq!(watcher.wallet.balance(), pending);
+    assert_eq!(watcher.balance(), pending);
 
     post(&mut town, &watcher, vec![dead]);
     town.world.run_for(Duration::from_secs(1));
-    assert_eq!(watcher.wallet.balance(), pending, "the pending payment is gone");
+    assert_eq!(watcher.balance(), pending, "the pending payment is gone");
     watcher.wallet.flush().unwrap();
     let command = watch_only_on(&mut town, 2, watcher.disk.snapshot());
     assert_eq!(look(&mut town, &command), pending);
     town.sync(&command);
-    assert_eq!(command.wallet.balance(), pending);
+    assert_eq!(command.balance(), pending);
 }
 
 #[test]
@@ -167,17 +167,17 @@ fn a_lone_mark_on_a_settle_leaves_a_wallet_complete_whenever_all_members_answer(
     for _ in 0..2 {
         let silence = silence_two_members(&mut town);
         assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
-        assert!(!shop.wallet.balance().complete, "it may be final");
+        assert!(!shop.balance().complete, "it may be final");
         town.world.lift(silence);
         assert_eq!(town.sync(&shop).waiting_notes, 1);
-        assert_eq!(shop.wallet.balance(), settled(0), "it is never complete");
+        assert_eq!(shop.balance(), settled(0), "it is never complete");
     }
     let restored = town.restore(2);
     serve_and_look(&mut town, &restored);
 }
 
 fn expect_one_uncredited_note(shop: &Holder) {
-    let amounts = Balance { complete: true, ..shop.wallet.balance() };
+    let amounts = Balance { complete: true, ..shop.balance() };
     assert_eq!((amounts, parked(shop)), (settled(0), 1));
 }
 
@@ -192,7 +192,7 @@ fn so_it_does_in_the_end_beside_two_liars_that_never_answer() {
     town.world.run_for(Duration::from_secs(301));
     town.try_sync(&shop).unwrap();
     expect_one_uncredited_note(&shop);
-    assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(0), 1), "it is never complete");
+    assert_eq!((shop.balance(), parked(&shop)), (settled(0), 1), "it is never complete");
     serve_and_look(&mut town, &shop);
 }
 
@@ -221,7 +221,7 @@ fn with_two_lone_marks(fault: impl FnOnce(&mut World, &[Id])) -> (Town, Holder) 
 fn expect_complete((mut town, shop): (Town, Holder)) {
     let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
     expect_one_uncredited_note(&shop);
-    assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
+    assert_eq!((waiting_notes, shop.balance()), (1, settled(0)), "it is never complete");
     serve_and_look(&mut town, &shop);
 }
 
@@ -279,7 +279,7 @@ fn an_undecided_parent_beside_an_unsigned_one_leaves_a_wallet_complete() {
     let (mut town, shop) = with_an_undecided_parent(true);
     let start = town.world.now();
     let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
-    assert_eq!((waiting_notes, shop.wallet.balance()), (0, settled(0)), "it is never complete");
+    assert_eq!((waiting_notes, shop.balance()), (0, settled(0)), "it is never complete");
     assert!(town.world.now() - start < Duration::from_secs(5), "junk waited for its other input");
 }
 
@@ -288,7 +288,7 @@ fn an_undecided_parent_alone_leaves_a_wallet_complete() {
     let (mut town, mut shop) = with_an_undecided_parent(false);
     town.try_sync(&shop).unwrap();
     town.try_sync(&shop).unwrap();
-    assert_eq!(shop.wallet.balance(), settled(0), "it is never complete");
+    assert_eq!(shop.balance(), settled(0), "it is never complete");
     for day in [1, 40] {
         shop = visit(&mut town, &shop, day);
         assert_eq!(look(&mut town, &shop), settled(0));
@@ -316,8 +316,10 @@ fn junk_that_is_aimed_at_a_stalled_cell_leaves_a_wallet_complete() {
     let (stall, note) = (0..100_000).find_map(aim).unwrap();
     town.make_stall(stall);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(0));
+    assert_eq!(shop.balance(), settled(0));
     post(&mut town, &shop, vec![note]);
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(0), "it has stalled records");
+    let Balance { spendable, pending, frozen, .. } = shop.balance();
+    assert_eq!([spendable.0, pending.0, frozen.0], [0; 3], "junk counts as money");
+    assert_eq!(shop.balance(), settled(0), "it has stalled records");
 }

@@ -27,7 +27,7 @@ fn no_date_of_any_run_makes_a_balance_complete() {
         for run in 0..4 {
             let day = 100 * u64::from(hash("days", &seed).0[run]);
             copy = visit(&mut town, &copy, day);
-            for balance in [copy.wallet.balance(), look(&mut town, &copy)] {
+            for balance in [copy.balance(), look(&mut town, &copy)] {
                 let is_in_doubt = balance.has_stalled_records && !balance.complete;
                 assert!(is_in_doubt, "it may be final: seed {seed}, day {day}");
             }
@@ -44,7 +44,7 @@ fn three_denials_are_no_answer() {
     behave(&mut town, nodes[0], Tactic::Deny);
     town.world.partition(&[shop.id], &nodes[3..5]);
     let report = town.try_sync(&shop).unwrap();
-    assert_eq!((report.unknown_notes, shop.wallet.balance().complete), (1, false), "it is final");
+    assert_eq!((report.unknown_notes, shop.balance().complete), (1, false), "it is final");
     assert!(!shop.wallet.lacks_only_undecided_notes(), "its payer is honest");
     assert!(!look(&mut town, &shop).complete);
     behave(&mut town, nodes[0], Tactic::Honest);
@@ -120,7 +120,7 @@ fn such_a_note_leaves_other_memos_known_at_a_restored_copy_and_is_credited_in_th
 
 fn expect_doubt(town: &mut Town, shop: &Holder) {
     let report = town.try_sync(shop).unwrap();
-    let is_complete = shop.wallet.balance().complete || look(town, shop).complete;
+    let is_complete = shop.balance().complete || look(town, shop).complete;
     assert!(!is_complete, "it lacks a final payment");
     assert_eq!((report.unknown_notes, report.unfinished), (1, 1));
 }
@@ -185,12 +185,12 @@ fn a_settle_that_is_saved_after_it_was_denied_under_a_burn_is_credited() {
             town.world.partition(&[shop.id], &nodes[1..3]);
         }
         town.sync(&shop);
-        assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
+        assert_eq!((shop.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
         behave(&mut town, nodes[0], Tactic::Honest);
         town.world.lift(hush);
         town.world.run_for(Duration::from_secs(30));
         assert_eq!(verify(&mut town, &proof), Ok(true));
-        assert_eq!(town.restore(2).wallet.balance(), settled(100), "it was cleared");
+        assert_eq!(town.restore(2).balance(), settled(100), "it was cleared");
         town.world.heal();
         town.drain(&shop, 100);
     }

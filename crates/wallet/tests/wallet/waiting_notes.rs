@@ -73,7 +73,7 @@ fn no_note_under_a_burn_is_dropped_whichever_copies_meet_it() {
                 serve_and_look(&mut town, &shop);
             }
             town.sync(&shop);
-            assert_eq!((shop.wallet.balance(), look(&mut town, &shop)), (settled(0), settled(0)));
+            assert_eq!((shop.balance(), look(&mut town, &shop)), (settled(0), settled(0)));
             assert!(parked(&shop) <= MOST_KEPT, "seed {seed}");
         }
         reveal(&mut town, hush);
@@ -82,7 +82,7 @@ fn no_note_under_a_burn_is_dropped_whichever_copies_meet_it() {
         assert!(is_right, "a final payment is dropped: seed {seed}");
         for copy in [&town.seed_only(2), &shop] {
             town.sync(copy);
-            assert_eq!(copy.wallet.balance(), settled(NOTES), "a final payment is dropped");
+            assert_eq!(copy.balance(), settled(NOTES), "a final payment is dropped");
         }
         assert_eq!((parked(&shop), inbox(&mut town, &shop)), (0, vec![]));
     }
@@ -153,11 +153,11 @@ fn a_note_that_was_cleared_is_credited_by_import() {
     assert!(pay(&mut town, spend));
     post(&mut town, &shop, vec![note.clone()]);
     town.sync(&shop);
-    assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
+    assert_eq!((shop.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
     for _ in 0..2 {
         shop.wallet.import(&note).unwrap();
         town.sync(&shop);
-        assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(100), 0));
+        assert_eq!((shop.balance(), parked(&shop)), (settled(100), 0));
     }
     let restored = town.restore(2);
     town.drain(&restored, 100);

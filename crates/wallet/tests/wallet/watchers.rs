@@ -48,7 +48,7 @@ fn a_promise_above_an_old_head_keeps_no_payment_out_of_a_watchers_history() {
         town.sync(&writer);
     }
     town.sync(&watcher);
-    assert_eq!(watcher.wallet.balance().spendable, Amount(2));
+    assert_eq!(watcher.balance().spendable, Amount(2));
     assert_eq!(watcher.received(), ["invoice:a", "invoice:never"]);
 }
 
@@ -69,7 +69,7 @@ fn a_note_with_a_false_origin_keeps_no_watcher_behind() {
             town.sync(&watcher);
             watcher.wallet.flush().unwrap();
             let command = watch_only_on(town, 2, watcher.disk.snapshot());
-            assert_eq!((watcher.wallet.balance(), look(town, &command)), (balance, balance));
+            assert_eq!((watcher.balance(), look(town, &command)), (balance, balance));
         };
         let forged = forge(&town, 1);
         post(&mut town, &shop, vec![forged]);

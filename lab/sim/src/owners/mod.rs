@@ -314,7 +314,7 @@ impl Trial {
             self.install(owner, MemoryStore::new(), true);
             self.balance_all()?;
         }
-        let excused = self.owners.copies.iter().filter(|copy| !copy.wallet.balance().complete);
+        let excused = self.owners.copies.iter().filter(|copy| !copy.wallet.was_up_to_date());
         self.outcome.tally.add("undecided_wallets", excused.count() as u64);
         let mut paid = 0;
         for (number, Order { to, amount, is_sent, is_stopped, .. }) in
@@ -371,7 +371,7 @@ impl Trial {
             let reports = syncs.into_iter().map(|mut sync| sync.try_take().and_then(Result::ok));
             let is_wrong = |(copy, report): &(&Copy, Option<SyncReport>)| {
                 let balance = copy.wallet.balance();
-                let is_sure = balance.complete
+                let is_sure = copy.wallet.was_up_to_date()
                     || report.is_some_and(|it| self.doubts_only_baits(copy.owner, it));
                 (balance.spendable.0, balance.pending, is_sure)
                     != (self.owners.due(copy.owner), Amount::ZERO, true)

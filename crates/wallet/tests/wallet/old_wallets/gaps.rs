@@ -65,7 +65,7 @@ fn a_wallet_with_a_gap_pays_and_receives_and_is_complete_only_once_that_is_read(
     let Scene { town, bob, .. } = &mut scene;
     town.send(bob, Payment::to(given, Amount(5))).unwrap();
     let copy = town.restore(ALICE);
-    let balance = copy.wallet.balance();
+    let balance = copy.balance();
     assert_eq!(
         (balance.spendable.0, balance.complete, balance.has_stalled_records),
         (605, false, true)
@@ -103,14 +103,14 @@ fn a_store_that_had_read_a_hidden_page_fills_the_gap_for_every_copy() {
     let watchers =
         [1, 2].map(|format| watch_only_on(town, ALICE, alice.store(format, 3, coins, &values)));
     watchers.iter().for_each(|watcher| _ = town.sync(watcher));
-    assert_eq!(watchers.each_ref().map(|it| it.wallet.balance().complete), [false, true]);
+    assert_eq!(watchers.each_ref().map(|it| it.balance().complete), [false, true]);
     assert_eq!(watchers.each_ref().map(|it| value(it, "a")), [None, Some(1)]);
 
     let upgraded = town.open(ALICE, alice.store(1, 3, coins, &values));
     let later = [town.seed_only(ALICE), watch_only(town, ALICE)];
     for copy in [&upgraded, &early].into_iter().chain(&later).chain(&watchers) {
         town.sync(copy);
-        assert_eq!((copy.wallet.balance(), value(copy, "a")), (settled(1000), Some(1)));
+        assert_eq!((copy.balance(), value(copy, "a")), (settled(1000), Some(1)));
         assert_eq!(copy.history().len(), 2);
     }
 }
@@ -172,7 +172,7 @@ fn a_watcher_of_the_first_format_with_no_values_needs_no_page_again() {
     town.make_stall(alice.place(0));
     let watcher = watch_only_on(town, ALICE, alice.store(1, 1, &coins[..1], &[]));
     town.sync(&watcher);
-    assert_eq!(watcher.wallet.balance(), settled(600));
+    assert_eq!(watcher.balance(), settled(600));
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn a_closed_place_is_a_gap_until_it_is_read_whatever_the_flags_say() {
         }
         let (lost, _) = town.make_stall(alice.place(1));
         let copy = town.restore(ALICE);
-        assert!(!copy.wallet.balance().complete, "a page may be hidden");
+        assert!(!copy.balance().complete, "a page may be hidden");
         assert_eq!(copy.wallet.old_gaps(), Ok(1));
 
         town.reopen(&lost);
@@ -210,7 +210,7 @@ fn a_stalled_slot_of_an_id_is_never_taken_for_empty_and_freezes_only_its_intents
     );
     let (lost, _) = town.make_stall(id_slot(&alice));
     let copy = town.restore(ALICE);
-    let balance = copy.wallet.balance();
+    let balance = copy.balance();
     assert_eq!((balance.spendable.0, balance.frozen.0, balance.complete), (400, 600, false));
     assert_eq!(town.send(&copy, named("rent", &bob, 30)), Err(SendError::IdStalled));
     pay_one(&mut town, &copy, &bob);

@@ -70,7 +70,7 @@ fn a_store_that_may_have_signed_finishes_beside_a_copy_that_knows_nothing() {
     disk.put(Table(6), &rent.payment.assembled.id().0.0, [&[0], &rent.plan[..]].concat());
     disk.sync().unwrap();
     let upgraded = town.open(ALICE, disk);
-    assert_eq!((upgraded.wallet.balance().spendable.0, upgraded.wallet.funds().0), (400, 970));
+    assert_eq!((upgraded.balance().spendable.0, upgraded.wallet.funds().0), (400, 970));
     assert!(matches!(upgraded.wallet.order("rent"), Ok(OrderState::UnderWay(_))));
     let other = town.seed_only(ALICE);
     let paying = town.start(&other, named("tea", &bob, 900));
@@ -96,10 +96,7 @@ fn a_transaction_that_is_saved_in_part_is_finished_from_the_words() {
         let watcher = watch_only(&mut town, ALICE);
         assert_eq!(town.ask(&watcher, find), None);
         let copy = town.restore(ALICE);
-        assert_eq!(
-            (copy.wallet.balance(), takings(&mut town, &bob)),
-            (settled(100), vec!["rent".into()])
-        );
+        assert_eq!((copy.balance(), takings(&mut town, &bob)), (settled(100), vec!["rent".into()]));
         let receipt = town.send(&copy, named("rent", &bob, 900)).unwrap();
         assert!(receipt.repeated);
         assert!(saved == 1 || town.ask(&watcher, find) == Some(receipt));
@@ -120,7 +117,7 @@ fn a_repeat_recalls_whom_a_lost_plan_paid_for_every_copy() {
     for copy in [town.restore(ALICE), witness] {
         town.sync(&copy);
         assert_eq!(
-            (copy.wallet.balance(), spendings(&copy)),
+            (copy.balance(), spendings(&copy)),
             (settled(100), vec![(900, Some("rent".into()))])
         );
         assert_eq!(copy.wallet.receipt("rent"), Ok(Some(receipt.clone())));

@@ -92,7 +92,7 @@ fn one_that_was_not_is_made_final_by_a_view_key_and_collected_by_the_seed() {
 #[test]
 fn one_whose_payer_burnt_it_first_is_never_credited() {
     let (mut town, proof) = old_payment(false, true);
-    assert_eq!(town.restore(OLD).wallet.balance(), settled(0));
+    assert_eq!(town.restore(OLD).balance(), settled(0));
     assert_eq!(verify(&mut town, &proof), Err(ProofError::Burnt));
 }
 

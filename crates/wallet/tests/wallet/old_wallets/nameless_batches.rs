@@ -111,7 +111,7 @@ fn a_payout_with_no_booking_that_is_paid_in_part_is_never_said_to_be_unpaid() {
     }
     Earlier::new(&mut town, ALICE).post(&mut town, &paid[0]);
     town.sync(&bob);
-    assert_eq!(bob.wallet.balance(), settled(600));
+    assert_eq!(bob.balance(), settled(600));
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn the_words_alone_find_all_that_the_pages_have() {
 
     for copy in [town.restore(ALICE), town.restore(ALICE), watch_only(&mut town, ALICE)] {
         town.sync(&copy);
-        assert_eq!(copy.wallet.balance(), settled(975));
+        assert_eq!(copy.balance(), settled(975));
         assert_eq!(
             (spendings(&copy), value(&copy, "invoice:a")),
             (vec![(30, Some("rent".into()))], Some(1))
@@ -50,7 +50,7 @@ fn a_page_beyond_places_that_reopened_empty_is_found_by_either_flag() {
         alice.page(&mut town, 0, &[granted(&coins[0], "")], ALL);
         alice.prepare(&mut town, alice.flags()[flag].clone(), 8);
         alice.page(&mut town, 8, &[granted(&coins[1], "")], ALL);
-        assert_eq!(town.restore(ALICE).wallet.balance(), settled(1000));
+        assert_eq!(town.restore(ALICE).balance(), settled(1000));
     }
 }
 
@@ -64,7 +64,7 @@ fn a_note_that_was_parked_on_a_page_is_collected_once_it_is_paid() {
     assert_eq!(town.sync(&copy).waiting_notes, 1);
     alice.sign(&mut town, &own, 0);
     town.sync(&copy);
-    assert_eq!(copy.wallet.balance(), settled(30));
+    assert_eq!(copy.balance(), settled(30));
 }
 
 /// Beside one question for each coin.
@@ -87,7 +87,7 @@ fn an_idle_sync_of_an_imported_wallet_costs_what_a_new_ones_does() {
         alice.page(&mut town, place, &[granted(&coins[place as usize / 79], "")], ALL);
     }
     let restored = town.restore(ALICE);
-    assert_eq!(restored.wallet.balance(), settled(1000));
+    assert_eq!(restored.balance(), settled(1000));
     let [old, new] = [&restored, &bob].map(|copy| town.run_again(copy));
     assert_eq!(requests_of_a_sync(&mut town, &old), requests_of_a_sync(&mut town, &new));
 }
@@ -104,14 +104,14 @@ fn a_watcher_follows_an_old_wallet_before_any_copy_with_the_seed_has_run() {
     alice.pay(&mut town, &alice.intent(&coins[..1], "rent", bob.wallet.address(), 30));
     let watcher = watch_only(&mut town, ALICE);
     town.sync(&watcher);
-    assert_eq!((watcher.wallet.balance(), value(&watcher, "a")), (settled(970), Some(1)));
+    assert_eq!((watcher.balance(), value(&watcher, "a")), (settled(970), Some(1)));
     assert_eq!(town.ask(&watcher, async |it| it.may_be_paid("rent").await), Ok(true));
 
     let copy = town.restore(ALICE);
     town.send(&copy, named("tea", &bob, 700)).unwrap();
     town.sync(&copy);
     town.sync(&watcher);
-    assert_eq!((watcher.wallet.balance(), spendings(&watcher)), (settled(270), spendings(&copy)));
+    assert_eq!((watcher.balance(), spendings(&watcher)), (settled(270), spendings(&copy)));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_watcher_shows_no_value_of_a_page_that_the_log_may_not_get() {
     let watcher = watch_only(&mut town, ALICE);
     let read = |town: &mut Town| town.ask(&watcher, async |it| it.read_archive().await);
     assert_eq!((read(&mut town), value(&watcher, "a")), (Err(WalletError::UnreadPages), None));
-    assert_eq!(watcher.wallet.balance().spendable, Amount(600));
+    assert_eq!(watcher.balance().spendable, Amount(600));
     town.restore(ALICE);
     assert_eq!((read(&mut town), value(&watcher, "a")), (Ok(()), Some(1)));
 }

@@ -235,5 +235,5 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
         assert_eq!(pay(town, &copy, &file(1), id, Leave::default()), Ok(vec![status]));
     }
     town.sync(&bob);
-    assert_eq!(bob.wallet.balance().spendable, Amount(102));
+    assert_eq!(bob.balance().spendable, Amount(102));
 }

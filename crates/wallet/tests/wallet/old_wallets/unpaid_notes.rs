@@ -45,7 +45,7 @@ fn sync_after_a_late_payment(junk: u32) {
         assert!(write(&mut town, spend));
         let looked = look(&mut town, &shop);
         town.sync(&shop);
-        let synced = shop.wallet.balance();
+        let synced = shop.balance();
         assert!(
             [looked, synced].iter().all(|it| !it.complete || *it == settled(100)),
             "complete without the payment: a look gave {looked:?}, and a sync {synced:?}"
@@ -68,7 +68,7 @@ fn an_online_wallets_look_asks_after_unpaid_notes() {
     town.world.run_for(Duration::from_secs(10));
     let looked = look(&mut town, &shop);
     town.world.run_for(Duration::from_secs(660));
-    assert_eq!(shop.wallet.balance(), settled(100), "a routine round brings it");
+    assert_eq!(shop.balance(), settled(100), "a routine round brings it");
     assert!(!looked.complete || looked == settled(100), "complete without the payment: {looked:?}");
 }
 
@@ -141,7 +141,7 @@ fn a_clock_that_was_wrong_hides_no_payment() {
         }
         assert!(write(&mut town, spend));
         let shop = visit(&mut town, &shop, days[3]);
-        assert_eq!(shop.wallet.balance(), settled(100), "hidden after {days:?}");
+        assert_eq!(shop.balance(), settled(100), "hidden after {days:?}");
     }
 }
 

@@ -136,7 +136,7 @@ impl Refusals {
             (10..13, Some(id)) => self.call(copy, &id, Ask::IsPaid),
             (13 | 14, _) => {
                 let [payer, shop] = [0, 1].map(|copy| &self.storm.copies[copy].holder);
-                let units = shop.wallet.balance().spendable.0.saturating_sub(START_UNITS / 2);
+                let units = shop.balance().spendable.0.saturating_sub(START_UNITS / 2);
                 self.storm.town.start(shop, plain(payer, units));
             }
             (15, _) => self.storm.town.world.partition(&[machine], &nodes),
@@ -184,7 +184,7 @@ impl Refusals {
         let (name, shop) = (copies[0].holder.name, &copies[1].holder);
         // With this, every order that can still be paid is affordable. Each backup gets its chance.
         town.sync(shop);
-        town.send(shop, plain(&copies[0].holder, shop.wallet.balance().spendable.0)).unwrap();
+        town.send(shop, plain(&copies[0].holder, shop.balance().spendable.0)).unwrap();
         let backups = copies.iter().step_by(2).flat_map(|copy| &copy.backups);
         let revived: Vec<_> = backups.map(|backup| town.open(name, backup.snapshot())).collect();
         let payers =
@@ -206,11 +206,11 @@ impl Refusals {
         let refusals = || record.calls.iter().filter(|call| call.told == Told::Refused);
         assert!(refusals().any(|call| call.id == "last"), "seed {seed}");
         let payer = town.restore(name);
-        let left = 2 * START_UNITS - shop.wallet.balance().spendable.0;
-        assert_eq!(payer.wallet.balance(), settled(left), "seed {seed}");
+        let left = 2 * START_UNITS - shop.balance().spendable.0;
+        assert_eq!(payer.balance(), settled(left), "seed {seed}");
         for holder in payers {
             town.sync(holder);
-            assert_eq!(holder.wallet.balance(), settled(left), "seed {seed}");
+            assert_eq!(holder.balance(), settled(left), "seed {seed}");
             assert!(holder.logged() == payer.logged(), "seed {seed}: two folds differ");
         }
         refusals().any(|call| call.id != "last")
