@@ -8,6 +8,6 @@
 
 **Fix.** Such a store dates payments by their collection, until it has searched once.
 
-**Test.** `nor_at_a_copy_that_does_not_know_that_time`, in `crates/wallet/tests/wallet/dates.rs`.
+**Test.** `no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked`, in `crates/wallet/tests/wallet/dates.rs`.
 
 **Cost.** What that one sync collects is dated as 0.5.0 dated it.

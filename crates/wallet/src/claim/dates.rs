@@ -1,6 +1,6 @@
 //! When a payment came, if the wallet was not there to see it.
 //!
-//! Its note has the payer's word for that, which counts only if it lies in the time that the wallet was away.
+//! Its note has the payer's word for that, which is moved to the nearest time at which the wallet was away.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,8 +16,11 @@ use crate::books::{Books, HEAD};
 
 /// When the last search began that had an answer for every note.
 const LISTED_AT: &[u8] = b"listed-at";
-/// A payment is dated when it is planned, which may be this long before its note is posted.
-const POSTING_MS: u64 = 60_000;
+/// The one before its last leap, which holds if that proves to be a wrong clock's.
+const LISTED_BEFORE_LEAP: &[u8] = b"listed-before-leap";
+/// A smaller step is not worth a write to the disk.
+const LEAST_STEP_MS: u64 = 60_000;
+const LEAP_MS: u64 = 7 * 24 * 3600 * 1000;
 /// How long a final payment waits for earlier notes, which may be junk. A command waits for them all in any case.
 const ONLINE_PATIENCE: Duration = Duration::from_secs(1);
 const OFFLINE_PATIENCE: Duration = Duration::from_secs(10);
@@ -39,19 +42,23 @@ impl Wallet {
 }
 
 impl Books {
-    /// A small step is not worth a write to the disk.
     pub fn set_listed_at(&mut self, unix_ms: u64) {
-        let last = self.store.load::<u64>(HEAD, LISTED_AT);
-        if !matches!(last, Ok(last) if last.unwrap_or(0).abs_diff(unix_ms) < POSTING_MS) {
+        let last = self.store.load::<u64>(HEAD, LISTED_AT).ok().flatten();
+        if let Some(last) = last.filter(|it| unix_ms.saturating_sub(*it) >= LEAP_MS) {
+            self.store.save(HEAD, LISTED_BEFORE_LEAP, &last);
+        }
+        if last.unwrap_or(0).abs_diff(unix_ms) >= LEAST_STEP_MS {
             self.store.save(HEAD, LISTED_AT, &unix_ms);
         }
     }
 
     pub(super) fn date_of_listed(&self, paid: &Received, now_ms: u64) -> Result<u64, StoreError> {
+        let load = |name| self.store.load::<u64>(HEAD, name);
+        let listings = [load(LISTED_AT)?, load(LISTED_BEFORE_LEAP)?].into_iter().flatten();
+        let is_past = |it: &u64| *it <= now_ms.saturating_add(LEAST_STEP_MS);
         // A store that is just upgraded or restored cannot tell how long the wallet was away.
-        let listed_ms = self.store.load(HEAD, LISTED_AT)?.unwrap_or(now_ms).min(now_ms);
-        let away = listed_ms.saturating_sub(POSTING_MS)..=now_ms;
-        Ok(paid.unix_ms.filter(|it| away.contains(it)).map_or(now_ms, |it| it.max(listed_ms)))
+        let left_ms = listings.filter(is_past).max().unwrap_or(now_ms).min(now_ms);
+        Ok(paid.unix_ms.map_or(now_ms, |it| it.clamp(left_ms, now_ms)))
     }
 }
 

@@ -17,9 +17,10 @@ thread_local!(static WALL_MS: Cell<u64> = const { Cell::new(0) });
 #[test]
 fn a_wallet_that_stays_open_dates_each_payment_by_the_clock_of_that_moment() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let payer = town.create(1);
+    let disk = town.create(1).disk.snapshot();
     WALL_MS.set(100 * DAY_MS);
     let config = Config { clock: Clock::Wall(|| WALL_MS.get()), ..Config::default() };
+    let payer = town.open_with(1, disk, config.clone());
     let shop = town.open_with(2, MemoryStore::new(), config);
     for day in [103, 50] {
         WALL_MS.set(day * DAY_MS);
@@ -51,14 +52,14 @@ fn a_payment_that_came_while_its_wallet_was_closed_has_the_day_that_it_came() {
     assert_eq!(shop.history()[0].unix_ms / DAY_MS, 100, "it has the day of the sync");
 }
 
+fn on(day: u64) -> Config {
+    Config { clock: Clock::Simulated { unix_ms_at_open: day * DAY_MS }, ..Config::default() }
+}
+
 /// A shop that last synced on day 90, is paid by clocks that show these `days`, and opens on day 103. Returns the
 /// amounts and days in its history. Each amount is the payment's place in `days`, from 1.
 fn history_after(days: &[u64], open: fn(&mut Town, &Holder), is_open: bool) -> Vec<(u64, u64)> {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let on = |day| Config {
-        clock: Clock::Simulated { unix_ms_at_open: day * DAY_MS },
-        ..Config::default()
-    };
     let (payer, shop) = (town.create(1), town.open_with(2, MemoryStore::new(), on(90)));
     town.sync(&shop);
     let shop = town.open_with(2, shop.disk.snapshot(), on(103));
@@ -86,12 +87,36 @@ fn such_payments_are_listed_in_the_order_that_they_came() {
 
 #[test]
 fn no_payer_dates_a_payment_outside_the_time_that_its_wallet_was_closed() {
-    assert_eq!(history_after(&[89, 104], SYNC, false), [(1, 103), (2, 103)]);
+    assert_eq!(history_after(&[89, 104], SYNC, false), [(1, 90), (2, 103)]);
     assert_eq!(history_after(&[95], Town::go_online, true), [(1, 103)]);
 }
 
 #[test]
-fn nor_at_a_copy_that_does_not_know_that_time() {
+fn a_wrong_clock_gives_a_payment_the_nearest_date_that_is_possible() {
+    for open in [SYNC, Town::go_online] {
+        let history = history_after(&[0, 89, 95, 104, 9000], open, false);
+        assert_eq!(history, [(1, 90), (2, 90), (3, 95), (4, 103), (5, 103)]);
+    }
+}
+
+#[test]
+fn syncs_under_a_fast_clock_do_not_date_later_payments_by_their_collection() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, mut shop) = (town.create(1), town.open_with(2, MemoryStore::new(), on(90)));
+    for day in [90, 5000, 5001] {
+        shop = town.open_with(2, shop.disk.snapshot(), on(day));
+        town.sync(&shop);
+        shop.wallet.flush().unwrap();
+    }
+    let payer = town.open_with(1, payer.disk.snapshot(), on(95));
+    town.send(&payer, plain(&shop, 1)).unwrap();
+    let shop = town.open_with(2, shop.disk.snapshot(), on(460));
+    town.sync(&shop);
+    assert_eq!(shop.history()[0].unix_ms / DAY_MS, 95);
+}
+
+#[test]
+fn no_payer_dates_a_payment_at_a_copy_that_does_not_know_when_it_last_looked() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.send(&payer, plain(&shop, 1)).unwrap();
