@@ -14,7 +14,9 @@
 
 **Considered.** A new kind of record would stop copies of 0.5.0. The nonce has no room for the amounts.
 
-**What is left.** The reason that 0.5.0 never logged cannot be had, and for a request's id that release logs a cancel and a refusal alike. The message says "cancelled or refused", and only the code is too narrow.
+**What was left.** The reason that 0.5.0 never logged cannot be had, and for a request's id that release logs a cancel and a refusal alike. The message says "cancelled or refused", and only the code is too narrow.
 Each other code of a 422 names a reason, so it would be a guess. A new one would break programs: the schema of 0.5.0 lists the codes, and its page tells any other as an unknown outcome, where this one is a certain refusal.
 
-`a_refusal_that_was_logged_without_its_reason_is_not_called_a_cancel` in `crates/teller/src/payments.rs` is expected to fail.
+**Second fix.** The code `cancelled` is defined as "stopped", and the answer has `reason_known: false` whenever the wallet cannot tell a cancel from a refusal. Programs that do not read the field go on as before.
+
+`a_refusal_that_was_logged_without_its_reason_is_not_called_a_cancel` in `crates/teller/src/payments.rs` was expected to fail, and now requires the field.

@@ -32,7 +32,7 @@ pub enum Code {
     Burnt,
     /// The payment request's time is over.
     Expired,
-    /// The id was cancelled or refused.
+    /// The id was stopped: by a cancel, or [for all that is known](Failure::for_no_known_reason) by a refusal.
     Cancelled,
     /// The payment could not be kept out of a stalled cell.
     Stalled,
@@ -53,6 +53,9 @@ pub struct Failure {
     /// What a request must name to ask for a refused payment again.
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<String>,
+    /// Sent only if the code may stand for another reason.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    reason_known: bool,
     /// The rows of a dry run.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     results: Vec<RowResult>,
@@ -61,7 +64,8 @@ pub struct Failure {
 impl Code {
     /// A failure of this kind, with words for people.
     pub fn because(self, message: impl ToString) -> Failure {
-        Failure { code: self, message: message.to_string(), refusal: None, results: Vec::new() }
+        let message = message.to_string();
+        Failure { code: self, message, refusal: None, reason_known: true, results: Vec::new() }
     }
 }
 
@@ -77,6 +81,16 @@ impl Failure {
     /// Whether the answer to a question says that nothing was paid.
     pub fn is_denial(&self) -> bool {
         matches!(self.code, Code::NotFound | Code::Cancelled | Code::Burnt)
+    }
+
+    /// Says that the wallet cannot tell a cancel of the id from a refusal.
+    pub fn for_no_known_reason(self) -> Self {
+        Self { reason_known: false, ..self }
+    }
+
+    /// The same failure in other words.
+    pub fn saying(self, message: String) -> Self {
+        Self { message, ..self }
     }
 
     /// Adds how to ask again.
