@@ -12,6 +12,6 @@
 
 **Cost.** A round trip before such a refusal. If the cell never reopens, the order waits until it is cancelled.
 
-**What remains.** The log holds no reasons, so another copy still answers `cancelled`. A new order can be refused while the list is old.
+**What remained.** Another copy [answered `cancelled`](other-copy-calls-a-refusal-cancelled.md), and a new order [was refused while the list was old](healed-partition-refuses-new-orders.md).
 
 **Considered.** A period of grace: it can end just after a cell has reopened.

@@ -84,6 +84,9 @@ fn failure(error: Error) -> Failure {
         Error::Expired => Code::Expired.because(error),
         Error::PayoutPaid { .. } | Error::MayBeOldPayout => Code::Conflict.because(error),
         Error::Busy | Error::Barred(_) => error.into(),
+        Error::Unfinished(Some(waiting)) => Code::OutcomeUnknown.because(format!(
+            "the payment is not finished, and may still complete: it is {waiting}; repeat this request, with the same id"
+        )),
         _ => Code::OutcomeUnknown.because(
             "the payment is not finished, and may still complete; repeat this request, with the same id",
         ),

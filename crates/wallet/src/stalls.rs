@@ -33,9 +33,8 @@ impl Wallet {
         let client = self.client().with_patience(LIST_PATIENCE);
         let keys = std::iter::repeat_with(|| PublicKey(client.random_bytes())).take(64);
         let mut open = keys.filter(|key| !self.is_stalled(&Address::of(key)));
-        if !self.knows_stalls()
-            && let Some(key) = open.next()
-        {
+        if !self.knows_stalls() {
+            let key = open.next().unwrap_or_else(|| PublicKey(client.random_bytes()));
             let _ = client.peek(key).await;
         }
     }

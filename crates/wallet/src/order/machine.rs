@@ -20,13 +20,13 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::{select, try_join};
-use thistle_client::Backoff;
 use thistle_client::sync::Notify;
+use thistle_client::{Backoff, Stalls};
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
 use super::requests::names_its_request;
-use super::{Asking, Life, Refusal, Stop, Waiting};
+use super::{Asking, Life, Refusal, Stop, Waiting, is_derived};
 use crate::books::{Fate, IdState, Placed};
 use crate::payment::Order;
 use crate::payout::Hold;
@@ -276,6 +276,7 @@ impl Machine {
         let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
         assert!(!self.handle.is_doomed(), "a refused order is never queued");
         let hold = if self.hold.is_none() { wallet.hold_batches_for(order)? } else { None };
+        let stalls = wallet.client().stalls();
         let outcome = wallet.enqueue(order.clone(), *life, self.handle.waiting.clone()).await;
         wallet.end_hold(hold);
         Ok(match outcome {
@@ -302,7 +303,7 @@ impl Machine {
                 Box::pin(self.look_for_funds()).await?
             }
             Err(refusal) if self.may_end_with_a_stall(&refusal) && order.id.is_some() => {
-                Box::pin(self.meet_stall(refusal)).await?
+                Box::pin(self.meet_stall(refusal, &stalls)).await?
             }
             Err(refusal) => Stage::Refusing(self.handle.doom(refusal)),
         })
@@ -314,12 +315,20 @@ impl Machine {
             || is_short && !self.wallet.client().stalls().is_empty() && self.wallet.hides_records()
     }
 
-    /// The list of stalled cells outlasts an outage. So it refuses an order only while the first caller still
-    /// waits for an answer, and the log can take one. Anyone else has been told that the order goes on.
-    async fn meet_stall(&mut self, refusal: Refusal) -> Result<Stage, WalletError> {
-        let wallet = &self.wallet;
-        if !self.handle.has_caller(|it| !it.is_repeat) {
-            self.await_change().await?;
+    /// The list of stalled cells outlasts an outage, so an order waits for it to change from `stalls`. It is refused only
+    /// if it lacks money even with the frozen coins, or is a step of a payout or a join, which go on from a refusal. And
+    /// then only while the first caller waits, and the log can take it: anyone else has been told that the order goes on.
+    async fn meet_stall(
+        &mut self,
+        refusal: Refusal,
+        stalls: &Stalls,
+    ) -> Result<Stage, WalletError> {
+        let (wallet, id) = (&self.wallet, self.placed.order.id.as_deref());
+        let is_a_step = id.is_some_and(is_derived) && !names_its_request(id);
+        let may_be_refused = is_a_step || !refusal.ends_with_a_stall();
+        if !(may_be_refused && self.handle.has_caller(|it| !it.is_repeat)) {
+            self.await_change(stalls).await?;
+            self.has_looked = false;
         } else if std::mem::replace(&mut self.has_reached_log, true) {
             return Ok(Stage::Refusing(self.handle.doom(refusal)));
         } else {
@@ -329,24 +338,27 @@ impl Machine {
     }
 
     /// Each attempt takes the turn from other copies, so there is none until it might end otherwise.
-    async fn await_change(&mut self) -> Result<(), WalletError> {
+    async fn await_change(&mut self, stalls: &Stalls) -> Result<(), WalletError> {
         let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
         let id = order.id.as_deref().expect("only an order that can be cancelled waits");
-        let outlook = || {
-            let is_admitted = wallet.read(|books| books.admits_order(id, *life))?;
-            let is_live = is_admitted && !self.handle.is_doomed();
-            Ok::<_, WalletError>(is_live.then(|| (wallet.client().stalls(), wallet.funds())))
+        let funds = wallet.funds();
+        let is_unchanged = || {
+            let is_live = wallet.read(|it| it.admits_order(id, *life))? && !self.handle.is_doomed();
+            let has_stalls = *wallet.client().stalls() == *stalls;
+            Ok::<_, WalletError>(is_live && has_stalls && wallet.funds() <= funds)
         };
-        let Some(before) = outlook()? else { return Ok(()) };
         self.handle.waiting.set(Waiting::Stalled);
         wallet.0.progress.notify_all();
-        while outlook()?.is_some_and(|(stalls, funds)| stalls == before.0 && funds <= before.1) {
+        // A pause even if the list has changed already, so that no order spins.
+        loop {
             select(pin!(self.backoff.wait()), self.handle.doomed.notified()).await;
-            if !wallet.is_online() && !self.handle.is_doomed() {
+            if is_unchanged()? {
                 wallet.learn_stalls().await;
             }
+            if !is_unchanged()? {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Only a look that begins now will do.

@@ -46,7 +46,8 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
             let [step, units, ..] = hash("order", &(round, from as u32)).0;
             let (to, units) = ((from + 1 + usize::from(step) % 99) % 100, 1 + u64::from(units));
             let mut payment = named(&format!("{round}-{from}"), &holders[to], units);
-            payment.id.take_if(|_| round % 2 == 0);
+            // With an id, it would wait for its frozen coin.
+            payment.id.take_if(|_| round % 2 == 0 || frozen[from] > 0);
             orders.push((from, to, units, town.start(&holders[from], payment)));
         }
         let start = town.world.now();

@@ -38,11 +38,15 @@ fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_at_its_payee_or_its_c
         town.world.run_for(120 * SECOND);
         let waiting = Vec::from_iter(payer.wallet.orders().unwrap().iter().map(|it| it.waiting));
         assert_eq!(waiting, [Waiting::Stalled; 2], "it does not wait");
-        assert!(town.send(&payer, pay("new")).unwrap_err().is_refusal());
+        assert!(town.send(&payer, Payment { id: None, ..pay("") }).unwrap_err().is_refusal());
+        let new = town.start(&payer, pay("new"));
+        town.world.run_for(30 * SECOND);
+        assert_eq!(payer.wallet.orders().unwrap()[2].waiting, Waiting::Stalled);
         assert_eq!(town.ask(&payer, async |it| it.cancel("unwanted".into()).await), Ok(false));
         town.reopen(&lost);
         assert!(matches!(payer.wallet.order("kept"), Ok(OrderState::Paid(_))));
-        town.drain(&payer, 995);
+        town.world.finish(new).unwrap();
+        town.drain(&payer, 990);
     }
 }
 
@@ -92,4 +96,39 @@ fn an_order_whose_caller_was_told_to_wait_outlasts_a_stall_that_hides_its_money(
     town.reopen(&lost);
     town.drain(&payer, 95);
     assert_eq!(payer.wallet.orders(), Ok(vec![]));
+}
+
+/// The nodes go on listing the cells that a partition stalled, for some seconds after it has healed.
+#[test]
+fn no_funded_order_is_refused_just_after_a_partition_has_healed() {
+    let mut waits = 0;
+    for (world_seed, nodes, is_online) in
+        [(1, 12, true), (2, 12, false), (3, 30, true), (4, 30, false)]
+    {
+        let mut town = Town::new(world_seed, nodes, &[(1, 1000); 2]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        if is_online {
+            town.go_online(&payer);
+        }
+        let nodes = town.world.nodes();
+        let (one, other) = nodes.split_at(nodes.len() / 2);
+        town.world.partition(one, other);
+        town.world.run_for(50 * SECOND);
+        let mut orders = Vec::new();
+        for number in 0..50 {
+            if number == 10 {
+                town.world.heal();
+            }
+            orders.push(town.start(&payer, named(&number.to_string(), &shop, 1)));
+            town.world.run_for(SECOND / 2);
+            let open = payer.wallet.orders().unwrap();
+            waits += open.iter().filter(|it| it.waiting == Waiting::Stalled).count();
+        }
+        for order in orders {
+            town.world.finish(order).expect("it was refused");
+        }
+        town.sync(&shop);
+        town.drain(&shop, 50);
+    }
+    assert!(waits > 0, "no order met a stall");
 }
