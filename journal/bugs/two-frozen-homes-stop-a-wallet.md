@@ -1,8 +1,8 @@
-# A wallet with two homes frozen for good can never pay again (open)
+# A wallet with two homes frozen for good can never pay again
 
 **Found by** a reviewer (a model) who compared the promises of 0.4.0 and 0.5.0.
 
-**How it shows.** Every `send` and `sync` says that too few nodes answered, although the coins' own cells work.
+**How it showed.** Every `send` and `sync` says that too few nodes answered, although the coins' own cells work.
 
 **Cause.** The log decides nothing without two of its three homes, and nothing is signed before the log has it.
 
@@ -11,6 +11,8 @@ That copy must go on too, since a wallet works with any one cell stalled. Neithe
 The second copy need not even be running now: B and C alone may have decided its last payment before they froze.
 
 So two sets of cells that each let a wallet pay must share one. More homes only move the line: five would bear two, and write each byte to 35 members in place of 21.
-An owner could declare that no other copy exists, and sweep the coins that one home and its folder show. That would be a new command whose safety rests on the owner's word, and it was not built.
 
-**Test.** `with_two_homes_frozen_for_good_a_coin_elsewhere_pays`, in `crates/wallet/tests/wallet/homes.rs`, is expected to fail.
+**Fix.** `rescue` sweeps the coins to a new wallet, on the owner's word that no other copy runs. [The decision](../rescue.md) has the options, and what is left.
+
+**Tests.** `crates/wallet/tests/wallet/rescues.rs`, in a town that fails if any key signs twice, and `crates/thistle/tests/commands/rescues.rs` on real nodes.
+`with_two_homes_frozen_for_good_a_coin_elsewhere_pays` was expected to fail with a plain payment, and now pays by a rescue.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use thistle_sheets::Report;
 use thistle_wallet::payout::{Failure, Objection, PayoutError};
-use thistle_wallet::{ProofError, SendError, Waiting, WalletError};
+use thistle_wallet::{ProofError, RescueError, SendError, Waiting, WalletError};
 
 use crate::payouts::for_programs;
 
@@ -101,6 +101,9 @@ pub enum Error {
         /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if some were refused.
         refusal: Option<String>,
     },
+    /// A rescue did not begin.
+    #[error(transparent)]
+    Rescue(RescueError),
     /// A proof of payment does not hold.
     #[error(transparent)]
     Proof(ProofError),

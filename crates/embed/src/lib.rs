@@ -51,6 +51,7 @@ mod pay;
 mod payouts;
 mod receipts;
 mod reply;
+mod rescue;
 mod secret;
 #[cfg(unix)]
 mod seeds;
@@ -76,7 +77,8 @@ pub use thistle_sheets::{Collection, DecimalMark, Line, Report, RowResult, Sheet
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{
     Asking, Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
-    ProofError, Receipt, Recipient, SendError, SyncReport, Waiting, Wallet, WalletError,
+    ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SyncReport, Waiting,
+    Wallet, WalletError,
 };
 
 /// A wallet on the calling thread, as the command line runs it. A [`Handle`]'s thread does the same.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::{Ballot, Client, Outbid, Register};
 use thistle_crypto::{SecretKey, sealed};
@@ -117,6 +117,17 @@ impl Homes {
         answers.sort_by_key(|(_, register)| Reverse(proposed(register)));
         self.prefer(&answers);
         self.sight(&answers)
+    }
+
+    /// The highest head of the homes that no listed stalled cell holds, and how many those are. Each must answer.
+    pub async fn peek_outside_stalls(&self, client: &Client) -> Result<(Head, usize), Error> {
+        let stalls = client.stalls();
+        let homes = (0..PLACES).filter(|home| !stalls.contains(&self.places[*home].address()));
+        let read = async |home: usize| {
+            client.read_register(self.places[home].owner).await.map(|register| (home, register))
+        };
+        let answers = try_join_all(homes.map(read)).await.map_err(|_| Error::Unavailable)?;
+        Ok((self.sight(&answers)?.head, answers.len()))
     }
 
     fn sight(&self, answers: &Answers<Register>) -> Result<Sight, Error> {

@@ -5,7 +5,7 @@
 //!
 //! From the bottom up: `keys` says where things lie and `format` what they hold. `homes`, `storer`
 //! and `fetcher` reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
-//! loops of a `run`, and serve what callers ask through a [`Log`].
+//! loops of a `run`, and serve what callers ask through a [`Log`]. `salvage` takes their place in a log that is given up.
 
 mod catch_up;
 mod draft;
@@ -18,6 +18,7 @@ mod log;
 mod outbox;
 mod reading;
 mod run;
+mod salvage;
 mod storer;
 mod term;
 mod turns;
@@ -79,6 +80,9 @@ pub enum Error {
     /// The copy has no [`Keys::signer`].
     #[error("a watch-only copy cannot write to the wallet's log")]
     ReadOnly,
+    /// This copy has [given the log up](Log::abandon).
+    #[error("this copy has given up the wallet's log")]
+    Abandoned,
     /// The entry is longer than [`MAX_ENTRY_BYTES`].
     #[error("the entry is too large for the wallet's log")]
     Oversized,

@@ -4,8 +4,10 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use futures_channel::oneshot;
+use thistle_client::Stalls;
 use thistle_client::sync::Notify;
 
+use crate::keys::QUORUM;
 use crate::outbox::Outbox;
 use crate::run::Run;
 use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, Owner};
@@ -55,6 +57,9 @@ pub(crate) struct Shared {
     /// Those who would lead, and have nothing to write yet.
     pub early_leads: Callers<()>,
     pub finishes: Callers<()>,
+    pub salvages: Callers<()>,
+    pub is_abandoned: Cell<bool>,
+    pub abandoned: Notify,
     /// The copy holds a turn.
     pub has_turn: Cell<bool>,
     /// It has also folded all that it adopted.
@@ -69,10 +74,17 @@ struct Ending<'a>(&'a Shared);
 
 impl Drop for Ending<'_> {
     fn drop(&mut self) {
-        let shared = self.0;
-        shared.outbox.borrow_mut().end_all(shared.end.get_or_init(|| Error::Halted));
-        drop((shared.reads.take(), shared.confirms.take()));
-        drop((shared.leads.take(), shared.early_leads.take(), shared.finishes.take()));
+        self.0.turn_away(self.0.end.get_or_init(|| Error::Halted));
+        drop(self.0.salvages.take());
+    }
+}
+
+impl Shared {
+    /// Ends the wait of all who need a quorum.
+    pub fn turn_away(&self, error: &Error) {
+        self.outbox.borrow_mut().end_all(error);
+        drop((self.reads.take(), self.confirms.take()));
+        drop((self.leads.take(), self.early_leads.take(), self.finishes.take()));
     }
 }
 
@@ -94,6 +106,9 @@ impl Log {
             leads,
             early_leads: Callers::default(),
             finishes,
+            salvages: Callers::default(),
+            is_abandoned: Cell::new(false),
+            abandoned: Notify::new(),
             has_turn,
             is_leading,
             changed,
@@ -177,17 +192,48 @@ impl Log {
         }
     }
 
+    /// Gives the log up for the rest of this run. Nothing more is written, and all but [`salvage`](Self::salvage)
+    /// fails with [`Error::Abandoned`].
+    pub fn abandon(&self) {
+        self.0.is_abandoned.set(true);
+        self.0.abandoned.notify_all();
+    }
+
+    /// Abandons the log, and folds all that the homes outside stalled cells show, however few they are. That may
+    /// lack decided entries, and may have some that never were.
+    pub async fn salvage(&self) -> Result<(), Error> {
+        self.abandon();
+        self.check_unended()?;
+        self.wait_among(&self.0.salvages).await.unwrap_or(Err(Error::Halted))
+    }
+
+    /// Whether too many homes are in listed stalled cells to leave a quorum.
+    pub fn is_stalled(&self, stalls: &Stalls) -> bool {
+        self.0.keys.homes().iter().filter(|home| !stalls.contains(home)).count() < QUORUM
+    }
+
     fn check_writable(&self) -> Result<(), Error> {
         self.check_running()?;
         self.0.keys.signer.as_ref().map(drop).ok_or(Error::ReadOnly)
     }
 
     fn check_running(&self) -> Result<(), Error> {
+        self.check_unended()?;
+        if self.0.is_abandoned.get() { Err(Error::Abandoned) } else { Ok(()) }
+    }
+
+    fn check_unended(&self) -> Result<(), Error> {
         self.0.end.get().cloned().map_or(Ok(()), Err)
     }
 
     async fn ask<T>(&self, callers: &Callers<T>) -> Result<T, Error> {
         self.check_running()?;
+        let answer = self.wait_among(callers).await;
+        answer.unwrap_or_else(|| self.check_running().and(Err(Error::Halted)))
+    }
+
+    /// `None` if the caller is turned away.
+    async fn wait_among<T>(&self, callers: &Callers<T>) -> Option<Result<T, Error>> {
         let (caller, answer) = oneshot::channel();
         {
             let mut callers = callers.0.borrow_mut();
@@ -197,6 +243,6 @@ impl Log {
             callers.push(caller);
         }
         self.0.changed.notify_all();
-        answer.await.unwrap_or_else(|_| self.check_running().and(Err(Error::Halted)))
+        answer.await.ok()
     }
 }

@@ -49,6 +49,17 @@ impl<'a> Run<'a> {
     }
 
     pub async fn work(&self) -> Error {
+        if !self.shared.is_abandoned.get()
+            && let Either::Right((error, _)) =
+                select(self.shared.abandoned.notified(), pin!(self.work_by_quorum())).await
+        {
+            return error;
+        }
+        self.shared.turn_away(&Error::Abandoned);
+        self.keep_salvaging().await
+    }
+
+    async fn work_by_quorum(&self) -> Error {
         let (leading, storing) = (pin!(self.keep_leading()), pin!(self.keep_storing()));
         let writing = async { select(leading, storing).await.factor_first().0 };
         select(pin!(writing), pin!(self.keep_reading())).await.factor_first().0

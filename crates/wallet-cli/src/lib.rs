@@ -9,6 +9,7 @@ mod payout;
 mod proofs;
 mod receive;
 mod report;
+mod rescue;
 mod send;
 mod session;
 mod setup;
@@ -82,6 +83,8 @@ enum Command {
     CheckProof(proofs::CheckArgs),
     /// Check every ancestor of your coins for yourself
     Verify(proofs::VerifyArgs),
+    /// Move the coins to a new wallet, if two of this one's homes are frozen for good
+    Rescue(rescue::Args),
     /// Show the key that lets a watch-only wallet follow this one
     ViewKey,
     /// Make a watch-only wallet from the view key on standard input
@@ -120,6 +123,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Prove(args) => proofs::prove(&mut Session::open_in(directory?)?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),
+        Command::Rescue(args) => rescue::run(directory?, &args, format),
         Command::Note(args) => proofs::note(&mut Session::open_in(directory?)?, &args, format),
         Command::Serve(args) => serve(Session::open_in(directory?)?, &args, format),
         Command::CheckProof(args) => proofs::check(&args, format),
@@ -127,6 +131,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn serve(mut session: Session, args: &thistle_serve::Args, format: Format) -> Result<()> {
+    session.wallet.check_unrescued()?;
     let (folder, wallet) = (session.directory.path(), session.wallet.clone());
     let server = thistle_serve::Server::start(args, folder, wallet, session.client())?;
     session.directory.announce_server(&server.url())?;

@@ -54,6 +54,7 @@ impl Session {
         payee: Option<WalletAddress>,
     ) -> Result<Session> {
         let session = local::Session::open_for_network(directory, ask_passphrase, payee)?;
+        session.wallet.check_unrescued()?;
         let session = Session::from(session);
         session.heed_cancels().map(|()| session)
     }

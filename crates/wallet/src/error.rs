@@ -29,6 +29,11 @@ pub enum WalletError {
         "the network's record of this wallet contradicts this store. Pay nothing from it; restore the seed words into a new folder, and compare the two histories"
     )]
     Contradicted,
+    /// A [rescue](crate::Wallet::rescue) has begun in this store.
+    #[error(
+        "this folder has given up its wallet with `rescue`, and can only run that again. Use the new wallet"
+    )]
+    Rescued,
     /// Something is too large for one entry of the log.
     #[error("this is too large for the wallet's log; split it")]
     Oversized,

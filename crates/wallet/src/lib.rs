@@ -51,6 +51,7 @@ mod pool;
 mod probe;
 mod proof;
 mod proposing;
+mod rescue;
 mod search;
 mod settles;
 mod stalls;
@@ -83,6 +84,7 @@ pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipie
 pub use payout::Cancelled;
 pub use place::Place;
 pub use proof::{PaymentProof, ProofError};
+pub use rescue::{RescueError, RescueReport};
 pub use sync::SyncReport;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};
 pub use thistle_money::{PaymentUri, UriError};

@@ -36,6 +36,7 @@ impl Wallet {
     /// done, merges some dust, logs all that, and asks after every coin. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
+            wallet.check_unrescued()?;
             wallet.wake();
             let start = wallet.moment();
             let mut report = wallet.sync_now(LogCheck::Confirm).await?;

@@ -291,7 +291,7 @@ impl Wallet {
     /// Starts to finish one, if it is open.
     pub(crate) fn finish_transfer(&self, transaction: &TxId) {
         let Some(transfer) = self.0.transfers.get(transaction) else { return };
-        if self.is_watch_only() || transfer.task.get().is_some() {
+        if self.is_watch_only() || transfer.task.get().is_some() || !self.may_finish(transaction) {
             return;
         }
         let work = {

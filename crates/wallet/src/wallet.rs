@@ -29,6 +29,7 @@ use crate::online::Online;
 use crate::order::Orders;
 use crate::payees::Payees;
 use crate::pool::Pool;
+use crate::rescue::Rescue;
 use crate::settles::Certificates;
 use crate::telling::Posts;
 use crate::transfer::Transfers;
@@ -66,6 +67,7 @@ pub(crate) struct Shared {
     pub moments: Moments,
     pub log: Log,
     pub chores: Chores,
+    pub rescue: Rescue,
     pub posts: Posts,
     pub payees: Payees,
     pub importer: Importer,
@@ -144,6 +146,7 @@ impl Wallet {
             moments: Moments::default(),
             freshness: Freshness::new(&books),
             chores: Chores::default(),
+            rescue: Rescue::load(&books)?,
             posts: Posts::default(),
             payees: Payees::default(),
             importer: Importer::default(),
@@ -164,6 +167,9 @@ impl Wallet {
             stopped: Notify::new(),
         }));
         wallet.date_birth();
+        if wallet.is_rescued() {
+            wallet.0.log.abandon();
+        }
         wallet.run_log();
         wallet.reload_transfers()?;
         wallet.reload_orders()?;

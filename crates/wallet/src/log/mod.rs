@@ -66,6 +66,7 @@ impl From<Error> for WalletError {
         match error {
             Error::Unavailable => Self::Unavailable,
             Error::ReadOnly => Self::WatchOnly,
+            Error::Abandoned => Self::Rescued,
             Error::Contradicted => Self::Contradicted,
             Error::NewerFormat => Self::NewerFormat,
             Error::Oversized => Self::Oversized,

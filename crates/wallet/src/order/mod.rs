@@ -122,6 +122,7 @@ impl Wallet {
         if self.0.keys.is_watch_only() {
             return Err(SendError::WatchOnly);
         }
+        self.check_unrescued()?;
         let Some(id) = order.id.clone() else {
             return self.request(order, Life::FIRST, asking).await;
         };

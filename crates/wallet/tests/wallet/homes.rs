@@ -11,7 +11,7 @@ use thistle_protocol::Request;
 use thistle_wallet::{IdUse, Payment, SendError, WalletError};
 use thistle_world::{Filter, Verdict};
 
-use crate::completeness::{are_apart, inboxes, look};
+use crate::completeness::{inboxes, look};
 use crate::freshness::shower;
 use crate::orders::{SECOND, ask_and_give_up};
 use crate::restoring::watch_only;
@@ -236,18 +236,4 @@ fn whichever_home_a_stall_takes_no_copy_calls_a_short_balance_complete_or_repeat
         }
     }
     assert!(certain > 0);
-}
-
-/// The two may as well be beyond a partition, with another copy that is paying from the same coins.
-#[test]
-#[should_panic(expected = "it cannot pay")] // Known bug: two-frozen-homes-stop-a-wallet
-fn with_two_homes_frozen_for_good_a_coin_elsewhere_pays() {
-    let mut town = Town::new(1, 100, &[(BANK, UNITS)]);
-    let (bank, shop, homes) = (town.create(BANK), town.create(2), town.homes(BANK));
-    let coin = bank.wallet.coins().unwrap()[0].key.address();
-    assert!(are_apart(&town, &homes[..2], &[coin, homes[2]]));
-    homes[..2].iter().for_each(|home| drop(town.make_stall(*home)));
-    let mut sending = town.start(&bank, plain(&shop, 10));
-    town.world.run_for(120 * SECOND);
-    assert!(sending.try_take().is_some_and(|it| it.is_ok()), "it cannot pay");
 }

@@ -40,6 +40,7 @@ mod recovery;
 mod refused_payouts;
 mod reposts;
 mod requests;
+mod rescues;
 mod restoring;
 mod round_trips;
 mod settling;

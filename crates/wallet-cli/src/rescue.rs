@@ -1,0 +1,83 @@
+//! `rescue`.
+
+use std::io::{IsTerminal, stdin};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use thistle_embed::local::Directory;
+use thistle_money::{Amount, WalletAddress};
+use thistle_program::output::Format;
+use thistle_wallet::RescueReport;
+
+use crate::Session;
+
+const WARNING: &str = "Go on only if no other copy of this wallet runs, or ever will: one that pays meanwhile \
+    can burn its coins. This folder can then do nothing but `rescue` again.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The address of a new wallet. Give the same one each time
+    address: WalletAddress,
+    /// Vouch, without being asked, that no other copy of this wallet runs or ever will
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
+    let mut session = Session::open_in(directory)?;
+    let wallet = session.wallet.clone();
+    session.block_on(wallet.check_rescue(args.address))??;
+    if !args.yes {
+        confirm()?;
+    }
+    let report = session.block_on(wallet.rescue(args.address))??;
+    let value = json!({
+        "moved": report.moved, "unfinished": report.unfinished, "frozen": report.frozen,
+        "withheld": report.withheld, "unknown_notes": report.unknown_notes,
+        "has_stalled_records": report.has_stalled_records, "lacks_records": report.lacks_records,
+        "dropped_orders": report.dropped_orders,
+    });
+    format.print(&value, describe(&report))?;
+    ensure!(
+        report.is_whole(),
+        "some money may be left in this wallet. Keep its folder and its words, and run this again later"
+    );
+    Ok(())
+}
+
+fn confirm() -> Result<()> {
+    ensure!(stdin().is_terminal(), "nothing was changed. {WARNING} Add --yes to go on");
+    eprint!("{WARNING} Type `rescue` to go on: ");
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == "rescue", "nothing was changed");
+    Ok(())
+}
+
+fn describe(report: &RescueReport) -> String {
+    let mut lines = vec![format!("Moved: {} tokens in all. `sync` the new wallet.", report.moved)];
+    for (label, amount, why) in [
+        ("Unfinished", report.unfinished, "whose nodes have yet to answer"),
+        ("Frozen", report.frozen, "until a stalled cell of the network reopens"),
+        ("Withheld", report.withheld, "which may have signed another payment"),
+    ] {
+        lines.extend((amount > Amount::ZERO).then(|| format!("{label}: {amount} tokens, {why}.")));
+    }
+    if let notes @ 1.. = report.unknown_notes {
+        lines.push(format!("{notes} announced payments could not be checked."));
+    }
+    if report.has_stalled_records {
+        lines.push("A stalled cell may hide payments to this wallet.".to_owned());
+    }
+    if report.lacks_records {
+        let advice = "This folder lacks the wallet's last payments, so some coins may be unknown to it. \
+            If there is a newer folder, run this there too.";
+        lines.push(advice.to_owned());
+    }
+    for id in &report.dropped_orders {
+        lines.push(format!(
+            "The waiting payment with the id {id:?} will never be paid from this folder."
+        ));
+    }
+    lines.join("\n")
+}

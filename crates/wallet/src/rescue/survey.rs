@@ -1,0 +1,220 @@
+//! What the network says of each coin, and which coins that leaves free.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use thistle_client::Reading;
+use thistle_money::{Amount, Assembled, Compact, Input, OneTimeKey, PublicKeys, TxId};
+
+use super::{RescueReport, Stage};
+use crate::settles::Unsettled;
+use crate::transfer::Transfer;
+use crate::{Wallet, WalletError};
+
+const READS_IN_FLIGHT: usize = 256;
+
+/// What a coin's own group has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trace {
+    None,
+    Signed(TxId),
+    Burnt,
+    /// The group's cell is stalled.
+    Hidden,
+}
+
+pub(super) struct Survey<'a> {
+    wallet: &'a Wallet,
+    to: PublicKeys,
+    traces: BTreeMap<OneTimeKey, Trace>,
+    /// All the inputs of the signed transactions that the books lack. Some may have yet to sign.
+    claimed: BTreeSet<OneTimeKey>,
+    /// The open transactions that this survey has tried to finish.
+    tried: BTreeSet<TxId>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(wallet: &'a Wallet, to: PublicKeys) -> Self {
+        let (traces, claimed, tried) = Default::default();
+        Self { wallet, to, traces, claimed, tried }
+    }
+
+    /// Reads every coin, and finishes the open transactions that it may. Those that nothing has signed come last,
+    /// since any change may show the salvaged log outdated. It fails if a group is silent and not listed, for that
+    /// may hold a spend which names other coins.
+    pub async fn run(&mut self) -> Result<(), WalletError> {
+        loop {
+            if self.read_new_coins().await? {
+                continue;
+            }
+            let mut due = self.untried(true)?;
+            if due.is_empty() && !self.wallet.is_outdated() {
+                due = self.untried(false)?;
+            }
+            if due.is_empty() {
+                return Ok(());
+            }
+            self.tried.extend(&due);
+            self.wallet.finish_cleared(&due).await?;
+        }
+    }
+
+    /// The open transactions whose coins have signed no other, and that are or are not `begun`.
+    fn untried(&self, begun: bool) -> Result<Vec<TxId>, WalletError> {
+        let mut found = Vec::new();
+        for transfer in self.wallet.0.transfers.all() {
+            let (id, inputs) = (transfer.built.id(), &transfer.built.plan.inputs);
+            let trace = |it: &Input| self.traces.get(&it.key).copied();
+            let is_signed = |it| trace(it) == Some(Trace::Signed(id));
+            let is_free =
+                |it: &Input| trace(it) == Some(Trace::None) && !self.claimed.contains(&it.key);
+            let is_safe =
+                transfer.is_saved() || inputs.iter().all(|it| is_signed(it) || is_free(it));
+            let is_begun =
+                transfer.is_saved() || inputs.iter().any(is_signed) || self.wallet.is_sweep(&id)?;
+            if is_safe && is_begun == begun && !self.tried.contains(&id) {
+                found.push(id);
+            }
+        }
+        Ok(found)
+    }
+
+    /// False if there were none.
+    async fn read_new_coins(&mut self) -> Result<bool, WalletError> {
+        let wallet = self.wallet;
+        let mut coins = BTreeMap::from_iter(wallet.coins()?.into_iter().map(|it| (it.key, it)));
+        for transfer in wallet.0.transfers.unsaved() {
+            coins.extend(transfer.built.plan.inputs.iter().map(|it| (it.key, *it)));
+        }
+        coins.retain(|key, _| !self.traces.contains_key(key));
+        let (client, has_new) = (wallet.client(), !coins.is_empty());
+        let read = async |coin: Input| {
+            let reading = wallet.unless_stalled(|| coin.key.address(), client.read(coin.key));
+            reading.await.transpose().map(|reading| (coin, reading))
+        };
+        let readings =
+            stream::iter(coins.into_values()).map(read).buffer_unordered(READS_IN_FLIGHT);
+        let mut unknown = Vec::new();
+        for (coin, reading) in readings.try_collect::<Vec<_>>().await? {
+            let trace = match reading {
+                None => Trace::Hidden,
+                Some(Reading::Absent) => Trace::None,
+                Some(Reading::Burnt { .. }) => Trace::Burnt,
+                Some(Reading::Valid(it) | Reading::Unsaved(it) | Reading::Undecided(it)) => {
+                    Trace::Signed(self.identify(coin, &it, &mut unknown)?)
+                }
+            };
+            self.traces.insert(coin.key, trace);
+        }
+        for assembled in unknown {
+            self.follow(&assembled).await?;
+        }
+        Ok(has_new)
+    }
+
+    /// The transaction that the coin has signed. It joins the `unknown` if the books lack it and the spend has it whole.
+    fn identify(
+        &self,
+        coin: Input,
+        spend: &Compact,
+        unknown: &mut Vec<Assembled>,
+    ) -> Result<TxId, WalletError> {
+        let (wallet, network) = (self.wallet, self.wallet.0.keys.network);
+        let id = spend.signed(network).tx;
+        let is_lone = spend.transaction().is_some_and(|it| it.inputs.len() == 1);
+        // A running wallet may have ended its own since the coins were listed.
+        let is_own =
+            wallet.0.transfers.get(&id).is_some() || wallet.read(|it| it.fate(&id))?.is_some();
+        if !(is_own || is_lone && wallet.adopt_sweep(coin, self.to, id)?) {
+            wallet.enter_stage(Stage::Outdated)?;
+            unknown.extend(spend.transaction().and_then(|it| it.clone().assemble(network).ok()));
+        }
+        Ok(id)
+    }
+
+    /// Takes the change of a transaction that the books lack, if that is final or only its settles are missing.
+    async fn follow(&mut self, assembled: &Assembled) -> Result<(), WalletError> {
+        let (wallet, client) = (self.wallet, self.wallet.client());
+        let inputs = &assembled.transaction().inputs;
+        self.claimed.extend(inputs.iter().map(|input| input.key));
+        let settles = assembled.locks().map(|lock| {
+            wallet.unless_stalled(move || lock.address(), wallet.settle(&client, lock, None))
+        });
+        let settles = join_all(settles).await;
+        if settles.contains(&Some(Err(Unsettled::Unanswered))) {
+            return Err(WalletError::Unavailable);
+        } else if !settles.iter().all(|it| matches!(it, Some(Ok(_)))) {
+            return Ok(());
+        }
+        let change = wallet.view_keys().own_coins(assembled);
+        wallet.write(|books| {
+            for input in inputs {
+                books.log_use(&input.key);
+                books.retire_coin(&input.key)?;
+            }
+            change.iter().try_for_each(|coin| books.add_coin(coin, false).map(drop))
+        })
+    }
+
+    /// The unspent coins that have signed nothing and can be spent now, largest first.
+    pub fn free_coins(&self) -> Result<Vec<Input>, WalletError> {
+        self.wallet.heed_stalls()?;
+        let mut free = Vec::new();
+        for coin in self.wallet.coins()? {
+            let is_surveyed = self.traces.contains_key(&coin.key);
+            if is_surveyed && !self.is_frozen(&coin)? && !self.is_in_doubt(&coin)? {
+                free.push(coin);
+            }
+        }
+        Ok(free)
+    }
+
+    fn is_frozen(&self, coin: &Input) -> Result<bool, WalletError> {
+        let is_hidden = self.traces.get(&coin.key) == Some(&Trace::Hidden);
+        self.wallet.read(|books| Ok(is_hidden || books.is_frozen(&coin.key)))
+    }
+
+    fn is_in_doubt(&self, Input { key, .. }: &Input) -> Result<bool, WalletError> {
+        let has_signed = matches!(self.traces.get(key), Some(Trace::Signed(_) | Trace::Burnt));
+        // An earlier release may have bound it to a payment.
+        let is_old = self.wallet.read(|books| books.is_doubted(key))?;
+        Ok(has_signed || is_old || self.claimed.contains(key))
+    }
+
+    /// A report with only the amounts that have not moved.
+    pub fn what_is_left(&self) -> Result<RescueReport, WalletError> {
+        let mut left = RescueReport::default();
+        let add = |Amount(sum): &mut Amount, coin: &Input| *sum = sum.saturating_add(coin.amount.0);
+        for coin in &self.wallet.coins()? {
+            match (self.is_frozen(coin)?, self.is_in_doubt(coin)?) {
+                (true, _) => add(&mut left.frozen, coin),
+                (false, true) => add(&mut left.withheld, coin),
+                (false, false) => add(&mut left.unfinished, coin),
+            }
+        }
+        let stalls = self.wallet.client().stalls();
+        for transfer in self.wallet.0.transfers.all() {
+            let share =
+                match (transfer.is_stuck(&stalls), self.wallet.may_finish(&transfer.built.id())) {
+                    (true, _) => &mut left.frozen,
+                    (false, false) => &mut left.withheld,
+                    (false, true) => &mut left.unfinished,
+                };
+            self.unmoved_inputs(&transfer)?.iter().for_each(|coin| add(share, coin));
+        }
+        Ok(left)
+    }
+
+    /// A payment's inputs are gone once any transaction of theirs is final. A sweep has yet to tell the new wallet.
+    fn unmoved_inputs(&self, transfer: &Transfer) -> Result<Vec<Input>, WalletError> {
+        let (wallet, mut inputs) = (self.wallet, Vec::new());
+        let is_untold = transfer.is_saved() && wallet.is_sweep(&transfer.built.id())?;
+        for input in &transfer.built.plan.inputs {
+            if is_untold || wallet.read(|books| books.coin(&input.key))?.is_some() {
+                inputs.push(*input);
+            }
+        }
+        Ok(inputs)
+    }
+}

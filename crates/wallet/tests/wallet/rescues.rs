@@ -1,0 +1,277 @@
+//! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
+
+use thistle_money::{Address, Amount};
+use thistle_protocol::Request;
+use thistle_wallet::{Payment, RescueError, RescueReport, SendError, WalletError};
+use thistle_world::{Id, Verdict};
+
+use crate::completeness::{look, records};
+use crate::freshness::drop_requests;
+use crate::orders::{SECOND, ask_and_give_up};
+use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request, seeds, silence};
+
+const OWNERS: std::ops::Range<u32> = 0..200;
+const BANK: u32 = 200;
+const HEIR: u32 = 201;
+const COINS: [u64; 3] = [1000, 2000, 4000];
+
+struct Scene {
+    town: Town,
+    owner: Holder,
+    bank: Holder,
+    heir: Holder,
+    homes: [Address; 3],
+}
+
+impl Scene {
+    /// The owner's first two homes can freeze, and spare all the wallets' other records and first coins.
+    fn new() -> Scene {
+        let grants = OWNERS.flat_map(|name| COINS.map(|units| (name, units)));
+        let mut town = Town::new(1, 60, &Vec::from_iter(grants.chain([(BANK, 10_000)])));
+        let coin = |index| town.world.genesis().output(index).unwrap().0.key.address();
+        let is_apt = |name: &u32| {
+            let mut kept = [*name, BANK, HEIR].map(|name| records(&town, name)).concat();
+            let homes = kept.drain(..2).map(|home| town.world.group(home));
+            let lost = Vec::from_iter(homes.flat_map(|group| group[..3].to_vec()));
+            kept.extend((3 * name..3 * name + 3).chain([3 * OWNERS.end]).map(coin));
+            let works = |it| town.world.group(it).iter().filter(|id| lost.contains(id)).count() < 3;
+            kept.into_iter().all(works)
+        };
+        let name = OWNERS.into_iter().find(is_apt).unwrap();
+        let [owner, bank, heir] = [name, BANK, HEIR].map(|name| town.create(name));
+        Scene { homes: town.homes(name), town, owner, bank, heir }
+    }
+
+    fn freeze(&mut self) -> Vec<Id> {
+        let groups = self.homes[..2].iter().map(|home| self.town.world.group(*home));
+        let lost = Vec::from_iter(groups.flat_map(|group| group[..3].to_vec()));
+        lost.iter().for_each(|node| self.town.world.crash(*node));
+        self.town.world.run_for(120 * SECOND);
+        lost
+    }
+
+    fn try_rescue(&mut self, copy: &Holder) -> Result<RescueReport, RescueError> {
+        let to = self.heir.wallet.address();
+        self.town.ask(copy, async move |wallet| wallet.rescue(to).await)
+    }
+
+    /// The report, whose `moved` the new wallet must have.
+    fn rescue(&mut self, copy: &Holder) -> RescueReport {
+        let report = self.try_rescue(copy).unwrap();
+        let balance = self.town.sync(&self.heir).balance;
+        assert_eq!(balance.spendable, report.moved, "{report:?}");
+        report
+    }
+
+    fn reopened(&mut self) -> Holder {
+        self.town.run_again(&self.owner)
+    }
+
+    /// What the bank has gained. A payment that was planned before the freeze may have its key there.
+    fn banked(&mut self) -> u64 {
+        let balance = self.town.sync(&self.bank).balance;
+        balance.spendable.0 + balance.frozen.0 + balance.pending.0 - 10_000
+    }
+}
+
+/// A coin that was made before the freeze may lie in it.
+fn expect_all(report: &RescueReport, units: u64) {
+    let RescueReport { moved, frozen, unfinished, withheld, .. } = report;
+    assert_eq!((moved.0 + frozen.0, unfinished.0, withheld.0), (units, 0, 0), "{report:?}");
+    assert!(moved.0 > 0);
+}
+
+#[test]
+fn with_two_homes_frozen_for_good_a_coin_elsewhere_pays() {
+    let mut scene = Scene::new();
+    scene.freeze();
+    let owner = scene.reopened();
+    ask_and_give_up(&mut scene.town, &owner, named("waiting", &scene.bank, 10));
+    let dropped_orders = vec!["waiting".to_owned()];
+    let expected = RescueReport { moved: Amount(7000), dropped_orders, ..Default::default() };
+    assert_eq!(scene.rescue(&owner), expected);
+    assert_eq!(scene.rescue(&owner), expected, "a repeat differs");
+
+    scene.town.send(&scene.bank, plain(&owner, 500)).unwrap();
+    let owner = scene.town.run_again(&owner);
+    assert_eq!(scene.rescue(&owner).moved, Amount(7500), "later income stays");
+    scene.town.send(&scene.heir, plain(&scene.bank, 7500)).unwrap();
+    assert_eq!(scene.banked(), 7000);
+}
+
+#[test]
+fn a_rescue_is_refused_while_it_is_needless_or_leads_nowhere() {
+    let mut scene = Scene::new();
+    scene.town.make_stall(scene.homes[0]);
+    let owner = scene.reopened();
+    assert_eq!(scene.try_rescue(&owner), Err(RescueError::Needless));
+    let silent = silence(&mut scene.town, &owner, scene.homes.to_vec());
+    assert_eq!(scene.try_rescue(&owner), Err(WalletError::Unavailable.into()));
+    scene.town.world.lift(silent);
+    let own = scene.town.ask(&owner, async |it| it.rescue(it.fresh_address().await?).await);
+    assert_eq!(own, Err(RescueError::OwnAddress));
+    scene.town.drain(&owner, 7000);
+}
+
+#[test]
+fn a_rescue_that_is_killed_at_any_moment_is_finished_by_its_folder_or_from_the_words() {
+    for step in seeds("RESCUE_STEPS", 0..12) {
+        let mut scene = Scene::new();
+        scene.freeze();
+        let (owner, to) = (scene.reopened(), scene.heir.wallet.address());
+        // Only a few members get each spend, and which depends on the step.
+        let id = owner.id;
+        let nodes = scene.town.world.nodes();
+        let deaf = Vec::from_iter(nodes.into_iter().step_by(1 + step as usize % 3));
+        scene.town.world.filter(move |it| match request(it) {
+            Some(Request::Write { .. })
+                if it.from == id && step % 4 == 3 && deaf.contains(&it.to) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        let wallet = owner.wallet.clone();
+        let _killed = scene.town.world.spawn(id, async move { wallet.rescue(to).await });
+        scene.town.world.run_for(ROUND_TRIP * (2 + step as u32));
+        scene.town.crash(&owner);
+        let mut copies =
+            [scene.town.open(scene.owner.name, owner.disk), scene.town.seed_only(scene.owner.name)];
+        copies.rotate_left(step as usize % 2);
+        for copy in &copies {
+            let report = scene.rescue(copy);
+            assert_eq!(
+                report,
+                RescueReport { moved: Amount(7000), ..Default::default() },
+                "{step}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_intent_that_only_the_last_home_has_is_finished_and_its_change_is_moved() {
+    for is_from_words in [false, true] {
+        let mut scene = Scene::new();
+        scene.town.go_online(&scene.owner);
+        scene.town.send(&scene.owner, named("first", &scene.bank, 10)).unwrap();
+        scene.town.world.run_for(2 * SECOND);
+        silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
+        ask_and_give_up(&mut scene.town, &scene.owner, named("proposed", &scene.bank, 1500));
+        scene.town.world.run_for(5 * SECOND);
+        scene.town.crash(&scene.owner);
+        scene.freeze();
+        let disk = scene.owner.disk.clone();
+        let copy = if is_from_words {
+            scene.town.seed_only(scene.owner.name)
+        } else {
+            scene.town.open(scene.owner.name, disk)
+        };
+        expect_all(&scene.rescue(&copy), 7000 - 1510);
+        assert!(copy.wallet.receipt("proposed").unwrap().is_some());
+        assert_eq!(scene.banked(), 1510);
+    }
+}
+
+#[test]
+fn a_running_server_is_rescued_with_its_payments_under_way() {
+    let mut scene = Scene::new();
+    let owner = scene.reopened();
+    scene.town.go_online(&owner);
+    scene.town.send(&owner, named("first", &scene.bank, 10)).unwrap();
+    let silent = silence(&mut scene.town, &owner, scene.homes[..2].to_vec());
+    let _orders = ["a", "b", "c"].map(|id| {
+        let order = scene.town.start(&owner, named(id, &scene.bank, 100));
+        scene.town.world.run_for(SECOND);
+        order
+    });
+    scene.freeze();
+    scene.town.world.lift(silent);
+    let report = scene.rescue(&owner);
+    let paid = scene.banked();
+    assert_eq!(paid, 310 - 100 * report.dropped_orders.len() as u64);
+    expect_all(&report, 7000 - paid);
+}
+
+#[test]
+fn a_folder_that_is_ahead_of_the_last_home_is_rescued_and_so_are_the_words() {
+    for is_from_words in [false, true] {
+        let mut scene = Scene::new();
+        silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+        for units in [5500, 100, 200] {
+            scene.town.send(&scene.owner, plain(&scene.bank, units)).unwrap();
+        }
+        scene.freeze();
+        let copy =
+            if is_from_words { scene.town.seed_only(scene.owner.name) } else { scene.reopened() };
+        let report = scene.rescue(&copy);
+        expect_all(&report, 1200);
+        assert_eq!(report.lacks_records, is_from_words);
+    }
+}
+
+/// The last home has an intent that lost. The other two decided another with its coin, or with another coin and its id.
+#[test]
+fn an_intent_that_has_lost_is_never_signed() {
+    for (units, withheld) in [(1500, 0), (3000, 2000)] {
+        let mut scene = Scene::new();
+        let second = scene.town.restore(scene.owner.name);
+        scene.town.send(&scene.owner, named("first", &scene.bank, 1000)).unwrap();
+        silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
+        ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, 1500));
+        scene.town.world.run_for(5 * SECOND);
+        scene.town.crash(&scene.owner);
+        silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+        scene.town.send(&second, named("rent", &scene.bank, units)).unwrap();
+        scene.town.crash(&second);
+        assert_eq!(scene.banked(), 1000 + units);
+        scene.freeze();
+        let words = scene.town.seed_only(scene.owner.name);
+        for _ in 0..2 {
+            let report = scene.rescue(&words);
+            assert_eq!((report.withheld.0, report.lacks_records), (withheld, true), "{report:?}");
+            assert_eq!(report.moved.0 + report.frozen.0, 6000 - units - withheld);
+        }
+        assert_eq!(scene.banked(), 1000 + units);
+    }
+}
+
+#[test]
+fn a_coin_that_another_coins_spend_names_is_withheld() {
+    let mut scene = Scene::new();
+    silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+    let (second, id) = (scene.owner.wallet.coins().unwrap()[1].key, scene.owner.id);
+    scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { spend, .. }) if it.from == id && spend.key == second => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    ask_and_give_up(&mut scene.town, &scene.owner, named("half", &scene.bank, 5500));
+    scene.town.world.run_for(5 * SECOND);
+    let owner = scene.reopened();
+    scene.freeze();
+    let words = scene.town.seed_only(scene.owner.name);
+    let report = scene.rescue(&words);
+    assert_eq!((report.moved.0, report.withheld.0, report.is_whole()), (1000, 6000, false));
+    // The folder has the plan.
+    expect_all(&scene.rescue(&owner), 1500);
+    assert_eq!(scene.banked(), 5500);
+}
+
+#[test]
+fn a_rescued_folder_does_nothing_else_even_if_the_homes_return() {
+    let mut scene = Scene::new();
+    let lost = scene.freeze();
+    let owner = scene.reopened();
+    drop_requests(&mut scene.town, &owner, |it| matches!(it, Request::Write { .. }));
+    let report = scene.rescue(&owner);
+    assert_eq!((report.moved.0, report.unfinished.0, report.is_whole()), (0, 7000, false));
+    scene.town.reopen(&lost);
+    let owner = scene.town.run_again(&owner);
+    let payment = Payment::to(scene.bank.wallet.address(), Amount(1));
+    assert_eq!(scene.town.send(&owner, payment), Err(SendError::Wallet(WalletError::Rescued)));
+    assert_eq!(scene.town.try_sync(&owner), Err(WalletError::Rescued));
+    assert!(!look(&mut scene.town, &owner).complete);
+    scene.town.go_online(&owner);
+    scene.town.world.run_for(60 * SECOND);
+    expect_all(&scene.rescue(&owner), 7000);
+}

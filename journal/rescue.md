@@ -1,0 +1,41 @@
+# Leaving a wallet whose log is frozen
+
+With [two homes frozen](bugs/two-frozen-homes-stop-a-wallet.md), no rule lets a wallet pay and keeps the promises. The owner can know what no copy can: that no other runs.
+That still leaves the past. A dead copy may have signed, and the last home may be behind, since a leader needs only the other two. It may also be ahead, with an intent that lost.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Run the log on with a quorum of one home | Restores and kills would need no new code. But the folder is often ahead of that home, and has only a digest of the entries that the home lacks. All three may be frozen too. |
+| Sweep 16 coins in each transaction | One silent or spent coin ties up the others. And two folders that know different coins would sign different transactions. |
+| **One transaction for each coin, derived from the coin and the new address** | Any folder signs the same one, so a kill followed by a restore is safe even if the first spend reached nobody who answers. It costs a spend and a note for each coin, and the new wallet merges them. |
+
+The list of stalled cells can still change the output's counter. A folder that finds a spend tries all 16 counters, and takes over the one that matches.
+
+## Open intents
+
+| Option | Why not, or why |
+|---|---|
+| Sweep their coins | The frozen homes may have decided the intent, and a copy may have signed it. |
+| Leave their coins | A server that is paying when the homes freeze proposes into the last home. With one large coin, that would strand the whole wallet. |
+| **Finish them** | It is what any leader does that hears that home, and the caller was told that the payment may go through. |
+
+Finishing them all, as the first plan had it, is wrong in two ways, and each has a case in `an_intent_that_has_lost_is_never_signed`. The intent's coin may have signed the winner, and would burn. Or the winner paid the same id with another coin, and the id would pay twice.
+So every key is read first, and any spend that the books lack marks the head as outdated for good. Unsigned intents then keep their coins, which are reported as withheld.
+
+## Why the folder is given up
+
+It has folded entries that may never have been decided. If the homes return, their log may contradict it, or hold another intent for a coin that it is sweeping. So it never leads or reads by quorum again.
+The words still restore the wallet then, and the swept coins show as `lost`.
+
+## What is left
+
+- A false word can burn coins. So can a spend that a dead copy left with members that do not answer, if the last home lacks its intent too.
+- An intent that lost only to a cancel leaves no spend. A folder that lacks that cancel pays it.
+- From the words, income is lost if its note was cleared and only the frozen homes have its record. So is the change of a payment whose first coin was such income, and a payment to an address that only they know.
+- If all slots of a page are frozen too, a folder that needs the page cannot begin.
+- Coins that a release before 0.5.0 may have bound, and that the folder has not checked, are withheld.
+- The API and the page have no rescue, since it wants every server stopped. A browser's wallet is rescued from its words.
