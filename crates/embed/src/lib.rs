@@ -76,9 +76,9 @@ pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
 pub use thistle_sheets::{Collection, DecimalMark, Line, Report, RowResult, Sheet};
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{
-    Asking, Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
-    ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SyncReport, Waiting,
-    Wallet, WalletError,
+    Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof,
+    PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SyncReport,
+    Waiting, Wallet, WalletError,
 };
 
 /// A wallet on the calling thread, as the command line runs it. A [`Handle`]'s thread does the same.

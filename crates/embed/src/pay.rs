@@ -8,8 +8,8 @@ use thistle_money::{Amount, NetworkId};
 use thistle_sheets::Line;
 use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
-    Asking, Cancelled, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee, Payment,
-    PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
+    Asking, Cancelled, Counted, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee,
+    Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
 };
 
 use crate::clock::unix_ms;
@@ -93,9 +93,10 @@ impl Handle {
     /// Calls that overlap share transactions, so start many at once to pay many.
     pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
         let refusal = pay.after_refusal.clone();
+        let counted = Counted::in_request(&pay.lines[0].to);
         match pay.check(self.network()) {
             Ok((payment, has_expired)) => {
-                self.send_as(payment, Asking { has_expired, ..refusal.into() })
+                self.send_as(payment, Asking { has_expired, counted, ..refusal.into() })
             }
             Err(error) => Reply::new(async { Err(error) }),
         }

@@ -1,7 +1,7 @@
 //! An invoice: its terms, which never change, and what has been paid toward it.
 
 use serde::{Deserialize, Serialize};
-use thistle_money::Amount;
+use thistle_money::{Amount, Counted};
 use thistle_wallet::{INVOICE_PREFIX, Terms};
 
 /// The memo that pays an invoice. It is also the name of the attachment that holds its terms.
@@ -29,6 +29,8 @@ pub(crate) struct Invoice {
     pub reference: String,
     pub terms: Terms,
     pub received: Amount,
+    /// Its payments of just the amount that is owed, which a payer could take for that.
+    pub equal_parts: Counted,
 }
 
 impl Invoice {
@@ -84,8 +86,12 @@ mod tests {
             (0, 2000, false, Status::Unknown),
             (10, 62_000, false, Status::Paid),
         ] {
-            let invoice =
-                Invoice { reference: "a".into(), terms: TERMS, received: Amount(received) };
+            let invoice = Invoice {
+                reference: "a".into(),
+                terms: TERMS,
+                received: Amount(received),
+                equal_parts: Counted::default(),
+            };
             assert_eq!(invoice.status(now_unix_ms, has_all_payments), status);
         }
     }

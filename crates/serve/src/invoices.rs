@@ -109,7 +109,7 @@ impl Moment {
             status,
             created_unix_ms: Some(terms.created_unix_ms).filter(|time| *time > 0),
             expires_unix_ms: terms.expires_unix_s().map(|time| time * 1000),
-            uri: is_payable.then(|| request.to_string()),
+            uri: is_payable.then(|| invoice.equal_parts.text_of(&request)),
             address: self.address,
             memo: request.memo,
             backed_up: attachment.is_some_and(|it| it.is_archived && Terms::of(&it) == Ok(terms)),

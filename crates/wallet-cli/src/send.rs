@@ -7,8 +7,8 @@ use thistle_embed::local::{Directory, unix_ms};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice, tell_failure};
 use thistle_wallet::{
-    Asking, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
-    Recipient, SendError, StopsHeard, Waiting,
+    Asking, Counted, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri,
+    Receipt, Recipient, SendError, StopsHeard, Waiting,
 };
 
 use crate::Session;
@@ -50,6 +50,7 @@ struct Asked {
     /// With the arguments merged in. No amount means the whole balance.
     request: PaymentUri,
     naming: Naming,
+    counted: Counted,
 }
 
 impl Asked {
@@ -99,7 +100,8 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
         ensure!(request.memo.is_empty(), "the request has a memo of its own; leave out --memo");
         request.memo.clone_from(memo);
     }
-    Ok(Asked { given, request: PaymentUri { amount, ..request }, naming })
+    let counted = Counted::in_request(&args.address);
+    Ok(Asked { given, request: PaymentUri { amount, ..request }, naming, counted })
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
@@ -166,6 +168,7 @@ fn pay(
         has_expired: request.has_expired(unix_ms()),
         is_command: true,
         is_all: this.is_all,
+        counted: asked.counted.clone(),
     };
     let mut answer = send(session, &this.payment(), &asking, patience)?;
     if answer == Err(SendError::IdReused) && this.is_all {

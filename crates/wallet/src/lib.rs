@@ -87,6 +87,6 @@ pub use proof::{PaymentProof, ProofError};
 pub use rescue::{RescueError, RescueReport};
 pub use sync::SyncReport;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};
-pub use thistle_money::{PaymentUri, UriError};
+pub use thistle_money::{Counted, PaymentUri, UriError};
 pub use trade::Trade;
 pub use wallet::{Config, Wallet};

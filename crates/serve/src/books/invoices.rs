@@ -4,11 +4,11 @@
 //! event that says so belongs to no one payment, and its id follows from the reference alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{Amount, OneTimeKey};
+use thistle_money::{Amount, Counted, OneTimeKey};
 use thistle_store::{Store, StoreError, StoreExt};
 use thistle_wallet::{Completion, Past, Terms};
 
-use super::{Books, LISTED, MOST_SEARCHED, OLD_COMPLETIONS, TAKINGS, TERMS};
+use super::{Books, LISTED, MOST_SEARCHED, OLD_COMPLETIONS, PARTS, TAKINGS, TERMS};
 use crate::invoice::{Invoice, Status};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,8 +34,25 @@ impl Books {
 
     pub fn invoice(&self, reference: &str) -> Result<Option<Invoice>, StoreError> {
         let Some(terms) = self.terms(reference)? else { return Ok(None) };
-        let received = self.takings(reference)?.map_or(Amount::ZERO, |takings| takings.received);
-        Ok(Some(Invoice { reference: reference.to_owned(), terms, received }))
+        let takings = self.takings(reference)?;
+        let received = takings.as_ref().map_or(Amount::ZERO, |takings| takings.received);
+        let (reference, equal_parts) = (reference.to_owned(), Counted::default());
+        let mut invoice = Invoice { reference, terms, received, equal_parts };
+        if let Some(takings) = takings.filter(|_| invoice.progress() == Status::Underpaid) {
+            let parts = self.parts(&invoice.reference, &takings)?.into_iter();
+            let equal = parts.filter(|(amount, _)| Some(*amount) == invoice.owed());
+            invoice.equal_parts = Counted::new(equal.map(|(_, key)| key));
+        }
+        Ok(Some(invoice))
+    }
+
+    fn parts(
+        &self,
+        reference: &str,
+        takings: &Takings,
+    ) -> Result<Vec<(Amount, OneTimeKey)>, StoreError> {
+        let parts = self.store.load(PARTS, reference.as_bytes())?;
+        Ok(parts.unwrap_or_else(|| vec![(takings.received, takings.last_key)]))
     }
 
     pub fn old_completion(&self, reference: &str) -> Result<Option<Completion>, StoreError> {
@@ -86,10 +103,7 @@ impl Books {
         let Some(takings) = self.takings(reference)?.filter(|it| !it.is_completed) else {
             return Ok(None);
         };
-        let (received, name) = (takings.received, reference.to_owned());
-        Ok(self
-            .terms(reference)?
-            .map(|terms| (Invoice { reference: name, terms, received }, takings)))
+        Ok(self.invoice(reference)?.map(|invoice| (invoice, takings)))
     }
 
     /// Whether an event may yet complete an invoice under this reference.
@@ -143,8 +157,14 @@ impl Books {
         amount: Amount,
         last_key: OneTimeKey,
     ) -> Result<(), StoreError> {
+        let takings = self.takings(reference)?;
+        if let Some(takings) = takings.as_ref().filter(|it| !it.is_completed) {
+            let mut parts = [vec![(amount, last_key)], self.parts(reference, takings)?].concat();
+            parts.truncate(Counted::MAX);
+            self.store.save(PARTS, reference.as_bytes(), &parts);
+        }
         let (before, is_completed) =
-            self.takings(reference)?.map_or((0, false), |it| (it.received.0, it.is_completed));
+            takings.map_or((0, false), |it| (it.received.0, it.is_completed));
         let received = Amount(before.saturating_add(amount.0));
         let takings = Takings { received, last_key, is_completed };
         self.store.save(TAKINGS, reference.as_bytes(), &takings);

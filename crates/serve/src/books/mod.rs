@@ -36,6 +36,8 @@ const OLD_COMPLETIONS: Table = Table(9);
 const DIGESTS: Table = Table(10);
 /// Sequence of an event that no cursor counts, to that and the digest of all such events up to it.
 const ASIDES: Table = Table(11);
+/// Reference to the amounts and keys of its latest payments, newest first, once it has had two.
+const PARTS: Table = Table(20);
 
 const FORMAT_VERSION: u8 = 6;
 

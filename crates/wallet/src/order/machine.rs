@@ -238,8 +238,9 @@ impl Machine {
         let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
         try_join(consulted, wallet.durable()).await?;
         wallet.until(|| Ok(self.handle.is_doomed() || !wallet.is_batch_held(id)?)).await?;
+        let counted = wallet.read(|books| books.counted(id))?;
         let is_request_paid =
-            Box::pin(wallet.is_request_paid(order, || self.handle.is_doomed())).await?;
+            Box::pin(wallet.is_request_paid(order, &counted, || self.handle.is_doomed())).await?;
         if is_request_paid {
             self.handle.doom(Refusal::RequestPaid);
         }

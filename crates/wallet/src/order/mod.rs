@@ -192,7 +192,7 @@ impl Wallet {
             }
             let ended = match self.0.orders.find(id) {
                 None if std::mem::take(&mut is_late) => {
-                    Box::pin(self.refuse_expired(id, &order)).await?;
+                    Box::pin(self.refuse_expired(id, &order, &asking.counted)).await?;
                     continue;
                 }
                 None => break self.place(order, life, asking)?.ask(false, asking),
@@ -384,6 +384,7 @@ impl Wallet {
         if let Some(id) = &placed.order.id {
             let remark = Remark { is_all: asking.is_all };
             self.write(|books| books.set_remark(id, Some(remark)))?;
+            self.change(|books| books.set_counted(id, &asking.counted))?;
             self.write(|books| books.place(&placed))?;
         }
         Ok(Machine::start(self, placed)?)

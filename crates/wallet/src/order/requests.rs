@@ -1,9 +1,9 @@
 //! A payment request is paid once under its own id, even if another id has paid it.
 //!
-//! The log does not say that a payment was meant for a request, so any with its terms counts. The proposer
-//! checks that, and not the fold, where it would change what old logs mean.
+//! The log does not say that a payment was meant for a request, so any with its terms counts, but for those that the
+//! request names as [`Counted`]. The proposer checks that, and not the fold, where it would change what old logs mean.
 
-use thistle_money::{Amount, NetworkId, WalletAddress};
+use thistle_money::{Amount, Counted, NetworkId, WalletAddress};
 use thistle_store::{StoreError, StoreExt, Table};
 
 use crate::books::{Books, HEAD, IdState};
@@ -14,6 +14,8 @@ use crate::{Payee, PaymentUri, Recipient, SendError, Wallet, WalletError};
 /// The ids of the requests that other ids have paid, as far as the history is [`INDEXED`].
 const PAID_REQUESTS: Table = Table(110);
 const INDEXED: &[u8] = b"requests-indexed";
+/// A request's id to what its last order here named as counted.
+const COUNTED: Table = Table(171);
 
 /// The requests that a payment may be for. A payer may add a memo to a request that has none.
 pub(crate) fn requests_for(
@@ -68,19 +70,58 @@ impl<'a> Request<'a> {
     }
 }
 
+/// The requests that another id may have paid by this posting.
+fn requests_paid_by(posting: &Posting, network: NetworkId) -> Vec<String> {
+    match &posting.cause {
+        Cause::Sent { to: Some((keys, _)), id, .. } if !names_its_request(id.as_deref()) => {
+            requests_for(keys.address(network), posting.output.amount, &posting.memo).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 impl Books {
+    pub(super) fn counted(&self, id: &str) -> Result<Counted, StoreError> {
+        let stored = names_its_request(Some(id)).then(|| self.store.load(COUNTED, id.as_bytes()));
+        Ok(stored.transpose()?.flatten().unwrap_or_default())
+    }
+
+    pub(super) fn set_counted(&mut self, id: &str, counted: &Counted) {
+        if names_its_request(Some(id)) {
+            match counted.is_empty() {
+                true => self.store.delete(COUNTED, id.as_bytes()),
+                false => self.store.save(COUNTED, id.as_bytes(), counted),
+            }
+        }
+    }
+
+    /// The index has no keys, so this reads the whole history. Few requests name any payment.
+    fn has_paid_but_for(
+        &mut self,
+        request: &Request,
+        counted: &Counted,
+    ) -> Result<bool, StoreError> {
+        let has_paid = self.has_paid(request)?;
+        if !has_paid || counted.is_empty() {
+            return Ok(has_paid);
+        }
+        let mut has_other = false;
+        self.visit_postings(self.totals.last_sequence, |_, it| {
+            has_other |= it.output.amount == request.amount
+                && !counted.has(&it.output.key)
+                && requests_paid_by(&it, request.network).iter().any(|id| id == request.id);
+            Ok(())
+        })?;
+        Ok(has_other)
+    }
+
     /// Only a wallet that pays requests keeps the index.
     fn has_paid(&mut self, request: &Request) -> Result<bool, StoreError> {
         let mut indexed = self.store.load(HEAD, INDEXED)?.unwrap_or(0);
         while let postings @ [.., (last, _)] = &self.postings(indexed, Self::POSTINGS_PER_READ)?[..]
         {
-            for (_, Posting { output, memo, cause, .. }) in postings {
-                if let Cause::Sent { to: Some((keys, _)), id, .. } = cause
-                    && !names_its_request(id.as_deref())
-                {
-                    requests_for(keys.address(request.network), output.amount, memo)
-                        .for_each(|id| self.store.save(PAID_REQUESTS, id.as_bytes(), &()));
-                }
+            for id in postings.iter().flat_map(|(_, it)| requests_paid_by(it, request.network)) {
+                self.store.save(PAID_REQUESTS, id.as_bytes(), &());
             }
             indexed = *last;
             self.store.save(HEAD, INDEXED, &indexed);
@@ -96,11 +137,16 @@ impl Books {
 
 impl Wallet {
     /// Refuses an order whose request has expired, unless its id has paid.
-    pub(super) async fn refuse_expired(&self, id: &str, order: &Order) -> Result<(), SendError> {
+    pub(super) async fn refuse_expired(
+        &self,
+        id: &str,
+        order: &Order,
+        counted: &Counted,
+    ) -> Result<(), SendError> {
         if self.is_paid(id.to_owned()).await? {
             return Ok(());
         }
-        let is_paid = self.is_request_paid(order, || false).await?;
+        let is_paid = self.is_request_paid(order, counted, || false).await?;
         Err(if is_paid { SendError::RequestPaid } else { SendError::Expired })
     }
 
@@ -109,13 +155,14 @@ impl Wallet {
     pub(super) async fn is_request_paid(
         &self,
         order: &Order,
+        counted: &Counted,
         is_over: impl Fn() -> bool,
     ) -> Result<bool, WalletError> {
         let Some(request) = Request::of(order, self.0.keys.network) else { return Ok(false) };
         self.await_import().await?;
         let is_moot = || Ok::<_, WalletError>(is_over() || self.is_id_taken(request.id)?);
         self.until(|| Ok(is_moot()? || !self.is_under_way_otherwise(&request)?)).await?;
-        Ok(!is_moot()? && self.write(|books| books.has_paid(&request))?)
+        Ok(!is_moot()? && self.write(|books| books.has_paid_but_for(&request, counted))?)
     }
 
     fn is_under_way_otherwise(&self, request: &Request) -> Result<bool, WalletError> {

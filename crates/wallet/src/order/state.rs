@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::Amount;
+use thistle_money::{Amount, Counted};
 
 use crate::{Receipt, Recipient, SendError};
 
@@ -19,6 +19,8 @@ pub struct Asking {
     pub is_command: bool,
     /// Its amount stands for the whole balance.
     pub is_all: bool,
+    /// The payments that its payment request [names](Counted::in_request) as not having paid it.
+    pub counted: Counted,
 }
 
 impl From<Option<String>> for Asking {

@@ -115,21 +115,34 @@ fn a_copy_that_did_not_give_a_refusal_does_not_call_it_a_cancel() {
 }
 
 #[test]
-#[should_panic(expected = "the rest is called paid")] // Known bug: rest-of-an-invoice-is-called-paid
 fn the_rest_of_an_invoice_is_paid_after_an_equal_first_part() {
     let market = Market::open(None);
-    market.shop.full.post("/v1/invoices", &json!({ "reference": "a", "amount": 10 })).unwrap();
-    market.pay("half", &address(&market.shop), 5, "invoice:a");
-    let mut invoice = json!({});
-    market.wait_until("the half has come", || {
-        invoice = market.shop.full.get("/v1/invoices/a").unwrap();
-        invoice["status"] == "underpaid"
-    });
-    let id = invoice["uri"].as_str().unwrap().parse::<PaymentUri>().unwrap().payment_id();
-    let rest = json!({ "id": id, "to": address(&market.shop), "amount": 5, "memo": "invoice:a" });
-    let (status, _) = market.customer.full.call("/v1/payments", Some(&rest)).unwrap();
-    assert_ne!(status, 409, "the rest is called paid");
-    market.await_balance(&market.shop, 10);
+    // A second payment under an id of the customer's own has paid the rest, though the shop had not counted it.
+    for (reference, parts, is_paid) in [("a", 1, false), ("b", 2, false), ("c", 1, true)] {
+        let (memo, terms) = (
+            format!("invoice:{reference}"),
+            json!({ "reference": reference, "amount": 5 * parts + 5 }),
+        );
+        let pay =
+            |id: &str| market.pay(&format!("{reference}-{id}"), &address(&market.shop), 5, &memo);
+        market.shop.full.post("/v1/invoices", &terms).unwrap();
+        (0..parts).for_each(|part| _ = pay(&part.to_string()));
+        let mut invoice = json!({});
+        market.wait_until("the parts have come", || {
+            invoice = market.shop.full.get(&format!("/v1/invoices/{reference}")).unwrap();
+            invoice["received"] == 5 * parts
+        });
+        if is_paid {
+            pay("rest");
+        }
+        let id = invoice["uri"].as_str().unwrap().parse::<PaymentUri>().unwrap().payment_id();
+        let rest = json!({ "id": id, "to": invoice["uri"], "amount": 5 });
+        for _ in 0..2 {
+            let (status, _) = market.customer.full.call("/v1/payments", Some(&rest)).unwrap();
+            assert_eq!(status, if is_paid { 409 } else { 200 }, "invoice {reference}");
+        }
+    }
+    market.await_balance(&market.shop, 35);
 }
 
 #[test]
