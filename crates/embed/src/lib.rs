@@ -51,6 +51,7 @@ mod pay;
 mod payouts;
 mod receipts;
 mod reply;
+mod rescue;
 mod secret;
 #[cfg(unix)]
 mod seeds;
@@ -79,8 +80,9 @@ pub use thistle_sheets::{
 };
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
 pub use thistle_wallet::{
-    Asking, Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof, PaymentUri,
-    ProofError, Receipt, Recipient, SendError, SyncReport, Waiting, Wallet, WalletError,
+    Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof,
+    PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SyncReport,
+    Waiting, Wallet, WalletError,
 };
 pub use treasury::{Ended, Payouts};
 

@@ -252,7 +252,7 @@ fn the_records_of_items_keep_their_encodings_and_name_what_an_intent_pays() {
     assert_eq!(build(intent.plan(&books).unwrap().unwrap()).id(), built.id());
     let entry = Record::Intent(intent).encode();
     assert!(!entry.windows(32).any(|it| it == to.scan.0), "it repeats its rows");
-    assert_eq!(digest(&entry), "");
+    assert_eq!(digest(&entry), "add5ec4cc88fee5a");
 }
 
 #[test]
@@ -307,8 +307,10 @@ fn the_store_keeps_its_layout() {
     books.log_later(Record::Dropped(TWEAK));
     books.add_chore(&Chore::Clear { address_number: 6, note: thistle_client::NoteId::of(&note()) });
     books.save_cursor(&Default::default());
-    // But for the number, these rows are those of format 3.
-    assert_eq!(books.store.get(Table(0), b"format"), Ok(Some(bytes(&4_u32))));
+    // But for the number and the leave to write the fence, these rows are those of format 3.
+    assert_eq!(books.store.get(Table(0), b"format"), Ok(Some(bytes(&5_u32))));
+    assert_eq!(books.store.get(Table(0), b"made-after-0.6"), Ok(Some(Vec::new())));
+    books.store.delete(Table(0), b"made-after-0.6");
     books.store.put(Table(0), b"format", bytes(&3_u32));
     books.sync().unwrap();
     let mut rows = Vec::new();

@@ -17,7 +17,7 @@ use crate::age_scripts::{CROWD, long_stall, lost_stand_in, old_certificates};
 use crate::burst_scripts::{BULLETINS, LEAVES_CAST, bulletins};
 use crate::denial_scripts::{
     distant_denial, dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial,
-    sleepers_denial, unnamed_denial, untold_denial, wiped_denial,
+    returners_denial, sleepers_denial, unnamed_denial, untold_denial, wiped_denial,
 };
 use crate::disk_scripts::{
     crowded_exit, displaced_empty_start, empty_starts, late_empty_start, listed_stall,
@@ -37,6 +37,7 @@ use crate::settle_scripts::{
     burn_after_settle, inherited_settle, late_settle, parked_settle, refused_settle, stale_roster,
     stolen_keys,
 };
+use crate::stall_scripts::{stalled_mark, stalled_parent, stalled_settle};
 use crate::ticket_scripts::{
     burnt_draw, forgotten_dealers, late_escrow, own_dealers, rival_draws, second_pick, stale_draw,
     unaware_holder, unpaid_draw,
@@ -127,6 +128,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "relayed-denial", cast: 7, liar: 3, play: relayed_denial },
     Script { name: "wiped-denial", cast: 5, liar: 3, play: wiped_denial },
     Script { name: "dropped-denial", cast: 5, liar: 3, play: dropped_denial },
+    Script { name: "returners-denial", cast: 5, liar: 3, play: returners_denial },
     Script { name: "unnamed-denial", cast: 5, liar: 3, play: unnamed_denial },
     Script { name: "early-denial", cast: 5, liar: 3, play: early_denial },
     Script { name: "sleepers-denial", cast: 6, liar: 3, play: sleepers_denial },
@@ -158,6 +160,9 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "forgotten-mark", cast: 4, liar: 3, play: forgotten_mark },
     Script { name: "passed-over", cast: 5, liar: 3, play: passed_over },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
+    Script { name: "stalled-parent", cast: 8, liar: 3, play: stalled_parent },
+    Script { name: "stalled-settle", cast: 6, liar: 3, play: stalled_settle },
+    Script { name: "stalled-mark", cast: 6, liar: 3, play: stalled_mark },
     Script { name: "lost-stand-in", cast: 8, liar: 7, play: lost_stand_in },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "chosen-facts", cast: 6, liar: 4, play: chosen_facts },

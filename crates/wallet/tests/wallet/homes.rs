@@ -11,7 +11,7 @@ use thistle_protocol::Request;
 use thistle_wallet::{IdUse, Payment, SendError, WalletError};
 use thistle_world::{Filter, Verdict};
 
-use crate::completeness::{are_apart, inboxes, look};
+use crate::completeness::{inboxes, look};
 use crate::freshness::shower;
 use crate::orders::{SECOND, ask_and_give_up};
 use crate::restoring::watch_only;
@@ -149,7 +149,7 @@ fn one_slot_of_a_page_restores_it_and_with_none_the_balance_is_unknown() {
         assert_eq!(look(&mut town, &restored).complete, silent == 2);
         town.world.lift(filter);
         town.sync(&restored);
-        assert_eq!(restored.wallet.balance(), settled(UNITS));
+        assert_eq!(restored.balance(), settled(UNITS));
     }
 }
 
@@ -186,7 +186,7 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
         for copy in &copies {
             town.sync(copy);
             assert_eq!(town.ask(copy, async |it| it.id_use("other").await), Ok(IdUse::Closed));
-            assert_eq!(copy.wallet.balance(), settled(UNITS - 20));
+            assert_eq!(copy.balance(), settled(UNITS - 20));
         }
         town.sync(&bank);
         assert_eq!(bank.received().iter().filter(|memo| !memo.is_empty()).count(), 2);
@@ -224,7 +224,7 @@ fn whichever_home_a_stall_takes_no_copy_calls_a_short_balance_complete_or_repeat
                 paid += 1;
             }
             town.try_sync(copy).expect(&case);
-            let balance = copy.wallet.balance();
+            let balance = copy.balance();
             let shown = balance.spendable.0 + balance.pending.0 + balance.frozen.0;
             assert!(!balance.complete || shown == paid, "{case}: {shown} of {paid}");
             certain += u32::from(balance.complete);
@@ -232,22 +232,8 @@ fn whichever_home_a_stall_takes_no_copy_calls_a_short_balance_complete_or_repeat
         town.world.run_for(Duration::from_secs(5));
         for copy in &copies {
             town.sync(copy);
-            assert_eq!(copy.wallet.balance(), settled(paid), "seed {world_seed}");
+            assert_eq!(copy.balance(), settled(paid), "seed {world_seed}");
         }
     }
     assert!(certain > 0);
-}
-
-/// The two may as well be beyond a partition, with another copy that is paying from the same coins.
-#[test]
-#[should_panic(expected = "it cannot pay")] // Known bug: two-frozen-homes-stop-a-wallet
-fn with_two_homes_frozen_for_good_a_coin_elsewhere_pays() {
-    let mut town = Town::new(1, 100, &[(BANK, UNITS)]);
-    let (bank, shop, homes) = (town.create(BANK), town.create(2), town.homes(BANK));
-    let coin = bank.wallet.coins().unwrap()[0].key.address();
-    assert!(are_apart(&town, &homes[..2], &[coin, homes[2]]));
-    homes[..2].iter().for_each(|home| drop(town.make_stall(*home)));
-    let mut sending = town.start(&bank, plain(&shop, 10));
-    town.world.run_for(120 * SECOND);
-    assert!(sending.try_take().is_some_and(|it| it.is_ok()), "it cannot pay");
 }

@@ -12,6 +12,7 @@ use thistle_world::Purse;
 use crate::completeness::inboxes;
 use crate::hostile::{loosen, post, write};
 use crate::round_trips::count_requests;
+use crate::thawing::hush;
 use crate::town::{Holder, Town, named, plain, settled};
 
 fn inbox_of(holder: &Holder) -> Address {
@@ -45,7 +46,8 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
             let [step, units, ..] = hash("order", &(round, from as u32)).0;
             let (to, units) = ((from + 1 + usize::from(step) % 99) % 100, 1 + u64::from(units));
             let mut payment = named(&format!("{round}-{from}"), &holders[to], units);
-            payment.id.take_if(|_| round % 2 == 0);
+            // With an id, it would wait for its frozen coin.
+            payment.id.take_if(|_| round % 2 == 0 || frozen[from] > 0);
             orders.push((from, to, units, town.start(&holders[from], payment)));
         }
         let start = town.world.now();
@@ -72,7 +74,7 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
         let history = holder.history();
         let received = history.iter().filter(|it| matches!(it.kind, Kind::Received { .. }));
         received.for_each(|entry| assert!(paid.remove(&entry.key).is_none_or(|to| to == number)));
-        let Balance { spendable, pending, frozen: shown, .. } = holder.wallet.balance();
+        let Balance { spendable, pending, frozen: shown, .. } = holder.balance();
         assert_eq!((spendable.0, pending.0, shown.0), (owned[number], 0, frozen[number]));
     }
     assert_eq!(paid, BTreeMap::new(), "these were paid, and never credited");
@@ -80,14 +82,15 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
     for (number, holder) in holders.iter().enumerate().step_by(5) {
         town.crash(holder);
         let restored = town.restore(holder.name);
-        let balance = restored.wallet.balance();
+        let balance = restored.balance();
         assert!(balance.spendable.0 == owned[number] || balance.has_stalled_records, "{balance:?}");
         town.send(&restored, plain(&holders[1], balance.spendable.0)).unwrap();
     }
 }
 
 #[test]
-fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens() {
+fn a_coin_whose_parent_is_in_a_silent_stall_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens()
+ {
     // Keys fall at random, and the scene is a stall that has the parent and neither of the shop's coins.
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000), (2, 900)]);
@@ -104,6 +107,7 @@ fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_whe
     };
     let (mut town, payer, shop, healthy, parent) = (1..20).find_map(scene).unwrap();
     let (lost, _) = town.make_stall(parent.address());
+    let silence = hush(&mut town, parent.address(), |_| true);
 
     let shop = town.run_again(&shop);
     let [needed, available, frozen] = [950, 900, 100].map(Amount);
@@ -112,20 +116,18 @@ fn a_coin_whose_parent_is_in_a_stall_takes_no_healthy_coin_with_it_and_thaws_whe
         Err(SendError::Frozen { needed, available, frozen })
     );
     let shop = town.run_again(&shop);
-    assert_eq!(
-        (shop.wallet.balance().spendable, shop.wallet.balance().frozen),
-        (available, frozen)
-    );
+    assert_eq!((shop.balance().spendable, shop.balance().frozen), (available, frozen));
     assert_eq!(
         town.send(&shop, plain(&payer, 50)).unwrap().outputs[0].source,
         Source::Lead(healthy)
     );
 
+    town.world.lift(silence);
     town.reopen(&lost);
     let shop = town.run_again(&shop);
     town.send(&shop, plain(&payer, 950)).unwrap();
     town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(0));
+    assert_eq!(shop.balance(), settled(0));
 }
 
 #[test]
@@ -151,9 +153,8 @@ fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
     let (lost, _) = town.make_stall(coin.address());
 
     let restored = town.restore(2);
-    // Its change has it for a parent.
-    let known = Balance { frozen: Amount(60), ..settled(0) };
-    assert_eq!(restored.wallet.balance(), known, "it counts a spent coin");
+    let known = settled(60);
+    assert_eq!(restored.balance(), known, "it counts a spent coin");
     for is_online in [false, true] {
         if is_online {
             town.go_online(&restored);
@@ -168,7 +169,7 @@ fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
     }
     town.reopen(&lost);
     town.sync(&restored);
-    assert_eq!(restored.wallet.balance(), settled(60));
+    assert_eq!(restored.balance(), settled(60));
 }
 
 #[test]
@@ -205,7 +206,7 @@ fn an_old_payment_whose_collection_is_aimed_at_a_stall_is_not_credited_until_tha
     assert!(write(&mut town, spend));
     post(&mut town, &shop, vec![note]);
     assert_eq!(town.sync(&shop).stalled_notes, 1);
-    assert_eq!(shop.wallet.balance(), Balance { pending: Amount(100), ..settled(0) });
+    assert_eq!(shop.balance(), Balance { pending: Amount(100), ..settled(0) });
     assert_eq!(shop.received(), [""; 0]);
     assert!(matches!(town.send(&shop, plain(&payer, 1)), Err(SendError::Insufficient { .. })));
 
@@ -222,13 +223,11 @@ fn an_address_whose_inbox_is_in_a_stall_is_still_paid_and_says_what_it_cannot_kn
     town.send(&payer, plain(&shop, 20)).unwrap();
     town.sync(&shop);
     let partial = |units| Balance { has_stalled_records: true, complete: false, ..settled(units) };
-    assert_eq!(shop.wallet.balance(), partial(20));
+    assert_eq!(shop.balance(), partial(20));
 
     town.go_online(&shop);
     town.send(&payer, plain(&shop, 300)).unwrap();
-    assert!(
-        town.world.run_until(Duration::from_secs(1), |_| shop.wallet.balance() == partial(320))
-    );
+    assert!(town.world.run_until(Duration::from_secs(1), |_| shop.balance() == partial(320)));
     town.reopen(&lost);
     town.wait_for(&shop, 327);
 }
@@ -263,7 +262,7 @@ fn a_bare_key_in_a_stall_is_refused() {
     let recipients =
         vec![Recipient { payee: Payee::Key(key), amount: Amount(5), memo: String::new() }];
     assert_eq!(town.send(&payer, Payment { id: None, recipients }), Err(SendError::Stalled));
-    assert_eq!(payer.wallet.balance().spendable, Amount(1000));
+    assert_eq!(payer.balance().spendable, Amount(1000));
 }
 
 #[test]
@@ -281,7 +280,7 @@ fn a_server_that_slept_through_a_stall_at_its_inbox_lists_the_spare() {
     let wallet = server.wallet.clone();
     let look = async move { wallet.has_all_receipts(Duration::from_secs(5)).await };
     assert!(town.world.block_on(server.id, look));
-    assert_eq!(server.wallet.balance().spendable.0, 30);
+    assert_eq!(server.balance().spendable.0, 30);
 }
 
 #[test]
@@ -305,13 +304,13 @@ fn a_restore_ends_although_a_stall_hides_a_home_and_the_first_input_of_a_payment
     let (lost, _) = town.make_stall(first);
 
     let restored = town.restore(payer.name);
-    assert_eq!(restored.wallet.balance(), Balance { frozen: Amount(10), ..settled(50) });
+    assert_eq!(restored.balance(), settled(60));
     assert!(!restored.wallet.is_restoring(), "no sync can find more");
 
     town.reopen(&lost);
     let restored = town.run_again(&restored);
     town.sync(&restored);
-    assert_eq!(restored.wallet.balance(), settled(60));
+    assert_eq!(restored.balance(), settled(60));
 }
 
 #[test]
@@ -321,8 +320,7 @@ fn a_cell_that_reopens_sends_only_the_wallets_that_it_concerns_searching() {
     holders.iter().for_each(|holder| town.go_online(holder));
     let (lost, _) = town.make_stall(inbox_of(&holders[0]));
     holders.iter().for_each(|holder| _ = town.sync(holder));
-    let are_concerned =
-        Vec::from_iter(holders.iter().map(|it| it.wallet.balance().has_stalled_records));
+    let are_concerned = Vec::from_iter(holders.iter().map(|it| it.balance().has_stalled_records));
     assert!(are_concerned[0] && are_concerned.contains(&false));
     let requests = Vec::from_iter(holders.iter().map(|it| count_requests(&mut town, it.id)));
     town.reopen(&lost);

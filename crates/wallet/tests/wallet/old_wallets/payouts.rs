@@ -250,7 +250,7 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
         assert_eq!(pay(town, &copy, &file(1), id, false), Ok(vec![status]));
     }
     town.sync(&bob);
-    assert_eq!(bob.wallet.balance().spendable, Amount(102));
+    assert_eq!(bob.balance().spendable, Amount(102));
 }
 
 /// Release 0.2.0 has paid the first of the two batches of "march". Before or after that, another of its
