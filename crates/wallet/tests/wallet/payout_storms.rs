@@ -203,7 +203,7 @@ impl Storm {
         self.town.ask(judge, async |wallet| wallet.await_archive().await).unwrap();
         for copy in self.copies.iter().chain([judge]) {
             self.town.sync(copy);
-            assert_eq!(copy.wallet.balance(), settled(left));
+            assert_eq!(copy.balance(), settled(left));
             assert_eq!(copy.wallet.payouts(), judge.wallet.payouts());
         }
         listed.len()
