@@ -7,17 +7,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::hash;
+use thistle_protocol::Request;
 use thistle_store::MemoryStore;
 use thistle_wallet::Kind;
 use thistle_wallet::payout::{Aim, Objection, Payout, PayoutError, Row};
-use thistle_world::Links;
+use thistle_world::{Filter, Links, Verdict};
 
 use crate::payouts::{PATIENCE, cancel, command, heard, open, pay, rows, run_as};
-use crate::town::{Holder, ROUND_TRIP, Town, seeds, settled};
+use crate::town::{Holder, ROUND_TRIP, Town, request, seeds, settled};
 
 const ID: &str = "2027-03";
 const FUNDS: u64 = 4000;
-const STEPS: usize = 60;
+const STEPS: usize = 150;
 
 /// Which of the shops gets how much, and for which debt.
 type Payment = (usize, u64, String);
@@ -37,6 +38,8 @@ struct Storm {
     backups: Vec<MemoryStore>,
     editions: Vec<Vec<Payment>>,
     told: Rc<RefCell<Told>>,
+    /// Each keeps one copy's entries out of the log.
+    delays: Vec<Filter>,
     draws: (u64, u64),
 }
 
@@ -49,7 +52,7 @@ impl Storm {
         town.world.set_links(Links { delay, jitter, ..Links::default() });
         let editions = vec![vec![(0, 1, "first".to_owned()), (1, 1, "second".to_owned())]];
         let (backups, told) = (Vec::new(), Rc::default());
-        Self { town, copies, shops, backups, editions, told, draws: (seed, 0) }
+        Self { town, copies, shops, backups, editions, told, delays: Vec::new(), draws: (seed, 0) }
     }
 
     fn draw(&mut self, below: usize) -> usize {
@@ -119,8 +122,31 @@ impl Storm {
         self.copies[copy] = open(&mut self.town, disk);
     }
 
+    /// The copy reads on, but only a few more of its writes arrive. So what it has checked comes late.
+    fn delay(&mut self, copy: usize) {
+        let (from, mut left) = (self.copies[copy].id, self.draw(4) * 21);
+        self.delays.push(self.town.world.filter(move |it| {
+            if it.from != from || !matches!(request(it), Some(Request::Accept { .. })) {
+                return Verdict::Pass;
+            }
+            left.checked_sub(1).map_or(Verdict::Drop, |rest| {
+                left = rest;
+                Verdict::Pass
+            })
+        }));
+    }
+
+    fn end_delays(&mut self) {
+        self.delays.drain(..).for_each(|it| self.town.world.lift(it));
+    }
+
     fn step(&mut self) {
         let copy = self.draw(3);
+        match self.draw(8) {
+            0 | 1 => self.delay(copy),
+            2 | 3 => self.end_delays(),
+            _ => {}
+        }
         let (id, wallet) = (self.copies[copy].id, self.copies[copy].wallet.clone());
         match self.draw(24) {
             0..3 => {
@@ -176,8 +202,12 @@ impl Storm {
 
     /// A new copy cancels beside whatever still runs. All that pays from then on was committed by then.
     fn cancel_holds(&mut self) -> Holder {
-        let judge = self.town.restore(1);
+        let (judge, copy) = (self.town.restore(1), self.draw(3));
+        self.delay(copy);
+        self.start(copy, Vec::new(), Aim::Pay);
+        self.town.world.run_for(Duration::from_secs(1));
         cancel(&mut self.town, &judge, ID);
+        self.end_delays();
         let taken = judge.wallet.payout(ID).unwrap().map_or(0, |it| it.paid + it.committed);
         self.town.world.run_for(3 * PATIENCE);
         for copy in 0..3 {
@@ -213,7 +243,7 @@ impl Storm {
 #[test]
 fn an_item_pays_at_most_once_whatever_three_copies_do() {
     let (mut paid, mut amendments, mut dropped) = (0, 0, 0);
-    for seed in seeds("PAYOUT_SEEDS", 0..40) {
+    for seed in seeds("PAYOUT_SEEDS", 0..24) {
         println!("seed {seed}");
         let mut storm = Storm::new(seed);
         if seed % 2 == 0 {
