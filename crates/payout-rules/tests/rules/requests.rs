@@ -72,8 +72,9 @@ fn a_monthly_request_that_was_sent_in_place_of_last_months_row_is_due_again() {
 #[test]
 fn a_request_that_was_dropped_and_sent_does_not_come_back_as_a_bare_row() {
     let (mut books, bare) = (Books::default(), [row(7, 9, "rent")]);
-    books.half(MAR, &[row(1, 5, ""), row(2, 5, ""), bill()]);
-    books.amend(MAR, &[row(1, 5, ""), row(2, 5, "")]).unwrap();
+    books.cancel_for_good(MAR);
+    books.amend(MAR, &[bill()]).unwrap();
+    books.cancel_for_good(MAR);
     books.send(&bill());
     refused!(books.pay("rest", &bare), PaidRequests);
     books.with_again(|it| it.pay("rest", &bare)).unwrap();
