@@ -54,6 +54,8 @@ impl Books {
             let Ok(name) = Name::new(&name) else { continue };
             let mut payout = self.standing_or_new(&name)?;
             payout.was_stopped = true;
+            // A request that follows one cancel must not pass a later one.
+            payout.version = payout.version.saturating_add(old.cancels as u32);
             if old.is_stopped {
                 // While a payout owed an address, no other could pay it.
                 let undated = if payout.born.is_some() { self.last_place()? } else { Place::MIN };
