@@ -13,7 +13,9 @@ HELD = '  row 2: its address is in the payout with --id "a", which was cancelled
 PAID = '  row 2: its address was paid by the payout with --id "a"'
 UNREPORTED = f"{PAID}, which no run has shown to be finished\n"
 CORRECTED = f"{PAID}, which was cancelled or corrected\n"
-WHILE_HELD = "  0.5 tokens: its address was paid by a single payment since this payout was cancelled or held\n"
+WHILE_HELD = (
+    "  0.5 tokens: its address was paid by a single payment since this payout was cancelled or held\n"
+)
 
 
 class Rivals(Story):

@@ -203,7 +203,7 @@ def check(record: list[Entry]) -> Verdict:
         "audits": len(books.answers("audit")),
         "faults": len(books.answers("fault")),
         "refusals": sum(bool(payment.refusals) for payment in books.payments.values()),
-        "amendments": len(books.answers("amend")),
+        "amendments": sum("drops" in entry["about"] for entry in books.answers("amend")),
         "finished_by_id": len(books.answers("finish")),
         "early_ids": len(books.answers("mint", "prepare")),
         "complete_balances": len(answers.complete_balances(books)),

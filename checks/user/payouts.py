@@ -56,7 +56,7 @@ def unfinished(books: Books) -> Violations:
 
 
 def corrections(books: Books) -> Violations:
-    """Only a payout that somebody has amended is called corrected or held."""
+    """Only a payout that somebody has amended or held is called corrected or held."""
     for entry in _runs(books):
         held = {id_in(entry["arguments"])} if blamed(entry["error"], WHILE_HELD) else set()
         for name in blamed(entry["error"], CORRECTED) | held:
@@ -66,7 +66,7 @@ def corrections(books: Books) -> Violations:
 
 def amendments(books: Books) -> Violations:
     """A row that an amendment has dropped is never paid, and one that it came too late for is."""
-    for entry in (entry for entry in books.record if entry["kind"] == "amend"):
+    for entry in (entry for entry in books.record if "drops" in entry["about"]):
         is_paid = books.payments[entry["about"]["drops"]].paid_s < math.inf
         if is_paid and entry["code"] == 0:
             yield Violation("paid_twice", f"{name_of(entry)} has dropped a row that is paid")

@@ -188,9 +188,14 @@ class Bungler(Holder):
     def _payout(self, others: list[Owner]) -> None:
         name, rows = self._sheet(others)
         right = [f"{name}.csv", f"--id={name}"]
-        self._interrupt("payout", *right, pays=paying(rows))
+        is_wrong = self._draw.random() < 0.4
+        if is_wrong:
+            # Otherwise nearly every kill would leave either no payout, or a paid one.
+            self.wallet("payout", *right, "--hold", kind="amend", adds=paying(rows))
+        if not is_wrong or self._draw.random() < 0.5:
+            self._interrupt("payout", *right, pays=paying(rows))
         self._lose_track()
-        if self._draw.random() < 0.4:
+        if is_wrong:
             return self._correct(name, rows, self._draw.choice(others))
         self._draw.shuffle(rows)
         self.save(name, rows, self._draw.choice(",;\t"))
