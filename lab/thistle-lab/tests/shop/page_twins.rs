@@ -148,13 +148,13 @@ fn a_form_asks_about_an_order_that_only_its_last_server_had() {
     browser.await_text("#orders", "Waiting −8");
     fill(&browser, &market, "8");
     proxy.lead_to(None);
-    browser.await_text("#connection", "cannot be reached");
     browser.evaluate(&format!(
-        "void (window.fetch = ((real) => (url, options) =>
-            real(url, {{ ...options, headers: {{ ...options.headers, Authorization: 'Bearer {}' }} }}))(window.fetch.bind(window)))",
+        "void (window.fetch = ((real) => (url, options) => (window.isNewRound ||= url.includes('balance'),
+            real(url, {{ ...options, headers: {{ ...options.headers, Authorization: 'Bearer {}' }} }})))(window.fetch.bind(window)))",
         standby.full.token
     ));
-    // The first tab's token locks it, and that leaves this one alone.
+    // No request that has the old token is still on its way.
+    market.wait_until("a round begins", || browser.evaluate("window.isNewRound") == true);
     proxy.lead_to(Some(&standby.full));
     market.wait_until("the standby answers", || browser.text("#orders").is_empty());
     assert_asks(&browser, &market, "#pay");
