@@ -275,8 +275,12 @@ fn tabs_that_send_and_cancel_in_an_outage_give_their_connections_back() {
             })(window.fetch.bind(window)))",
         );
         send(&browser, &market.customer, amount);
-        browser.await_text("#orders button", "Cancel");
-        browser.click("#orders button");
+        let row = format!("Waiting −{amount}");
+        browser.await_text("#orders", &row);
+        browser.evaluate(&format!(
+            "[...orders.children].find((it) => it.querySelector('.amount').textContent === '−{amount}')
+                .querySelector('button').click()"
+        ));
         browser.await_text("#send-result", "is being cancelled");
     }
     for tab in &tabs {
