@@ -114,7 +114,7 @@ impl Wallet {
     }
 
     /// Whether members would find these parents good, as far as their groups tell a wallet.
-    async fn would_pass(&self, parents: &[Lock]) -> bool {
+    pub(crate) async fn would_pass(&self, parents: &[Lock]) -> bool {
         let client = self.client().with_patience(PATIENCE);
         let passes = async |lock: &Lock| match self.is_stalled(&lock.address()) {
             true => self.is_repeated(*lock).await,

@@ -42,6 +42,7 @@ mod owners;
 mod payout_answers;
 mod reach;
 mod refusals;
+mod rescues;
 mod restored_stores;
 mod reused_volumes;
 mod seats;

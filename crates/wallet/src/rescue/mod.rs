@@ -130,7 +130,7 @@ impl Wallet {
             wallet.payee_of_rescue(to)?;
             let mut survey = Survey::new(&wallet, keys);
             survey.run().await?;
-            wallet.sweep(survey.free_coins()?, keys).await?;
+            wallet.sweep(survey.free_coins().await?, keys).await?;
             wallet.durable().await?;
             Ok(wallet.report_rescue(&survey)?)
         })

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::Reading;
-use thistle_money::{Amount, Assembled, Compact, Input, OneTimeKey, PublicKeys, TxId};
+use thistle_money::{Amount, Assembled, Compact, Input, Lock, OneTimeKey, PublicKeys, TxId};
 
 use super::{RescueReport, Stage};
 use crate::settles::Unsettled;
@@ -157,17 +157,28 @@ impl<'a> Survey<'a> {
         })
     }
 
-    /// The unspent coins that have signed nothing and can be spent now, largest first.
-    pub fn free_coins(&self) -> Result<Vec<Input>, WalletError> {
-        self.wallet.heed_stalls()?;
-        let mut free = Vec::new();
-        for coin in self.wallet.coins()? {
-            let is_surveyed = self.traces.contains_key(&coin.key);
-            if is_surveyed && !self.is_frozen(&coin)? && !self.is_in_doubt(&coin)? {
+    /// The unspent coins that have signed nothing and can be spent now. Those that a stalled cell has paid come last.
+    pub async fn free_coins(&self) -> Result<Vec<Input>, WalletError> {
+        let wallet = self.wallet;
+        wallet.heed_stalls()?;
+        let (mut free, mut broods) = (Vec::new(), BTreeMap::<TxId, (Vec<Lock>, Vec<Input>)>::new());
+        for coin in wallet.coins()? {
+            if self.traces.get(&coin.key) != Some(&Trace::None) || self.is_in_doubt(&coin)? {
+                continue;
+            } else if !self.is_frozen(&coin)? {
                 free.push(coin);
+            } else if let Some(movable) = wallet.read(|books| books.movable(&coin.key))?
+                && let parents = movable.origin.locks(wallet.0.keys.network)
+                && let Some(&Lock { tx, .. }) = parents.first()
+            {
+                broods.entry(tx).or_insert((parents, Vec::new())).1.push(coin);
             }
         }
-        Ok(free)
+        let thaw = async |(parents, coins): (Vec<Lock>, _)| {
+            if wallet.would_pass(&parents).await { coins } else { Vec::new() }
+        };
+        let thawed = stream::iter(broods.into_values()).map(thaw).buffer_unordered(READS_IN_FLIGHT);
+        Ok([free, thawed.concat().await].concat())
     }
 
     fn is_frozen(&self, coin: &Input) -> Result<bool, WalletError> {

@@ -1,6 +1,6 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
-use thistle_money::{Address, Amount};
+use thistle_money::{Address, Amount, OneTimeKey};
 use thistle_protocol::Request;
 use thistle_wallet::{Payment, RescueError, RescueReport, SendError, WalletError};
 use thistle_world::{Id, Verdict};
@@ -8,7 +8,7 @@ use thistle_world::{Id, Verdict};
 use crate::completeness::{look, records};
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, ask_and_give_up};
-use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request, seeds, silence};
+use crate::town::{Holder, ROUND_TRIP, Town, named, plain, recipient, request, seeds, silence};
 
 const OWNERS: std::ops::Range<u32> = 0..200;
 const BANK: u32 = 200;
@@ -97,6 +97,28 @@ fn with_two_homes_frozen_for_good_a_coin_elsewhere_pays() {
     assert_eq!(scene.rescue(&owner).moved, Amount(7500), "later income stays");
     scene.town.send(&scene.heir, plain(&scene.bank, 7500)).unwrap();
     assert_eq!(scene.banked(), 7000);
+}
+
+#[test]
+fn a_coin_that_a_frozen_home_has_only_paid_is_moved_too() {
+    let mut scene = Scene::new();
+    let homes = scene.homes[..2].iter().map(|home| scene.town.world.group(*home));
+    let lost = Vec::from_iter(homes.flat_map(|group| group[..3].to_vec()));
+    let losses = |town: &Town, key: OneTimeKey| {
+        town.world.group(key.address()).iter().filter(|id| lost.contains(id)).count()
+    };
+    let coin = |name: u32| scene.town.world.genesis().output(3 * name).unwrap().0.key;
+    let payer = OWNERS.into_iter().find(|name| losses(&scene.town, coin(*name)) == 3).unwrap();
+    let payer = scene.town.create(payer);
+    let recipients = vec![recipient(scene.owner.wallet.address(), 100, ""); 10];
+    let paid = scene.town.send(&payer, Payment { id: None, recipients }).unwrap().outputs;
+    let spared = paid.iter().filter(|it| losses(&scene.town, it.key) < 3).count() as u64;
+    scene.town.sync(&scene.owner);
+    scene.freeze();
+    let owner = scene.reopened();
+    let report = scene.rescue(&owner);
+    assert!(spared > 0);
+    assert_eq!((report.moved.0, report.frozen.0), (7000 + 100 * spared, 1000 - 100 * spared));
 }
 
 #[test]
