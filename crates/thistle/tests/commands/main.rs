@@ -46,6 +46,7 @@ mod payout_answers;
 mod payout_stories;
 mod reach;
 mod refusals;
+mod rescues;
 mod restored_stores;
 mod reused_volumes;
 mod seats;
