@@ -18,8 +18,9 @@ use crate::trial::Trial;
 pub fn stalled_parent(trial: &mut Trial) -> Checked {
     let [one, other, survivor, _liar, passer, _, _, _] = trial.cast();
     let (parent, child) = trial.far_child();
-    trial.save_and_settle(&parent)?;
+    // It takes two members that have the mark to pass it on.
     trial.set_tactic(Tactic::Honest);
+    trial.save_and_settle(&parent)?;
     [one, other].into_iter().for_each(|id| trial.world.crash(id));
     [one, other].into_iter().try_for_each(|id| trial.put_out(id))?;
     trial.await_listing(parent.address())?;

@@ -191,7 +191,7 @@ impl Trial {
     /// A draw that is an orphan once `holder` has gone. The last of the `group` is the liar.
     fn draw_that_needs(&self, holder: Id, joiner: &Joiner, group: [Id; 4]) -> Spend {
         let mut ticket = self.fair_ticket(joiner, &group);
-        let holders = [group[3], holder].map(|id| self.world.peer(id).key);
+        let holders = [group[1], group[3], holder].map(|id| self.world.peer(id).key);
         ticket.draw.dealings[3] = self.deal(joiner, self.world.secret(group[3]), &holders);
         self.sign_ticket(joiner, &ticket)
     }
