@@ -42,8 +42,12 @@ The last run took 2,044 s and sent 576 MB, with 538 other payments. The one befo
 
     SLOW_PAYOUT_ROWS=0..40000 cargo test -p thistle-wallet --test wallet a_large_payout_is_paid -- --show-output
 
+A real server behind 2 Mbit/s paid 4,000 rows in 202 s, and none of 53 payments beside them waited over 2.2 s. That was one run.
+
 ## What it costs
 
+- **There is more code, not less.** The design expected 2,200 lines for 3,900. Without tests there are about 5,300: 2,600 in the wallet, 1,500 of rules, and the rest to read earlier releases' payouts.
+- Three months of 10,000 rows took the command 5.5, 8.8 and 13.6 s of CPU in a development build, and 4.9, 9.3 and 16.8 s in release 0.6.0. That is one run each on a very busy machine, so it shows only that they are alike.
 - The fence stops every copy that runs 0.5.0 or 0.6.0.
 - A run begins with one batch and 32 notes, and doubles the notes in each round trip. It began with 16 and 1,024.
 - A store keeps each row twice, as the log brought it and as an item.
