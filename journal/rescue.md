@@ -31,6 +31,12 @@ So every key is read first, and any spend that the books lack marks the head as 
 It has folded entries that may never have been decided. If the homes return, their log may contradict it, or hold another intent for a coin that it is sweeping. So it never leads or reads by quorum again.
 The words still restore the wallet then, and the swept coins show as `lost`.
 
+## A false all-clear
+
+On real nodes, a rescue from the words once found no coin at all, and exited 0. A sync that only collects writes its last head to two homes, and here both had frozen.
+A folder that began from the words now always reports `lacks_records`, and exits 1. `words_that_lead_to_no_coin_do_not_call_the_rescue_whole` has the case.
+Writing that head to the third home too would save the income, for 7 more requests in each sync. It was not tried.
+
 ## What is left
 
 - A false word can burn coins. So can a spend that a dead copy left with members that do not answer, if the last home lacks its intent too.

@@ -70,7 +70,7 @@ fn describe(report: &RescueReport) -> String {
         lines.push("A stalled cell may hide payments to this wallet.".to_owned());
     }
     if report.lacks_records {
-        let advice = "This folder lacks the wallet's last payments, so some coins may be unknown to it. \
+        let advice = "This folder may lack the wallet's last payments, so some coins may be unknown to it. \
             If there is a newer folder, run this there too.";
         lines.push(advice.to_owned());
     }

@@ -73,6 +73,8 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
         treasury.pay(pay).wait().unwrap();
     }
     assert!(restore(&folder, "old", &seed, "") && restore(&folder, "new", &heir, ""));
+    // A sync that only collects leaves one home behind. A cancel ends by telling that one too.
+    folder.run("wallet --dir old cancel unused");
     let rescue = |copy: &str| format!("wallet --dir {copy} rescue {new} --yes --json");
     folder.refuses(&rescue("old"), "needs no rescue");
 
@@ -89,7 +91,9 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
             std::thread::sleep(Duration::from_secs(1));
             let output = folder.output(&rescue(copy));
             let report: Value = serde_json::from_slice(&output.stdout).ok()?;
-            assert_eq!(output.status.success(), report["moved"] == coins * TOKEN, "{report}");
+            let is_whole = report["moved"] == coins * TOKEN && copy == "old";
+            assert_eq!(output.status.success(), is_whole, "{report}");
+            assert_eq!(report["lacks_records"], copy == "again", "{report}");
             let [moved, frozen] = ["moved", "frozen"].map(|it| report[it].as_u64().unwrap());
             (moved + frozen == coins * TOKEN).then_some(moved)
         };

@@ -44,18 +44,20 @@ pub struct RescueReport {
     pub unknown_notes: u64,
     /// A stalled cell holds an inbox, or hides a payment in some other way.
     pub has_stalled_records: bool,
-    /// Coins were spent by payments that neither this store nor the homes have. Incoming ones may be missing too.
+    /// The store began from the seed alone, or has met payments that neither it nor the homes have. The last home
+    /// may lack the latest income, so coins may be unknown.
     pub lacks_records: bool,
     /// The ids of the orders that were waiting here, and that this store will never pay.
     pub dropped_orders: Vec<String>,
 }
 
 impl RescueReport {
-    /// Whether no money is known to be left, and no stalled cell is known to hide any.
+    /// Whether no money is known to be left, and nothing suggests that any is hidden.
     pub fn is_whole(&self) -> bool {
         [self.unfinished, self.frozen, self.withheld] == [Amount::ZERO; 3]
             && self.unknown_notes == 0
             && !self.has_stalled_records
+            && !self.lacks_records
     }
 }
 
@@ -224,7 +226,7 @@ impl Wallet {
             moved: self.swept()?,
             unknown_notes: self.0.claims.count_unknown(),
             has_stalled_records: self.hides_records(),
-            lacks_records: self.is_outdated(),
+            lacks_records: self.is_outdated() || self.is_restoring(),
             dropped_orders,
             ..survey.what_is_left()?
         })

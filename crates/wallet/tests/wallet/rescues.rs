@@ -161,12 +161,10 @@ fn a_rescue_that_is_killed_at_any_moment_is_finished_by_its_folder_or_from_the_w
             [scene.town.open(scene.owner.name, owner.disk), scene.town.seed_only(scene.owner.name)];
         copies.rotate_left(step as usize % 2);
         for copy in &copies {
-            let report = scene.rescue(copy);
-            assert_eq!(
-                report,
-                RescueReport { moved: Amount(7000), ..Default::default() },
-                "{step}"
-            );
+            let lacks_records = copy.wallet.is_restoring();
+            let expected =
+                RescueReport { moved: Amount(7000), lacks_records, ..Default::default() };
+            assert_eq!(scene.rescue(copy), expected, "{step}");
         }
     }
 }
@@ -230,6 +228,21 @@ fn a_folder_that_is_ahead_of_the_last_home_is_rescued_and_so_are_the_words() {
         expect_all(&report, 1200);
         assert_eq!(report.lacks_records, is_from_words);
     }
+}
+
+#[test]
+fn words_that_lead_to_no_coin_do_not_call_the_rescue_whole() {
+    let mut scene = Scene::new();
+    scene.town.drain(&scene.owner, 7000);
+    scene.town.sync(&scene.owner);
+    scene.town.world.run_for(5 * SECOND);
+    silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+    scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap();
+    scene.town.sync(&scene.owner);
+    scene.freeze();
+    let words = scene.town.seed_only(scene.owner.name);
+    let report = scene.rescue(&words);
+    assert_eq!((report.moved.0, report.lacks_records, report.is_whole()), (0, true, false));
 }
 
 /// The last home has an intent that lost. The other two decided another with its coin, or with another coin and its id.
