@@ -32,6 +32,8 @@ The fold must therefore know for certain, at every copy alike, whether each old 
 - **A cancel of an unbooked id can be dated at the beginning of time.** Any earlier `send` to a row's address then refused the run, which a test of 0.2.0 showed. This release dates the cancels that it folds. Those that 0.6.0 had folded stay undated, and cost an `--again`.
 - **A waiting batch of 0.2.0 ends by itself after the fence.** It waited for the wallet to wake, and meanwhile the guard counted it as paid. A run now ends it first.
 - **Only runs need the slots.** On the real 0.4.0, `payouts` listed 7,500 unpaid rows as committed. It now asks too.
+- **An old payout's birth is a date.** It only orders payouts. Compared with the history it came after every single payment, so a monthly request that was sent after February's payout passed for February's, and March paid it again. Reading found this before any release.
+- **A cancel from before the fence needs no version.** Two cancels then had one name in the API, so a late request that followed the first paid after the second. A test of the shop found it.
 
 ## What it costs
 

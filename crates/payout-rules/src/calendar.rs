@@ -35,7 +35,7 @@ impl<'a> Calendar<'a> {
     /// those that are named for an earlier month. If the name is a slip, its month is paid early, and that
     /// month's own run finds it paid.
     pub fn followed(&self) -> HashSet<u32> {
-        let (Some(month), Some(last)) = (&self.month, self.last_month()) else {
+        let (Some(month), Some(last)) = (&self.month, self.last().map(|it| it.born)) else {
             return HashSet::new();
         };
         let is_followed = |it: &&Dated| match it.born < last {
@@ -45,9 +45,13 @@ impl<'a> Calendar<'a> {
         self.others.iter().filter(is_followed).map(|it| it.payout.number).collect()
     }
 
-    /// When last month's payout began.
+    /// When last month's payout began, if payments can be compared with that.
     pub fn last_month(&self) -> Option<Place> {
-        self.named(self.month.as_ref()?.before()).map(|it| it.born).min()
+        self.last().filter(|it| !it.payout.is_undated).map(|it| it.born)
+    }
+
+    fn last(&self) -> Option<&Dated<'a>> {
+        self.named(self.month.as_ref()?.before()).min_by_key(|it| it.born)
     }
 
     /// How many other months of the name have begun since `born`, if it has no year.

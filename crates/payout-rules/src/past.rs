@@ -45,6 +45,8 @@ pub struct Summary {
     pub is_reported: bool,
     /// A release before 0.5.0 began it, and so its rows were not judged in the log's order.
     pub is_from_archive: bool,
+    /// An earlier release began it, so `born` orders it among payouts, and not among payments.
+    pub is_undated: bool,
 }
 
 /// A row of a payout.

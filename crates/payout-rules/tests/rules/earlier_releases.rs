@@ -73,3 +73,12 @@ fn hidden_pages_may_hold_the_months_after_one_with_no_year() {
     let told = refused!(books.pay("march", &staff(10)), MonthHasPassed);
     assert!(told.contains("a stalled cell hides"), "{told}");
 }
+
+#[test]
+fn a_request_that_was_sent_after_an_old_month_is_not_taken_for_that_months() {
+    let (mut books, bill) = (Books::default(), [requested(row(7, 9, "rent"), None)]);
+    let march = books.inherit(MAR, &bill, 1);
+    (march.born, march.is_undated) = (Some(1 << 46), true);
+    books.send(&bill[0]);
+    refused!(books.pay(APR, &bill), PaidRequests);
+}

@@ -9,6 +9,7 @@ use thistle_payout_rules::{
 
 use super::batch::is_batch;
 use super::booking::Aim;
+use super::fold::AFTER_FENCE;
 use super::items::{Item, Standing, State};
 use super::old::Unadopted;
 use crate::books::Books;
@@ -64,6 +65,7 @@ impl Past for Known<'_> {
             was_stopped: it.was_stopped || cancelled.iter().any(|name| name == it.name.as_str()),
             is_reported: it.is_reported,
             is_from_archive: it.is_from_archive,
+            is_undated: it.born < Some(AFTER_FENCE),
             name: it.name,
         };
         let adopted = self.0.read_items(Books::standings)?.into_iter().map(summary);

@@ -69,6 +69,7 @@ impl Unadopted {
             born: file.batches.iter().map(|(date, _)| birth(*date)).min(),
             is_reported: !is_namesake && !file.is_nameless(),
             is_from_archive: true,
+            is_undated: true,
             ..Summary::default()
         };
         for (date, booking) in &file.batches {
