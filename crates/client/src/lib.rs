@@ -14,6 +14,7 @@ mod aside;
 mod atlas;
 mod certifier;
 mod client;
+mod date;
 mod error;
 mod exchange;
 mod executor;

@@ -29,7 +29,7 @@ use thistle_membership::{Departed, has_run};
 use thistle_overlay::{Peer, Seat, Stage};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, remove, replace};
 use thistle_program::home;
-use thistle_protocol::{Network, Rules};
+use thistle_protocol::Network;
 use thistle_store::{DiskStore, StoreError, damaged, origin};
 use thistle_ticket::Admission;
 
@@ -355,17 +355,15 @@ impl NodeDirectory {
                 if !has_run(&DiskStore::open(self.store_path())?)? => {}
             checked => checked?,
         }
-        if Rules::founders_digest(founders) != network.rules().founders {
-            return Err(DaemonError::Founders(
-                "they are not the ones that its genesis names".into(),
-            ));
-        }
+        let level = network.rules().first_level(founders).ok_or_else(|| {
+            DaemonError::Founders("they are not the ones that its genesis names".into())
+        })?;
         if founders.iter().all(|seat| seat.key != self.secret.public()) {
             return Err(DaemonError::Founders("this node is not one of them; join instead".into()));
         }
         self.bind(network)?;
         let mut store = self.open_store()?;
-        thistle_node::found(&mut store, network, &self.secret, founders)?;
+        thistle_node::found(&mut store, network, &self.secret, founders, level)?;
         // It holds an incarnation already, so a backup of it could vote.
         self.mark_store()?;
         self.write_network(network)

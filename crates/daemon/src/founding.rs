@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, GenesisTree, Output};
 use thistle_overlay::{Peer, Quorum, Seat};
 use thistle_program::files::{GENESIS_FILE, NETWORK_FILE, Readers, replace};
-use thistle_protocol::{Network, Rules, first_seeds};
+use thistle_protocol::{Levels, Network, Rules, first_seeds};
 
 use crate::config::check_reachable;
 use crate::files::{self, Version};
@@ -68,7 +68,7 @@ impl Founding {
             return Err(DaemonError::Founders("a ticket must cost something".into()));
         }
         let seats = Rules::spread_founders(quorum, founders);
-        let rules = Rules::new(quorum, ticket_price, &seats);
+        let rules = Rules::at_level(Levels::SPOKEN.highest, quorum, ticket_price, &seats);
         let tree = GenesisTree::new(rules.charter(), outputs)?;
         let network = Network::new(tree.genesis(), rules, first_seeds(quorum, founders))?;
         Ok(Self { network, founders: seats, tree })

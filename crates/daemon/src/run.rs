@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use thistle_node::{Node, Setup};
@@ -198,6 +198,7 @@ fn serve<H: Hooks>(
         }
         if driver.now() >= chores_due || seeds.is_resolving() {
             chores_due = driver.now() + MOST_WAIT;
+            node.set_date(driver.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
             scrubs.check()?;
             marker.check()?;
             upkeep.advance(node);

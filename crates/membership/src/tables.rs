@@ -25,7 +25,7 @@ pub const OVERDUE_JURORS: Table = Table(41);
 pub const RETENTION: Table = Table(40);
 /// How many [`crate::liveness::trials`] the node owes, under the empty key.
 pub const TRIALS: Table = Table(42);
-/// The active level, under the empty key, unless it is the first, and the proof of its switch.
+/// The active level, under the empty key, and the proof of its switch. A store without one is at the first.
 pub const LEVEL: Table = Table(43);
 
 /// Gives `visit` every value in `table`, in order of key.

@@ -360,6 +360,7 @@ fn cost_of(request: &Request) -> u32 {
         | Request::Peek(_)
         | Request::Payout
         | Request::Hint { .. }
+        | Request::Date(_)
         | Request::RosterSum => 1,
         // Their answers share one signature with the rest of the turn's.
         Request::Settle { vouches: None, .. } | Request::AwaitSettle(_) => 2,

@@ -44,14 +44,22 @@ pub fn found(
     network: &Network,
     secret: &SecretKey,
     founders: &[Seat],
+    level: Level,
 ) -> Result {
     claim(store, network.id(), secret)?;
-    thistle_membership::found(store, network, secret, founders);
+    thistle_membership::found(store, network, secret, founders, level);
     let roster = Roster::new(network.quorum(), founders.iter().copied());
     if let Some(seat) = roster.get(&secret.public()) {
         Handover::found(store, &roster, seat.position);
     }
     store.sync()
+}
+
+/// Until its switch a node answers as the release before would.
+fn refuse_for_level(shared: &mut Shared, peer: Peer, id: u64) {
+    let served = Levels { highest: shared.membership.level(), ..shared.config.membership.levels };
+    let asker = Asker { peer, id, group: GroupId::NONE };
+    shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
 }
 
 /// One storage node.
@@ -104,6 +112,7 @@ impl Node {
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,
+            date: None,
             has_run_before,
             reply_shares: Default::default(),
             escrows: Escrows::new(&secret, config.boot, seed),
@@ -173,6 +182,11 @@ impl Node {
     /// The level whose rules it follows.
     pub fn level(&self) -> Level {
         self.shared.membership.level()
+    }
+
+    /// Gives it the time since 1970 as of `now`. It only passes that on to whoever asks.
+    pub fn set_date(&mut self, now: Time, date: Duration) {
+        self.shared.date = Some((now, date));
     }
 
     /// Every seat that the node knows of.
@@ -298,6 +312,9 @@ impl Node {
     fn route(&mut self, from: Peer, message: Message) -> Result {
         let Self { shared, duties, requests, spends, .. } = self;
         match message {
+            Message::Request { id, body, .. } if body.level() > shared.membership.level() => {
+                refuse_for_level(shared, from, id)
+            }
             Message::Request { id, group, waited_ms, stalls, body } => {
                 let asker = Asker { peer: from, id, group };
                 if stalls.is_some() && !self.stalls.is_ready() {
@@ -320,14 +337,7 @@ impl Node {
                 spends.hear_reply(shared, from, id, group, body)?
             }
             Message::Unknown(unknown) => {
-                let served = Levels {
-                    highest: shared.membership.level(),
-                    ..shared.config.membership.levels
-                };
-                if let Some(id) = unknown.request_id() {
-                    let asker = Asker { peer: from, id, group: GroupId::NONE };
-                    shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
-                }
+                unknown.request_id().into_iter().for_each(|id| refuse_for_level(shared, from, id))
             }
             Message::Stream(_) => {}
             Message::Stalls(message) => self.stalls.hear(shared, from, message),

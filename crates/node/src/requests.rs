@@ -339,6 +339,10 @@ fn serve_sealed(
         (Request::Accept { owner, proposal, nonce }, _) => {
             slots::offer(shared, Slot { owner, promised: None, accepted: Some(*proposal) }, nonce)?
         }
+        (Request::Date(_), _) => match shared.date {
+            Some((then, date)) => Reply::Date((date + (shared.now - then)).as_secs()),
+            None => Reply::Refused(Refusal::NotSealed),
+        },
         (Request::SeatAt(position), _) => Reply::SeatAt(shared.membership.seat_at(position)),
         (Request::Peek(owner), _) => slots::peek(shared, owner)?,
         (Request::Post { note, nonce, .. }, _) => inboxes::post(shared, &address, note, nonce)?,

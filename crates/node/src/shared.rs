@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub reply_shares: ReplyShares,
     /// Its store is of an earlier process.
     pub has_run_before: bool,
+    /// The time since 1970, as of some moment.
+    pub date: Option<(Time, std::time::Duration)>,
     pub escrows: Escrows,
     /// For repair.
     pub pacer: Pacer,

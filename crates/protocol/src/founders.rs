@@ -43,7 +43,7 @@ impl Rules {
 
     /// The seats that these rules commit to, if they are those of `founders`.
     pub fn founders_seats(&self, founders: &[Peer]) -> Option<Vec<Seat>> {
-        let is_named = |seats: &Vec<Seat>| Self::founders_digest(seats) == self.founders;
+        let is_named = |seats: &Vec<Seat>| self.first_level(seats).is_some();
         // Release 0.3.0 kept the first search's seats, crowded or not.
         let first_search = || search(self.quorum, salt(founders), founders).seats;
         Some(Self::seat_founders(founders))

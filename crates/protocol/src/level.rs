@@ -14,8 +14,10 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u16);
 
 impl Level {
-    /// That of release 0.5.0.
+    /// That of releases 0.5.0 and 0.6.0.
     pub const FIRST: Self = Self(1);
+    /// That of release 0.7.0.
+    pub const SECOND: Self = Self(2);
 }
 
 impl fmt::Display for Level {
@@ -35,7 +37,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those of this release.
-    pub const SPOKEN: Self = Self { lowest: Level::FIRST, highest: Level::FIRST };
+    pub const SPOKEN: Self = Self { lowest: Level::FIRST, highest: Level::SECOND };
 }
 
 // A node switches straight to its highest level, and counts only those that speak the next.

@@ -12,8 +12,8 @@ use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState, Stance,
-    Unknown, handover, reach, replication, stalls, stream, trimmed,
+    Acknowledgement, Level, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState,
+    Stance, Unknown, handover, reach, replication, stalls, stream, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -212,12 +212,22 @@ pub enum Request {
     Spends(Vec<OneTimeKey>),
     /// [`Self::Read`], as if nobody had marked this draw. Any sign of another gets [`Reply::Doubted`].
     ReadBeside(Address, ShortId),
+    /// Asks the group at this address for [`Reply::Date`].
+    Date(Address),
 }
 
 impl Request {
     /// A write with no certificates and no settle.
     pub fn write(spend: Box<Spend>) -> Self {
         Self::Write { spend, parents: Vec::new(), has_settle: false }
+    }
+
+    /// The level that brought it. A node that is still below that refuses it as unsupported.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Date(_) => Level::SECOND,
+            _ => Level::FIRST,
+        }
     }
 
     /// The address whose group serves this request.
@@ -228,6 +238,7 @@ impl Request {
             | Self::ReadSpend(address, _)
             | Self::ReadBeside(address, _)
             | Self::Check(address)
+            | Self::Date(address)
             | Self::AwaitSettle(address)
             | Self::Hint { inbox: address, .. }
             | Self::Post { inbox: address, .. } => *address,
@@ -339,6 +350,8 @@ pub enum Reply {
     RosterSum(u128),
     /// The spends of the first keys that were asked for, up to a page's size or one that is not held.
     Spends(Vec<Compact>),
+    /// The seconds since 1970, by the sender's clock.
+    Date(u64),
 }
 
 /// Why bytes are not a message.

@@ -11,7 +11,7 @@ use thistle_money::{Amount, Genesis, NetworkId};
 use thistle_overlay::{Group, Peer, Quorum, Seat};
 
 use crate::seeds::{self, Entry, NamedSeed, first_distinct};
-use crate::{GatewayUrl, MAX_GATEWAYS};
+use crate::{GatewayUrl, Level, Levels, MAX_GATEWAYS};
 
 const FILE_VERSION: u32 = 1;
 
@@ -24,21 +24,31 @@ pub struct Rules {
     pub quorum: Quorum,
     /// What a seat costs, in base units.
     pub ticket_price: Amount,
-    /// Commits to the first members, who are not listed here: only they ever need the list.
+    /// Commits to the first members and the level at which they begin. Only they ever need either.
     pub founders: Hash,
 }
 
 impl Rules {
-    /// The rules of a network that `founders` start.
+    /// The rules of a network that `founders` start at the first level.
     pub fn new(quorum: Quorum, ticket_price: Amount, founders: &[Seat]) -> Self {
-        Self { quorum, ticket_price, founders: Self::founders_digest(founders) }
+        Self::at_level(Level::FIRST, quorum, ticket_price, founders)
     }
 
-    /// Commits to the keys and positions of `founders`, in any order.
-    pub fn founders_digest(founders: &[Seat]) -> Hash {
+    /// The same at `level`. So a founder begins where the others did, whichever release it runs.
+    pub fn at_level(level: Level, quorum: Quorum, ticket_price: Amount, founders: &[Seat]) -> Self {
         let mut names: Vec<_> = founders.iter().map(|seat| (seat.position, seat.key)).collect();
         names.sort_unstable();
-        hash("thistle/founders", &names)
+        let founders = match level {
+            Level::FIRST => hash("thistle/founders", &names),
+            _ => hash("thistle/founders-at-level", &(level, names)),
+        };
+        Self { quorum, ticket_price, founders }
+    }
+
+    /// The level at which the network began, if these are its `founders`, in any order.
+    pub fn first_level(&self, founders: &[Seat]) -> Option<Level> {
+        let mut levels = (Level::FIRST.0..=Levels::SPOKEN.highest.0).map(Level);
+        levels.find(|it| Self::at_level(*it, self.quorum, self.ticket_price, founders) == *self)
     }
 
     /// The hash by which genesis commits to these rules.

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use thistle_crypto::SecretKey;
 use thistle_money::Amount;
 use thistle_overlay::{Peer, Position, Quorum, Roster, Seat, crowding_machines};
-use thistle_protocol::{Rules, first_seeds};
+use thistle_protocol::{Level, Rules, first_seeds};
 
 /// Listed machine by machine, as their operators would send them.
 fn founders(machines: u8, each: u8) -> Vec<Peer> {
@@ -49,7 +49,8 @@ fn founders_on_one_machine_or_each_on_its_own_keep_their_first_positions() {
 fn a_list_gives_the_seats_that_genesis_names_whichever_release_made_it() {
     let (quorum, list) = (Quorum::default(), founders(7, 10));
     let (old, new) = (Rules::seat_founders(&list), Rules::spread_founders(quorum, &list));
-    let digests = [&old, &new].map(|seats| Rules::founders_digest(seats).to_string());
+    let digests = [&old, &new]
+        .map(|seats| Rules::new(Quorum::default(), Amount::TOKEN, seats).founders.to_string());
     assert_eq!(
         digests,
         [
@@ -96,4 +97,18 @@ fn five_small_machines_crowd_no_group_whatever_their_keys() {
         assert_eq!(crowded(quorum, &seats), 0, "5 x {each} start crowded in draw {draw}");
         assert_eq!(Rules::new(quorum, Amount::TOKEN, &seats).founders_seats(&list), Some(seats));
     }
+}
+
+#[test]
+fn genesis_fixes_the_level_at_which_its_founders_begin() {
+    let list = founders(7, 1);
+    let seats = Rules::spread_founders(Quorum::default(), &list);
+    let rules = |level| Rules::at_level(level, Quorum::default(), Amount::TOKEN, &seats);
+    for level in [Level::FIRST, Level::SECOND] {
+        assert_eq!(rules(level).first_level(&seats), Some(level));
+        assert_eq!(rules(level).first_level(&seats[1..]), None);
+        assert_eq!(rules(level).founders_seats(&list), Some(seats.clone()));
+    }
+    assert_eq!(rules(Level(u16::MAX)).founders_seats(&list), None);
+    assert_eq!(rules(Level::SECOND).founders.to_string(), "PIN");
 }

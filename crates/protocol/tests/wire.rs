@@ -383,6 +383,8 @@ impl Samples {
         messages.extend(steps.map(|it| Message::request(1, group, Request::Draw(it.into()))));
         let beside = Request::ReadBeside(self.spend.address(), ShortId::of(self.record.tx));
         messages.push(Message::request(1, group, beside));
+        messages.push(Message::request(1, group, Request::Date(self.spend.address())));
+        messages.push(Message::Reply { id: 1, group, body: Reply::Date(9) });
         messages
     }
 }

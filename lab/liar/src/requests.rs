@@ -69,6 +69,7 @@ impl Scene<'_> {
                 self.offers.hint = Some(hint.clone());
                 return Some(Vec::new());
             }
+            Request::Date(_) => Reply::Date(self.plot.roll(&id)),
             Request::RosterSum => Reply::RosterSum(self.plot.roll(&id).into()),
             Request::Read(address) | Request::ReadBeside(address, _) => {
                 Reply::Record(self.false_record(*address, None).map(Box::new))

@@ -50,7 +50,7 @@ impl Constitution {
         let founding = Founding::draw(&mut plan, count);
         let (network, founders) = (&founding.network, &founding.founders);
         let mut disk = MemoryStore::new();
-        thistle_membership::found(&mut disk, network, &founding.secrets[0], founders);
+        thistle_membership::found(&mut disk, network, &founding.secrets[0], founders, plan.level);
         let roster = Roster::new(network.quorum(), founders.iter().copied());
         Self { facts: Arc::new(rows(&disk, FACTS, &[])), plan, founding, count, roster }
     }
@@ -70,7 +70,13 @@ impl Constitution {
                 let id = world.add_node(secret.clone());
                 let mut disk = FactLog { disk: world.disk(id), stock: stock.clone() };
                 disk.found();
-                thistle_membership::found(&mut disk, &world.network, secret, &[*seat]);
+                thistle_membership::found(
+                    &mut disk,
+                    &world.network,
+                    secret,
+                    &[*seat],
+                    self.plan.level,
+                );
                 Handover::found(&mut disk, &self.roster, seat.position);
                 disk.sync().expect("a new disk takes a founder");
             }

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::SecretKey;
 use thistle_money::{Amount, GenesisTree, Output};
 use thistle_overlay::{Position, Quorum, Seat};
-use thistle_protocol::{Network, Peer, Rules};
+use thistle_protocol::{Level, Levels, Network, Peer, Rules};
 
 use crate::{Links, Purse, World, district_at, node_socket, socket};
 
@@ -31,6 +31,8 @@ pub struct Plan {
     pub ticket_price: Amount,
     /// Every node's configuration.
     pub config: thistle_node::Config,
+    /// The level at which the founders begin.
+    pub level: Level,
     /// How links behave at first.
     pub links: Links,
     /// Each fsync takes a random time up to this.
@@ -50,6 +52,7 @@ impl Default for Plan {
             outputs: Vec::new(),
             ticket_price: Amount::TOKEN,
             config: thistle_node::Config::default(),
+            level: Levels::SPOKEN.highest,
             links: Links::default(),
             longest_fsync: Duration::from_micros(500),
             shelves: false,
@@ -106,8 +109,14 @@ impl World {
         let mut world = Self::empty(&plan, &founding, founding.random.clone(), 0);
         for secret in &founding.secrets {
             let id = world.add_node(secret.clone());
-            thistle_node::found(&mut world.disk(id), &world.network, secret, &founding.founders)
-                .expect("a new disk takes a founder");
+            thistle_node::found(
+                &mut world.disk(id),
+                &world.network,
+                secret,
+                &founding.founders,
+                plan.level,
+            )
+            .expect("a new disk takes a founder");
             world.restart(id);
         }
         world

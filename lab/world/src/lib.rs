@@ -106,6 +106,11 @@ impl World {
         self.now
     }
 
+    /// The true time since 1970.
+    pub fn date(&self) -> Duration {
+        Duration::from_secs(1_800_000_000) + self.now
+    }
+
     /// A machine's present key and address.
     pub fn peer(&self, id: Id) -> Peer {
         self.processes[id.0].peer

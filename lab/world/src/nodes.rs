@@ -174,7 +174,7 @@ impl World {
     /// Starts it with a boot clock that has run on.
     pub fn restart_process(&mut self, id: Id) {
         self.trace(format_args!("start {id:?}"));
-        let process = &mut self.processes[id.0];
+        let (date, process) = (self.date(), &mut self.processes[id.0]);
         process.cut_power();
         let Some(Directory { secret, disk, admission, plot, advertised, has_copied_files, .. }) =
             &process.directory
@@ -202,7 +202,8 @@ impl World {
             (disk, None) => Box::new(disk),
         };
         let node = Node::open(setup, store, process.clock.read(self.now));
-        let node = node.unwrap_or_else(|error| panic!("{id:?} cannot start: {error}"));
+        let mut node = node.unwrap_or_else(|error| panic!("{id:?} cannot start: {error}"));
+        node.set_date(process.clock.read(self.now), date);
         let mut node = Liar::new(node, &self.network, secret.clone());
         node.set_plot(plot.clone());
         process.program = Some(Program::Node(Box::new(node)));

@@ -57,7 +57,7 @@ impl Announcement {
 
 impl Default for Announcement {
     fn default() -> Self {
-        Self::at(Level::FIRST)
+        Self::at(Levels::SPOKEN.highest)
     }
 }
 

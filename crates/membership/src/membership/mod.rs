@@ -16,8 +16,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_overlay::{Peer, Position, Prefix, Roster, Seat, Stage};
-use thistle_protocol::{Acknowledgement, Network, Time};
-use thistle_store::{Store, StoreError};
+use thistle_protocol::{Acknowledgement, Level, Network, Time};
+use thistle_store::{Store, StoreError, StoreExt};
 
 use self::agenda::Agenda;
 use crate::addresses::knocks::Askers;
@@ -56,7 +56,7 @@ use crate::voting::challenges::Challenges;
 use crate::voting::equivocation::Reports;
 use crate::voting::petitions::{Petitions, admit};
 use crate::voting::votes::Votes;
-use crate::{Action, Departed, Hosting, Listing, Setup, Standing, Wait};
+use crate::{Action, Departed, Hosting, Listing, Setup, Standing, Wait, tables};
 
 /// A shorter grace period is stretched to nine of these.
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
@@ -70,8 +70,14 @@ const OLD_COMPARES_ONE_IN: u32 = 4;
 /// its ticks, each of which gives one back.
 const MOST_CATCH_UPS: u32 = 4;
 
-/// Prepares a founder's empty store. `founders` is the genesis roster. The caller must sync.
-pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, founders: &[Seat]) {
+/// Prepares a founder's empty store. `founders` is the genesis roster, which begins at `level`. The caller must sync.
+pub fn found(
+    store: &mut dyn Store,
+    network: &Network,
+    secret: &SecretKey,
+    founders: &[Seat],
+    level: Level,
+) {
     for seat in founders {
         save_fact(store, &Fact { seat: *seat, moves: 0 });
     }
@@ -79,6 +85,7 @@ pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, found
     let id = founding_life(network.id(), secret);
     Record { id, since, held: since, ..Record::default() }.save(store);
     Retention::default().save(store);
+    store.save(tables::LEVEL, &[], &level);
 }
 
 /// One node's part in keeping the roster.

@@ -151,7 +151,8 @@ impl Fleet {
             fleet.nodes[number].config = config.clone();
         }
         for number in 0..running {
-            found(&mut fleet.nodes[number].disk, &fleet.network, &secret(number), &seats);
+            let (disk, level) = (&mut fleet.nodes[number].disk, config.levels.highest);
+            found(disk, &fleet.network, &secret(number), &seats, level);
             fleet.start(number);
         }
         fleet.run_for(seconds(1));

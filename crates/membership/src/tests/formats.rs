@@ -99,7 +99,13 @@ fn facts_keep_their_digests() {
 #[test]
 fn the_store_keeps_its_format_and_a_later_one_is_refused() {
     let (network, mut store) = (founding(7, 2, 0).0, MemoryStore::new());
-    found(&mut store, &network, &secret(0), &[fact().seat]);
+    found(
+        &mut store,
+        &network,
+        &secret(0),
+        &[fact().seat],
+        thistle_protocol::Levels::SPOKEN.highest,
+    );
     let held = Some(Stage::FOUNDER);
     Record { id: 7, since: held, held, ..Record::default() }.save(&mut store);
     let stored = [

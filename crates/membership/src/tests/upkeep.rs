@@ -74,7 +74,13 @@ fn cpu_of_one_node_for_an_hour_on_a_real_disk() {
     let mut book = Book::load(&fleet.nodes[0].disk, fleet.network.quorum()).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let mut disk = DiskStore::open(directory.path()).unwrap();
-    found(&mut disk, &fleet.network, &secret(0), book.roster().live());
+    found(
+        &mut disk,
+        &fleet.network,
+        &secret(0),
+        book.roster().live(),
+        thistle_protocol::Levels::SPOKEN.highest,
+    );
     disk.sync().unwrap();
     let news: Vec<_> =
         (1..=3_600).map(|number| departure(&fleet, &mut book, number).encode()).collect();
@@ -183,7 +189,7 @@ fn spread_once(
 #[ignore = "a measurement"]
 fn reach_of_the_tree() {
     let ((network, seats), mut store) = (founding(FULL_SCALE, 2, 4), MemoryStore::new());
-    found(&mut store, &network, &secret(0), &seats);
+    found(&mut store, &network, &secret(0), &seats, thistle_protocol::Levels::SPOKEN.highest);
     let mut context = Context {
         company: None,
         small_fleet: crate::Config::default().small_fleet,

@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
+use thistle_liar::Plot;
 use thistle_membership::wire;
 use thistle_overlay::GroupId;
 use thistle_protocol::{Level, Levels, Message, Refusal, Reply, Request, Unknown};
@@ -94,6 +96,34 @@ fn nor_does_it_have_a_cell_listed_as_stalled_after_a_power_cut() {
     let is_listed = |world: &World| world.honest_nodes().any(|(_, it)| !it.stalls().is_empty());
     assert!(!world.run_until(12 * SOON, is_listed), "a cell is listed");
     assert!(living.iter().all(|node| has_switched(&world, *node)));
+}
+
+fn date(scene: &mut Scene) -> Option<Duration> {
+    let client = scene.world.client(scene.client);
+    let asking = scene.world.spawn(scene.client, async move { client.date().await });
+    scene.world.finish(asking).unwrap()
+}
+
+#[test]
+fn a_network_of_the_first_level_switches_by_itself_and_only_then_tells_its_date() {
+    let mut scene = Scene::of(Plan { level: Level::FIRST, ..Plan::default() });
+    assert_eq!(date(&mut scene), None);
+    let is_over = |world: &World| world.honest_nodes().all(|(_, it)| it.level() == Level::SECOND);
+    assert!(scene.world.run_until(3 * SOON, is_over));
+    assert!(date(&mut scene).is_some());
+}
+
+#[test]
+fn two_liars_do_not_move_the_date() {
+    let mut scene = Scene::new(7);
+    let nodes = scene.world.nodes();
+    let plot = Plot::new(7, nodes[..2].iter().map(|it| scene.world.secret(*it).clone()).collect());
+    nodes[..2].iter().for_each(|node| scene.world.corrupt(*node, plot.clone()));
+    for _ in 0..50 {
+        let before = scene.world.date().as_secs();
+        let told = date(&mut scene).expect("five members tell it").as_secs();
+        assert!((before..=scene.world.date().as_secs()).contains(&told), "{told}");
+    }
 }
 
 #[test]

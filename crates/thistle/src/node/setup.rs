@@ -86,7 +86,8 @@ pub fn found(directory: &Path, args: &FoundArgs, format: Format) -> Result<()> {
     let founders = Founders::read(&args.network.with_file_name(FOUNDERS_FILE))?;
     let seats = network.rules().founders_seats(&founders).context(
         "the founders cannot start the network: they are not the ones that its genesis names. Use \
-         founders.toml as it was published, even if an address has changed",
+         founders.toml as it was published, even if an address has changed, and a release no earlier \
+         than the one that made it",
     )?;
     node.found(&network, &seats)?;
     let seat = seats.iter().find(|seat| seat.key == node.peer().key).context("no seat")?;
