@@ -7,6 +7,9 @@ pub type Minute = u64;
 /// A row counts for the rest of its minute, and for this many more.
 const DAY_MINUTES: Minute = 24 * 60;
 
+/// Later than any date, so that a row from then counts from the first date that is seen.
+const UNDATED: Minute = 1 << 60;
+
 /// A moment by two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Moment {
@@ -14,6 +17,22 @@ pub struct Moment {
     pub date: Minute,
     /// How long servers have run with this tally, at least.
     pub run: Minute,
+}
+
+impl Moment {
+    /// One of a run that does not know the date yet. All rows count then, as if no time lay between runs.
+    pub fn undated(run: Minute) -> Self {
+        Self { date: UNDATED + run, run }
+    }
+
+    pub fn is_dated(self) -> bool {
+        self.date < UNDATED
+    }
+
+    fn counted_from(self, origin: i64) -> Self {
+        let date = if self.is_dated() { self.run.saturating_add_signed(origin) } else { self.date };
+        Self { date, ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -30,7 +49,8 @@ impl Age {
 
     /// Begins anew, but under no earlier date.
     pub fn renewed(self, now: Moment) -> Self {
-        Self::new(Moment { date: now.date.max(self.since.date), ..now })
+        let date = if self.since.is_dated() { now.date.max(self.since.date) } else { now.date };
+        Self::new(Moment { date, ..now })
     }
 
     pub fn is_over(self, now: Moment) -> bool {
@@ -39,7 +59,7 @@ impl Age {
 
     pub fn counts(self, now: Moment) -> bool {
         let date = self.set_back_to.filter(|_| self.is_far_ahead(now)).unwrap_or(self.since.date);
-        now.date <= date + DAY_MINUTES
+        !now.is_dated() || now.date <= date + DAY_MINUTES
     }
 
     /// Returns whether it has changed.
@@ -70,6 +90,9 @@ impl Default for Origins {
 impl Origins {
     /// Returns by how much the latest has moved.
     pub fn add(&mut self, now: Moment) -> Minute {
+        if !now.is_dated() {
+            return 0;
+        }
         let (origin, before) = (now.date as i64 - now.run as i64, self.latest);
         *self = Self { earliest: self.earliest.min(origin), latest: before.max(origin) };
         self.latest.abs_diff(before)
@@ -77,11 +100,11 @@ impl Origins {
 
     /// Rows are judged by this, so that no jump hides one.
     pub fn earliest(self, now: Moment) -> Moment {
-        Moment { date: now.run.saturating_add_signed(self.earliest), ..now }
+        now.counted_from(self.earliest)
     }
 
     /// And are dated by this.
     pub fn latest(self, now: Moment) -> Moment {
-        Moment { date: now.run.saturating_add_signed(self.latest), ..now }
+        now.counted_from(self.latest)
     }
 }

@@ -4,6 +4,7 @@
 //! and what follows from it. They have a store of their own, since the others are rebuilt when lost.
 
 mod age;
+mod calendar;
 mod scribe;
 mod tally;
 #[cfg(test)]
@@ -19,12 +20,13 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::LocalBoxFuture;
 use thistle_client::Client;
 use thistle_embed::Error;
-use thistle_embed::local::{Due, Gate, Pass, unix_ms};
+use thistle_embed::local::{Due, Gate, Pass};
 use thistle_money::Amount;
 use thistle_wallet::{OrderState, SendError, Wallet, WalletError};
 use tokio::sync::oneshot;
 
 use self::age::{Minute, Moment};
+use self::calendar::{Calendar, running_time};
 use self::scribe::{Scribe, ScribeThread};
 use self::tally::{Asked, Fate, Tally};
 use crate::DailyLimit;
@@ -39,6 +41,7 @@ const SETTLING_GAP: Duration = Duration::from_secs(5);
 /// All the limited tokens of a server.
 pub(crate) struct Allowances {
     pub all: Arc<[Allowance]>,
+    calendar: Calendar,
     folder: PathBuf,
     thread: Option<ScribeThread>,
 }
@@ -50,25 +53,26 @@ impl Allowances {
             let is_first = limits[..at].iter().all(|it| it.name != *name);
             ensure!(is_first, "--daily-limit names the token `{name}` twice");
         }
-        let folder = shop_folder.join(FOLDER);
+        let (folder, calendar) = (shop_folder.join(FOLDER), Calendar::default());
         if limits.is_empty() {
-            return Ok(Self { all: Arc::default(), folder, thread: None });
+            return Ok(Self { all: Arc::default(), calendar, folder, thread: None });
         }
         let (thread, mut found) = ScribeThread::start(&folder).with_context(|| advice(&folder))?;
         let load = |limit: &DailyLimit| {
             let mut tally = Tally::default();
             found.extract_if(.., |it| it.0 == limit.name).for_each(|(_, it)| tally.load(it));
             let started = (running_time(), tally.run);
-            tally.note_time(Moment { date: unix_ms() / 60_000, run: tally.run });
             Allowance(Arc::new(Account {
                 limit: limit.clone(),
                 started,
+                calendar: calendar.clone(),
                 tally: tally.into(),
                 scribe: thread.scribe(),
                 has_read_log: false.into(),
             }))
         };
-        Ok(Self { all: limits.iter().map(load).collect(), folder, thread: Some(thread) })
+        let all = limits.iter().map(load).collect();
+        Ok(Self { all, calendar, folder, thread: Some(thread) })
     }
 
     /// Follows the payments that outlast their requests, until the disk fails.
@@ -93,17 +97,13 @@ impl Allowances {
         tokio::select! {
             () = thread.failed() => {}
             never = settle() => match never {},
+            never = self.calendar.follow(client) => match never {},
         }
     }
 
     pub fn close(self) -> Result<()> {
         self.thread.map_or(Ok(()), ScribeThread::stop).with_context(|| advice(&self.folder))
     }
-}
-
-/// It goes on while the machine sleeps.
-fn running_time() -> Duration {
-    thistle_runtime::now() - Default::default()
 }
 
 fn advice(folder: &Path) -> String {
@@ -122,6 +122,7 @@ struct Account {
     limit: DailyLimit,
     /// When this run began, and the tally's running time then.
     started: (Duration, Minute),
+    calendar: Calendar,
     tally: Mutex<Tally>,
     scribe: Scribe,
     /// Until this run has read the log, its store may be an old one that lacks a booking.
@@ -146,7 +147,8 @@ impl Allowance {
 
     fn now(&self) -> Moment {
         let (start, run) = self.0.started;
-        Moment { date: unix_ms() / 60_000, run: run + (running_time() - start).as_secs() / 60 }
+        let run = run + (running_time() - start).as_secs() / 60;
+        self.0.calendar.date().map_or(Moment::undated(run), |date| Moment { date, run })
     }
 
     fn tally(&self) -> MutexGuard<'_, Tally> {
@@ -198,11 +200,15 @@ impl Gate for Allowance {
                     open.push(due);
                 }
             }
-            let saved = self.charge(&open).or_else(|_| {
-                // A cancel may have freed enough.
-                self.left(wallet)?;
-                self.charge(&open)
-            })?;
+            let saved = match self.charge(&open) {
+                Ok(saved) => saved,
+                // A cancel may have freed enough, or the time since the last run.
+                Err(_) => {
+                    self.0.calendar.first_asking().await;
+                    self.left(wallet)?;
+                    self.charge(&open)?
+                }
+            };
             let ids = open.into_iter().map(|due| due.id).collect();
             let caller = Caller { allowance: self.clone(), wallet: wallet.clone(), ids };
             saved.await.map_err(|_| Error::Busy)?;

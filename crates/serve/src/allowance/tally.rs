@@ -186,7 +186,7 @@ impl Tally {
         let age = Age::new(Moment { run: since.run.max(sum.age.since.run), ..since });
         *sum = Sum { units: sum.units.saturating_add(units), age };
         self.unsaved.push(Record::Paid(*sum));
-        self.own_dates.insert(since.date);
+        self.own_dates.extend(since.is_dated().then_some(since.date));
     }
 
     /// An id pays once, so it counts with the most that any request has named.

@@ -161,12 +161,30 @@ fn a_payment_under_a_future_date_counts_for_a_day_from_when_that_is_corrected() 
 }
 
 #[test]
-#[should_panic(expected = "it passed its limit")] // Known bug: request-under-a-future-date-passes-the-limit
-fn a_request_under_a_future_date_counts_what_was_paid_a_minute_ago() {
-    let mut disk = Disk::default();
-    assert_eq!(disk.run(TODAY, 0, 60), 40);
-    disk.run(TODAY + 2 * DAY, 1, 60);
-    assert_eq!(disk.run(TODAY + 1, 1, 0), 40, "it passed its limit");
+fn until_the_date_is_known_no_time_has_passed_between_runs() {
+    let (mut disk, mut tally) = (Disk::default(), Tally::default());
+    assert_eq!(disk.run(TODAY, 10, 60), 40);
+    disk.0.values().for_each(|record| tally.load(record.clone()));
+    let left = [10, DAY + 10, DAY + 11].map(|run| tally.left_of(100, Moment::undated(run)));
+    assert_eq!(left, [40, 40, 100]);
+}
+
+#[test]
+fn what_is_paid_before_the_date_is_known_counts_for_a_day_from_when_it_is() {
+    let (undated, dated) = (Moment::undated(0), Moment { date: TODAY, run: 0 });
+    // The date comes in the next run, after the payment, or between it and its request.
+    for (paid_at, last) in [(undated, undated), (undated, dated), (dated, dated)] {
+        let (mut disk, mut tally) = (Disk::default(), Tally::default());
+        tally.charge("a", 60, undated, request());
+        tally.leave("a");
+        tally.settle("a", paid_at, |_| Ok::<_, ()>(Fate::Paid(60))).unwrap();
+        assert_eq!(tally.left_of(100, last), 40);
+        tally.unsaved.into_iter().for_each(|record| disk.save(record));
+        if last == undated {
+            assert_eq!(disk.run(TODAY, 0, 0), 40);
+        }
+        assert_eq!([DAY, DAY + 1].map(|later| disk.run(TODAY + later, 0, 0)), [40, 100]);
+    }
 }
 
 #[test]

@@ -205,6 +205,26 @@ fn no_jump_of_the_date_renews_a_running_servers_limit() {
 }
 
 #[test]
+fn a_server_that_starts_under_a_future_date_counts_what_it_paid_a_minute_ago() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let shim = folder.shim(include_str!("jumping_clock.c"));
+    for (id, expected) in [(0, "200 OK"), (1, "over_limit")] {
+        let at = free_address();
+        let mut serve = folder
+            .command(&format!("wallet --dir alice serve --listen {at} --daily-limit clerk=1"));
+        serve.env("LD_PRELOAD", &shim);
+        let mut server = Process::start(serve, folder.path(&format!("serve{id}.log")));
+        server.wait_for_line("Tokens:");
+        let answer = std::io::read_to_string(order_as_clerk(&scene, at, id)).unwrap();
+        assert!(answer.contains(expected), "{answer}");
+        server.signal(Signal::TERM);
+        assert!(server.end().success());
+        folder.write("jump", "");
+    }
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late() {
     let (folder, at) = (Folder::new(), free_address().to_string());
