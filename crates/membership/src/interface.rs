@@ -98,6 +98,8 @@ pub enum Action {
         address: Address,
         /// The transaction that must be saved there.
         tx: TxId,
+        /// The petitioner, if this node may lack an old fact about it. The check then fails if it has retired.
+        unless_retired: Option<PublicKey>,
     },
 }
 

@@ -50,6 +50,7 @@ mod standbys;
 mod status;
 mod strain;
 mod toll;
+mod tombstones;
 
 pub use config::{Boot, Config, Setup};
 pub use counters::Counters;

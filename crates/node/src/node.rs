@@ -29,6 +29,7 @@ use crate::shared::Shared;
 use crate::signatures::Signatures;
 use crate::spends::{Purpose, Spends};
 use crate::stalls::StallList;
+use crate::tombstones::{Ticket, Tombstones};
 use crate::{Counters, Result, Setup, Status};
 
 /// How often caches are halved, so that an idle node gives back what a burst took.
@@ -72,6 +73,7 @@ pub struct Node {
     inboxes: Inboxes,
     openings: Openings,
     stalls: StallList,
+    tombstones: Tombstones,
     tick_at: Time,
     aged_at: Time,
     /// Since when its records have needed it no more.
@@ -134,6 +136,7 @@ impl Node {
             strays: Strays::default(),
             inboxes: Inboxes::default(),
             openings: Openings::default(),
+            tombstones: Tombstones::new(),
             tick_at: now,
             aged_at: now,
             released_at: None,
@@ -263,8 +266,11 @@ impl Node {
     /// Whether it has handed everything over, and may exit.
     pub fn has_retired(&self) -> bool {
         let has_waited = |since: Time| self.shared.now - since >= FORWARDING_PATIENCE;
-        let is_empty_handed =
-            || self.spends.in_flight() == 0 && Strays::are_left(&self.shared.records) == Ok(false);
+        let is_empty_handed = || {
+            self.spends.in_flight() == 0
+                && !self.tombstones.owes_one(&self.shared)
+                && Strays::are_left(&self.shared.records) == Ok(false)
+        };
         self.released_at.is_some_and(|since| has_waited(since) || is_empty_handed())
     }
 
@@ -334,6 +340,9 @@ impl Node {
                 requests.roster_check.hear(shared, from.key, id, sum)
             }
             Message::Reply { id, group, body } => {
+                if let Some(it) = self.tombstones.hear(shared, from.key, (id, group), &body) {
+                    spends.parents.check_ticket(Purpose::Ticket(it.token), it.tx, it.address);
+                }
                 spends.hear_reply(shared, from, id, group, body)?
             }
             Message::Unknown(unknown) => {
@@ -448,7 +457,10 @@ impl Node {
                     self.shared.outbox.send_now(peer, Message::Reach(message))
                 }
                 Action::CopyAhead(key) => self.duties.expect_eviction(&mut self.shared, key),
-                Action::CheckSaved { token, address, tx } => {
+                Action::CheckSaved { token, address, tx, unless_retired: Some(node) } => {
+                    self.tombstones.look(&mut self.shared, node, Ticket { token, address, tx })
+                }
+                Action::CheckSaved { token, address, tx, unless_retired: None } => {
                     self.spends.parents.check_ticket(Purpose::Ticket(token), tx, address);
                 }
             }
@@ -487,6 +499,7 @@ impl Node {
         }
         self.shared.records.tend_witnesses(now)?;
         self.strays.offer(&mut self.shared)?;
+        self.tombstones.tick(&mut self.shared);
         self.duties.tick(&mut self.shared)
     }
 

@@ -12,7 +12,7 @@ use crate::shared::Shared;
 const CHEAP_NOTES: u64 = 4096;
 
 /// Copying checks no toll, so a liar can raise a price this far. A client pays up to 32 times as much.
-const MODERATE_WORK: u64 = 1 << 20;
+pub(crate) const MODERATE_WORK: u64 = 1 << 20;
 
 /// The work for one more note in an inbox that holds `notes`.
 pub(crate) fn note_work(notes: u32) -> u64 {

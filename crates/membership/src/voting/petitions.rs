@@ -116,7 +116,10 @@ impl Petitions {
             knocks::check(context, fact.seat.peer(), case.token);
         }
         if let Some(Admitted { address, tx, .. }) = case.awaited_ticket {
-            context.actions.push_back(Action::CheckSaved { token: case.token, address, tx });
+            let retention = context.book.retention();
+            let may_be_old = retention.horizon > 0 && !retention.remembers(fact.position());
+            let (token, unless_retired) = (case.token, may_be_old.then_some(fact.seat.key));
+            context.actions.push_back(Action::CheckSaved { token, address, tx, unless_retired });
         }
         case.conclude(context, votes);
     }

@@ -7,7 +7,8 @@ use thistle_world::{Id, PATIENCE, Plan, Purse, Verdict, World};
 use crate::{SOON, Scene};
 
 /// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
-fn return_among_strangers(is_unheard: bool) {
+/// Returns whether it is a member again.
+fn returns_among_strangers(is_unheard: bool, go: fn(&mut World, Id)) -> bool {
     let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
     let outputs = Purse::outputs(1);
     let mut plan =
@@ -22,11 +23,11 @@ fn return_among_strangers(is_unheard: bool) {
     let (low, high) = founders.split_at(24);
     let is_low = seat_at(&world, leaver).unwrap().position.0 < 1 << 63;
     let (near, far) = if is_low { (low, high) } else { (high, low) };
-    let retire = |world: &mut World, id: Id| {
-        world.retire(id);
+    let depart = |world: &mut World, id: Id, go: fn(&mut World, Id)| {
+        go(world, id);
         assert!(world.run_until(PATIENCE, |world| world.has_retired(id)), "{id:?} stays");
     };
-    retire(&mut world, leaver);
+    depart(&mut world, leaver, go);
     // Each return makes a date.
     for node in &far[..6] {
         world.wipe(*node);
@@ -52,7 +53,7 @@ fn return_among_strangers(is_unheard: bool) {
             assert!(world.run_until(PATIENCE, is_out), "{id:?} is not evicted");
             world.run_for(SOON);
         } else {
-            retire(&mut world, id);
+            depart(&mut world, id, World::retire);
         }
     }
     world.lift(loss);
@@ -61,16 +62,20 @@ fn return_among_strangers(is_unheard: bool) {
     let is_back = |world: &World| {
         far.iter().any(|id| seat_at(world, *id).is_some_and(|it| it.stage.is_live()))
     };
-    assert!(!world.run_until(12 * SOON, is_back), "the retired seat is back");
+    world.run_until(12 * SOON, is_back)
 }
 
 #[test]
 fn a_retired_seat_stays_out_although_all_its_jurors_had_forgotten_it() {
-    return_among_strangers(false);
+    assert!(!returns_among_strangers(false, World::retire));
 }
 
 #[test]
-#[should_panic(expected = "is back")] // Known bug: forgotten-retired-seat-returns
-fn so_it_does_if_all_who_knew_of_it_crash_unheard() {
-    return_among_strangers(true);
+fn a_retired_seat_stays_out_although_all_who_knew_of_it_crash_unheard() {
+    assert!(!returns_among_strangers(true, World::retire));
+}
+
+#[test]
+fn a_seat_that_only_left_returns_although_all_who_knew_of_it_crash_unheard() {
+    assert!(returns_among_strangers(true, World::leave));
 }
