@@ -57,6 +57,17 @@ Six rules were taken out, and a test failed for each: the third word, the bar on
 
 **Not tried:** a switch in the simulator's storms, or among more than 1,500 nodes. The lab's level changes messages and rows, and no rule about money.
 
+## Where a new network begins
+
+Level 2 came with 0.7.0, and a founder must know whether its network began at 1 or 2.
+
+| Option | Verdict |
+|---|---|
+| At its program's highest level | A late founder of a network of 0.6.0 would switch alone, with no proof. Three would switch their group. |
+| At 1, and switch after 15 s | Every new network would seal twice, and every test would cross a switch. |
+| A field in the network file | Wallets of 0.6.0 refuse a field that they do not know. |
+| In genesis's digest of the founders | Chosen. Only founders open that digest, and one of 0.6.0 refuses a network that it could not serve. |
+
 ## A switch that few had made
 
 An independent tester (a model) cut 3 of 7 nodes off between their two counts. They alone switched, and one died. The other two were too few to be believed, and the four

@@ -144,7 +144,7 @@ pub enum Message {
     /// [`Self::Sighted`], in the mover's own words, for an address that is less public than its seat's.
     Withdrawn(Peer, Signature),
 
-    /// It only holds its tag. Releases 0.5.0 and 0.6.0 read it, and none has sent it.
+    /// You are left behind, for lack of this level. Ask the group at this position.
     Switched { level: Level, position: Position },
 
     /// Have you these members?

@@ -110,5 +110,8 @@ fn genesis_fixes_the_level_at_which_its_founders_begin() {
         assert_eq!(rules(level).founders_seats(&list), Some(seats.clone()));
     }
     assert_eq!(rules(Level(u16::MAX)).founders_seats(&list), None);
-    assert_eq!(rules(Level::SECOND).founders.to_string(), "PIN");
+    assert_eq!(
+        rules(Level::SECOND).founders.to_string(),
+        "a83942d049bd10bb6a232928b4fb820dba3f94f4714c7b574e30560e584dfebd"
+    );
 }

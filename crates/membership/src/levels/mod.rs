@@ -169,6 +169,20 @@ impl Ascent {
         said.highest >= if context.book.is_short() { self.active } else { self.required() }
     }
 
+    /// Tells a node that it does not admit why. A busy or evicted one may ping nobody, and so hear of no level.
+    pub fn warn(&self, context: &mut Context, straggler: Peer) {
+        if let Some(Seat { position, .. }) = context.seat() {
+            context.send(straggler, &Message::Switched { level: self.required(), position });
+        }
+    }
+
+    /// Takes [`Message::Switched`].
+    pub fn warned(&mut self, context: &mut Context, from: PublicKey, level: Level, at: Position) {
+        if level > self.confirmed.due && live_seat(context, &from).is_some() {
+            self.claims.ask(context, from, at);
+        }
+    }
+
     /// Takes what came with a pong.
     pub fn echoed(&mut self, context: &mut Context, from: PublicKey, said: Announcement) {
         let Some(seat) = live_seat(context, &from) else { return };

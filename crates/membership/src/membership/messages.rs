@@ -137,6 +137,9 @@ impl Membership {
         let (context, votes) = (&mut self.context, &mut self.votes);
         match message {
             Message::Pong { nonce, levels } => self.take_pong(from, nonce, levels),
+            Message::Switched { level, position } => {
+                self.ascent.warned(context, from.key, level, position)
+            }
             Message::AskDue { level } => self.ascent.asked(context, from, level),
             Message::Due { level, word, proof } => {
                 self.ascent.told(context, from.key, level, (word, proof))
@@ -225,7 +228,6 @@ impl Membership {
             Message::Locate { .. }
             | Message::Recall { .. }
             | Message::Absent
-            | Message::Switched { .. }
             | Message::Page { .. }
             | Message::Listed { .. }
             | Message::Facts(_) => {}
@@ -238,6 +240,8 @@ impl Membership {
         self.quick_eviction.echoed(&from.key, nonce);
         if self.ascent.admits(&self.context, levels) {
             self.petitions.echoed(&mut self.context, &mut self.votes, from, nonce);
+        } else {
+            self.ascent.warn(&mut self.context, from);
         }
         self.ascent.echoed(&mut self.context, from.key, levels);
     }

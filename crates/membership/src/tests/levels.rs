@@ -220,6 +220,22 @@ fn stragglers_that_fill_most_of_a_jury_go_one_at_a_time_and_return_once_upgraded
 }
 
 #[test]
+fn a_straggler_of_a_small_fleet_learns_why_it_is_out_although_it_had_heard_no_pong() {
+    let mut fleet = Fleet::found(12, 14);
+    // As under load, when its neighbours' other messages spare it all pings.
+    fleet.filter = Some(Box::new(|_, to, message| match message {
+        Message::Pong { nonce, .. } if to == 11 => {
+            Some(Message::Pong { nonce, levels: Announcement::default() })
+        }
+        message => Some(message),
+    }));
+    fleet.install(BOTH, 0..11);
+    fleet.run_until(seconds(60), |fleet| fleet.switched() == 11);
+    fleet.filter = None;
+    fleet.run_until(seconds(15), |fleet| fleet.node(11).level_status().is_outdated);
+}
+
+#[test]
 fn an_unsealed_neighbourhood_keeps_its_straggler() {
     let mut fleet = Fleet::found(30, 5);
     fleet.install(BOTH, 1..27);
@@ -276,7 +292,8 @@ fn two_liars_that_claim_a_level_switch_nobody_and_evict_nobody() {
             word: fleet.word_of(liar),
             proof: Some(proof.clone()),
         };
-        let lies = [0, liars[1]].map(|liar| (liar, due(liar)));
+        let switched = Message::Switched { level: NEXT, position: proof.position };
+        let lies = [0, liars[1]].map(|liar| [(liar, due(liar)), (liar, switched.clone())]).concat();
         (0..30).for_each(|to| lies.iter().for_each(|(liar, lie)| fleet.forge(*liar, to, lie)));
         fleet.run_for(seconds(5));
     }
@@ -299,6 +316,7 @@ fn strangers_that_claim_a_level_get_no_seat_and_count_for_nothing() {
             fleet.forge(stranger, to, &Message::Pong { nonce: 0, levels: Announcement::at(NEXT) });
             let due = Message::Due { level: NEXT, word: fleet.word_of(stranger), proof: None };
             fleet.forge(stranger, to, &due);
+            fleet.forge(stranger, to, &Message::Switched { level: NEXT, position });
         }
         fleet.run_for(seconds(5));
     }
