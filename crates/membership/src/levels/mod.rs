@@ -210,6 +210,11 @@ impl Ascent {
         level == self.highest && level > self.active
     }
 
+    /// Whether an honest node has switched already, so that this one is about to.
+    pub fn is_about_to_switch(&self) -> bool {
+        self.awaits(self.confirmed.active)
+    }
+
     /// What it can give for `level`, if it finds that due.
     fn word(&self, context: &Context, level: Level) -> Option<Message> {
         let proof = self.proof.clone().filter(|_| level == self.active);

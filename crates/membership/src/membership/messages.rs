@@ -142,7 +142,8 @@ impl Membership {
             }
             Message::AskDue { level } => self.ascent.asked(context, from, level),
             Message::Due { level, word, proof } => {
-                self.ascent.told(context, from.key, level, (word, proof))
+                self.ascent.told(context, from.key, level, (word, proof));
+                self.is_unsettled |= self.standing == crate::Standing::Starting;
             }
             Message::Silent { position } => {
                 self.watch.alerted(context, &from.key, position);

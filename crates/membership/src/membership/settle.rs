@@ -91,8 +91,11 @@ impl Membership {
         let is_catching_up = self.standing == Standing::Starting
             && self.catches_up_until.is_some()
             && (context.pending.len() > 0 || self.inquiries.next_deadline().is_some());
+        // A switch would restart the copying.
+        let awaits_level = self.standing == Standing::Starting && self.ascent.is_about_to_switch();
         let is_placed = self.stamper.is_confirmed()
             && !is_catching_up
+            && !awaits_level
             && !self.backfill.is_awaited()
             && !self.life.is_revoked(context)
             && self.locator.may_serve();

@@ -22,7 +22,10 @@ pub fn samples(fact: Fact) -> Vec<Message> {
     let stamp = Stamp { progress: (Stage::FOUNDER, 4), run: 5, seal: Hash([6; 32]) };
     let vouch = Vouch { surroundings: Surroundings::UNKNOWN, signature };
     vec![
-        Message::Pong { nonce: 1, levels: Default::default() },
+        Message::Pong {
+            nonce: 1,
+            levels: crate::levels::Announcement::at(thistle_protocol::Level::FIRST),
+        },
         Message::Silent { position },
         Message::Stamp(stamp),
         Message::Recall { run: 2 },
