@@ -81,6 +81,8 @@ pub struct Ascent {
     saved: Level,
     /// The most that `f+1` members of one group have said, so that an honest one has.
     confirmed: Announcement,
+    /// How many more answers its first question needs, once it has asked.
+    owed_pongs: Option<usize>,
     claims: Claims,
     words: Words,
     /// What it has switched on, unless it began at its level.
@@ -112,6 +114,7 @@ impl Ascent {
             active,
             saved,
             confirmed: Announcement::at(active),
+            owed_pongs: None,
             claims: Claims::default(),
             words: Words::default(),
             proof: store.load(tables::LEVEL, PROOF)?,
@@ -130,12 +133,18 @@ impl Ascent {
         }
     }
 
-    /// The fleet may have switched while this node was down, or before it came.
-    pub fn start(&mut self, context: &mut Context) {
-        if self.highest > self.active {
+    /// The fleet may have switched while this node was down, or before it came. It asks once, when it has a
+    /// roster and an address to be answered at. Returns whether it has just done so.
+    pub fn start(&mut self, context: &mut Context) -> bool {
+        let can_ask =
+            !context.address.ip().is_unspecified() && !context.book.roster().live().is_empty();
+        let asks = can_ask && self.owed_pongs.is_none() && self.highest > self.active;
+        if asks {
+            self.owed_pongs = Some(context.quorum().witnesses());
             let position = context.seat().map_or_else(|| Position(context.run), |it| it.position);
             self.claims.ask(context, context.key, position);
         }
+        asks
     }
 
     pub fn active(&self) -> Level {
@@ -186,6 +195,7 @@ impl Ascent {
     /// Takes what came with a pong.
     pub fn echoed(&mut self, context: &mut Context, from: PublicKey, said: Announcement) {
         let Some(seat) = live_seat(context, &from) else { return };
+        self.owed_pongs = self.owed_pongs.map(|it| it.saturating_sub(1));
         self.poll.hear(&from, said.highest > self.active);
         self.stragglers.hear(seat, said.highest, self.required());
         if self.awaits(said.due.min(self.highest)) {
@@ -210,9 +220,10 @@ impl Ascent {
         level == self.highest && level > self.active
     }
 
-    /// Whether an honest node has switched already, so that this one is about to.
-    pub fn is_about_to_switch(&self) -> bool {
-        self.awaits(self.confirmed.active)
+    /// Whether its first question is still open, or has shown that an honest node has switched.
+    pub fn may_be_behind(&self) -> bool {
+        self.highest > self.active && self.owed_pongs > Some(0)
+            || self.awaits(self.confirmed.active)
     }
 
     /// What it can give for `level`, if it finds that due.

@@ -5,6 +5,7 @@ use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
 use super::{CATCH_UP_AFTER, Membership};
+use crate::Standing;
 use crate::addresses::knocks;
 use crate::addresses::sightings;
 use crate::adopting::polls;
@@ -127,7 +128,6 @@ impl Membership {
             .extend_with(store, self.departed.as_ref())?
             .resume(store, self.context.key, self.seats_per_date)?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
-        self.ascent.start(&mut self.context);
         // The first pages are a few seconds old by now.
         self.compare_with_neighbour();
         Ok(())
@@ -143,7 +143,7 @@ impl Membership {
             Message::AskDue { level } => self.ascent.asked(context, from, level),
             Message::Due { level, word, proof } => {
                 self.ascent.told(context, from.key, level, (word, proof));
-                self.is_unsettled |= self.standing == crate::Standing::Starting;
+                self.is_unsettled |= self.standing == Standing::Starting;
             }
             Message::Silent { position } => {
                 self.watch.alerted(context, &from.key, position);
@@ -245,6 +245,7 @@ impl Membership {
             self.ascent.warn(&mut self.context, from);
         }
         self.ascent.echoed(&mut self.context, from.key, levels);
+        self.is_unsettled |= self.standing == Standing::Starting;
     }
 
     fn take_holds(&mut self, from: Peer, id: u64, held: &[bool]) {

@@ -245,7 +245,6 @@ impl Membership {
         if is_empty {
             absences::tell(&mut membership.context);
         }
-        membership.ascent.start(&mut membership.context);
         membership.settle(store);
         membership.check().map(|()| membership)
     }

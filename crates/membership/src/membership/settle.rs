@@ -82,20 +82,23 @@ impl Membership {
         }
         self.stamper.follow_circle(context);
         self.locator.follow_seat(context, &self.life);
+        if self.ascent.start(context) {
+            self.catches_up_until = Some(context.now + CATCH_UP_AFTER * 2);
+        }
         if self.locator.may_plead() {
             self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
         } else {
             self.life.withdraw();
         }
         // Copying fills its link, and would hold up the polls that are about to change its cells.
+        // A switch of level would restart it.
         let is_catching_up = self.standing == Standing::Starting
             && self.catches_up_until.is_some()
-            && (context.pending.len() > 0 || self.inquiries.next_deadline().is_some());
-        // A switch would restart the copying.
-        let awaits_level = self.standing == Standing::Starting && self.ascent.is_about_to_switch();
+            && (context.pending.len() > 0
+                || self.inquiries.next_deadline().is_some()
+                || self.ascent.may_be_behind());
         let is_placed = self.stamper.is_confirmed()
             && !is_catching_up
-            && !awaits_level
             && !self.backfill.is_awaited()
             && !self.life.is_revoked(context)
             && self.locator.may_serve();

@@ -7,8 +7,8 @@ use thistle_world::{Id, PATIENCE, Plan, Purse, Verdict, World};
 use crate::{SOON, Scene};
 
 /// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
-/// Returns whether it is a member again.
-fn returns_among_strangers(seed: u64, is_unheard: bool, go: fn(&mut World, Id)) -> bool {
+/// Returns whether it is a member again, unless the far half has not forgotten it.
+fn returns_among_strangers(seed: u64, is_unheard: bool, go: fn(&mut World, Id)) -> Option<bool> {
     let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
     let outputs = Purse::outputs(1);
     let mut plan =
@@ -35,7 +35,9 @@ fn returns_among_strangers(seed: u64, is_unheard: bool, go: fn(&mut World, Id)) 
     }
     let (keepers, far): (Vec<Id>, Vec<Id>) =
         far.iter().partition(|id| seat_at(&world, **id).is_some());
-    assert!(far.len() >= 16, "it is remembered");
+    if far.len() < 16 {
+        return None;
+    }
 
     let loss = world.filter(move |envelope| match &envelope.message {
         Message::Membership(bytes) if is_unheard && bytes.windows(32).any(|it| it == key.0) => {
@@ -62,22 +64,24 @@ fn returns_among_strangers(seed: u64, is_unheard: bool, go: fn(&mut World, Id)) 
     let is_back = |world: &World| {
         far.iter().any(|id| seat_at(world, *id).is_some_and(|it| it.stage.is_live()))
     };
-    world.run_until(12 * SOON, is_back)
+    Some(world.run_until(12 * SOON, is_back))
 }
 
 #[test]
 fn a_retired_seat_stays_out_although_all_its_jurors_had_forgotten_it() {
-    assert!(!returns_among_strangers(0, false, World::retire));
+    assert_eq!(returns_among_strangers(0, false, World::retire), Some(false));
 }
 
 #[test]
 fn a_retired_seat_stays_out_although_all_who_knew_of_it_crash_unheard() {
-    assert!(!returns_among_strangers(0, true, World::retire));
+    assert_eq!(returns_among_strangers(0, true, World::retire), Some(false));
 }
 
 /// The half that has lost its old facts is stalled, and keeps anybody out whose ticket or tombstone is there.
 #[test]
 fn a_retired_seat_stays_out_where_one_that_only_left_returns() {
-    let seed = (1..24).find(|seed| returns_among_strangers(*seed, true, World::leave));
-    assert!(!returns_among_strangers(seed.expect("a seat that left returns"), true, World::retire));
+    let seed =
+        (1..64).find(|seed| returns_among_strangers(*seed, true, World::leave) == Some(true));
+    let seed = seed.expect("a seat that left returns");
+    assert_eq!(returns_among_strangers(seed, true, World::retire), Some(false), "seed {seed}");
 }
