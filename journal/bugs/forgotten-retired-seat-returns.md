@@ -14,7 +14,7 @@ Slots are handed over like any record, so it outlives all who first held it. A j
 Written at 5 and read at 5, two liars can neither hide one nor make one up. The code is `crates/node/src/tombstones.rs`.
 
 **Tests,** in `crates/node/tests/node/retired_seats.rs`. `a_retired_seat_stays_out_although_all_who_knew_of_it_crash_unheard` failed before. It then passed for a poor reason: its tombstone lies in the half that has stalled, so the look goes unanswered.
-The test after it finds a network where a seat that only left gets back in, and shows that a retired one does not.
+The test after it takes a key with which a seat that only left gets back in, and shows that a retired one does not.
 
 | Idea | Why not |
 |---|---|

@@ -271,10 +271,11 @@ impl Replicator {
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
         shared.pipelines.heard(shared.now, &from.key);
         if let Message::Answer { id, body, .. } = &message {
-            let is_page = matches!(
-                body,
-                Answer::Range { .. } | Answer::Items(_) | Answer::Chunk { items: Some(_), .. }
-            );
+            let is_page = match body {
+                // An empty one overtakes the stream, and so says nothing of how far that is.
+                Answer::Range { entries, .. } => !entries.is_empty(),
+                _ => matches!(body, Answer::Items(_) | Answer::Chunk { items: Some(_), .. }),
+            };
             shared.pipelines.answered(shared.now, &from.key, *id, is_page);
             self.retries.hear(shared, from.key, *id, body);
             if let Some(link) = self.links.get_mut(&from.key) {

@@ -8,15 +8,15 @@ use crate::{SOON, Scene};
 
 /// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
 /// Returns whether it is a member again, unless the far half has not forgotten it.
-fn returns_among_strangers(seed: u64, is_unheard: bool, go: fn(&mut World, Id)) -> Option<bool> {
+fn returns_among_strangers(purse: u32, is_unheard: bool, go: fn(&mut World, Id)) -> Option<bool> {
     let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
-    let outputs = Purse::outputs(1);
+    let outputs = Purse::outputs(purse + 1);
     let mut plan =
-        Plan { seed, nodes: 48, faults: 1, positions, outputs, shelves: true, ..Plan::default() };
+        Plan { nodes: 48, faults: 1, positions, outputs, shelves: true, ..Plan::default() };
     plan.config.membership.seats_per_date = 1;
     let Scene { mut world, client } = Scene::of(plan);
     let founders = world.nodes();
-    let leaver = world.join(client, world.purse(0));
+    let leaver = world.join(client, world.purse(purse));
     world.settle();
     let key = world.peer(leaver).key;
     let seat_at = |world: &World, id: Id| world.node(id).unwrap().roster().get(&key).copied();
@@ -78,10 +78,10 @@ fn a_retired_seat_stays_out_although_all_who_knew_of_it_crash_unheard() {
 }
 
 /// The half that has lost its old facts is stalled, and keeps anybody out whose ticket or tombstone is there.
+/// This purse has both in the other half.
 #[test]
 fn a_retired_seat_stays_out_where_one_that_only_left_returns() {
-    let seed =
-        (1..64).find(|seed| returns_among_strangers(*seed, true, World::leave) == Some(true));
-    let seed = seed.expect("a seat that left returns");
-    assert_eq!(returns_among_strangers(seed, true, World::retire), Some(false), "seed {seed}");
+    let purse = 2;
+    assert_eq!(returns_among_strangers(purse, true, World::leave), Some(true));
+    assert_eq!(returns_among_strangers(purse, true, World::retire), Some(false));
 }
