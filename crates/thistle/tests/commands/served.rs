@@ -214,7 +214,7 @@ fn a_server_that_starts_under_a_future_date_counts_what_it_paid_a_minute_ago() {
         let mut serve = folder
             .command(&format!("wallet --dir alice serve --listen {at} --daily-limit clerk=1"));
         serve.env("LD_PRELOAD", &shim);
-        let mut server = Process::start(serve, folder.path(&format!("serve{id}.log")));
+        let mut server = Process::start(serve, folder.path(format!("serve{id}.log")));
         server.wait_for_line("Tokens:");
         let answer = std::io::read_to_string(order_as_clerk(&scene, at, id)).unwrap();
         assert!(answer.contains(expected), "{answer}");
