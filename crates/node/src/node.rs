@@ -29,6 +29,7 @@ use crate::shared::Shared;
 use crate::signatures::Signatures;
 use crate::spends::{Purpose, Spends};
 use crate::stalls::StallList;
+use crate::tombstones::{Ticket, Tombstones};
 use crate::{Counters, Result, Setup, Status};
 
 /// How often caches are halved, so that an idle node gives back what a burst took.
@@ -44,14 +45,22 @@ pub fn found(
     network: &Network,
     secret: &SecretKey,
     founders: &[Seat],
+    level: Level,
 ) -> Result {
     claim(store, network.id(), secret)?;
-    thistle_membership::found(store, network, secret, founders);
+    thistle_membership::found(store, network, secret, founders, level);
     let roster = Roster::new(network.quorum(), founders.iter().copied());
     if let Some(seat) = roster.get(&secret.public()) {
         Handover::found(store, &roster, seat.position);
     }
     store.sync()
+}
+
+/// Until its switch a node answers as the release before would.
+fn refuse_for_level(shared: &mut Shared, peer: Peer, id: u64) {
+    let served = Levels { highest: shared.membership.level(), ..shared.config.membership.levels };
+    let asker = Asker { peer, id, group: GroupId::NONE };
+    shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
 }
 
 /// One storage node.
@@ -64,6 +73,7 @@ pub struct Node {
     inboxes: Inboxes,
     openings: Openings,
     stalls: StallList,
+    tombstones: Tombstones,
     tick_at: Time,
     aged_at: Time,
     /// Since when its records have needed it no more.
@@ -104,6 +114,7 @@ impl Node {
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,
+            date: None,
             has_run_before,
             reply_shares: Default::default(),
             escrows: Escrows::new(&secret, config.boot, seed),
@@ -125,6 +136,7 @@ impl Node {
             strays: Strays::default(),
             inboxes: Inboxes::default(),
             openings: Openings::default(),
+            tombstones: Tombstones::new(),
             tick_at: now,
             aged_at: now,
             released_at: None,
@@ -173,6 +185,11 @@ impl Node {
     /// The level whose rules it follows.
     pub fn level(&self) -> Level {
         self.shared.membership.level()
+    }
+
+    /// Gives it the time since 1970 as of `now`. It only passes that on to whoever asks.
+    pub fn set_date(&mut self, now: Time, date: Duration) {
+        self.shared.date = Some((now, date));
     }
 
     /// Every seat that the node knows of.
@@ -249,8 +266,11 @@ impl Node {
     /// Whether it has handed everything over, and may exit.
     pub fn has_retired(&self) -> bool {
         let has_waited = |since: Time| self.shared.now - since >= FORWARDING_PATIENCE;
-        let is_empty_handed =
-            || self.spends.in_flight() == 0 && Strays::are_left(&self.shared.records) == Ok(false);
+        let is_empty_handed = || {
+            self.spends.in_flight() == 0
+                && !self.tombstones.owes_one(&self.shared)
+                && Strays::are_left(&self.shared.records) == Ok(false)
+        };
         self.released_at.is_some_and(|since| has_waited(since) || is_empty_handed())
     }
 
@@ -298,6 +318,9 @@ impl Node {
     fn route(&mut self, from: Peer, message: Message) -> Result {
         let Self { shared, duties, requests, spends, .. } = self;
         match message {
+            Message::Request { id, body, .. } if body.level() > shared.membership.level() => {
+                refuse_for_level(shared, from, id)
+            }
             Message::Request { id, group, waited_ms, stalls, body } => {
                 let asker = Asker { peer: from, id, group };
                 if stalls.is_some() && !self.stalls.is_ready() {
@@ -317,17 +340,13 @@ impl Node {
                 requests.roster_check.hear(shared, from.key, id, sum)
             }
             Message::Reply { id, group, body } => {
+                if let Some(it) = self.tombstones.hear(shared, from.key, (id, group), &body) {
+                    spends.parents.check_ticket(Purpose::Ticket(it.token), it.tx, it.address);
+                }
                 spends.hear_reply(shared, from, id, group, body)?
             }
             Message::Unknown(unknown) => {
-                let served = Levels {
-                    highest: shared.membership.level(),
-                    ..shared.config.membership.levels
-                };
-                if let Some(id) = unknown.request_id() {
-                    let asker = Asker { peer: from, id, group: GroupId::NONE };
-                    shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
-                }
+                unknown.request_id().into_iter().for_each(|id| refuse_for_level(shared, from, id))
             }
             Message::Stream(_) => {}
             Message::Stalls(message) => self.stalls.hear(shared, from, message),
@@ -438,7 +457,10 @@ impl Node {
                     self.shared.outbox.send_now(peer, Message::Reach(message))
                 }
                 Action::CopyAhead(key) => self.duties.expect_eviction(&mut self.shared, key),
-                Action::CheckSaved { token, address, tx } => {
+                Action::CheckSaved { token, address, tx, unless_retired: Some(node) } => {
+                    self.tombstones.look(&mut self.shared, node, Ticket { token, address, tx })
+                }
+                Action::CheckSaved { token, address, tx, unless_retired: None } => {
                     self.spends.parents.check_ticket(Purpose::Ticket(token), tx, address);
                 }
             }
@@ -477,6 +499,7 @@ impl Node {
         }
         self.shared.records.tend_witnesses(now)?;
         self.strays.offer(&mut self.shared)?;
+        self.tombstones.tick(&mut self.shared);
         self.duties.tick(&mut self.shared)
     }
 

@@ -5,6 +5,7 @@ use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
 use super::{CATCH_UP_AFTER, Membership};
+use crate::Standing;
 use crate::addresses::knocks;
 use crate::addresses::sightings;
 use crate::adopting::polls;
@@ -127,7 +128,6 @@ impl Membership {
             .extend_with(store, self.departed.as_ref())?
             .resume(store, self.context.key, self.seats_per_date)?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
-        self.ascent.start(&mut self.context);
         // The first pages are a few seconds old by now.
         self.compare_with_neighbour();
         Ok(())
@@ -137,9 +137,13 @@ impl Membership {
         let (context, votes) = (&mut self.context, &mut self.votes);
         match message {
             Message::Pong { nonce, levels } => self.take_pong(from, nonce, levels),
+            Message::Switched { level, position } => {
+                self.ascent.warned(context, from.key, level, position)
+            }
             Message::AskDue { level } => self.ascent.asked(context, from, level),
             Message::Due { level, word, proof } => {
-                self.ascent.told(context, from.key, level, (word, proof))
+                self.ascent.told(context, from.key, level, (word, proof));
+                self.is_unsettled |= self.standing == Standing::Starting;
             }
             Message::Silent { position } => {
                 self.watch.alerted(context, &from.key, position);
@@ -225,7 +229,6 @@ impl Membership {
             Message::Locate { .. }
             | Message::Recall { .. }
             | Message::Absent
-            | Message::Switched { .. }
             | Message::Page { .. }
             | Message::Listed { .. }
             | Message::Facts(_) => {}
@@ -238,8 +241,11 @@ impl Membership {
         self.quick_eviction.echoed(&from.key, nonce);
         if self.ascent.admits(&self.context, levels) {
             self.petitions.echoed(&mut self.context, &mut self.votes, from, nonce);
+        } else {
+            self.ascent.warn(&mut self.context, from);
         }
         self.ascent.echoed(&mut self.context, from.key, levels);
+        self.is_unsettled |= self.standing == Standing::Starting;
     }
 
     fn take_holds(&mut self, from: Peer, id: u64, held: &[bool]) {

@@ -22,7 +22,10 @@ pub fn samples(fact: Fact) -> Vec<Message> {
     let stamp = Stamp { progress: (Stage::FOUNDER, 4), run: 5, seal: Hash([6; 32]) };
     let vouch = Vouch { surroundings: Surroundings::UNKNOWN, signature };
     vec![
-        Message::Pong { nonce: 1, levels: Default::default() },
+        Message::Pong {
+            nonce: 1,
+            levels: crate::levels::Announcement::at(thistle_protocol::Level::FIRST),
+        },
         Message::Silent { position },
         Message::Stamp(stamp),
         Message::Recall { run: 2 },
@@ -99,7 +102,13 @@ fn facts_keep_their_digests() {
 #[test]
 fn the_store_keeps_its_format_and_a_later_one_is_refused() {
     let (network, mut store) = (founding(7, 2, 0).0, MemoryStore::new());
-    found(&mut store, &network, &secret(0), &[fact().seat]);
+    found(
+        &mut store,
+        &network,
+        &secret(0),
+        &[fact().seat],
+        thistle_protocol::Levels::SPOKEN.highest,
+    );
     let held = Some(Stage::FOUNDER);
     Record { id: 7, since: held, held, ..Record::default() }.save(&mut store);
     let stored = [

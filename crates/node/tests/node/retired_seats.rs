@@ -7,26 +7,27 @@ use thistle_world::{Id, PATIENCE, Plan, Purse, Verdict, World};
 use crate::{SOON, Scene};
 
 /// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
-fn return_among_strangers(is_unheard: bool) {
+/// Returns whether it is a member again, unless the far half has not forgotten it.
+fn returns_among_strangers(purse: u32, is_unheard: bool, go: fn(&mut World, Id)) -> Option<bool> {
     let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
-    let outputs = Purse::outputs(1);
+    let outputs = Purse::outputs(purse + 1);
     let mut plan =
         Plan { nodes: 48, faults: 1, positions, outputs, shelves: true, ..Plan::default() };
     plan.config.membership.seats_per_date = 1;
     let Scene { mut world, client } = Scene::of(plan);
     let founders = world.nodes();
-    let leaver = world.join(client, world.purse(0));
+    let leaver = world.join(client, world.purse(purse));
     world.settle();
     let key = world.peer(leaver).key;
     let seat_at = |world: &World, id: Id| world.node(id).unwrap().roster().get(&key).copied();
     let (low, high) = founders.split_at(24);
     let is_low = seat_at(&world, leaver).unwrap().position.0 < 1 << 63;
     let (near, far) = if is_low { (low, high) } else { (high, low) };
-    let retire = |world: &mut World, id: Id| {
-        world.retire(id);
+    let depart = |world: &mut World, id: Id, go: fn(&mut World, Id)| {
+        go(world, id);
         assert!(world.run_until(PATIENCE, |world| world.has_retired(id)), "{id:?} stays");
     };
-    retire(&mut world, leaver);
+    depart(&mut world, leaver, go);
     // Each return makes a date.
     for node in &far[..6] {
         world.wipe(*node);
@@ -34,7 +35,9 @@ fn return_among_strangers(is_unheard: bool) {
     }
     let (keepers, far): (Vec<Id>, Vec<Id>) =
         far.iter().partition(|id| seat_at(&world, **id).is_some());
-    assert!(far.len() >= 16, "it is remembered");
+    if far.len() < 16 {
+        return None;
+    }
 
     let loss = world.filter(move |envelope| match &envelope.message {
         Message::Membership(bytes) if is_unheard && bytes.windows(32).any(|it| it == key.0) => {
@@ -52,7 +55,7 @@ fn return_among_strangers(is_unheard: bool) {
             assert!(world.run_until(PATIENCE, is_out), "{id:?} is not evicted");
             world.run_for(SOON);
         } else {
-            retire(&mut world, id);
+            depart(&mut world, id, World::retire);
         }
     }
     world.lift(loss);
@@ -61,16 +64,24 @@ fn return_among_strangers(is_unheard: bool) {
     let is_back = |world: &World| {
         far.iter().any(|id| seat_at(world, *id).is_some_and(|it| it.stage.is_live()))
     };
-    assert!(!world.run_until(12 * SOON, is_back), "the retired seat is back");
+    Some(world.run_until(12 * SOON, is_back))
 }
 
 #[test]
 fn a_retired_seat_stays_out_although_all_its_jurors_had_forgotten_it() {
-    return_among_strangers(false);
+    assert_eq!(returns_among_strangers(0, false, World::retire), Some(false));
 }
 
 #[test]
-#[should_panic(expected = "is back")] // Known bug: forgotten-retired-seat-returns
-fn so_it_does_if_all_who_knew_of_it_crash_unheard() {
-    return_among_strangers(true);
+fn a_retired_seat_stays_out_although_all_who_knew_of_it_crash_unheard() {
+    assert_eq!(returns_among_strangers(0, true, World::retire), Some(false));
+}
+
+/// The half that has lost its old facts is stalled, and keeps anybody out whose ticket or tombstone is there.
+/// This purse has both in the other half.
+#[test]
+fn a_retired_seat_stays_out_where_one_that_only_left_returns() {
+    let purse = 2;
+    assert_eq!(returns_among_strangers(purse, true, World::leave), Some(true));
+    assert_eq!(returns_among_strangers(purse, true, World::retire), Some(false));
 }
