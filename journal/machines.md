@@ -107,3 +107,20 @@ By a model of the roster, 3 a second pause 0.14% of the payments in the worst 5 
 
 In `crates/membership/src/tests/lost_machine.rs`, 40 of 320 nodes go with at most 6 in any 10 s, and return with at most 9. With 320 real nodes, replication was back 213 s after the loss of 41.
 That machine was too busy for its waits to mean anything, so **the gain in p99 is not measured.**
+
+## Rushes
+
+[One crash brought 28 nodes in](bugs/one-crash-brings-all-aside-nodes-in.md), and their number was then their excuse. The models above had missed it, since they move one node at a time.
+
+The bound on a share makes two states stable: 2 members beside 7, and 30 beside 7. In the roster, the second looks just like a fleet of one machine beside a stranger with 7 tickets, which must not shrink.
+
+| Option | Verdict |
+|---|---|
+| **A queue by position, from the roster** | Built. It needs no message, so it works among a provider's strangers and beside 0.6.0. Place `n` waits `30n / (n + 10)` s: 2.7 s for the second, and never over 30. An entry starts the wait again. Nobody waits in a fleet that is short of a group. |
+| A lock file, or the supervisor gives turns | On paper. It misses separate supervisors and providers. |
+| Equal steps in the queue | On paper. 200 seats of a rebuilt machine would hold a node for minutes. |
+| **A node remembers its machine's size when it gave way** | Built. It counts no more than that, so a rush undoes itself. It forgets once the crowd has not shrunk for 300 s, since the machine has then really grown. |
+| The machine's fewest members in the last minutes | On paper. A fleet of 3 machines that grows quickly would stand aside. |
+| **The rest is a sound fleet, with 5 of the seeds** | Built, for a crowd that is already in and remembers nothing. Seeds are what a stranger cannot buy. |
+| Spread every machine wherever the founders' own are small | On paper. 7 founders and 4 × 100 would lose most of their members at the upgrade. So a crowd that is in on two large machines stays. |
+| **An outsider displaces only a member that will go** | Built, for providers too. |

@@ -1,4 +1,4 @@
-//! When this node first saw each seat as a member.
+//! When this node first saw each seat.
 //!
 //! The protocol reads no clock, and a seat's word on its own age would be worth nothing. So an age is
 //! how long this node has known the seat, which is never more than the truth. It is counted on a
@@ -22,6 +22,8 @@ const FILE: &str = "seats-seen";
 const CLOCK_FILE: &str = "seats-clock";
 /// The dated rows, if the clock started from a date before the last of them. Either may have been wrong.
 const DATED_FILE: &str = "seats-dated";
+/// Seats that a command has found outside the node's roster, for the node to note.
+const FOUND_FILE: &str = "seats-found";
 /// Over a month of newcomers at full scale. Beyond it, the oldest that the roster lacks are dropped.
 const MOST_SIGHTINGS: usize = 1 << 21;
 const SIGHTING_BYTES: usize = 16;
@@ -106,6 +108,15 @@ impl SeatAges {
         SeatAges(sightings.iter().rev().map(|it| (it.seat, age(it))).collect())
     }
 
+    /// Has the node in `directory` note those of `seats` that it has not. Only a seat's neighbours know of it
+    /// once it has long stood aside.
+    pub fn introduce(&self, directory: &Path, seats: &[Position]) -> Result<(), DaemonError> {
+        let new = seats.iter().filter(|seat| !self.0.contains_key(seat));
+        let new = Vec::from_iter(new.map(|seat| Sighting { seat: *seat, time_s: 0 }));
+        let path = directory.join(FOUND_FILE);
+        if new.is_empty() { Ok(()) } else { write(&path, &new).map_err(DaemonError::file(&path)) }
+    }
+
     /// Zero for a seat that the node has not noted.
     pub fn of(&self, seat: Position) -> Duration {
         self.0.get(&seat).copied().unwrap_or_default()
@@ -166,14 +177,16 @@ impl Registrar {
 
     pub fn follow(&mut self, roster: &Roster) {
         let now = self.tick(self.start.0.elapsed());
-        if self.roster_version.replace(roster.version()) == Some(roster.version())
-            || roster.live().is_empty()
-        {
+        let found_path = self.path.with_file_name(FOUND_FILE);
+        let found = read(&found_path).unwrap_or_default();
+        let is_same = self.roster_version.replace(roster.version()) == Some(roster.version());
+        if is_same && found.is_empty() || roster.live().is_empty() {
             return;
         }
-        let former = roster.idle().iter().filter(|seat| seat.stage.has_left());
-        let seats = roster.live().iter().chain(former).map(|seat| seat.position);
-        if let Err(error) = self.note(seats.collect(), now) {
+        _ = fs::remove_file(found_path);
+        // A node may stand aside from its first start.
+        let seats = roster.live().iter().chain(roster.idle()).map(|seat| seat.position);
+        if let Err(error) = self.note(seats.chain(found.iter().map(|it| it.seat)).collect(), now) {
             tracing::warn!(%error, "the ages of new seats were not saved");
         }
     }
@@ -220,6 +233,8 @@ impl Registrar {
 
 #[cfg(test)]
 mod tests {
+    use thistle_overlay::{Quorum, Seat, Stage};
+
     use super::*;
 
     fn ages<const N: usize>(registrar: &Registrar, seats: [u64; N]) -> [u64; N] {
@@ -243,6 +258,29 @@ mod tests {
         let mut registrar = Registrar::new(folder.path());
         note(&mut registrar, &[0, 1, 3, 5], 400);
         assert_eq!(ages(&registrar, [0, 1, 3, 5, 9]), [600, 900, 800, 900, 0]);
+    }
+
+    #[test]
+    fn a_seat_that_was_never_a_member_ages_and_so_does_one_that_a_command_has_found() {
+        let folder = tempfile::tempdir().unwrap();
+        let seat = |number: u8, stage| Seat {
+            position: Position(number.into()),
+            key: thistle_crypto::PublicKey([number; 32]),
+            stage,
+            address: ([10, 0, 0, number], 1).into(),
+        };
+        let roster =
+            Roster::new(Quorum::default(), [seat(1, Stage::FOUNDER), seat(2, Stage::SEATED)]);
+        let mut registrar = Registrar::new(folder.path());
+        registrar.follow(&roster);
+        SeatAges::read(folder.path()).unwrap().introduce(folder.path(), &[Position(3)]).unwrap();
+        registrar.follow(&roster);
+        registrar.tick(Duration::from_secs(7200));
+        let ages = SeatAges::read(folder.path()).unwrap();
+        assert_eq!(
+            [1, 2, 3, 4].map(|it| ages.of(Position(it)).as_secs() > 3600),
+            [true, true, true, false]
+        );
     }
 
     #[test]

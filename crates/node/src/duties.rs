@@ -48,6 +48,8 @@ pub(crate) struct Duties {
     /// Since when it has had a seat without being a member.
     outside_since: Option<Time>,
     steps_out_at: Option<Time>,
+    /// While it waits for others of its machine or provider to come in first.
+    comes_in_at: Option<Time>,
     /// Since when it has stayed out for the sake of the disk before it.
     awaiting_since: Option<Time>,
     courtesy: Courtesy,
@@ -397,7 +399,7 @@ impl Duties {
         if is_live {
             (self.outside_since, self.has_announced) = (None, false);
         }
-        self.steps_out_at = None;
+        (self.steps_out_at, self.comes_in_at) = (None, None);
         let awaiting_since = self.awaiting_since.take();
         self.siblings.review(shared, is_live);
         // A jury may refuse a departure for good, so a new disk first takes its seat over or steps out.
@@ -434,7 +436,11 @@ impl Duties {
         } else if !self.is_ready(shared) {
             self.make_way(shared, STEP_OUT_AFTER);
         } else {
-            if !self.has_announced {
+            let turn = self.siblings.turn(shared.now);
+            if !self.has_announced && shared.now < turn {
+                self.comes_in_at = Some(turn);
+                self.courtesy.cancel();
+            } else if !self.has_announced {
                 self.replicator.expect_hearing(shared.now);
                 self.has_announced = self.courtesy.is_my_turn(shared);
             }
@@ -490,7 +496,7 @@ impl Duties {
     fn next_decision(&self) -> Option<Time> {
         let notice = self.standbys.as_ref().map(Standbys::next_deadline);
         let review = (!self.siblings.is_current()).then_some(Time(0));
-        [notice, review, self.steps_out_at, self.courtesy.next_deadline()]
+        [notice, review, self.steps_out_at, self.comes_in_at, self.courtesy.next_deadline()]
             .into_iter()
             .flatten()
             .min()

@@ -34,6 +34,7 @@ mod pacer;
 mod past_views;
 mod pipelines;
 mod places;
+mod queue;
 mod records;
 mod replication;
 mod reply_shares;

@@ -6,17 +6,30 @@
 //! node off its machine, and nobody else is asked to believe anything: the node leaves and returns like any other.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_membership::Room;
-use thistle_overlay::{Cell, MachineShare, Peer, Seat};
+use thistle_membership::{FEWEST_MEMBERS, Room};
+use thistle_overlay::{Cell, MachineShare, Peer, Seat, stands_without};
 use thistle_protocol::{Message, Notice, Time};
 
+use crate::queue::Queue;
 use crate::shared::Shared;
 
 /// A machine's nodes start together. For this part of the grace period, one that is outside stays
 /// out on the roster's word, while the others have yet to answer.
 const START_DIVISOR: u32 = 4;
+
+/// A crowd that has not shrunk for this long is here to stay, and counts towards its machine's share.
+const CROWD_SHRINKS_WITHIN: Duration = Duration::from_secs(300);
+
+/// The size of the machine when this node gave way on it. Those that have come in since do not count
+/// towards its share, or a rush of them would be its own excuse.
+struct SpreadSize {
+    members: usize,
+    /// While that makes a difference: the fewest members that the machine has had, and since when.
+    crowd: Option<(usize, Time)>,
+}
 
 #[derive(Default)]
 pub(crate) struct Siblings {
@@ -28,6 +41,8 @@ pub(crate) struct Siblings {
     /// The roster had too many others of its machine in one of its groups.
     is_crowding: bool,
     is_aside_for_machine: bool,
+    spread_size: Option<SpreadSize>,
+    queue: Queue,
     room: Option<Room>,
     is_current: bool,
 }
@@ -49,6 +64,11 @@ impl Siblings {
 
     pub fn room(&self) -> Option<Room> {
         self.room
+    }
+
+    /// See [`Queue::turn`].
+    pub fn turn(&mut self, now: Time) -> Time {
+        self.queue.turn(now)
     }
 
     /// Whether [`Self::review`] has nothing to do.
@@ -92,7 +112,10 @@ impl Siblings {
         self.proven.retain(|key| roster.get_resident(key).is_some());
         // The seat of a lost disk is in its groups anyway, and must be taken up or given up first.
         let own = roster.get(&shared.key).filter(|own| own.stage.is_live() == is_live);
-        let Some(own) = own.copied() else { return };
+        let Some(own) = own.copied() else {
+            self.queue = Queue::default();
+            return;
+        };
         let groups = own.groups_around(roster.live(), quorum);
         // A restart forgets why the node was out.
         let was_for_provider = room_before.map_or(!is_live, |room| room == Room::GivesWay);
@@ -109,6 +132,41 @@ impl Siblings {
         if !was_aside && !self.preferred.is_empty() {
             tracing::info!(to = ?self.preferred, "standing aside for nodes on the same machine or provider");
         }
+        if is_live || !self.preferred.is_empty() {
+            self.queue = Queue::default();
+        } else {
+            self.line_up(shared, &own, &groups);
+        }
+    }
+
+    /// Finds its place among the outsiders of its machine and provider, if those are kept spread.
+    fn line_up(&mut self, shared: &Shared, own: &Seat, groups: &[(Cell, Vec<Seat>)]) {
+        let (live, quorum) = (shared.roster().live(), shared.network.quorum());
+        let share = MachineShare::with(own, live);
+        let by_machine = shared.config.machine_secret.is_some()
+            && (self.spread_size.is_some() || is_modest(shared, own, share, false));
+        let by_provider = live.len() >= FEWEST_MEMBERS / 2 && self.room != Some(Room::CannotSpread);
+        let most = share.most_in_group(quorum, false);
+        let on_machine = |seat: &Seat| by_machine && seat.machine() == own.machine();
+        let at_provider = |seat: &Seat| by_provider && shared.membership.shares_provider(seat);
+        let has_room = |seat: &Seat| {
+            let groups = seat.groups_around(live, quorum);
+            seat.crowds_with(&groups, most, on_machine).is_empty()
+                && seat.crowds_with(&groups, quorum.faults(), at_provider).is_empty()
+        };
+        self.queue.line_up(shared, own, groups, |it| on_machine(it) || at_provider(it), has_room);
+    }
+
+    /// Whether the machine's `share` is modest without the crowd that came after this node gave way.
+    fn was_modest(&mut self, shared: &Shared, share: MachineShare, is_aside: bool) -> bool {
+        let Some(size) = &mut self.spread_size else { return false };
+        let before = MachineShare { here: share.here.min(size.members), ..share };
+        let crowd = size.crowd.take().filter(|(members, _)| *members <= share.here);
+        if !before.is_modest(shared.network.quorum(), is_aside) {
+            return false;
+        }
+        let (_, since) = *size.crowd.insert(crowd.unwrap_or((share.here, shared.now)));
+        self.spread_size.take_if(|_| shared.now - since >= CROWD_SHRINKS_WITHIN).is_none()
     }
 
     /// The members on its machine that `own` gives way to. With `trusts_roster` they need show no proof.
@@ -130,14 +188,38 @@ impl Siblings {
         let most = share.most_in_group(quorum, was_aside);
         let claimed = BTreeSet::from_iter(own.crowds(groups, most).concat());
         self.is_crowding = !claimed.is_empty();
-        if claimed.is_empty() || !share.can_be_spread(quorum, was_aside) {
+        if claimed.is_empty() || !share.can_spare_one(quorum) {
+            return Vec::new();
+        }
+        let do_members_go = is_modest(shared, own, share, false);
+        if do_members_go || was_aside && is_modest(shared, own, share, true) {
+            self.spread_size.iter_mut().for_each(|size| size.crowd = None);
+        } else if !self.was_modest(shared, share, was_aside) {
             return Vec::new();
         }
         for seat in claimed.iter().filter(|seat| !self.proven.contains(&seat.key)) {
             show_proof(shared, seat.peer(), true);
         }
-        own.gives_way_to(groups, most, |seat| {
+        let is_sibling = |seat: &Seat| {
             seat.machine() == own.machine() && (trusts_roster || self.proven.contains(&seat.key))
-        })
+        };
+        // It can displace only a member that will make way.
+        let preferred = match do_members_go {
+            true => own.gives_way_to(groups, most, is_sibling),
+            false => own.crowds_with(groups, most, is_sibling).concat(),
+        };
+        if !preferred.is_empty() {
+            let members = share.here;
+            let size = self.spread_size.get_or_insert(SpreadSize { members, crowd: None });
+            size.members = size.members.min(members);
+        }
+        preferred
     }
+}
+
+/// Whether the machine of `own` is one that the fleet keeps spread.
+fn is_modest(shared: &Shared, own: &Seat, share: MachineShare, is_aside: bool) -> bool {
+    let (live, quorum) = (shared.roster().live(), shared.network.quorum());
+    share.is_modest(quorum, is_aside)
+        || stands_without(own.machine(), live, &shared.network.seeds, quorum, is_aside)
 }

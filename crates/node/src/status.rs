@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
 use thistle_membership::{LevelStatus, Provider, Room, Whereabouts};
-use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
+use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines, stands_without};
 use thistle_protocol::stalls::Stalls;
 
 use crate::counters::Counters;
@@ -68,7 +68,9 @@ impl Crowding {
         }
         let describe = |(machine, cells)| {
             let share = MachineShare::of(machine, roster.live());
-            let can_be_spread = share.can_be_spread(quorum, false);
+            let can_be_spread = share.can_be_spread(quorum, false)
+                || share.can_spare_one(quorum)
+                    && stands_without(machine, roster.live(), &shared.network.seeds, quorum, false);
             Self { machine, cells, members: share.here, can_be_spread }
         };
         crowded.into_iter().map(describe).collect()

@@ -17,7 +17,7 @@ mod view;
 mod zone;
 
 pub use group::{Group, GroupId, cells};
-pub use machines::{MachineShare, crowding_machines};
+pub use machines::{MachineShare, crowding_machines, stands_without};
 pub use quorum::{InvalidQuorum, Quorum, STANDBYS};
 pub use roster::Roster;
 pub use seat::{Peer, Seat, Stage};

@@ -5,7 +5,7 @@
 //! so that it takes `f+1` separate losses. A seat that enters only pushes others out of groups, so it can
 //! crowd them with its own machine alone. One that leaves can bring any machine's seats together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use crate::seats::{place, under};
@@ -156,9 +156,39 @@ impl MachineShare {
     /// A seat that `is_aside` already stays so up to twice that share, because each that follows it
     /// changes the shares of all. The journal's `machines.md` has the figures.
     pub fn can_be_spread(self, quorum: Quorum, is_aside: bool) -> bool {
-        let needed = quorum.majority() * self.here.saturating_sub(quorum.faults());
-        // A fleet of just one group could evict nobody.
-        self.here + self.elsewhere > quorum.size() + 1
-            && self.elsewhere * if is_aside { 2 } else { 1 } >= needed
+        self.can_spare_one(quorum) && self.is_modest(quorum, is_aside)
     }
+
+    /// A fleet of just one group could evict nobody.
+    pub fn can_spare_one(self, quorum: Quorum) -> bool {
+        self.here + self.elsewhere > quorum.size() + 1
+    }
+
+    /// The bound on the share in [`Self::can_be_spread`].
+    pub fn is_modest(self, quorum: Quorum, is_aside: bool) -> bool {
+        let needed = quorum.majority() * self.here.saturating_sub(quorum.faults());
+        self.elsewhere * if is_aside { 2 } else { 1 } >= needed
+    }
+}
+
+/// Whether `machine` is spread whatever its share, since the rest of `live` is a sound fleet by itself:
+/// all its machines are [modest](MachineShare::is_modest), and it has a majority's worth of the `seeds`.
+/// Strangers can buy the first cheaply beside a fleet of one machine, but not the second.
+pub fn stands_without(
+    machine: IpAddr,
+    live: &[Seat],
+    seeds: &[Peer],
+    quorum: Quorum,
+    is_aside: bool,
+) -> bool {
+    let seeds = BTreeSet::from_iter(seeds.iter().map(|seed| seed.key));
+    let (mut counts, mut trusted) = (BTreeMap::<IpAddr, usize>::new(), 0);
+    for seat in live.iter().filter(|seat| seat.machine() != machine) {
+        *counts.entry(seat.machine()).or_default() += 1;
+        trusted += usize::from(seeds.contains(&seat.key));
+    }
+    let (rest, here) = (counts.values().sum::<usize>(), counts.into_values().max().unwrap_or(0));
+    trusted >= quorum.majority()
+        && rest + quorum.faults() > quorum.size()
+        && MachineShare { here, elsewhere: rest - here }.is_modest(quorum, is_aside)
 }

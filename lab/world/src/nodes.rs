@@ -1,12 +1,14 @@
 //! Nodes: looking inside them, and what can happen to them.
 
+use std::net::SocketAddr;
+
 use rand::RngExt;
 use thistle_client::Task;
 use thistle_crypto::{SecretKey, hash};
 use thistle_liar::{Liar, Plot};
 use thistle_money::Address;
 use thistle_node::{Node, Setup};
-use thistle_overlay::{MachineShare, Prefix, Roster, Seat};
+use thistle_overlay::{MachineShare, Prefix, Roster, Seat, stands_without};
 use thistle_protocol::{Machine, Peer, position_of, reach};
 use thistle_store::{MemoryStore, Store};
 use thistle_ticket::Admission;
@@ -71,13 +73,13 @@ impl World {
         let Some(node) = self.node(id) else { return false };
         let (status, roster) = (node.status(), node.roster());
         let may_stay_aside = |seat: &Seat| {
-            seat.would_crowd(roster.live(), roster.quorum())
-                && MachineShare::with(seat, roster.live()).can_be_spread(roster.quorum(), true)
-                || self.config.membership.providers.would_crowd(
-                    seat,
-                    roster.live(),
-                    roster.quorum(),
-                )
+            let (live, quorum) = (roster.live(), roster.quorum());
+            let share = MachineShare::with(seat, live);
+            seat.would_crowd(live, quorum)
+                && share.can_spare_one(quorum)
+                && (share.is_modest(quorum, true)
+                    || stands_without(seat.machine(), live, &self.network.seeds, quorum, true))
+                || self.config.membership.providers.would_crowd(seat, live, quorum)
         };
         status.is_at_rest()
             && (status.is_serving() || roster.get(&self.peer(id).key).is_some_and(may_stay_aside))
@@ -247,6 +249,15 @@ impl World {
         let directory = self.directory_mut(id);
         (directory.disk, directory.has_copied_files) = (disk, is_copied);
         self.restart(id);
+    }
+
+    /// Puts a node that has yet to start on the machine with this number.
+    pub fn put_on(&mut self, id: Id, machine: u16) {
+        let [high, low] = machine.to_be_bytes();
+        let mut addresses = (1..).map(|port| SocketAddr::from(([11, 0, high, low], port)));
+        let address = addresses.find(|it| !self.sockets.contains_key(it)).expect("ports are left");
+        self.sockets.insert(address, id);
+        self.processes[id.0].peer.address = address;
     }
 
     /// Restarts a node at another network address.

@@ -170,16 +170,20 @@ impl Hosting {
         }
         self.count.take_if(|(_, until)| *until <= now);
         let count = || (self.providers.largest_percent(live), now + COUNT_LASTS);
-        if live.len() < FEWEST_MEMBERS >> u8::from(is_aside)
-            || self.count.get_or_insert_with(count).0 > MOST_PERCENT[usize::from(is_aside)]
-        {
+        let mut can_spread = |is_aside: bool| {
+            live.len() >= FEWEST_MEMBERS >> u8::from(is_aside)
+                && self.count.get_or_insert_with(count).0 <= MOST_PERCENT[usize::from(is_aside)]
+        };
+        let do_members_go = can_spread(false);
+        if !can_spread(is_aside) {
             return (Room::CannotSpread, Vec::new());
         }
         let counts = |seat: &Seat| {
             is_there(seat) && self.movers.get(&seat.key).is_none_or(|until| *until <= now)
         };
         // The others do not count a mover, or a node that their table lacks, so it must be the one to go.
-        let preferred = match counts(own) {
+        // So must one that is aside where members no longer make way.
+        let preferred = match counts(own) && do_members_go {
             true => own.gives_way_to(groups, most, counts),
             false => own.crowds_with(groups, most, counts).concat(),
         };

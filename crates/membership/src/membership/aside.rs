@@ -6,8 +6,11 @@ use thistle_overlay::{Cell, Position, Seat};
 use thistle_protocol::Time;
 
 use super::Membership;
-use crate::message::Extent;
+use crate::message::{Extent, Span};
 use crate::{Provider, Room};
+
+/// Twice the nodes of the largest machine.
+const MOST_SEATS_READ: usize = 1024;
 
 impl Membership {
     /// The seats in the zone of `position` that could stand aside, even those that are too old for a
@@ -27,6 +30,18 @@ impl Membership {
                     && providers.would_crowd(seat, roster.live(), roster.quorum())
         });
         (seats.collect(), facts.len())
+    }
+
+    /// The seats from `first` to `last` that are no members, and may ask to be.
+    pub fn outsiders(&self, first: Position, last: Position) -> impl Iterator<Item = Seat> {
+        let span = Span { first, last };
+        let facts = self.context.book.page(Extent::Whole, span, MOST_SEATS_READ).into_iter();
+        facts.filter(|it| !it.seat.stage.is_live() && !it.is_retired()).map(|it| it.seat)
+    }
+
+    /// Whether `seat` is at this node's provider.
+    pub fn shares_provider(&self, seat: &Seat) -> bool {
+        self.provider().is_some_and(|own| self.hosting.providers().of(seat.machine()) == Some(own))
     }
 
     /// The provider of this node's seat.

@@ -33,6 +33,7 @@ mod overload;
 mod restarts;
 mod resuming;
 mod retired_seats;
+mod rushes;
 mod scans;
 mod settles;
 mod shares;

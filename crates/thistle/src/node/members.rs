@@ -11,7 +11,7 @@ use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_daemon::{NodeDirectory, SeatAges, control};
 use thistle_money::{Amount, Deposit, MAX_MEMO_BYTES};
-use thistle_overlay::{Roster, Seat, Stage};
+use thistle_overlay::{Position, Roster, Seat, Stage};
 use thistle_program::output::{Format, notice};
 use thistle_protocol::{Reply, Request};
 use thistle_runtime::Driver;
@@ -71,6 +71,8 @@ struct Member {
     /// If not, its payout address is unknown.
     answered: bool,
     payout_address: Option<Deposit>,
+    #[serde(skip)]
+    position: Position,
     /// How long this node has known the seat.
     age_s: u64,
     /// It runs, and leaves its groups to members on its machine.
@@ -118,6 +120,10 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         (asked.buffer_unordered(WINDOW).collect::<Vec<_>>().await, silent_zones)
     })?;
     members.retain(|member| member.answered || !member.stands_aside);
+    let found = Vec::from_iter(members.iter().map(|member| member.position));
+    if let Err(error) = SeatAges::read(directory)?.introduce(directory, &found) {
+        notice!("nodes that have long stood aside will not age here: {error}");
+    }
     members.sort_unstable_by_key(|member| member.key);
     // From behind a broken link, the roster is as old as the break.
     let answers = members.iter().filter(|member| member.answered && !member.stands_aside).count();
@@ -188,6 +194,7 @@ async fn ask(client: &Client, seat: Seat, ages: &SeatAges) -> Member {
         address: seat.address,
         answered: answer.is_some(),
         payout_address: answer.flatten().filter(is_payable),
+        position: seat.position,
         age_s: ages.of(seat.position).as_secs(),
         stands_aside: !seat.stage.is_live(),
     }

@@ -1,0 +1,204 @@
+//! Many nodes of one machine or provider that could all come in at once.
+
+use std::time::Duration;
+
+use thistle_node::{Config, Providers};
+use thistle_overlay::{Cell, Peer, cells};
+use thistle_protocol::{Message, Notice};
+use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
+
+use crate::{SOON, Scene};
+
+const FOUNDING_MACHINES: usize = 7;
+const LARGE: u16 = 1000;
+
+fn plan(each: usize) -> Plan {
+    let links = Links { delay: Duration::from_millis(40), ..Links::default() };
+    let (nodes, machines) = (FOUNDING_MACHINES * each, FOUNDING_MACHINES);
+    Plan { nodes, machines, links, outputs: Purse::outputs(256), ..Plan::default() }
+}
+
+/// Starts a new node on each of `machines`, all at once.
+fn add(scene: &mut Scene, machines: impl Iterator<Item = u16>) -> Vec<Id> {
+    let (world, client) = (&mut scene.world, scene.client);
+    let mut bought = Vec::new();
+    for (purse, machine) in (1..).zip(machines) {
+        let (id, purchase) = world.buy_ticket(client, world.purse(purse));
+        world.put_on(id, machine);
+        bought.push((id, world.finish(purchase)));
+    }
+    let start = |(id, admission)| {
+        world.start_with(id, admission);
+        id
+    };
+    bought.into_iter().map(start).collect()
+}
+
+fn members(world: &World, nodes: &[Id]) -> Vec<Id> {
+    let roster = world.roster();
+    let is_live = |id: &Id| roster.get(&world.peer(*id).key).is_some_and(|it| it.stage.is_live());
+    nodes.iter().copied().filter(is_live).collect()
+}
+
+/// The most of `nodes` in one group.
+fn crowd(world: &World, nodes: &[Id]) -> usize {
+    let roster = world.roster();
+    let peers = Vec::<Peer>::from_iter(nodes.iter().map(|id| world.peer(*id)));
+    let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
+    let is_one = |at: &&_| peers.contains(&roster.at(**at).unwrap().peer());
+    let groups = cells(&positions, roster.quorum().size(), Cell::ALL);
+    groups.iter().map(|(_, it)| it.iter().filter(is_one).count()).max().unwrap()
+}
+
+/// The largest [`crowd`] in the next `seconds`.
+fn watch(world: &mut World, nodes: &[Id], seconds: u64) -> usize {
+    let look = |_| {
+        world.run_for(Duration::from_millis(500));
+        crowd(world, nodes)
+    };
+    (0..2 * seconds).map(look).max().unwrap()
+}
+
+fn lose(scene: &mut Scene, nodes: &[Id]) {
+    nodes.iter().for_each(|node| scene.world.crash(*node));
+    let (spend, _) = scene.world.purse(0).pay(1000);
+    scene.write(&spend).unwrap();
+}
+
+/// The peak is 3 if a newcomer displaces a member.
+fn comes_in_turns(each: usize, count: usize, upset: fn(&mut World, &[Id])) {
+    let mut scene = Scene::of(plan(each));
+    let large = add(&mut scene, std::iter::repeat_n(LARGE, count));
+    let world = &mut scene.world;
+    assert!(watch(world, &large, 60) <= 3, "the joiners rushed");
+    upset(world, &large);
+    assert!(watch(world, &large, 90) <= 3, "those that stood aside rushed");
+    assert_eq!(crowd(world, &large), 2);
+    lose(&mut scene, &large);
+}
+
+fn crash_one(world: &mut World, large: &[Id]) {
+    world.crash(members(world, large)[0]);
+}
+
+#[test]
+fn one_crash_brings_in_one_of_thirty() {
+    comes_in_turns(1, 30, crash_one);
+}
+
+#[test]
+fn one_crash_among_machines_of_four_crowds_no_group() {
+    comes_in_turns(4, 50, crash_one);
+}
+
+#[test]
+fn a_pause_of_all_its_members_brings_in_no_crowd() {
+    comes_in_turns(1, 30, |world, large| {
+        let paused = members(world, large);
+        paused.iter().for_each(|node| world.pause(*node));
+        assert!(watch(world, large, 70) <= 3);
+        paused.iter().for_each(|node| world.resume(*node));
+    });
+}
+
+#[test]
+fn a_machine_that_restarts_after_its_eviction_returns_in_turns() {
+    comes_in_turns(1, 30, |world, large| {
+        large.iter().for_each(|node| world.crash(*node));
+        world.run_for(12 * SOON);
+        assert_eq!(members(world, large), []);
+        large.iter().for_each(|node| world.restart(*node));
+    });
+}
+
+#[test]
+fn the_last_in_line_comes_in_although_all_before_it_are_down() {
+    let mut scene = Scene::of(plan(1));
+    let mut large = add(&mut scene, std::iter::repeat_n(LARGE, 30));
+    let world = &mut scene.world;
+    world.run_for(6 * SOON);
+    large.iter().for_each(|node| world.crash(*node));
+    world.run_for(12 * SOON);
+    large.sort_by_key(|id| world.roster().get(&world.peer(*id).key).unwrap().position);
+    world.restart(large[29]);
+    world.run_for(3 * SOON);
+    assert_eq!(members(world, &large), [large[29]]);
+}
+
+#[test]
+fn a_crowd_that_is_already_in_stands_aside() {
+    let mut scene = Scene::of(plan(1));
+    let loss = scene.world.filter(|envelope| match envelope.message {
+        Message::Notice(Notice::SameMachine { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let large = add(&mut scene, std::iter::repeat_n(LARGE, 30));
+    let world = &mut scene.world;
+    world.run_for(30 * SOON);
+    assert_eq!(members(world, &large).len(), 30);
+    world.lift(loss);
+    large.iter().for_each(|node| world.restart(*node));
+    world.run_for(12 * SOON);
+    assert_eq!(crowd(world, &large), 2);
+    lose(&mut scene, &large);
+}
+
+#[test]
+fn strangers_beside_a_fleet_of_one_machine_push_nobody_out() {
+    let mut scene = Scene::of(Plan { nodes: 20, machines: 1, ..plan(1) });
+    add(&mut scene, LARGE..LARGE + 10);
+    scene.world.run_for(12 * SOON);
+    assert_eq!(scene.world.roster().live().len(), 30);
+}
+
+/// Without a pause there are no turns, and with one seed nothing is known of the other machines.
+#[test]
+fn a_rush_does_not_count_towards_its_machines_share() {
+    let config = Config { courtesy: Duration::ZERO, ..Config::default() };
+    let mut scene = Scene::of(Plan { config, ..plan(1) });
+    let seeds = scene.world.nodes();
+    scene.world.set_seeds(&seeds[..4]);
+    let (world, mut large) = (&mut scene.world, Vec::new());
+    for purse in 1..=30 {
+        let (id, purchase) = world.buy_ticket(scene.client, world.purse(purse));
+        world.put_on(id, LARGE);
+        let admission = world.finish(purchase);
+        world.start_with(id, admission);
+        world.run_for(SOON / 2);
+        large.push(id);
+    }
+    assert_eq!(crowd(world, &large), 2);
+    crash_one(world, &large);
+    assert!(watch(world, &large, 120) > 3, "there was no rush");
+    assert_eq!(crowd(world, &large), 2);
+}
+
+/// One crash among `nodes`, after 150 have joined on `machines` of one provider.
+fn at_a_provider(nodes: usize, machines: u16) {
+    let mut plan = Plan { nodes, machines: nodes, ..plan(1) };
+    let is_hosted = |ip| matches!(ip, std::net::IpAddr::V4(ip) if ip.to_bits() as u16 >= LARGE);
+    let number = move |ip| match ip {
+        std::net::IpAddr::V4(own) if !is_hosted(ip) => Some(own.to_bits()),
+        _ => Some(1),
+    };
+    plan.config.membership.providers = Providers::new(number);
+    let mut scene = Scene::of(plan);
+    let hosted = add(&mut scene, (0..150).map(|at| LARGE + at % machines));
+    let world = &mut scene.world;
+    assert!(watch(world, &hosted, 60) <= 3, "the joiners rushed");
+    crash_one(world, &hosted);
+    assert!(watch(world, &hosted, 70) <= 3, "those that stood aside rushed");
+    assert_eq!(crowd(world, &hosted), 2);
+    lose(&mut scene, &hosted);
+}
+
+#[test]
+fn a_providers_nodes_come_in_turns() {
+    at_a_provider(260, 150);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_machines_nodes_come_in_turns_among_a_thousand() {
+    at_a_provider(1000, 1);
+}
