@@ -1,7 +1,5 @@
 //! Nodes: looking inside them, and what can happen to them.
 
-use std::net::SocketAddr;
-
 use rand::RngExt;
 use thistle_client::Task;
 use thistle_crypto::{SecretKey, hash};
@@ -253,8 +251,9 @@ impl World {
 
     /// Puts a node that has yet to start on the machine with this number.
     pub fn put_on(&mut self, id: Id, machine: u16) {
-        let [high, low] = machine.to_be_bytes();
-        let mut addresses = (1..).map(|port| SocketAddr::from(([11, 0, high, low], port)));
+        let machines = usize::from(machine) + 1;
+        let numbers = (usize::from(machine)..).step_by(machines);
+        let mut addresses = numbers.map(|it| crate::node_socket(machines, self.number, it));
         let address = addresses.find(|it| !self.sockets.contains_key(it)).expect("ports are left");
         self.sockets.insert(address, id);
         self.processes[id.0].peer.address = address;
