@@ -54,6 +54,11 @@ impl Queue {
         self.wait = shared.config.courtesy * LONGEST_WAIT * place / (place + MIDDLE_PLACE);
     }
 
+    /// Whether this node is not in line.
+    pub fn is_empty(&self) -> bool {
+        self.inside.is_empty()
+    }
+
     /// When a node that is ready `now` may ask to come in.
     pub fn turn(&mut self, now: Time) -> Time {
         *self.since.get_or_insert(now) + self.wait

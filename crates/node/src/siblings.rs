@@ -81,9 +81,10 @@ impl Siblings {
         self.is_current = false;
     }
 
-    /// Notes a change anywhere in the roster, which may decide whether the fleet can do without it.
+    /// Notes a change anywhere in the roster, which may decide whether the fleet can do without it,
+    /// or be a new seat ahead of it in the queue.
     pub fn follow_fleet(&mut self) {
-        self.is_current &= !self.is_crowding;
+        self.is_current &= !self.is_crowding && self.queue.is_empty();
     }
 
     /// Takes [`Notice::SameMachine`].
