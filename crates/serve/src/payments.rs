@@ -9,7 +9,7 @@ use serde_json::Value;
 use thistle_embed::{Line, Pay};
 pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, check_id};
-use thistle_wallet::Wallet;
+use thistle_wallet::{OrderState, Wallet};
 
 use crate::access::{Payer, Reader};
 use crate::failure::{Code, Failure};
@@ -65,26 +65,26 @@ pub(crate) async fn send_batch(
     payments::answer(&wallet, id, tokio::task::block_in_place(start)).await.map(Json)
 }
 
-async fn has_order(shop: &Shop, id: &str) -> Result<bool, Failure> {
-    Ok(shop.wallet.ask(Wallet::orders).await??.iter().any(|order| order.id == id))
-}
-
 async fn has_payout(shop: &Shop, id: &str) -> Result<bool, Failure> {
     Ok(shop.wallet.ask(Wallet::payout_names).await??.values().any(|name| name == id))
+}
+
+/// Fails if this copy has a payment or a payout under this reading of an id. It waits for no network.
+async fn ensure_none_known(shop: &Shop, other: &str) -> Result<(), Failure> {
+    let id = other.to_owned();
+    let state = shop.wallet.ask(move |wallet| wallet.order(&id)).await??;
+    let has_order = matches!(state, OrderState::UnderWay(_) | OrderState::Paid(_));
+    if has_order || has_payout(shop, other).await? { Err(ambiguous(other)) } else { Ok(()) }
 }
 
 /// Fails if this reading of an id has paid, or is under way, or if that is unknown.
 async fn ensure_unused(shop: &Shop, other: Option<&str>) -> Result<(), Failure> {
     let Some(other) = other else { return Ok(()) };
-    if has_order(shop, other).await? {
-        return Err(ambiguous(other));
-    }
+    ensure_none_known(shop, other).await?;
     match payments::find(&shop.wallet, other.to_owned()).await {
         // A lookup is not about payouts, but it has read the log.
-        Err(failure) if failure.is_denial() && !has_payout(shop, other).await? => Ok(()),
-        Err(failure) if !failure.is_denial() && !matches!(failure.code, Code::Conflict) => {
-            Err(failure)
-        }
+        Err(failure) if failure.is_denial() => ensure_none_known(shop, other).await,
+        Err(failure) if !matches!(failure.code, Code::Conflict) => Err(failure),
         _ => Err(ambiguous(other)),
     }
 }
@@ -120,16 +120,20 @@ pub(crate) async fn cancel(
     let Some(other) = name.other else {
         return payments::cancel(&wallet, name.text).await.map(Json);
     };
-    // An order's cancel must not wait for the network.
-    if has_order(&shop, &other).await? || !has_order(&shop, &name.text).await? {
-        ensure_unused(&shop, Some(&other)).await?;
-    }
-    let answer = payments::cancel(&wallet, name.text).await?;
-    // A late request or another copy could still pay the other reading.
-    if answer["paid"] == false && payments::cancel(&wallet, other.clone()).await?["paid"] == true {
-        return Err(ambiguous(&other));
-    }
-    Ok(Json(answer))
+    ensure_none_known(&shop, &other).await?;
+    // A late request or another copy could still pay the other reading. Both cancels begin at once,
+    // since only one that is stored goes on after a time-out.
+    let (answer, of_other) = tokio::join!(
+        payments::cancel(&wallet, name.text),
+        payments::cancel(&wallet, other.clone())
+    );
+    let answer = answer?;
+    let is_unused = match of_other {
+        _ if answer["paid"] == true => return Ok(Json(answer)),
+        Err(failure) if matches!(failure.code, Code::Conflict) => false,
+        of_other => of_other?["paid"] == false,
+    };
+    if is_unused { Ok(Json(answer)) } else { Err(ambiguous(&other)) }
 }
 
 pub(crate) async fn mint(Payer(wallet): Payer) -> Result<Json<Value>, Failure> {

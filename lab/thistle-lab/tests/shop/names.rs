@@ -1,6 +1,7 @@
 //! Ids and references that a path cannot carry through a proxy.
 
 use serde_json::json;
+use thistle_history::FaultKind;
 
 use crate::market::{FORTUNE, Market, address, assert_fails};
 
@@ -105,5 +106,21 @@ fn a_bare_plus_is_called_unpaid_only_if_that_is_true_of_both_readings() {
     for id in ["g+h", "g h"] {
         let late = json!({ "id": id, "to": to, "amount": 1 });
         assert_fails(payer, "/v1/payments", Some(late), 422, "cancelled");
+    }
+}
+
+#[test]
+fn a_cancel_with_a_bare_plus_goes_on_after_an_outage_under_both_readings() {
+    let mut market = Market::open(None);
+    let to = address(&market.customer);
+    market.pay("float", &address(&market.shop), 50, "");
+    market.await_balance(&market.shop, 50);
+    let payment = |id: &str| json!({ "id": id, "to": to, "amount": 1 });
+    market.strike_three(FaultKind::Pause);
+    let path = "/v1/payment/cancel?id=a+b";
+    assert_fails(&market.shop.full, path, Some(json!({})), 504, "");
+    market.reopen_shop(None, |market| market.strike_three(FaultKind::Resume));
+    for id in ["a b", "a+b"] {
+        assert_fails(&market.shop.full, "/v1/payments", Some(payment(id)), 422, "cancelled");
     }
 }
