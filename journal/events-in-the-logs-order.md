@@ -26,6 +26,8 @@ The design was to count only `received` and completing events. Two things were w
 | Keep the position, leave the extra events out of the digest, and search for it | The search has no bound, and each candidate lets more false cursors pass |
 | **Count all other events, and add to the digest how many extra ones follow the last** | Chosen (`books/cursors.rs`) |
 
+The list in the log's order counts every event. At first it skipped asides too, and [a reader got some twice](bugs/log-order-repeats-a-matched-event.md).
+
 A list with no such event has the cursors that it had. Cursors of 0.6.0 are still found by the old digests.
 
 **Cost.** Five cursors fit a place where one did, so among a million events a false one passes once in 3 million, not once in 16 million. A cursor just behind four or more extra events in a row still gets 409 at a copy that lacks them.

@@ -61,6 +61,7 @@ impl LogOrder {
             let view = view.clone();
             let store = Box::new(DiskStore::open_large(&self.folder)?);
             Books::open(store, move |index| view.receiver(index).address(network))
+                .map(Books::without_asides)
         };
         let opened = block_in_place(|| match (!has_failed).then(open) {
             Some(Ok(books)) => Ok(books),

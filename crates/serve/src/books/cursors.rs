@@ -25,7 +25,15 @@ impl Books {
         self.store.save(DIGESTS, &self.end.count.to_be_bytes(), &self.end.digest);
     }
 
+    /// For books whose events are equal at every copy. One that lacks an event is then behind, whatever its kind.
+    pub fn without_asides(self) -> Self {
+        Self { has_all_in_cursors: true, ..self }
+    }
+
     pub(super) fn set_aside(&mut self, sequence: u64, id: &str) {
+        if self.has_all_in_cursors {
+            return;
+        }
         let mut all = self.asides.last().map(|it| it.all).unwrap_or_default();
         all.pass(&id);
         self.store.save(ASIDES, &sequence.to_be_bytes(), &(sequence, all.digest));

@@ -61,6 +61,7 @@ pub(crate) struct Books {
     /// After the last event.
     end: Place,
     asides: Vec<cursors::Aside>,
+    has_all_in_cursors: bool,
 }
 
 impl Books {
@@ -70,8 +71,8 @@ impl Books {
         address_at: impl Fn(u32) -> WalletAddress + Send + 'static,
     ) -> anyhow::Result<Self> {
         let (owner, address_at) = (address_at(0).to_string(), Box::new(address_at));
-        let (cursors, end, asides) = Default::default();
-        let mut books = Self { store, owner, address_at, cursors, end, asides };
+        let (cursors, end, asides, has_all_in_cursors) = Default::default();
+        let mut books = Self { store, owner, address_at, cursors, end, asides, has_all_in_cursors };
         let mut version = 1_u8;
         if let Some(head) = books.store.get(HEAD, b"head")? {
             anyhow::ensure!(

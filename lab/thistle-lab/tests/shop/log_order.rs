@@ -4,6 +4,7 @@ use std::thread;
 
 use serde_json::{Value, json};
 use thistle_bench::{Api, Served};
+use thistle_history::FaultKind;
 
 use crate::market::{Market, address};
 
@@ -88,4 +89,27 @@ fn a_watcher_that_told_of_parts_early_agrees_in_the_log_and_shares_its_cursors()
         assert_eq!((status, &page["events"]), (200, &json!([])), "{page}");
     }
     assert_eq!(logged(&market, watcher, 3), logged(&market, seed, 3));
+}
+
+#[test]
+fn a_copy_that_lacks_only_a_matched_event_is_behind_too() {
+    let mut market = Market::open(None);
+    let (to, second) = (address(&market.shop), market.restore_shop("second"));
+    market.pay("part", &to, 3, "invoice:a");
+    for copy in [&market.shop, &second] {
+        logged(&market, &copy.full, 1);
+    }
+    let mut page = Value::Null;
+    market.reopen_shop(None, |market| {
+        bill(&second.full, "a", 7);
+        page = logged(market, &second.full, 2);
+        market.strike_three(FaultKind::Pause);
+    });
+    assert_eq!(page["events"][1]["completes_invoice"], false);
+    let path = format!("/v1/events?order=log&after={}", page["next"]);
+    let nothing = json!({ "events": [], "next": page["next"] });
+    assert_eq!(market.shop.full.get(&path).unwrap(), nothing, "its `next` repeats an event");
+    market.strike_three(FaultKind::Resume);
+    assert_eq!(logged(&market, &market.shop.full, 2), page);
+    assert_eq!(market.shop.full.get(&path).unwrap(), nothing);
 }
