@@ -12,4 +12,9 @@
 
 **Test.** `page_cancels::tabs_that_send_and_cancel_in_an_outage_give_their_connections_back`.
 
+**A second cause,** found by an independent tester (a model) of this fix. Three tabs still called the server unreachable, and with five only one Send of five got through.
+Chromium's cache lets one request for a URL out at a time, for all tabs, and in an outage each `balance` takes 2 s. The page now asks with `cache: "no-store"`. Five tabs then had no error.
+Ten that all sent at once still met the limit of six connections, and said "cannot be reached" now and then. Ten cancels from ten tabs arrived within 4 s, and a low priority for the questions changed nothing.
+The test is `page_cancels::equal_questions_of_several_tabs_do_not_wait_for_each_other_in_an_outage`.
+
 **Cost.** None. The form is free after about 5 s of an outage, where it took 25.

@@ -13,7 +13,8 @@ let token = sessionStorage.token ?? "";
 setHost({
   async call(path, body, signal) {
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-    const response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal });
+    // A browser's cache would make equal questions wait for each other, even those of other tabs.
+    const response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal, cache: "no-store" });
     return { isOk: response.ok, json: await response.text() };
   },
   memory: sessionStorage,

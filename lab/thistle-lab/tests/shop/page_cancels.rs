@@ -293,3 +293,13 @@ fn tabs_that_send_and_cancel_in_an_outage_give_their_connections_back() {
     market.wait_until("both are refused", || browser.count("#refused > *") == 2);
     market.await_balance(&market.shop, 50_000_000);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn equal_questions_of_several_tabs_do_not_wait_for_each_other_in_an_outage() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    second_tab(&market, &browser, &proxy);
+    proxy.hold_balances();
+    market.wait_until("both tabs' questions are out at once", || proxy.held_balances() == 2);
+}

@@ -23,6 +23,8 @@ struct State {
     server: Option<String>,
     treatment: Sends,
     sends: usize,
+    /// Each request for the balance that is held has a clone.
+    holding: Option<Arc<()>>,
 }
 
 pub struct Proxy {
@@ -33,8 +35,12 @@ pub struct Proxy {
 impl Proxy {
     pub fn start(server: &Api) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let state =
-            Arc::new(Mutex::new(State { server: None, treatment: Sends::Passed, sends: 0 }));
+        let state = Arc::new(Mutex::new(State {
+            server: None,
+            treatment: Sends::Passed,
+            sends: 0,
+            holding: None,
+        }));
         let proxy = Self {
             url: format!("http://{}", listener.local_addr().unwrap()),
             state: state.clone(),
@@ -58,6 +64,15 @@ impl Proxy {
         self.state.lock().unwrap().treatment = treatment;
     }
 
+    /// From now on a request for the balance gets no answer, however long the browser waits.
+    pub fn hold_balances(&self) {
+        self.state.lock().unwrap().holding = Some(Arc::default());
+    }
+
+    pub fn held_balances(&self) -> usize {
+        self.state.lock().unwrap().holding.as_ref().map_or(0, |it| Arc::strong_count(it) - 1)
+    }
+
     /// How many payments the browser has posted.
     pub fn sends(&self) -> usize {
         self.state.lock().unwrap().sends
@@ -72,6 +87,12 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let mut request = format!("{}\r\nConnection: close\r\n\r\n", head.join("\r\n"));
     reader.take(length.unwrap_or(0)).read_to_string(&mut request)?;
 
+    if request.starts_with("GET /v1/balance") {
+        let held = state.lock().unwrap().holding.clone();
+        if held.is_some() {
+            return io::read_to_string(client).map(drop);
+        }
+    }
     let is_send = request.starts_with("POST /v1/payments ");
     let (server, treatment) = {
         let mut state = state.lock().unwrap();
