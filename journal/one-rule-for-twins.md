@@ -35,5 +35,5 @@ The button is then a third of the row wide, and changes sides if a tap falls abo
 
 ## What is left
 
-The page asks only about what its wallet can know. An order that waits at another copy is in no log, unless this tab saw it there. And two Sends within the same few milliseconds, or a request that
-is still in a proxy, pass each other. Ids that follow from the terms and the last payment would close both. That was not built: a cancelled id of that kind must be asked for again, as only a request's can.
+The page asks only about what its wallet can know. An order that waits at another copy is in no log, unless this tab saw it there. And two Sends that reach the wallet together, or a request that
+is still in a proxy, pass each other. The tabs of one browser [take turns](bugs/two-tabs-send-at-once.md), except on plain HTTP. Ids that follow from the terms and the last payment would close both. That was not built: a cancelled id of that kind must be asked for again, as only a request's can.

@@ -9,7 +9,7 @@ import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
 import { followOrder, isUntold } from "./orders.js";
 import { offerAnswer, withdrawAnswer } from "./question.js";
-import { answerFor, dismissTwin, findTwins, followWaiting, noteTold, pastOfForm, recallPast, setPast } from "./twins.js";
+import { answerFor, dismissTwin, endTurn, findTwins, followWaiting, noteTold, pastOfForm, recallPast, setPast } from "./twins.js";
 
 /**
  * @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string } & Past} Attempt
@@ -151,6 +151,7 @@ async function whileBusy(work) {
   } catch (error) {
     say("send-result", failure(error).message);
   }
+  endTurn();
   isBusy = false;
   showControls();
 }

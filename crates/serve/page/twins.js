@@ -35,6 +35,7 @@ let past = null;
  * @type {Map<string, Terms>}
  */
 const waited = new Map();
+let releaseTurn = () => {};
 
 /**
  * A payee that this copy has yet to learn may be any.
@@ -115,11 +116,27 @@ async function findSent(terms, since) {
 }
 
 /**
+ * Tabs take turns with equal payments, since the wallet lists none that is still on its way. Plain HTTP has no locks.
+ * @param {Terms} terms
+ */
+function awaitTurn({ to, amount, memo }) {
+  return new Promise((begin) => {
+    const hold = () => new Promise((end) => begin((releaseTurn = () => end(null))));
+    // A browser may also deny them.
+    Promise.resolve(navigator.locks?.request(`send/${to}/${amount}/${memo}`, hold)).then(begin, begin);
+  });
+}
+
+/** The payment for which `findTwins` was asked is held back, or the wallet has had its time to take it. */
+export const endTurn = () => releaseTurn();
+
+/**
  * The ids of the form's twins, those that were sent, whether the wallet could know of all, and its lists.
  * @param {Terms} terms
  */
 export async function findTwins(terms) {
   const { since, besideIds } = pastOfForm();
+  await awaitTurn(terms);
   // An order that ends meanwhile is in these lists or in the history, and one that begins is in the last lists.
   followWaiting(await get("payments", { limit: 1000 }));
   // The balance looks for other copies' payments, and the status waits until the history has them.

@@ -222,3 +222,35 @@ fn no_run_of_taps_at_one_spot_answers_a_question_however_the_page_moves() {
     browser.click("#twice");
     market.await_balance(&market.shop, 46_000_000);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_form_asks_about_the_payment_that_another_tab_has_on_its_way() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    let [first, second] = second_tab(&market, &browser, &proxy);
+    fill(&browser, &market, "8.0");
+    browser.turn_to(&first);
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            if (url === 'v1/payments') await new Promise((resolve) => (window.letGo = resolve));
+            return real(url, options);
+        })(window.fetch.bind(window)))",
+    );
+    send(&browser, &market.customer, "8");
+    browser.await_text("#send-result", "Sending");
+    browser.turn_to(&second);
+    browser.click("#pay");
+    market.wait_until("it waits for its turn", || {
+        assert_eq!(proxy.sends(), 0, "it pays twice unasked");
+        browser.evaluate("navigator.locks.query().then(({ pending }) => pending.length)") == 1
+    });
+    browser.turn_to(&first);
+    browser.evaluate("letGo()");
+    browser.await_text("#send-result", "Sent 8 tokens");
+    browser.turn_to(&second);
+    browser.await_text("#twice", "second time");
+    assert_eq!(proxy.sends(), 1);
+    browser.click("#twice");
+    market.await_balance(&market.shop, 34_000_000);
+}
