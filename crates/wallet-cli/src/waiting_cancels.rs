@@ -8,7 +8,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -85,7 +85,7 @@ impl Lookout {
     pub fn begin(folder: &Path) -> Result<Lookout> {
         let heeding = folder.join(HEEDING);
         if !heeding.exists() {
-            File::create(&heeding)
+            (File::options().append(true).create(true).mode(0o600).open(&heeding))
                 .with_context(|| format!("cannot write {}", heeding.display()))?;
         }
         let lookout = Lookout { folder: folder.to_owned(), seen: HashSet::new() };
