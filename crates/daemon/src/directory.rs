@@ -113,8 +113,18 @@ impl NodeDirectory {
         config: &Config,
         seed: &[u8; 32],
     ) -> Result<Self, DaemonError> {
-        let path = path.as_ref();
-        Self::prepare(path, config)?;
+        Self::prepare(path.as_ref(), config)?;
+        Self::finish(path.as_ref(), config, seed)
+    }
+
+    /// Makes a node for play money, even on a file system where a backup could pass for its store.
+    pub fn create_for_play(path: &Path, config: &Config) -> Result<Self, DaemonError> {
+        Self::make_vacant(path, config)?;
+        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
+        Self::finish(path, config, &thistle_runtime::random_seed()?)
+    }
+
+    fn finish(path: &Path, config: &Config, seed: &[u8; 32]) -> Result<Self, DaemonError> {
         replace(&path.join(MARK_FILE), &[], Readers::Owner)?;
         let key = KeyFile::new(seed);
         files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
@@ -123,6 +133,17 @@ impl NodeDirectory {
 
     /// Makes all of a node in `path` but its key, and so shows that one can be made there.
     pub fn prepare(path: &Path, config: &Config) -> Result<(), DaemonError> {
+        Self::make_vacant(path, config)?;
+        let store = path.join(STORE_FOLDER);
+        let disk = if files::exists(&store)? { &store } else { path };
+        if let Some(kind) = origin::unfit_file_system(disk).map_err(DaemonError::file(disk))? {
+            return Err(DaemonError::HidesBackups(disk.into(), kind));
+        }
+        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
+    }
+
+    /// Makes the folder `path`, and sees that it holds nothing of another node.
+    fn make_vacant(path: &Path, config: &Config) -> Result<(), DaemonError> {
         config.check()?;
         refuse_gone(path)?;
         if files::exists(&path.join(NODE_KEY_FILE))? {
@@ -136,12 +157,7 @@ impl NodeDirectory {
         if DiskStore::exists(&store)? {
             return Err(DaemonError::Leftover(store));
         }
-        make_folder(path, Readers::Anyone)?;
-        let disk = if files::exists(&store)? { &store } else { path };
-        if let Some(kind) = origin::unfit_file_system(disk).map_err(DaemonError::file(disk))? {
-            return Err(DaemonError::HidesBackups(disk.into(), kind));
-        }
-        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)
+        Ok(make_folder(path, Readers::Anyone)?)
     }
 
     /// Whether `path` holds a node in any state.

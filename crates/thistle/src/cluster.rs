@@ -43,7 +43,7 @@ impl Cluster {
         // Its money is for play, so nobody is asked for a passphrase.
         let passphrase = thistle_wallet_cli::passphrase_from_environment()?.unwrap_or_default();
         let create = |(index, address)| {
-            NodeDirectory::create(node_path(folder, index), &Config::new(address))
+            NodeDirectory::create_for_play(&node_path(folder, index), &Config::new(address))
         };
         let nodes = addresses.into_iter().enumerate().map(create).collect::<Result<Vec<_>, _>>()?;
         let founders: Vec<Peer> = nodes.iter().map(NodeDirectory::peer).collect();
