@@ -19,4 +19,6 @@ An error that cannot be mended still ends the node and is no damage, since the d
 **Tests.** Three in `crates/store/tests/odd_disks.rs`, one of which tries every page of every file. On real btrfs, a bit was also flipped in the first and last pages of a journal and of a file of records. Each was mended.
 
 **What is left.** A wallet's store has no spares, so only its records are mended. The shelf of departed seats has no `synced.N`, so the page at its journal's end is not.
-A sync that meets a bad page ends the node, and the next start mends it.
+
+**During a sync.** A sync that met a bad page of its journal ended the node. It now writes whole pages, and takes the earlier frames of the first from the spare copy.
+`a_sync_writes_over_an_unreadable_page_of_its_journal` failed before.

@@ -17,3 +17,6 @@
 With `rclone`, 7 of 7 real nodes are held back.
 
 **Test.** `so_does_one_that_is_put_back_by_a_tool_that_tracks_renames`, in `crates/store/tests/restores.rs`, fails without it.
+
+**A second way.** An independent tester (a model) added `--track-renames-strategy size`, and 4 of 7 real stores passed, since the file kept its length. Now the length changes, in place of the number.
+`or_by_one_that_tracks_them_by_size_alone` failed before. With that option, one backup in 4,096 still has the live file's length.

@@ -151,8 +151,42 @@ fn a_node_outlives_an_unreadable_page_anywhere_in_its_store() {
             // The check and the next mark write these again.
             let can_wait = file.starts_with(store.join("parity")) || file == store.join("origin");
             let is_spare = file.starts_with(store.join("spare"));
-            assert!(can_wait || is_spare || disk.path("cured").exists(), "{file:?} at {start}");
+            // That has no place on the disk, and is never read.
+            let is_hole = is_trace(&file) && start > 0;
+            let is_cured = disk.path("cured").exists();
+            assert!(can_wait || is_spare || is_hole || is_cured, "{file:?} at {start}");
         }
+    }
+}
+
+#[test]
+#[ignore = "other tests run it"]
+fn busy_node() {
+    // The page goes bad only once the store is open.
+    let Some(cured) = env::var_os("CURED") else { return };
+    fs::write(&cured, []).unwrap();
+    let Some((store, mut open)) = given_store() else { return };
+    origin::follow(&mut open, &store).unwrap();
+    fs::remove_file(cured).unwrap();
+    for key in 0..SYNCS {
+        open.put(Table(3), &[key], vec![key; 1500]);
+        open.sync().unwrap();
+    }
+}
+
+#[test]
+fn a_sync_writes_over_an_unreadable_page_of_its_journal() {
+    // The frames end in the first of these.
+    for page in [3, 4] {
+        let disk = Disk::new(true);
+        let journal = disk.path("store/journal-0");
+        let output = disk.with_bad_page("busy_node", &journal, page * PAGE_BYTES);
+        assert!(output.status.success() && disk.path("cured").exists(), "{page}: {output:?}");
+        fs::remove_dir_all(disk.path("store/spare")).unwrap();
+        let open = DiskStore::open(disk.path("store")).unwrap();
+        read_all(&open);
+        (0..SYNCS)
+            .for_each(|key| assert_eq!(open.get(Table(3), &[key]), Ok(Some(vec![key; 1500]))));
     }
 }
 

@@ -207,7 +207,8 @@ fn the_trace_of_progress_keeps_the_layout_that_0_6_0_reads() {
     let site = Site::new();
     sync(&mut site.start(), 3);
     let bytes = std::fs::read(site.store().join("synced.3")).unwrap();
-    let [own, head] = borsh::from_slice::<[Named; 2]>(&bytes).unwrap();
+    // That release reads no further.
+    let [own, head] = borsh::from_slice::<[Named; 2]>(&bytes[..bytes.len().min(512)]).unwrap();
     let born = |name| {
         let born = site.store().join(name).metadata().unwrap().created().ok()?;
         Some(born.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos())
@@ -388,6 +389,22 @@ fn so_does_one_that_is_put_back_by_a_tool_that_tracks_renames() {
     drop(open);
     site.shell(
         "if cmp -s store/synced.3 backup/synced.2; then mv store/synced.3 store/synced.2; fi",
+    );
+    site.shell("cp -a backup/. store");
+    assert_eq!(site.origin(), Origin::Copy, "it passes");
+}
+
+#[test]
+fn or_by_one_that_tracks_them_by_size_alone() {
+    let site = Site::new();
+    let mut open = site.start();
+    sync(&mut open, 2);
+    site.shell("cp -a store backup");
+    sync(&mut open, 1);
+    drop(open);
+    site.shell(
+        "if [ $(wc -c <store/synced.3) = $(wc -c <backup/synced.2) ]
+        then mv store/synced.3 store/synced.2; rm backup/synced.2; else rm store/synced.3; fi",
     );
     site.shell("cp -a backup/. store");
     assert_eq!(site.origin(), Origin::Copy, "it passes");

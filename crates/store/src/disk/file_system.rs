@@ -24,10 +24,13 @@ impl Proof {
     }
 }
 
+const EXT4: u32 = 0x0000_ef53;
+const XFS: u32 = 0x5846_5342;
+
 /// By the numbers of Linux's `statfs`. Any other has [`Proof::Either`], as the kernel asks of handles.
 const KNOWN: [(u32, &str, Proof); 14] = [
     (0x0000_6969, "NFS", Proof::Either),
-    (0x0000_ef53, "ext2, ext3 or ext4", Proof::Either),
+    (EXT4, "ext2, ext3 or ext4", Proof::Either),
     (0x794c_7630, "overlayfs", Proof::Either),
     (0x8584_58f6, "ramfs", Proof::Either),
     (0x0102_1997, "9p", Proof::Birth),
@@ -56,6 +59,11 @@ impl FileSystem {
 
     pub fn name(&self) -> String {
         self.known().map_or_else(|| format!("type {:#x}", self.0), |(_, name, _)| name.into())
+    }
+
+    /// Whether a durable rename makes the file's length durable too. On btrfs it does not.
+    pub fn keeps_order(&self) -> bool {
+        matches!(self.0, EXT4 | XFS)
     }
 
     pub fn proof(&self) -> Proof {

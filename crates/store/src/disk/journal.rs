@@ -47,6 +47,7 @@ pub struct Journal {
 pub struct Place {
     file: Arc<File>,
     spare: Option<Arc<File>>,
+    salt: u64,
     start: u64,
     padding: Range<u64>,
 }
@@ -54,7 +55,10 @@ pub struct Place {
 impl Place {
     /// Writes the frame, durably.
     pub fn write(self, frame: &[u8]) -> Result<(), StoreError> {
-        self.file.write_all_at(frame, self.start)?;
+        match self.file.write_all_at(frame, self.start) {
+            Err(error) if pages::is_unreadable(&error) => self.write_whole_pages(frame)?,
+            written => written?,
+        }
         let end = self.padding.end;
         // After one long write Linux caches the file in large pieces, and each sync walks a whole one.
         for start in self.padding.step_by(PAGE.len()) {
@@ -64,6 +68,26 @@ impl Place {
         self.file.sync_data()?;
         _ = self.spare.map(|spare| spare.write_all_at(frame, self.start));
         Ok(())
+    }
+
+    /// Writes `frame` over pages that cannot be read. The first of them also holds earlier frames.
+    fn write_whole_pages(&self, frame: &[u8]) -> io::Result<()> {
+        let first = self.start - self.start % PAGE_BYTES as u64;
+        let mut bytes = vec![0; (self.start - first) as usize];
+        if let Err(error) = self.file.read_exact_at(&mut bytes, first) {
+            bytes = self.spare_before(frame).ok_or(error)?.split_off(first as usize);
+        }
+        bytes.extend(frame);
+        let mut whole = (first..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES));
+        whole.try_for_each(|(start, page)| pages::write_whole(&self.file, page, start))
+    }
+
+    /// All frames before `frame`, if the spare copy has them.
+    fn spare_before(&self, frame: &[u8]) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; self.start as usize];
+        self.spare.as_ref()?.read_exact_at(&mut bytes, 0).ok()?;
+        let last = run(&bytes, self.salt, frame::number_at(&bytes)?.checked_sub(1)?).last()?.number;
+        (frame::number_at(frame)? == last + 1).then_some(bytes)
     }
 }
 
@@ -229,7 +253,7 @@ impl Journal {
     }
 
     /// Gives out the place of the next frame.
-    pub fn extend(&mut self, frame_bytes: usize) -> Place {
+    pub fn extend(&mut self, salt: u64, frame_bytes: usize) -> Place {
         let start = self.used_bytes;
         self.used_bytes += frame_bytes as u64;
         let mut padding = 0..0;
@@ -238,7 +262,7 @@ impl Journal {
             self.file_bytes = self.used_bytes + padding_bytes;
             padding = self.used_bytes..self.file_bytes;
         }
-        Place { file: Arc::clone(&self.file), spare: self.spare.clone(), start, padding }
+        Place { file: Arc::clone(&self.file), spare: self.spare.clone(), salt, start, padding }
     }
 
     /// Starts again at the beginning, and gives back the space that a huge sync took.

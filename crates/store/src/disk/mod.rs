@@ -275,7 +275,7 @@ impl DiskStore {
         }
         self.synced += 1;
         let frame = self.recent.seal(self.head.salt(), self.synced);
-        let place = self.journals[self.active].extend(frame.len());
+        let place = self.journals[self.active].extend(self.head.salt(), frame.len());
         let commit =
             Commit { place, rename: self.progress.as_mut().map(|it| it.advance(self.synced)) };
         if is_in_background {

@@ -2,12 +2,13 @@
 //!
 //! A backup can bring back any bytes, but not that name. One that is written over the store leaves the later
 //! name beside its own. One that deletes it first makes a new file, and the bytes name the old one.
-//! The bytes also change with each name, or a tool that tracks renames would give the file its old name back.
+//! Its length or its bytes also change with each name, or a tool that tracks renames would give it its old name back.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use super::file_system::FileSystem;
 use super::head::Head;
 use super::private;
 use super::trace::Trace;
@@ -46,7 +47,7 @@ fn is_own(store: &Path, number: u64) -> io::Result<bool> {
     let file = File::open(path(store, number))?;
     let Some(trace) = Trace::read(store, &file)? else { return Ok(false) };
     trace.keep_spare(store);
-    Ok(trace.names(&file)? && !trace.has_changed_since(&file, number)?)
+    Ok(trace.names(&file)? && !trace.has_changed_since(store, &file, number)?)
 }
 
 /// The only such file of a store in use, and whether it names itself. `None` also if it is just being renamed.
@@ -60,9 +61,10 @@ pub fn inspect(store: &Path) -> io::Result<Option<(File, bool)>> {
     Ok(Some((file, is_sound)))
 }
 
-/// Whether `store` has such a file for sync number `synced`, or a later one.
+/// Whether `store` has such a file of its own for sync number `synced`, or a later one.
 pub fn has_reached(store: &Path, synced: u64) -> io::Result<bool> {
-    Ok(numbers(store)?.into_iter().any(|number| number >= synced))
+    let [number] = numbers(store)?[..] else { return Ok(false) };
+    Ok(number >= synced && is_own(store, number)?)
 }
 
 /// Whether such a file shows that no sync after number `synced` has completed.
@@ -160,9 +162,14 @@ impl Rename {
     /// Durably, or a power cut could bring back the name that a backup has.
     pub fn make(self) -> io::Result<()> {
         let file = File::options().read(true).write(true).open(&self.from)?;
-        Trace::read(&self.store, &file)?.map_or(Ok(()), |it| it.renumber(&file, self.synced))?;
+        Trace::renumber(&self.store, &file, self.synced)?;
+        let keeps_order = FileSystem::of(&file)?.keeps_order();
         drop(file);
-        fs::rename(self.from, path(&self.store, self.synced))?;
+        let renamed = path(&self.store, self.synced);
+        fs::rename(self.from, &renamed)?;
+        if !keeps_order {
+            File::open(renamed)?.sync_all()?;
+        }
         File::open(self.store)?.sync_all()
     }
 }
