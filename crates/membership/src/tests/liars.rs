@@ -182,7 +182,9 @@ fn two_seeds_alone_are_not_believed() {
 #[test]
 fn mangled_messages_cause_no_panic_and_no_change() {
     let mut fleet = Fleet::found(12, 6);
-    let samples = super::formats::samples(fleet.fact(3));
+    let mut samples = super::formats::samples(fleet.fact(3));
+    // The pinned one is of the first level, and would have its sender evicted as a straggler.
+    samples[0] = Message::Pong { nonce: 1, levels: Default::default() };
     for round in 0..20_000 {
         let mut bytes = samples[round % samples.len()].encode();
         let random = &mut fleet.wire.random;
