@@ -12,7 +12,7 @@
 |---|---|
 | A file appears that cannot be read or parsed, or the folder cannot be listed or written | The run stops |
 | A file is there as the run begins | The run deletes it, and waits 250 ms. A `cancel` that is alive puts its file back within 20 ms |
-| The `cancel` has no room for its file | It deletes the run's empty file `heeding-cancels`, and the run stops |
+| The `cancel` has no room for its file | It deletes the run's empty file `heeding`, and the run stops |
 | The `cancel` may not write in the folder at all | It says at once that nothing is stopped |
 
 The file is readable by all and has a shared lock, but nothing rests on either. `node join` now heeds cancels too.

@@ -20,7 +20,7 @@ use thistle_wallet::payout::MAX_NAME_BYTES;
 
 const PREFIX: &str = "waiting-cancel-";
 /// An empty file, without which no command goes on.
-const HEEDING: &str = "heeding-cancels";
+const HEEDING: &str = "heeding";
 pub(crate) const LOOK_GAP: Duration = Duration::from_millis(20);
 /// How long a command that has deleted a file gives its `cancel` to put it back.
 const RETURN_PATIENCE: Duration = Duration::from_millis(250);

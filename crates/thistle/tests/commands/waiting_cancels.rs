@@ -24,7 +24,7 @@ fn outage() -> (Folder, String) {
 
 /// Starts `command`, and waits until it looks for cancels.
 fn start_heeding(folder: &Folder, command: Command) -> Process {
-    let heeding = folder.path("alice/heeding-cancels");
+    let heeding = folder.path("alice/heeding");
     thistle_program::files::remove(&heeding).unwrap();
     let run = Process::start(command, folder.path("run.log"));
     wait_until("it heeds cancels", || heeding.exists());
