@@ -9,7 +9,7 @@ use thistle_money::{Amount, NetworkId, PaymentUri, WalletAddress};
 use thistle_wallet::payout::{self, Problems};
 use thistle_wallet::{Payee, Recipient};
 
-use crate::cells::may_be_escaped;
+use crate::cells::{inert, may_be_escaped};
 use crate::form;
 use crate::headings::resembles_memo;
 use crate::memos::Memos;
@@ -380,6 +380,8 @@ fn read_row(
     if memo.contains(char::REPLACEMENT_CHARACTER) {
         return Err("the memo is not UTF-8; save the file as \"CSV UTF-8\"".into());
     }
+    // The results repeat a request's memo, in a cell that cannot hold every text as it is.
+    let memo = if memo == inert(&request.memo).trim() { "" } else { memo };
     if may_be_escaped(memo) && layout.header.iter().any(|it| RESULT_COLUMNS.contains(&it.trim())) {
         return Err(
             "the memo has an apostrophe that the results may have put before a sign; take the \
@@ -507,6 +509,16 @@ mod tests {
         assert_refused(&format!("address,amount\n{two},3"), "asks for 2 tokens, not 3");
         let cut = any.to_string().replace("%20b", "");
         assert_refused(&format!("address,amount\n{cut},3"), "row 2: the request has been cut");
+    }
+
+    #[test]
+    fn results_are_read_again_whatever_memo_a_request_has() {
+        let address = address_of(&Seed([2; 32]), NETWORK);
+        for memo in ["=1+1", "-5", "'=x", " lead", "trail "] {
+            let request = PaymentUri { address, amount: None, memo: memo.into(), expires: None };
+            let text = format!("address,amount,memo,status\n{request},1,{},unpaid\n", inert(memo));
+            assert_eq!(read(text.as_bytes(), NETWORK, None).unwrap().rows[0].memo, memo);
+        }
     }
 
     #[track_caller]
