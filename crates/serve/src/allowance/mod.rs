@@ -247,11 +247,15 @@ fn fate_of(
         return Ok(Fate::Stopped);
     }
     let paid = if wallet.is_taken_elsewhere(id)? { Fate::PaidElsewhere } else { Fate::Paid };
+    let in_parts = wallet.taken_of_batch(id)?.0;
     Ok(match wallet.order(id)? {
         OrderState::Paid(receipt) => paid(receipt.outputs.iter().map(|it| it.amount.0).sum()),
         OrderState::UnderWay(_) => Fate::UnderWay,
         _ if wallet.is_id_taken(id)? => paid(u64::MAX),
         OrderState::Refused(SendError::IdClosed) => Fate::Stopped,
+        _ if wallet.is_batch_proposed(id) => Fate::UnderWay,
+        // Until the log is read, this store may lack some of the parts.
+        _ if in_parts > 0 => Fate::Paid(if has_read_log { in_parts } else { u64::MAX }),
         _ if has_read_log && wallet.is_batch_stopped(id)? => Fate::Stopped,
         _ if has_read_log && !wallet.is_batch_booked(id)? => Fate::Unbooked,
         _ => Fate::Unheard,

@@ -53,6 +53,13 @@ impl Batch {
         batches
     }
 
+    /// Unpaid items only get fewer within a version, so whatever is cut anew lies within an earlier batch.
+    pub fn is_part_of(&self, whole: &Batch) -> bool {
+        (self.payout, self.version) == (whole.payout, whole.version)
+            && whole.items.start <= self.items.start
+            && self.items.end <= whole.items.end
+    }
+
     pub fn overlaps(&self, other: &Batch) -> bool {
         self.payout == other.payout
             && self.items.start < other.items.end

@@ -112,6 +112,37 @@ impl Wallet {
         })
     }
 
+    /// Whether this is the id of a batch, and the log may yet take this copy's intent for some of its items.
+    pub fn is_batch_proposed(&self, id: &str) -> bool {
+        Batch::of(id).is_some_and(|batch| {
+            self.proposed_ids()
+                .iter()
+                .filter_map(|it| Batch::of(it))
+                .any(|it| it.is_part_of(&batch))
+        })
+    }
+
+    /// How much of the batch with this id is committed or paid, under any ids. A run that skips some of its
+    /// items pays the others in smaller batches.
+    pub fn taken_of_batch(&self, id: &str) -> Result<Amount, WalletError> {
+        let Some(whole) = Batch::of(id) else { return Ok(Amount::ZERO) };
+        self.read(|books| {
+            let Some(payout) = books.standing_by_key(&whole.payout)? else {
+                return Ok(Amount::ZERO);
+            };
+            let mut units = 0_u64;
+            for number in whole.items.clone() {
+                if let Some(item) = books.item(payout.number, number)?
+                    && let State::Taken { batch, .. } = &item.state
+                    && Batch::of(batch).is_some_and(|it| it.is_part_of(&whole))
+                {
+                    units = units.saturating_add(item.mark.units);
+                }
+            }
+            Ok(Amount(units))
+        })
+    }
+
     /// How many batches of the payout with this id have been decided, and how many it has with its unpaid rows.
     pub fn paid_batches(&self, id: &str) -> Result<(usize, usize), WalletError> {
         let Some(payout) = self.find_payout(id)? else { return Ok((0, 0)) };

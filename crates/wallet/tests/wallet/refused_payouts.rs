@@ -116,9 +116,25 @@ fn a_run_skips_and_names_the_row_whose_inboxes_are_stalled() {
         if copy.wallet.funds().0 == 0 || copy.balance().has_stalled_records {
             return false;
         }
+        let began = heard(&copy);
+        let file = rows(payees.clone());
+        let admitted = town.ask(&copy, async move |wallet| {
+            let mut admitted = Vec::new();
+            let admit = async |dues| {
+                admitted = dues;
+                Ok::<_, PayoutError>(())
+            };
+            let mut payout = Payout::new(&wallet, Some(&file), Some("wages"), began).unwrap();
+            payout.book_if(Aim::Pay, || PATIENCE, admit).await.unwrap();
+            admitted
+        });
         let run = run(copy.wallet.clone(), rows(payees), "wages".into(), heard(&copy));
         let (results, failure) = town.world.block_on(copy.id, run).unwrap();
         assert_eq!(statuses(&results), [Status::Paid, Status::Unpaid]);
+        // A daily limit has charged for the whole batch, whose own id has paid nothing.
+        let [(whole, _)] = &admitted[..] else { panic!("{admitted:?}") };
+        assert_eq!(copy.wallet.is_id_taken(whole), Ok(false));
+        assert_eq!(copy.wallet.taken_of_batch(whole).unwrap().0, 5);
         let failure = failure.unwrap().to_string();
         assert!(
             failure.contains("row 3") && !failure.contains("row 2"),
