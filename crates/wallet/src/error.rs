@@ -153,7 +153,7 @@ pub enum SendError {
          was paid; to pay it all the same, give it an id of your own"
     )]
     RequestPaid,
-    /// An unpaid row of a payout has a payment request with these terms.
+    /// An unpaid row of a payout has a payment request with these terms, or is about to pay it.
     #[error(
         "an unpaid row of a payout has this request. Nothing was paid; finish that payout, or amend it to \
          drop the row first"

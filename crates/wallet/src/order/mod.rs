@@ -34,7 +34,7 @@ use thistle_money::{OneTimeKey, TxId};
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
 pub(crate) use remarks::Remark;
-pub(crate) use requests::requests_met;
+pub(crate) use requests::{requests_for, requests_met};
 pub(crate) use state::Refusal;
 pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{Fingerprint, IdPeek, IdUse};

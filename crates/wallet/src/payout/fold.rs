@@ -7,21 +7,21 @@
 //! | `Change` | Its version is current, and what it drops is unpaid. If it has rows: since its writer's check no payout has gained any, and none of their requests was sent | Items are dropped and added, and the version rises if any are. It opens or holds |
 //! | `Cancel` | Its nonce is new | Held, and the version rises |
 //! | An intent's batch | The payout is open at that version, and its items are unpaid | They are taken |
-//! | An intent's single payment | No unpaid item has a request that it pays | |
+//! | An intent's single payment | No unpaid item has a request that it pays. Under a request's id: no unpaid item of an open payout would pay that request | |
 //! | `Ended`, burnt | It is the transaction's first end | Its items are unpaid, and it acts as a cancel |
 //! | `Reported` | Its version is current | The guard knows that its user saw all paid |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::TxId;
-use thistle_payout_rules::{Name, Place};
+use thistle_payout_rules::{Mark, Name, Place, Request};
 use thistle_store::{StoreError, StoreExt, Table};
 
 use super::batch::Batch;
 use super::items::{Standing, State, Terms};
 use super::record::{Cancel, Change, Record};
 use crate::books::{Books, HEAD, missing};
-use crate::order::{Life, Stop, requests_met};
-use crate::payment::{Line, Order};
+use crate::order::{Life, Stop, requests_for, requests_met};
+use crate::payment::{Destination, Line, Order};
 
 /// The nonces of the cancels that have counted.
 const CANCELS_DONE: Table = Table(87);
@@ -190,11 +190,35 @@ impl Books {
         Ok(true)
     }
 
-    /// Whether it is a single payment of a request that an unpaid item has.
+    /// Whether it is a single payment of a request that an unpaid item has, or is about to pay.
     pub(crate) fn pays_reserved(&self, order: &Order) -> Result<bool, StoreError> {
-        self.requests_sent_by(order)
-            .iter()
-            .try_fold(false, |any, it| Ok(any || self.is_reserved(it)?))
+        for request in self.requests_sent_by(order) {
+            if self.is_reserved(&request)?
+                || order.id.as_ref() == Some(&request) && self.is_due_as_row(&request, order)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an open payout would pay the order's request too, even by a bare row. The guard looks at a held
+    /// one as that opens.
+    fn is_due_as_row(&self, request: &str, order: &Order) -> Result<bool, StoreError> {
+        let [Line { to: Destination::Wallet(to), amount, memo }] = &order.lines[..] else {
+            return Ok(false);
+        };
+        let open =
+            self.standings()?.into_iter().filter(|it| it.held_since.is_none() && it.unpaid > 0);
+        let open = Vec::from_iter(open.map(|it| it.number));
+        let Some(first) = open.first() else { return Ok(false) };
+        let address = to.address(self.network);
+        let has_memo = requests_for(address, *amount, "").all(|it| it != request);
+        let terms = Request { has_amount: true, has_memo, expires: None };
+        let sent = Mark::of((address, *amount, memo));
+        Ok(self.items_to(&sent.payee, *first)?.iter().any(|(payout, item)| {
+            open.contains(payout) && item.state == State::Unpaid && terms.is_met(sent, item.mark)
+        }))
     }
 
     fn requests_sent_by(&self, Order { id, lines }: &Order) -> Vec<String> {

@@ -188,6 +188,22 @@ fn no_copy_sends_a_request_that_an_unpaid_row_has_and_a_plain_row_keeps_it() {
 }
 
 #[test]
+fn no_copy_sends_a_request_that_a_plain_row_of_an_unfinished_payout_would_pay() {
+    for (memo, is_elsewhere) in [("rent", false), ("rent", true), ("", true)] {
+        let (mut town, [payer, other, shop]) = scene(1, 7);
+        book(&mut town, &payer, &plain(&shop), MARCH, Aim::Pay).unwrap();
+        let sender = if is_elsewhere { &other } else { &payer };
+        let mut send = |payment| town.ask(sender, async move |it| it.send(payment).await.map(drop));
+        assert_eq!(send(request(&shop, memo)), Err(SendError::Reserved));
+        assert_eq!(send(request(&shop, "water")), Ok(()));
+        assert_eq!(pay(&mut town, &payer, &plain(&shop), MARCH).unwrap().1, None);
+        let mut memos = received(&mut town, &shop);
+        memos.sort();
+        assert_eq!(memos, ["rent", "water"]);
+    }
+}
+
+#[test]
 fn a_request_that_was_dropped_and_sent_comes_back_only_with_leave() {
     for case in 0..8 {
         let [has_own_id, has_memo, is_plain] = [1, 2, 4].map(|bit| case & bit > 0);
