@@ -36,7 +36,7 @@ Not tried: NFS, ZFS, a real SMB share, and the whole test suite on overlayfs. Th
 | Six tests of honest stores of 0.5.0, replaced by one | Right. Their mechanism is gone, and the new test demands the opposite. |
 | `crashes_lost_renames_and_chores_raise_no_alarm` | Right. The head is written after the rename is durable, so no crash leaves the old test's state. |
 | `crash_unfollowed` | Its stores now all fall to the rule for marks of 0.5.0. One test still fails without the rule for a missing `synced.N`, as a trial showed. |
-| `upgrade-stall-0.5.0` | Its promises are the same, and its operators follow the manual. Only `upgrade-stall-0.6.0` now shows that a group reopens with no operator. |
+| `upgrade-stall-0.5.0` | Its promises are the same, and its operators follow the manual. One run had no violation in 2,039 payments. Only `upgrade-stall-0.6.0` now shows that a group reopens with no operator. |
 
 The tester changed two. `the_trace_of_progress_keeps_the_layout_that_0_6_0_reads` reads 512 bytes, as that release does.
 `a_node_outlives_an_unreadable_page_anywhere_in_its_store` does not ask that the hole in `synced.N` be written again, since a hole has no sector.
