@@ -35,13 +35,15 @@ The words still restore the wallet then, and the swept coins show as `lost`.
 
 On real nodes, a rescue from the words once found no coin at all, and exited 0. A sync that only collects writes its last head to two homes, and here both had frozen.
 A folder that began from the words now always reports `lacks_records`, and exits 1. `words_that_lead_to_no_coin_do_not_call_the_rescue_whole` has the case.
-Writing that head to the third home too would save the income, for 7 more requests in each sync. It was not tried.
+The same held for all the income of a server that only collects. A leader now shows the third home a head after each batch whose notes it clears, for 7 more requests: see `the_words_find_what_a_sync_or_a_server_has_only_collected`.
+It is a head of its own, which a command waits for, up to one timeout, while it clears its notes. A write beside the other two would be dropped as soon as they had answered.
+The first attempt did so after every fact. That cost each payment 7 requests and a round trip, which `an_entry_and_a_fact_after_it_take_two_heads_in_all` caught.
 
 ## What is left
 
 - A false word can burn coins. So can a spend that a dead copy left with members that do not answer, if the last home lacks its intent too.
-- An intent that lost only to a cancel leaves no spend. A folder that lacks that cancel pays it.
-- From the words, income is lost if its note was cleared and only the frozen homes have its record. So is the change of a payment whose first coin was such income, and a payment to an address that only they know.
+- An intent that lost to a cancel, or to a payment with unknown coins, leaves no spend to see. [A folder that lacks the winner pays it](bugs/older-folder-rescues-a-lost-payment.md).
+- From the words, income is lost if its note was cleared while the last home was out of reach. So is the change of a payment whose first coin was such income, and a payment to an address that only they know.
 - If all slots of a page are frozen too, a folder that needs the page cannot begin.
 - Coins that a release before 0.5.0 may have bound, and that the folder has not checked, are withheld.
 - The API and the page have no rescue, since it wants every server stopped. A browser's wallet is rescued from its words.

@@ -99,6 +99,14 @@ impl Homes {
         }
     }
 
+    /// Shows `head` only to the home that is left out, which is all that a rescue may have.
+    pub async fn back_up(&self, client: &Client, ballot: Ballot, head: &[u8]) {
+        let [.., last] = self.order.get().unwrap_or([0, 1, 2]);
+        if !client.stalls().contains(&self.places[last].address()) {
+            client.timeout(self.timeout(), self.write(client, last, ballot, head)).await;
+        }
+    }
+
     /// Looks at a quorum. If `is_thorough`, the third home is heard when it could settle open entries.
     pub async fn peek(&self, client: &Client, is_thorough: bool) -> Result<Sight, Error> {
         let ask = |home: usize| {

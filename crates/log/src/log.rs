@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     pub salvages: Callers<()>,
     pub is_abandoned: Cell<bool>,
     pub abandoned: Notify,
+    /// The turn must not end its work without a head for the third home.
+    pub wants_backup: Cell<bool>,
     /// The copy holds a turn.
     pub has_turn: Cell<bool>,
     /// It has also folded all that it adopted.
@@ -109,6 +111,7 @@ impl Log {
             salvages: Callers::default(),
             is_abandoned: Cell::new(false),
             abandoned: Notify::new(),
+            wants_backup: Cell::new(false),
             has_turn,
             is_leading,
             changed,
@@ -190,6 +193,13 @@ impl Log {
             // It only saves others time, so its failure is nobody's concern.
             let _ = self.ask(&self.0.finishes).await;
         }
+    }
+
+    /// Has the turn, if this copy holds it, show the third home what is decided when its work ends. One that ends
+    /// with a fact otherwise leaves that home behind, which only a [`salvage`](Self::salvage) would notice.
+    pub fn back_up(&self) {
+        self.0.wants_backup.set(self.0.has_turn.get());
+        self.0.changed.notify_all();
     }
 
     /// Gives the log up for the rest of this run. Nothing more is written, and all but [`salvage`](Self::salvage)

@@ -238,15 +238,22 @@ impl<'a> Term<'a> {
     }
 
     fn rest(&mut self, now: Time) -> Option<Time> {
-        if self.stage == Stage::Resting || self.is_busy() {
+        let has_rested = self.stage == Stage::Resting;
+        if has_rested && !self.run.shared.wants_backup.get() || self.is_busy() {
             return None;
         } else if now < self.rest_due && !self.run.shared.finishes.any() {
             return Some(self.rest_due);
         }
         self.run.turns.borrow_mut().stop_waiting();
         self.stage = Stage::Resting;
+        self.run.shared.wants_backup.set(false);
         let (run, (ballot, head, _)) = (self.run, self.next_head());
-        let announced = async move { run.homes.announce(&run.client(), ballot, &head).await };
+        let announced = async move {
+            match has_rested {
+                true => run.homes.back_up(&run.client(), ballot, &head).await,
+                false => run.homes.announce(&run.client(), ballot, &head).await,
+            }
+        };
         (self.resting, self.third_home_due) = (Some(announced.boxed_local()), now + REST_AFTER);
         None
     }
@@ -291,6 +298,7 @@ impl Drop for Term<'_> {
         let shared = self.run.shared;
         shared.has_turn.set(false);
         shared.is_leading.set(false);
+        shared.wants_backup.set(false);
         shared.finishes.answer(&Ok(()));
         self.flights.iter().for_each(|flight| shared.confirms.add(&flight.confirms));
     }

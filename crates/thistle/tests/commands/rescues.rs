@@ -73,8 +73,6 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
         treasury.pay(pay).wait().unwrap();
     }
     assert!(restore(&folder, "old", &seed, "") && restore(&folder, "new", &heir, ""));
-    // A sync that only collects leaves one home behind. A cancel ends by telling that one too.
-    folder.run("wallet --dir old cancel unused");
     let rescue = |copy: &str| format!("wallet --dir {copy} rescue {new} --yes --json");
     folder.refuses(&rescue("old"), "needs no rescue");
 

@@ -197,6 +197,10 @@ impl Wallet {
             for entry in appended {
                 entry.outcome().await?;
             }
+            if !notes.is_empty() {
+                // With these notes gone, a rescue from the seed has only one home to learn of their coins from.
+                wallet.0.log.back_up();
+            }
             wallet.until(|| wallet.read(|books| Ok(books.totals.first_chore >= start))).await?;
             wallet.change(|books| books.drop_chores(end))?;
             wallet.0.progress.notify_all();

@@ -22,6 +22,7 @@ use thistle_store::{StoreError, StoreExt};
 
 use crate::books::{Books, HEAD};
 use crate::claim::Collector;
+use crate::order::{Life, Stop};
 use crate::search::Search;
 use crate::{InvalidPayment, Wallet, WalletError};
 use survey::Survey;
@@ -90,7 +91,7 @@ enum Stage {
     #[default]
     Unneeded,
     Begun,
-    /// A coin has signed a transaction that the salvaged log lacks, so that log's last intents may have lost.
+    /// A coin's spend or a quorum of homes contradicts the salvaged log, so that log's last intents may have lost.
     Outdated,
 }
 
@@ -133,8 +134,9 @@ impl Wallet {
             let mut survey = Survey::new(&wallet, keys);
             survey.run().await?;
             wallet.sweep(survey.free_coins().await?, keys).await?;
+            let report = wallet.report_rescue(&survey)?;
             wallet.durable().await?;
-            Ok(wallet.report_rescue(&survey)?)
+            Ok(report)
         })
         .await
     }
@@ -193,7 +195,11 @@ impl Wallet {
     /// The notes stay in their inboxes, since nothing logs them. So another store finds them too.
     async fn find_coins(&self) -> Result<(), WalletError> {
         self.heed_stalls()?;
-        self.0.log.salvage().await?;
+        match self.0.log.salvage().await {
+            // Homes have returned, and an earlier salvage has folded entries that lost.
+            Err(thistle_log::Error::Contradicted) => self.enter_stage(Stage::Outdated)?,
+            salvaged => salvaged?,
+        }
         if !self.is_imported()? {
             return Err(WalletError::UnreadPages);
         }
@@ -219,6 +225,8 @@ impl Wallet {
         let mut dropped_orders = Vec::new();
         for id in self.read(Books::placed_orders)?.into_iter().filter_map(|it| it.order.id) {
             if !self.is_id_taken(&id)? {
+                // A home that returns may have its intent, and the owner may have paid it anew by then.
+                self.write(|books| books.log_stop(&id, Life::FIRST, Stop::Close))?;
                 dropped_orders.push(id);
             }
         }

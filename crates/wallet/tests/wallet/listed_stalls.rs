@@ -6,8 +6,8 @@ use std::time::Duration;
 use thistle_client::Stalls;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, OneTimeKey, Source};
-use thistle_wallet::{Balance, Kind, Payee, Payment, Recipient, SendError};
-use thistle_world::Purse;
+use thistle_wallet::{Balance, Kind, Payee, Payment, Recipient, SendError, Waiting};
+use thistle_world::{PATIENCE, Purse};
 
 use crate::completeness::inboxes;
 use crate::hostile::{loosen, post, write};
@@ -46,12 +46,23 @@ fn a_known_stall_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin
             let [step, units, ..] = hash("order", &(round, from as u32)).0;
             let (to, units) = ((from + 1 + usize::from(step) % 99) % 100, 1 + u64::from(units));
             let mut payment = named(&format!("{round}-{from}"), &holders[to], units);
-            // With an id, it would wait for its frozen coin.
-            payment.id.take_if(|_| round % 2 == 0 || frozen[from] > 0);
+            payment.id.take_if(|_| round % 2 == 0);
             orders.push((from, to, units, town.start(&holders[from], payment)));
         }
         let start = town.world.now();
         for (from, to, units, order) in orders {
+            // One with an id waits for its frozen coin, until it is cancelled.
+            let (payer, id) = (&holders[from], format!("{round}-{from}"));
+            let waits = || {
+                let orders = payer.wallet.orders().unwrap();
+                frozen[from] > 0 && orders.iter().any(|it| it.waiting == Waiting::Stalled)
+            };
+            assert!(town.world.run_until(PATIENCE, |_| order.is_finished() || waits()));
+            if !order.is_finished() && !town.ask(payer, async |it| it.cancel(id).await).unwrap() {
+                assert_eq!(town.world.finish(order), Err(SendError::IdClosed));
+                unpaid.push("cancelled");
+                continue;
+            }
             match town.world.finish(order) {
                 Ok(receipt) => {
                     paid.insert(receipt.outputs[0].key, to);

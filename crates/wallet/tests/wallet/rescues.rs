@@ -8,7 +8,9 @@ use thistle_world::{Id, Verdict};
 use crate::completeness::{look, records};
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, ask_and_give_up};
-use crate::town::{Holder, ROUND_TRIP, Town, named, plain, recipient, request, seeds, silence};
+use crate::town::{
+    Holder, OLD, ROUND_TRIP, Town, named, plain, recipient, request, seeds, silence,
+};
 
 const OWNERS: std::ops::Range<u32> = 0..200;
 const BANK: u32 = 200;
@@ -26,18 +28,23 @@ struct Scene {
 impl Scene {
     /// The owner's first two homes can freeze, and spare all the wallets' other records and first coins.
     fn new() -> Scene {
-        let grants = OWNERS.flat_map(|name| COINS.map(|units| (name, units)));
+        Scene::from(0)
+    }
+
+    /// The owner's name is `first` or later.
+    fn from(first: u32) -> Scene {
+        let grants = OWNERS.flat_map(|name| COINS.map(|units| (first + name, units)));
         let mut town = Town::new(1, 60, &Vec::from_iter(grants.chain([(BANK, 10_000)])));
         let coin = |index| town.world.genesis().output(index).unwrap().0.key.address();
         let is_apt = |name: &u32| {
-            let mut kept = [*name, BANK, HEIR].map(|name| records(&town, name)).concat();
+            let mut kept = [first + name, BANK, HEIR].map(|name| records(&town, name)).concat();
             let homes = kept.drain(..2).map(|home| town.world.group(home));
             let lost = Vec::from_iter(homes.flat_map(|group| group[..3].to_vec()));
             kept.extend((3 * name..3 * name + 3).chain([3 * OWNERS.end]).map(coin));
             let works = |it| town.world.group(it).iter().filter(|id| lost.contains(id)).count() < 3;
             kept.into_iter().all(works)
         };
-        let name = OWNERS.into_iter().find(is_apt).unwrap();
+        let name = first + OWNERS.into_iter().find(is_apt).unwrap();
         let [owner, bank, heir] = [name, BANK, HEIR].map(|name| town.create(name));
         Scene { homes: town.homes(name), town, owner, bank, heir }
     }
@@ -245,18 +252,155 @@ fn words_that_lead_to_no_coin_do_not_call_the_rescue_whole() {
     assert_eq!((report.moved.0, report.lacks_records, report.is_whole()), (0, true, false));
 }
 
+#[test]
+fn the_words_find_what_a_sync_or_a_server_has_only_collected() {
+    for is_served in [false, true] {
+        let mut scene = Scene::new();
+        let owner = scene.reopened();
+        // The homes that will freeze are the quickest, so they are the quorum.
+        let (id, last) = (owner.id, scene.homes[2]);
+        scene.town.world.filter(move |it| match request(it) {
+            Some(request) if it.from == id && request.address() == last => {
+                Verdict::Delay(ROUND_TRIP / 2)
+            }
+            _ => Verdict::Pass,
+        });
+        if is_served {
+            scene.town.go_online(&owner);
+        }
+        for _ in 0..3 {
+            scene.town.send(&scene.bank, plain(&owner, 100)).unwrap();
+            match is_served {
+                true => scene.town.world.run_for(90 * SECOND),
+                false => _ = scene.town.sync(&owner),
+            }
+        }
+        scene.town.crash(&owner);
+        scene.freeze();
+        let words = scene.town.seed_only(owner.name);
+        expect_all(&scene.rescue(&words), 7300);
+    }
+}
+
+#[test]
+fn an_old_backup_moves_thousands_of_coins_that_came_after_it() {
+    let mut scene = Scene::new();
+    scene.owner.wallet.flush().unwrap();
+    let backup = scene.owner.disk.snapshot();
+    scene.town.send(&scene.owner, plain(&scene.bank, 1500)).unwrap();
+    scene.town.sync(&scene.owner);
+    scene.town.crash(&scene.owner);
+    let recipients = vec![recipient(scene.owner.wallet.address(), 1, ""); 1000];
+    let payment = Payment { id: None, recipients };
+    let paid = [(); 2].map(|()| scene.town.send(&scene.bank, payment.clone()).unwrap().outputs);
+    scene.freeze();
+    let stalls = scene.town.world.honest_nodes().next().unwrap().1.stalls().clone();
+    let spared = paid.iter().flatten().filter(|it| !stalls.contains(&it.key.address())).count();
+    let (copy, to) = (scene.town.open(scene.owner.name, backup), scene.heir.wallet.address());
+    let wallet = copy.wallet.clone();
+    let killed = scene.town.world.spawn(copy.id, async move { wallet.rescue(to).await });
+    while copy.history().iter().filter(|it| it.memo == "rescue").count() < 300 {
+        assert!(!killed.is_finished());
+        scene.town.world.run_for(ROUND_TRIP * 4);
+    }
+    scene.town.crash(&copy);
+    let copy = scene.town.open(copy.name, copy.disk);
+    let report = scene.rescue(&copy);
+    expect_all(&report, 5500 + spared as u64);
+    assert!(report.has_stalled_records, "the other notes are not mentioned");
+}
+
+/// The owner's payment `rent` has reached only the last home, and another copy has the other two to itself.
+fn strand_the_rent(scene: &mut Scene) -> Holder {
+    let second = scene.town.restore(scene.owner.name);
+    scene.town.send(&scene.owner, named("first", &scene.bank, 1000)).unwrap();
+    silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
+    ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, 1500));
+    scene.town.world.run_for(5 * SECOND);
+    scene.town.crash(&scene.owner);
+    silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+    second
+}
+
+#[test]
+#[should_panic(expected = "the rent is paid")] // Known bug: older-folder-rescues-a-lost-payment
+fn an_intent_that_has_lost_to_a_cancel_is_not_paid() {
+    let mut scene = Scene::new();
+    let second = strand_the_rent(&mut scene);
+    assert_eq!(scene.town.ask(&second, async |it| it.cancel("rent".into()).await), Ok(false));
+    scene.town.crash(&second);
+    scene.freeze();
+    let older = scene.town.open(scene.owner.name, scene.owner.disk.clone());
+    scene.rescue(&older);
+    assert_eq!(scene.banked(), 1000, "the rent is paid");
+}
+
+#[test]
+#[should_panic(expected = "the rent is paid twice")] // Known bug: older-folder-rescues-a-lost-payment
+fn an_id_that_has_been_paid_with_unknown_income_is_not_paid_again() {
+    let mut scene = Scene::new();
+    let second = strand_the_rent(&mut scene);
+    scene.town.send(&scene.bank, plain(&second, 1500)).unwrap();
+    scene.town.sync(&second);
+    scene.town.send(&second, named("rent", &scene.bank, 1500)).unwrap();
+    scene.town.crash(&second);
+    scene.freeze();
+    let older = scene.town.open(scene.owner.name, scene.owner.disk.clone());
+    scene.rescue(&older);
+    assert_eq!(scene.banked(), 1000, "the rent is paid twice");
+}
+
+/// Its sweeps are final, and the new wallet has not been told of them.
+#[test]
+fn a_rescue_goes_on_when_homes_return_with_another_log() {
+    let mut scene = Scene::new();
+    let second = strand_the_rent(&mut scene);
+    scene.town.send(&second, named("rent", &scene.bank, 1500)).unwrap();
+    scene.town.crash(&second);
+    let lost = scene.freeze();
+    let words = scene.town.seed_only(scene.owner.name);
+    drop_requests(&mut scene.town, &words, |it| matches!(it, Request::Post { .. }));
+    assert!(scene.try_rescue(&words).unwrap().unfinished.0 >= 4000);
+    scene.town.reopen(&lost);
+    let words = scene.town.run_again(&words);
+    let report = scene.rescue(&words);
+    expect_all(&report, 4500);
+    assert_eq!((report.lacks_records, scene.banked()), (true, 2500));
+}
+
+/// Its intent has reached only a home that freezes, and so has its coin.
+#[test]
+fn an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return() {
+    let mut scene = Scene::new();
+    let lost = scene.town.world.group(scene.homes[0])[..3].to_vec();
+    let units = (1..100).find(|units| {
+        let key = scene.town.send(&scene.bank, plain(&scene.owner, *units)).unwrap().outputs[0].key;
+        lost.iter().all(|id| scene.town.world.group(key.address()).contains(id))
+    });
+    scene.town.sync(&scene.owner);
+    scene.town.go_online(&scene.owner);
+    scene.town.send(&scene.owner, named("first", &scene.bank, 1000)).unwrap();
+    scene.town.world.run_for(2 * SECOND);
+    let before = scene.town.sync(&scene.bank).balance.spendable;
+    silence(&mut scene.town, &scene.owner, scene.homes[1..].to_vec());
+    ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, units.unwrap()));
+    scene.town.world.run_for(5 * SECOND);
+    let owner = scene.reopened();
+    let lost = scene.freeze();
+    assert_eq!(scene.rescue(&owner).dropped_orders, ["rent"]);
+    scene.town.reopen(&lost);
+    let owner = scene.town.run_again(&owner);
+    let report = scene.rescue(&owner);
+    assert_eq!(scene.town.sync(&scene.bank).balance.spendable, before, "it is paid after all");
+    assert!(report.is_whole() && report.dropped_orders == ["rent"], "{report:?}");
+}
+
 /// The last home has an intent that lost. The other two decided another with its coin, or with another coin and its id.
 #[test]
 fn an_intent_that_has_lost_is_never_signed() {
     for (units, withheld) in [(1500, 0), (3000, 2000)] {
         let mut scene = Scene::new();
-        let second = scene.town.restore(scene.owner.name);
-        scene.town.send(&scene.owner, named("first", &scene.bank, 1000)).unwrap();
-        silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
-        ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, 1500));
-        scene.town.world.run_for(5 * SECOND);
-        scene.town.crash(&scene.owner);
-        silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+        let second = strand_the_rent(&mut scene);
         scene.town.send(&second, named("rent", &scene.bank, units)).unwrap();
         scene.town.crash(&second);
         assert_eq!(scene.banked(), 1000 + units);
@@ -309,4 +453,44 @@ fn a_rescued_folder_does_nothing_else_even_if_the_homes_return() {
     scene.town.go_online(&owner);
     scene.town.world.run_for(60 * SECOND);
     expect_all(&scene.rescue(&owner), 7000);
+}
+
+#[test]
+fn a_seed_from_before_the_log_is_rescued_with_its_later_income() {
+    for is_from_words in [false, true] {
+        let mut scene = Scene::from(OLD);
+        scene.town.send(&scene.owner, plain(&scene.bank, 1000)).unwrap();
+        scene.town.sync(&scene.owner);
+        scene.freeze();
+        let mut copy = scene.reopened();
+        if is_from_words {
+            copy = scene.town.seed_only(copy.name);
+        }
+        scene.town.send(&scene.bank, plain(&copy, 500)).unwrap();
+        expect_all(&scene.rescue(&copy), 6500);
+    }
+}
+
+#[test]
+fn a_sweep_that_nobody_has_heard_of_is_the_same_from_the_words() {
+    let mut scene = Scene::new();
+    scene.freeze();
+    let owner = scene.reopened();
+    drop_requests(&mut scene.town, &owner, |it| matches!(it, Request::Write { .. }));
+    assert_eq!(scene.rescue(&owner).unfinished.0, 7000);
+    scene.town.crash(&owner);
+    let words = scene.town.seed_only(owner.name);
+    expect_all(&scene.rescue(&words), 7000);
+}
+
+#[test]
+fn an_address_whose_inboxes_are_both_frozen_is_refused() {
+    let mut scene = Scene::new();
+    for inbox in &records(&scene.town, HEIR)[3..] {
+        scene.town.world.group(*inbox)[..3].iter().for_each(|it| scene.town.world.crash(*it));
+    }
+    scene.freeze();
+    let owner = scene.reopened();
+    assert_eq!(scene.try_rescue(&owner), Err(RescueError::Unreachable));
+    assert!(!owner.wallet.is_rescued());
 }
