@@ -1,4 +1,4 @@
-//! The date by which limits go. It is the nodes', since on one machine a wrong date and a day's rest look alike.
+//! The nodes' date. Limits go by it as well as by the machine's, on which a wrong date and a day's rest look alike.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -36,6 +36,10 @@ pub fn running_time() -> Duration {
     thistle_runtime::now() - Default::default()
 }
 
+pub fn machines_date() -> Minute {
+    unix_ms() / 60_000
+}
+
 impl Calendar {
     /// Once it is known, it stays so.
     pub fn date(&self) -> Option<Minute> {
@@ -44,7 +48,7 @@ impl Calendar {
             Source::Nodes { date, at } => {
                 Some(date.saturating_add(running_time() - at).as_secs() / 60)
             }
-            Source::Machine => Some(unix_ms() / 60_000),
+            Source::Machine => Some(machines_date()),
         }
     }
 

@@ -26,7 +26,7 @@ use thistle_wallet::{OrderState, SendError, Wallet, WalletError};
 use tokio::sync::oneshot;
 
 use self::age::{Minute, Moment};
-use self::calendar::{Calendar, running_time};
+use self::calendar::{Calendar, machines_date, running_time};
 use self::scribe::{Scribe, ScribeThread};
 use self::tally::{Asked, Fate, Tally};
 use crate::DailyLimit;
@@ -142,13 +142,17 @@ impl Allowance {
     pub fn left(&self, wallet: &Wallet) -> Result<Amount, WalletError> {
         let ids = self.tally().charged_ids();
         self.settle(wallet, &ids)?;
-        Ok(Amount(self.tally().left_of(self.limit().0, self.now())))
+        let (mut tally, now) = self.tally_now();
+        Ok(Amount(tally.left_of(self.limit().0, now)))
     }
 
-    fn now(&self) -> Moment {
-        let (start, run) = self.0.started;
+    /// The tally goes by the earliest and the latest date that it has seen, so one right clock is enough.
+    fn tally_now(&self) -> (MutexGuard<'_, Tally>, Moment) {
+        let (mut tally, (start, run)) = (self.tally(), self.0.started);
         let run = run + (running_time() - start).as_secs() / 60;
-        self.0.calendar.date().map_or(Moment::undated(run), |date| Moment { date, run })
+        let Some(date) = self.0.calendar.date() else { return (tally, Moment::undated(run)) };
+        tally.note_time(Moment { date: machines_date(), run });
+        (tally, Moment { date, run })
     }
 
     fn tally(&self) -> MutexGuard<'_, Tally> {
@@ -156,7 +160,7 @@ impl Allowance {
     }
 
     fn settle(&self, wallet: &Wallet, ids: &[String]) -> Result<(), WalletError> {
-        let (mut tally, now) = (self.tally(), self.now());
+        let (mut tally, now) = self.tally_now();
         let has_read_log = self.0.has_read_log.load(Ordering::Relaxed);
         ids.iter()
             .try_for_each(|id| tally.settle(id, now, |it| fate_of(wallet, id, it, has_read_log)))?;
@@ -169,7 +173,7 @@ impl Allowance {
 
     /// Charges all of `dues` or none, and gives word of when that is durable.
     fn charge(&self, dues: &[Due]) -> Result<oneshot::Receiver<()>, Error> {
-        let (mut tally, limit, now) = (self.tally(), self.limit(), self.now());
+        let ((mut tally, now), limit) = (self.tally_now(), self.limit());
         let left = Amount(tally.left_of(limit.0, now));
         let costs = dues.iter().map(|it| tally.cost_of(&it.id, it.amount.0, now));
         let cost = Amount(costs.fold(0, u64::saturating_add));

@@ -150,7 +150,6 @@ impl Tally {
 
     pub fn left_of(&mut self, limit: u64, now: Moment) -> u64 {
         self.note_time(now);
-        let now = self.origins.earliest(now);
         self.paid.retain(|date, sum| {
             if sum.age.is_over(now) {
                 sum.units = 0;
@@ -161,6 +160,7 @@ impl Tally {
             }
             sum.units > 0
         });
+        let now = self.origins.earliest(now);
         let paid = self.paid.values().filter(|it| it.age.counts(now)).map(|it| it.units);
         paid.chain(self.charges.values().map(|it| it.units(now))).fold(limit, u64::saturating_sub)
     }
@@ -232,7 +232,7 @@ impl Tally {
         fate: impl FnOnce(&Asked) -> Result<Fate, E>,
     ) -> Result<(), E> {
         self.note_time(now);
-        let (now, latest) = (self.origins.earliest(now), self.origins.latest(now));
+        let latest = self.origins.latest(now);
         let Some(charge) = self.charges.get_mut(id).filter(|it| it.callers == 0) else {
             return Ok(());
         };

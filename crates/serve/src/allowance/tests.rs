@@ -161,6 +161,18 @@ fn a_payment_under_a_future_date_counts_for_a_day_from_when_that_is_corrected() 
 }
 
 #[test]
+fn a_machine_whose_date_is_ahead_and_then_behind_frees_nothing() {
+    let mut disk = Disk::default();
+    disk.run(TODAY + 365 * DAY, 0, 60);
+    let mut tally = Tally::default();
+    disk.0.values().for_each(|record| tally.load(record.clone()));
+    tally.note_time(at(0));
+    assert_eq!(tally.left_of(100, Moment { date: TODAY, run: 0 }), 40);
+    tally.unsaved.into_iter().for_each(|record| disk.save(record));
+    assert_eq!([DAY, DAY + 1].map(|later| disk.run(TODAY + later, 0, 0)), [40, 100]);
+}
+
+#[test]
 fn until_the_date_is_known_no_time_has_passed_between_runs() {
     let (mut disk, mut tally) = (Disk::default(), Tally::default());
     assert_eq!(disk.run(TODAY, 10, 60), 40);

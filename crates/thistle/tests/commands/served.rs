@@ -143,9 +143,9 @@ fn a_server_that_meets_damage_in_its_books_gives_advice_that_works() {
 }
 
 /// Asks for one token to be paid to Bob.
-fn order_as_clerk(scene: &Scene, at: SocketAddr, id: usize) -> TcpStream {
-    let body = serde_json::json!({ "id": id.to_string(), "to": scene.bob, "amount": TOKEN });
-    let (body, token) = (body.to_string(), scene.folder.read("alice/shop/clerk.token"));
+fn order_as_clerk(folder: &Folder, bob: &str, at: SocketAddr, id: usize) -> TcpStream {
+    let body = serde_json::json!({ "id": id.to_string(), "to": bob, "amount": TOKEN });
+    let (body, token) = (body.to_string(), folder.read("alice/shop/clerk.token"));
     let request = format!(
         "POST /v1/payments HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
          Content-Type: application/json\r\n\r\n{body}",
@@ -175,7 +175,7 @@ fn no_kill_lets_a_token_pay_more_than_its_limit_or_costs_it_any() {
         server.wait_for_line("Tokens:");
         server
     };
-    let order = |id| order_as_clerk(&scene, at, id);
+    let order = |id| order_as_clerk(folder, &scene.bob, at, id);
     for round in 0..8 {
         let _killed = start();
         let _waiting = Vec::from_iter((8 * round..8 * round + 8).map(order));
@@ -198,7 +198,7 @@ fn no_jump_of_the_date_renews_a_running_servers_limit() {
     serve.env("LD_PRELOAD", folder.shim(include_str!("jumping_clock.c")));
     let mut server = Process::start(serve, folder.path("serve.log"));
     server.wait_for_line("Tokens:");
-    let answer = |id| std::io::read_to_string(order_as_clerk(&scene, at, id)).unwrap();
+    let answer = |id| std::io::read_to_string(order_as_clerk(folder, &scene.bob, at, id)).unwrap();
     assert!(answer(0).contains("200 OK"));
     folder.write("jump", "");
     assert!(answer(1).contains("over_limit"), "it passed its limit");
@@ -216,11 +216,43 @@ fn a_server_that_starts_under_a_future_date_counts_what_it_paid_a_minute_ago() {
         serve.env("LD_PRELOAD", &shim);
         let mut server = Process::start(serve, folder.path(format!("serve{id}.log")));
         server.wait_for_line("Tokens:");
-        let answer = std::io::read_to_string(order_as_clerk(&scene, at, id)).unwrap();
+        let answer = std::io::read_to_string(order_as_clerk(folder, &scene.bob, at, id)).unwrap();
         assert!(answer.contains(expected), "{answer}");
         server.signal(Signal::TERM);
         assert!(server.end().success());
         folder.write("jump", "");
+    }
+}
+
+#[test]
+fn a_limit_is_renewed_between_runs_only_if_a_day_has_passed_for_both_the_server_and_the_nodes() {
+    let folder = &Folder::new();
+    found(folder, 7);
+    let nodes = start_all(folder, 7);
+    let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 10"));
+    assert_eq!(folder.synced_balance("alice"), 10 * TOKEN);
+    drop(nodes);
+    let shim = folder.shim(include_str!("jumping_clock.c"));
+    folder.write("jump", "");
+    let start = |line: &str, log: String, is_ahead: bool| {
+        let mut command = folder.command(line);
+        command.envs(is_ahead.then_some(("LD_PRELOAD", &shim)));
+        Process::start(command, folder.path(log))
+    };
+    let runs = [(false, false, "200 OK"), (true, false, "over_limit"), (true, true, "200 OK")];
+    for (id, (are_nodes_ahead, is_server_ahead, expected)) in runs.into_iter().enumerate() {
+        let node = |n| start(&format!("node run --dir n{n}"), format!("n{n}.log"), are_nodes_ahead);
+        let _nodes = Vec::from_iter((0..7).map(node));
+        (0..7).for_each(|n| folder.wait_until_sealed(&format!("n{n}")));
+        let at = free_address();
+        let serve = format!("wallet --dir alice serve --listen {at} --daily-limit clerk=1");
+        let mut server = start(&serve, "serve.log".into(), is_server_ahead);
+        server.wait_for_line("Tokens:");
+        let answer = std::io::read_to_string(order_as_clerk(folder, &bob, at, id)).unwrap();
+        assert!(answer.contains(expected), "run {id}: {answer}");
+        server.signal(Signal::TERM);
+        assert!(server.end().success());
     }
 }
 
