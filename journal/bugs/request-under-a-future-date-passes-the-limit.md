@@ -21,7 +21,7 @@ Across a reboot nothing on the machine can do better: a minute's rest with the d
 |---|---|
 | The kernel's uptime alone | Built, and it closed the hole. But a till that is on for 8 hours a day got a third of its limit, with no fault at all. |
 | The uptime within one boot, and the date across boots | Possible, and not taken. It leaves the reboot, which is when dates go wrong. It also fails the script of [wrong-date-locks-limited-token](wrong-date-locks-limited-token.md), where a restart two dates later must pay. |
-| The nodes' dates | Chosen, with level 2. |
+| The nodes' dates | Chosen, with level 2, and [beside the server's own](wrong-clocks-of-nodes-renew-a-limit.md). |
 
 The server takes the median of 5 members of a random group, which lies between two honest clocks, and asks again every 5 minutes. Until the first answer every row counts that running time has not ended.
 A row from that time gets a date in the far future. The rule for such dates then counts it from the first real one, so the stored form is as it was. A request that would be refused waits for the first asking.
@@ -32,6 +32,6 @@ A row from that time gets a date in the far future. The rule for such dates then
 | The machine's date, once 5 of a group have refused to tell theirs | Chosen. It is what 0.6.0 does. Neither two liars nor an outage can bring it about at level 2. |
 
 `a_server_that_starts_under_a_future_date_counts_what_it_paid_a_minute_ago` in `served.rs` restarts a real server, and `two_liars_do_not_move_the_date` is in `crates/node/tests/node/levels.rs`.
-The last step of the script of wrong-date-locks-limited-token moves only the server's date and expects a fresh limit. That is now refused, as it must be.
+The last step of the script of wrong-date-locks-limited-token moves only the server's date and expects a fresh limit. That is now refused, as it must be. With the nodes' dates moved too, it pays.
 
 **What is left.** At level 1 the hole is open. And rows that were dated by a clock that was behind look that much older to the first run that has the nodes' date. One machine that runs both the server and most nodes has only one clock.
