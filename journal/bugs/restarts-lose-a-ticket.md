@@ -39,3 +39,6 @@ The plan was to give no stale draw a first-hand mark. But a draw is stale as soo
 
 **Cost.** A draw with 3 or 4 honest holders left used to be finished. It is now replaced, or pardoned after 2 minutes.
 At a second key 3 holders still do. So a ticket can be lost this way only if its first key was waived, and the same faults then strike its second draw.
+
+**What the second fix broke.** An independent tester (a model) left a draw with one or two marks, and four honest holders. Two members were silent. The markers acknowledged it and the others refused it, so it had a majority for neither, and its joiner wrote it for ever.
+The joiner now also gives up a first draw that it cannot save, once it has seen for 15 s that the draw is stale in the present group. The tests are `a_draw_with_one_mark_and_four_holders_costs_no_ticket` and the two after it.

@@ -135,7 +135,7 @@ struct Journey<'a> {
     store: &'a mut dyn Store,
     orders: Orders<'a>,
     report: &'a mut dyn FnMut(Step),
-    /// The draws that a majority has refused as stale, with when it first and last did.
+    /// The draws that a majority has refused as stale, or that are orphans, with when that was first and last found.
     refused: RefCell<BTreeMap<TxId, (Time, Time)>>,
     /// Since when the first key has been void but for one draw.
     pardonable_since: Option<Time>,
@@ -352,7 +352,7 @@ impl<'a> Journey<'a> {
                 backoff.wait().await;
                 continue;
             };
-            if is_saved || self.write(&spend).await? {
+            if is_saved || self.write_order(order, &spend).await? {
                 step = Step::Opening;
                 (self.report)(step);
                 if let Some(admission) = self.open(order, &drawer).await? {
@@ -442,6 +442,19 @@ impl<'a> Journey<'a> {
     /// A draw key signs nothing else that is not an order.
     fn is_waiver(&self, standing: &Standing) -> bool {
         matches!(standing, Standing::Pending(tx) if self.orders.with_ticket(*tx).is_none())
+    }
+
+    /// Whether a first key's draw has too few holders left to get another mark. Those who have marked it do not
+    /// refuse it, so beside silent members no majority does.
+    async fn is_orphan(&self, Ticket { draw, form, .. }: &Ticket) -> bool {
+        let is_stale = |it: Located| !draw.is_fresh(&it.group, self.client.network().quorum());
+        *form == Form::Escrowed
+            && self.client.locate(OneTimeKey(draw.key).address()).await.is_ok_and(is_stale)
+    }
+
+    fn note_refusal(&self, draw: TxId) {
+        let now = self.client.now();
+        self.refused.borrow_mut().entry(draw).or_insert((now, now)).1 = now;
     }
 
     /// Whether a `draw` that members show cannot be finished by its write alone.
@@ -554,6 +567,15 @@ impl<'a> Journey<'a> {
         self.sign(ticket.transaction(self.client.network().id()), signer, &ticket.draw_origin()?)
     }
 
+    /// Writes the `spend` of `order`. Returns whether it is saved.
+    async fn write_order(&self, order: &Order, spend: &Spend) -> Result<bool, JoinError> {
+        let is_saved = self.write(spend).await?;
+        if !is_saved && self.is_orphan(&order.ticket).await {
+            self.note_refusal(spend.signed().map_err(AdmissionError::Ticket)?.tx);
+        }
+        Ok(is_saved)
+    }
+
     /// Returns whether it is saved.
     async fn write(&self, spend: &Spend) -> Result<bool, JoinError> {
         let tx = spend.signed().map_err(AdmissionError::Ticket)?.tx;
@@ -566,8 +588,7 @@ impl<'a> Journey<'a> {
             // The next look at the key tells what follows from this.
             Err(Error::Burnt(_)) => Ok(false),
             Err(Error::Refused(Refusal::UnfitDraw)) => {
-                let now = self.client.now();
-                self.refused.borrow_mut().entry(tx).or_insert((now, now)).1 = now;
+                self.note_refusal(tx);
                 Ok(false)
             }
             // The ticket's saved mark, or the waiver, has yet to reach a majority of its group.

@@ -5,6 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use thistle_client::Reading;
 use thistle_crypto::{SecretKey, hash};
 use thistle_join::Step;
+use thistle_liar::{Plot, Tactic};
 use thistle_money::{OneTimeKey, Spend};
 use thistle_protocol::{Held, Message, Record, Reply, Request};
 use thistle_store::{Store, Table};
@@ -346,6 +347,55 @@ fn a_draw_whose_only_member_returns_after_its_holders_have_gone_is_replaced() {
         operator.world.run_for(Duration::from_secs(8));
         assert_ne!(operator.assert_keeps_ticket().tx, stale.signed().unwrap().tx);
     }
+}
+
+/// So many `markers` alone take the draw, and are away while three other holders retire. That leaves four.
+/// With `is_silent`, two newcomers then say nothing.
+fn return_to_four_holders(markers: usize, is_silent: bool) {
+    let mut operator = operator(4);
+    let (holders, draw) = (operator.group(), operator.stop_at(operator.draw_key(), 0));
+    let (world, machine) = (&mut operator.world, operator.machine);
+    let gagged = holders[..markers].to_vec();
+    let gag = world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if gagged.contains(&envelope.from) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    for &marker in &holders[..markers] {
+        let (client, peer) = (world.client(machine), world.peer(marker));
+        let write = Request::write(Box::new(draw.clone()));
+        let reply = world.block_on(machine, async move { client.call(peer, write).await });
+        assert!(matches!(reply, Ok(Reply::Acknowledged(_))));
+    }
+    holders[..markers].iter().for_each(|marker| world.crash(*marker));
+    world.lift(gag);
+    world.run_for(Duration::from_secs(20));
+    operator.replace(holders[4..].to_vec(), Exit::Retire);
+    holders[..markers].iter().for_each(|marker| operator.world.reboot(*marker));
+    operator.world.settle();
+    operator.world.run_for(Duration::from_secs(8));
+    let newcomers = operator.group().into_iter().filter(|it| is_silent && !holders.contains(it));
+    for id in newcomers.take(2) {
+        operator.world.corrupt(id, Plot::new(1, Vec::new()).only(Tactic::Silent));
+    }
+    let mut task = operator.start();
+    assert!(operator.world.run_until(LONG, |_| task.is_finished()), "the ticket is lost");
+    task.try_take().unwrap().unwrap();
+}
+
+#[test]
+fn a_draw_with_one_mark_and_four_holders_costs_no_ticket() {
+    return_to_four_holders(1, false);
+    return_to_four_holders(1, true);
+}
+
+#[test]
+fn nor_does_one_with_two_marks() {
+    return_to_four_holders(2, false);
+}
+
+#[test]
+fn nor_when_two_newcomers_are_silent_too() {
+    return_to_four_holders(2, true);
 }
 
 /// An honest node was cut off with the first draw, and is back just as one member has the second.
