@@ -23,4 +23,4 @@ A payment's settle follows within a round trip, so it writes nothing more. A spe
 **What is left.** The holder crashes within 2 to 5 s of its mark, before any neighbour has read its log, and the payer has used its allowance up. When the member answers, a lone write looks just like an ordinary one, so only a row for every payment closes that.
 Without its witness, the mark is a signature and a claim, and so is a liar's junk.
 
-**Tests,** in `crates/node/tests/node/junk.rs`: `a_spend_that_one_member_took_reaches_all_with_no_allowance_left` and the three after it. `a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left` is expected to fail. No test covers the clean stop.
+**Tests,** in `crates/node/tests/node/junk.rs`: `a_spend_that_one_member_took_reaches_all_with_no_allowance_left` and the four after it. `a_spend_whose_only_member_loses_power_as_it_answers_reaches_all_with_no_allowance_left` is expected to fail.

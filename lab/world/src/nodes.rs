@@ -155,6 +155,13 @@ impl World {
         self.processes[id.0].cut_power();
     }
 
+    /// Ends a node as its operator would.
+    pub fn stop(&mut self, id: Id) {
+        let node = self.processes[id.0].node_mut().expect("only a running node stops");
+        node.node_mut().close().unwrap_or_else(|error| panic!("{id:?} cannot stop: {error}"));
+        self.crash(id);
+    }
+
     /// The node will crash in its next turn that writes: after it has sent all that it may send
     /// early, and before its fsync.
     pub fn crash_before_commit(&mut self, id: Id) {

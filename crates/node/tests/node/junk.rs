@@ -506,6 +506,14 @@ fn so_does_one_whose_member_loses_power_some_seconds_later() {
 }
 
 #[test]
+fn and_one_whose_member_is_stopped_at_once() {
+    assert_spreads_after(|scene, marker| {
+        scene.world.stop(marker);
+        scene.world.restart(marker);
+    });
+}
+
+#[test]
 fn and_one_whose_member_at_once_takes_more_writes_than_it_keeps_witnesses_in_memory() {
     assert_spreads_after(|scene, marker| {
         for coin in 1..2000 {

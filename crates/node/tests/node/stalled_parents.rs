@@ -60,6 +60,25 @@ fn a_coin_that_a_stalled_cell_has_paid_is_spent_beside_two_liars() {
     }
 }
 
+/// Only two honest survivors have the mark, and it takes a standby's copy to make a third. Silent liars keep the
+/// lost members from being evicted, which leaves four to answer.
+#[test]
+fn so_is_one_whose_payment_they_lied_about_unless_they_hold_up_the_evictions() {
+    for (seed, tactic) in [(1, Tactic::Deny), (2, Tactic::ForgeSaved), (7, Tactic::Silent)] {
+        let (mut scene, payment) = scene(seed);
+        for liar in &payment.group[3..5] {
+            scene.world.corrupt(*liar, Plot::new(1, Vec::new()).only(tactic));
+        }
+        scene.write(&payment.spend).unwrap();
+        scene.world.run_for(2 * SOON);
+        payment.group[..3].iter().for_each(|node| scene.world.crash(*node));
+        scene.world.run_for(EVICTED_AND_LISTED);
+        let is_held_up = scene.world.group(payment.spend.address()) == payment.group;
+        assert_eq!(is_held_up, tactic == Tactic::Silent);
+        assert_eq!(scene.write(&payment.coin.pay(1).0).is_err(), is_held_up, "{tactic:?}");
+    }
+}
+
 #[test]
 fn a_stalled_cell_shows_a_client_no_payment_final_and_signs_nothing() {
     let (mut scene, payment) = scene(1);
@@ -143,4 +162,36 @@ fn a_settle_is_repeated_after_every_member_that_saved_it_has_gone_and_is_saved_w
     let (client, lock) = (scene.world.client(scene.client), lock(&payment.spend));
     let is_settled = async move { client.is_settled(lock).await };
     assert_eq!(scene.world.block_on(scene.client, is_settled), Ok(true));
+}
+
+/// Three members are cut off, and miss a settle. The cheat spends its output in the stall, and burns the key.
+/// Two others lie once the three are back. Gives whether the settle then reads as saved.
+fn pass_an_unsaved_settle(seed: u64, tactic: Tactic) -> Result<bool, Error> {
+    let (mut scene, payment) = scene(seed);
+    let (lock, vouches) = (lock(&payment.spend), scene.vouches(&payment.spend));
+    let (cut_off, rest) = payment.group.split_at(3);
+    cut_off.iter().for_each(|node| scene.isolate(*node));
+    assert!(rest[..3].iter().all(|member| scene.hand(*member, lock, &vouches)));
+    scene.world.run_for(EVICTED_AND_LISTED);
+    assert!(is_shut(&scene.world, lock.address()));
+    assert_eq!(scene.write(&payment.coin.pay(1).0), Ok(()));
+
+    let rival = scene.world.purse(0).pay(2).0;
+    for member in payment.group.clone() {
+        scene.send_write(member, &rival);
+    }
+    for liar in &rest[..2] {
+        scene.world.corrupt(*liar, Plot::new(1, Vec::new()).only(tactic));
+    }
+    scene.world.heal();
+    scene.world.run_for(12 * SOON);
+    let client = scene.world.client(scene.client);
+    scene.world.block_on(scene.client, async move { client.is_settled(lock).await })
+}
+
+#[test]
+fn an_unsaved_settle_that_has_passed_a_child_is_saved_when_its_cell_reopens() {
+    for (seed, tactic) in (0..).zip([Tactic::Deny, Tactic::Silent]) {
+        assert_eq!(pass_an_unsaved_settle(seed, tactic), Ok(true), "{tactic:?}");
+    }
 }

@@ -64,7 +64,7 @@ fn partly_frozen() -> Balance {
 
 #[test]
 fn a_payment_frees_and_spends_them_beside_two_liars() {
-    for tactic in [Tactic::Deny, Tactic::Silent] {
+    for tactic in [Tactic::Deny, Tactic::ForgeBurn, Tactic::Refuse, Tactic::Silent] {
         let Scene { mut town, payer, shop, parent } = scene();
         let survivors = town.world.group(parent)[3..].to_vec();
         town.make_stall(parent);
