@@ -18,3 +18,5 @@ Earlier releases must not use such a seed, so each way to it is closed to them:
 | View key | `thistleview2:`, with a checksum of its own, so that a changed digit cannot make an old wallet pass for new. |
 
 **Cost.** Other BIP-39 tools reject the words. The simulator gives a quarter of its owners old seeds, so both kinds stay tested.
+
+Since 0.7.0, 16 of the 192 bits are [a second mark](bugs/restored-folder-fences-unasked.md).

@@ -1,5 +1,7 @@
 //! What a key file holds, and the text in which people keep it.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +22,9 @@ const VIEW_KEY_PREFIX: &str = "thistleview1:";
 const NEW_VIEW_KEY_PREFIX: &str = "thistleview2:";
 /// Follows a new seed in a key file. Earlier releases take nothing after a secret.
 const NEW_SEED_MARK: &[u8] = &[1];
+/// Since release 0.7.0 these bytes of a seed are a hash of those before them, which leaves 176 random bits.
+/// One earlier seed in 65,536 matches, and then a restored folder upgrades the wallet without asking.
+const RELEASE_MARK: Range<usize> = 22..24;
 
 /// What a key file holds.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
@@ -37,7 +42,15 @@ pub enum Secret {
 /// # Panics
 /// If the operating system has none to give.
 pub fn new_seed() -> Seed {
-    Seed::generate(vault::random().expect("the operating system gives randomness"))
+    Seed::generate(with_release_mark(
+        vault::random().expect("the operating system gives randomness"),
+    ))
+}
+
+fn with_release_mark(mut seed: [u8; 32]) -> [u8; 32] {
+    let mark = hash("thistle/seed-after-0.6", &&seed[..RELEASE_MARK.start]);
+    seed[RELEASE_MARK].copy_from_slice(&mark.0[RELEASE_MARK]);
+    seed
 }
 
 /// The seed as 24 BIP-39 words. A new seed's checksum is inverted, so that no earlier release takes them:
@@ -111,9 +124,19 @@ impl Secret {
         }
     }
 
+    /// Whether it is a seed that release 0.7.0 or a later one has made.
+    fn has_release_mark(&self) -> bool {
+        matches!(self, Secret::Seed(seed) if self.is_new() && with_release_mark(*seed) == *seed)
+    }
+
     /// Opens this secret's wallet on `store`. See [`Config::restoring`].
     pub fn open(&self, client: Client, store: Box<dyn Store>, restoring: bool) -> Result<Wallet> {
-        let config = Config { clock: Clock::Wall(unix_ms), restoring, ..Config::default() };
+        let config = Config {
+            clock: Clock::Wall(unix_ms),
+            restoring,
+            may_have_older_copies: !self.has_release_mark(),
+            ..Config::default()
+        };
         Ok(match self {
             Secret::Seed(seed) => Wallet::open(client, store, &Seed(*seed), config)?,
             _ => Wallet::open_watch_only(client, store, self.view()?, self.is_new(), config)?,
@@ -211,6 +234,17 @@ mod tests {
         assert_eq!(seed_of(&words).unwrap(), seed.0);
         let as_before = Mnemonic::parse_in_normalized(Language::English, &words);
         assert_eq!(as_before, Err(bip39::Error::InvalidChecksum));
+    }
+
+    #[test]
+    fn a_seed_says_whether_a_release_after_0_6_0_has_made_it() {
+        let marked = with_release_mark([0; 32]);
+        assert_eq!(hex::encode(&marked[RELEASE_MARK]), "5e7f");
+        let seeds = [new_seed(), Seed::generate(marked), Seed::generate([0; 32]), Seed(marked)];
+        assert_eq!(
+            seeds.map(|it| Secret::Seed(it.0).has_release_mark()),
+            [true, true, false, false]
+        );
     }
 
     #[test]

@@ -13,7 +13,7 @@ impl Seed {
     /// The rest is their hash, which a seed of an earlier release matches once in 2^64.
     const RANDOM_BYTES: usize = 24;
 
-    /// A new seed, from the first 192 of these random bits.
+    /// A new seed, from the first 192 of these bits.
     pub fn generate(mut random: [u8; 32]) -> Self {
         let (kept, mark) = random.split_at_mut(Self::RANDOM_BYTES);
         mark.copy_from_slice(&hash("thistle/new-seed", &&*kept).0[Self::RANDOM_BYTES..]);

@@ -45,6 +45,8 @@ pub struct Config {
     pub wait_for_funds: bool,
     /// If the store is new, the seed is not: the balance is incomplete until a sync has finished.
     pub restoring: bool,
+    /// A release before 0.7.0 has made the seed, so only the owner may [upgrade](Wallet::upgrade) the wallet.
+    pub may_have_older_copies: bool,
 }
 
 /// A handle on an open wallet. Clones share it.

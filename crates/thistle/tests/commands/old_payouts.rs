@@ -29,7 +29,11 @@ fn listed(folder: &Folder, wallet: &str) -> Vec<Value> {
 /// February is paid, and March is booked.
 fn an_unfinished_payout_waits_for_the_upgrade_and_its_file(folder: &Folder) {
     let march = format!("pay.csv {MARCH}");
-    folder.refuses(&payout("payroll", &march), "wallet upgrade");
+    restore(folder, "payroll", "restored");
+    for copy in ["payroll", "restored"] {
+        folder.refuses(&payout(copy, &march), "wallet upgrade");
+        folder.refuses(&format!("wallet --dir {copy} upgrade"), "--yes");
+    }
     assert_eq!(folder.synced_balance("payroll"), 97 * TOKEN, "a sync paid a payout");
     let before = listed(folder, "payroll");
     assert_eq!(before, [json!(["2027-02", false, 2, 0, 0]), json!(["2027-03", false, 0, 2, 0])]);

@@ -39,9 +39,10 @@ impl Wallet {
     }
 
     /// Whether a command may [upgrade](Wallet::upgrade) without asking: that is done, or no earlier release
-    /// has had this store.
+    /// has made the seed or this store.
     pub fn may_upgrade(&self) -> Result<bool, WalletError> {
-        self.read(|books| Ok(books.is_fenced || books.store.get(HEAD, NEEDS_NO_ASKING)?.is_some()))
+        let is_own_store = self.read(|books| books.store.get(HEAD, NEEDS_NO_ASKING))?.is_some();
+        Ok(self.is_upgraded()? || is_own_store && !self.0.config.may_have_older_copies)
     }
 
     /// Writes the fence, after which copies that run 0.5.0 or 0.6.0 stop, and pay nothing more. It may be
