@@ -155,13 +155,7 @@ impl Handle {
                 }
                 return Err(unfinished(&wallet, &id).await?);
             };
-            match found.map_err(unstopped)? {
-                Cancelled::Unpaid { .. } => Ok(false),
-                Cancelled::Paid => Ok(true),
-                Cancelled::MayMissBatches => Err(unstopped(WalletError::UnreadPages)),
-                Cancelled::MayBeOldPayout => Err(Error::MayBeOldPayout),
-                Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),
-            }
+            has_payment_paid(found.map_err(unstopped)?)
         })
     }
 
@@ -212,6 +206,17 @@ async fn unfinished(wallet: &Wallet, id: &str) -> Result<Error, WalletError> {
         OrderState::UnderWay(order) => Some(order.waiting),
         _ => None,
     }))
+}
+
+/// It fails if a payout of the name has paid, or may have.
+pub(crate) fn has_payment_paid(found: Cancelled) -> Result<bool, Error> {
+    match found {
+        Cancelled::Unpaid { .. } => Ok(false),
+        Cancelled::Paid => Ok(true),
+        Cancelled::MayMissBatches => Err(unstopped(WalletError::UnreadPages)),
+        Cancelled::MayBeOldPayout => Err(Error::MayBeOldPayout),
+        Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),
+    }
 }
 
 /// Why an id could not be stopped.

@@ -7,9 +7,10 @@ use futures_util::future::select;
 use serde::Serialize;
 use thistle_client::Client;
 use thistle_sheets::Summary;
-use thistle_wallet::payout::{Name, PayoutError};
+use thistle_wallet::payout::{Name, Objection, PayoutError};
 use thistle_wallet::{Wallet, WalletError};
 
+use crate::pay::has_payment_paid;
 use crate::{Error, Handle, Reply};
 
 const CANCEL_POLL: Duration = Duration::from_millis(10);
@@ -51,8 +52,8 @@ pub async fn list_payouts(
 }
 
 /// See [`Handle::end_payout`]. It waits for as long as the network is unavailable.
-pub async fn end_payout(wallet: &Wallet, client: &Client, id: &str) -> Result<Ended, PayoutError> {
-    Name::new(id)?;
+pub async fn end_payout(wallet: &Wallet, client: &Client, id: &str) -> Result<Ended, Error> {
+    let name = Name::new(id).map_err(PayoutError::from)?;
     // The cancel's own answer waits for the committed rows, which a stalled cell may hold up for ever.
     let cancelled = async { wallet.cancel_by_name(id).await.map(drop) };
     let logged = async {
@@ -63,10 +64,12 @@ pub async fn end_payout(wallet: &Wallet, client: &Client, id: &str) -> Result<En
     };
     select(pin!(cancelled), pin!(logged)).await.factor_first().0?;
     if wallet.is_id_taken(id)? && wallet.payout(id)?.is_none() {
-        return Err(thistle_wallet::payout::Objection::Unknown(Name::new(id)?).into());
+        return Err(PayoutError::from(Objection::Unknown(name)).into());
     }
     let ended = wallet.end_payout(id).await?;
+    let missed = wallet.missed_by_end(id).await?;
     wallet.check_archive()?;
+    missed.map(has_payment_paid).transpose()?;
     Ok(Ended { id: id.to_owned(), dropped: ended.dropped, paid: ended.paid })
 }
 
@@ -79,15 +82,16 @@ impl Handle {
 
     /// [Cancels](Self::cancel) a payout and drops its unpaid rows, so that no repeat pays them. An id that has
     /// no payout gets an empty one. After a time-out or a restart it may only be cancelled, so repeat the call.
+    /// It fails as that cancel does if an earlier release may have booked or paid rows that it cannot see.
     pub fn end_payout(&self, id: impl Into<String>) -> Reply<Ended> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
             let ended = client.timeout(patience, end_payout(&wallet, &client, &id)).await;
-            Ok(ended.ok_or(Error::Unavailable)??)
+            ended.ok_or(Error::Unavailable)?
         })
     }
 
-    /// Lets a wallet whose folder is from before release 0.7.0 make payouts. **Upgrade the program of every
+    /// Lets a wallet that is from before release 0.7.0 make payouts. **Upgrade the program of every
     /// copy first:** earlier releases stop working with the wallet, for good.
     pub fn upgrade(&self) -> Reply<()> {
         let patience = self.patience;

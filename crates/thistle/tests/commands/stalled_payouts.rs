@@ -23,6 +23,7 @@ use thistle_wallet::{Seed, Wallet, address_of};
 
 use crate::interrupted_payouts::{build_shim, leave_waiting};
 use crate::support::{Folder, Process, TOKEN, wait_until};
+use crate::upgrade::upgrade;
 
 const NODES: usize = 16;
 const NETWORK: &str = "net/network.toml";
@@ -185,6 +186,7 @@ impl Stall {
             for copy in ["alice", "office"] {
                 assert!(self.restore(copy, &seed));
             }
+            upgrade(folder, "alice");
             let prepared = prepare(&payer);
             ["alice", "office"].iter().all(|it| self.spares(it)).then_some((payer, prepared))
         };
@@ -409,6 +411,7 @@ fn beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver()
     let (_, payer) = stall.seeds(Hidden::OldPlace).next().unwrap();
     let [cancelled, name] = [1, 2].map(|units| stall.payout(&payer, units, false, &[false]));
     let address = stall.begin_with_a_gap();
+    upgrade(folder, "office");
     folder.run(&format!("wallet --dir donor send {address} 5"));
     let payout = format!("wallet --dir office payout {name} --id {name}");
     for options in ["", " --again", " --again --hold"] {
@@ -417,6 +420,7 @@ fn beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver()
     assert_eq!(folder.json(&format!("{payout} --waive-old-records"))["paid"], 1);
 
     folder.refuses(&format!("wallet --dir office cancel {cancelled}"), "NOT stopped");
+    folder.refuses(&format!("wallet --dir office cancel {cancelled} --for-good"), "stalled cell");
     let office = Handle::open(folder.path("office"), "").wait().unwrap();
     let refused = office.pay(Pay::new(&name, address, Amount(500 * TOKEN))).wait();
     assert!(refused.unwrap_err().is_refusal());
@@ -533,6 +537,7 @@ fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
     // Of so many payments, some would be settled into the cell.
     let alice = stall.look("alice", |wallet| wallet.address());
     folder.write("income", &format!("address,amount\n{}", format!("{alice},1\n").repeat(400)));
+    upgrade(folder, "donor");
     folder.run("wallet --dir donor payout income");
     stall.begin();
     folder.output("wallet --dir alice sync");

@@ -174,6 +174,7 @@ fn the_words_alone_repeat_nothing_that_0_4_0_left_under_way() {
         }
     }
     restore(folder, "payroll", "again");
+    upgrade(folder, "again");
     for (month, already_paid) in [("february", 2), ("march", 0)] {
         let told = folder.json(&format!("wallet --dir again payout pay.csv --id {month}"));
         assert_eq!(told["already_paid"], already_paid);
@@ -351,6 +352,7 @@ fn a_payout_of_0_2_0_that_has_been_finished_is_too_late_to_cancel_and_holds_up_n
     folder.refuses("wallet --dir alice payout pay.csv --id bonus", "paid a second time");
     folder.refuses("wallet --dir alice cancel march", "too late");
     folder.run(april);
+    folder.refuses("wallet --dir alice cancel march --for-good", "had paid 1 of its 1 batches");
     assert_eq!(folder.synced_balance("bob"), 36 * TOKEN);
 }
 
@@ -393,6 +395,7 @@ fn a_payout_that_0_4_0_booked_is_listed_cancelled_and_finished_at_any_copy() {
     assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
     let march = &folder.json("wallet --dir again payouts")["payouts"][1];
     assert_eq!([&march["unpaid"], &march["committed"]], [2, 0]);
+    upgrade(folder, "again");
     folder.refuses("wallet --dir again payout pay.csv --id slip", "an unfinished payout");
     folder.refuses("wallet --dir again payout pay.csv --id april", "an unfinished payout");
     folder.refuses("wallet --dir again cancel february", "too late");

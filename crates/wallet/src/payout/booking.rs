@@ -231,6 +231,12 @@ impl<'a> Payout<'a> {
             (Aim::Amend, None) => return Err(Objection::NeedsFile(self.name.clone()).into()),
             (_, file) => rules::run(&past, &ask, file.as_ref())?,
         };
+        // The guard goes by addresses, and it may be those that this file corrects.
+        if past.has_namesake() && !self.again && !plan.adds.is_empty() {
+            let problem = "an earlier release has paid another file under this id";
+            let rows = rules::Problems::of(plan.adds.iter().map(|it| (it.line, problem.into())));
+            return Err(Objection::Repeats { rows, is_begun: aim == Aim::Amend }.into());
+        }
         Ok(plan)
     }
 

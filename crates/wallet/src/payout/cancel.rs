@@ -281,6 +281,22 @@ impl Wallet {
         })
     }
 
+    /// What an earlier release may have booked or paid under the id, and [`Wallet::end_payout`] has therefore
+    /// neither dropped nor counted.
+    pub async fn missed_by_end(&self, id: &str) -> Result<Option<Cancelled>, WalletError> {
+        let old = self.stop_old_payout(id).await?;
+        let (items, unpaid) = self.find_payout(id)?.map_or((0, 0), |it| (it.items, it.unpaid));
+        Ok(match old.paid.len() {
+            _ if old.may_miss_batches || (unpaid > 0 && !self.0.keys.is_new_seed) => {
+                Some(Cancelled::MayMissBatches)
+            }
+            _ if items > 0 => None,
+            _ if old.may_be_nameless => Some(Cancelled::MayBeOldPayout),
+            0 => None,
+            paid => Some(Cancelled::PayoutPaid { paid, batches: paid + old.stopped }),
+        })
+    }
+
     /// Drops the payout's unpaid rows for good. If there is none with this id, it makes an empty one, which no
     /// file matches. [Cancel](Wallet::cancel_by_name) it first, since this does not go on after a restart.
     pub async fn end_payout(&self, id: &str) -> Result<Ended, PayoutError> {
@@ -291,6 +307,8 @@ impl Wallet {
             return Err(Objection::NeedsUpgrade.into());
         }
         self.upgrade().await?;
+        // An old batch counts as committed until its slot is seen.
+        self.stop_old_payout(id).await?;
         self.await_archive().await?;
         loop {
             let payout = self.standing(&name)?;

@@ -25,6 +25,11 @@ impl<'a> Known<'a> {
     pub fn new(wallet: &'a Wallet, name: &Name, aim: Aim) -> Result<Self, WalletError> {
         Ok(Self(wallet, wallet.unadopted(name, aim)?))
     }
+
+    /// Whether release 0.2.0 has paid a file under that name, which no run has booked.
+    pub fn has_namesake(&self) -> bool {
+        self.1.has_namesake
+    }
 }
 
 impl Wallet {

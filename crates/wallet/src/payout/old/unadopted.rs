@@ -20,6 +20,8 @@ use crate::{OpenOrder, Payment, Wallet, WalletError};
 pub(in crate::payout) struct Unadopted {
     pub payouts: Vec<Summary>,
     pub dealings: HashMap<Payee, Vec<Dealing>>,
+    /// One of them has paid under the id in hand.
+    pub has_namesake: bool,
 }
 
 impl Wallet {
@@ -85,6 +87,7 @@ impl Unadopted {
                 self.dealings.entry(mark.payee).or_default().push(dealing);
             }
         }
+        self.has_namesake |= is_namesake && payout.items > 0;
         self.payouts.extend((payout.items > 0 && payout.name != *asked).then_some(payout));
         Ok(())
     }

@@ -246,6 +246,9 @@ fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
         let error = pay(town, &copy, &file(units), id, false).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
+    let moved = rows([(town.create(3).wallet.address(), 1, String::new())]);
+    let error = pay(town, &copy, &moved, "march", false).unwrap_err().to_string();
+    assert!(error.contains("another file under this id"), "{error}");
     for (id, status) in [("march", Status::AlreadyPaid), ("april", Status::Paid)] {
         assert_eq!(pay(town, &copy, &file(1), id, false), Ok(vec![status]));
     }
@@ -298,11 +301,31 @@ fn a_file_that_0_2_0_half_paid_is_listed_and_finished_at_any_copy() {
     assert_eq!(copy.wallet.payouts(), town.restore(ALICE).wallet.payouts());
 }
 
+fn missed_by_end(town: &mut Town, copy: &Holder, id: &'static str) -> Option<Cancelled> {
+    town.ask(copy, async move |wallet| wallet.missed_by_end(id).await).unwrap()
+}
+
+#[test]
+fn an_end_beside_a_hidden_booking_is_not_whole_until_it_is_repeated_with_the_cell_open() {
+    let (Scene { mut town, alice, bob, .. }, _) = with_a_booking_at_place_one(false);
+    let town = &mut town;
+    let (lost, _) = town.make_stall(alice.place(1));
+    let copy = town.restore(ALICE);
+    assert_eq!(end(town, &copy, NAME).dropped, 0);
+    assert_eq!(missed_by_end(town, &copy, NAME), Some(Cancelled::MayMissBatches));
+    town.reopen(&lost);
+    town.sync(&copy);
+    assert_eq!((end(town, &copy, NAME).dropped, missed_by_end(town, &copy, NAME)), (1, None));
+    let refusal = pay(town, &copy, &wages(&bob), NAME, true);
+    assert!(matches!(refusal, Err(Objection::Differs { .. })), "{refusal:?}");
+}
+
 #[test]
 fn a_file_that_0_2_0_half_paid_pays_no_more_once_its_id_is_ended() {
     let (mut town, file, [_, last]) = half_of_march(None);
     let copy = town.restore(ALICE);
     end(&mut town, &copy, "march");
+    assert_eq!(missed_by_end(&mut town, &copy, "march"), Some(Cancelled::MayBeOldPayout));
     let refusal = pay(&mut town, &copy, &file, "march", true);
     assert!(matches!(refusal, Err(Objection::Differs { .. })), "{refusal:?}");
     assert!(takings(&mut town, &last).is_empty());
