@@ -109,6 +109,7 @@ class Town:
         for firm in self.firms:
             firm.finish()
             firm.desk.insist("sync")
+            firm.desk.insist("upgrade", "--yes")
             # The first run after a cancel at another copy may only tell of that.
             for order in [firm.payouts[-1], firm.payouts[-1], *firm.payouts[:OLD_ROUNDS]]:
                 firm.pay_out(order)

@@ -10,6 +10,7 @@ from functools import partial
 
 from town.facts import INVOICE, Line, has_verdict
 from user.fleet import NETWORK
+from user.payouts import NEEDS_UPGRADE
 from user.people import Holder, Owner, tokens
 from user.program import PATIENCE_S, Entry, wait_for
 from user.till import Till
@@ -144,6 +145,8 @@ class Firm:
                 run = thread.submit(self.pay_out, order, here, may_die=self._draw.random() < 0.4)
                 self._draw.choice([self.pay_out, self.pay_out, self.cancel])(order, there)
                 is_done = run.result()["code"] == 0
+            if NEEDS_UPGRADE in run.result()["error"]:
+                self.command("upgrade", "--yes", TIMEOUT, may_die=self._draw.random() < 0.4)
             self.pay_out(self._draw.choice([order, *self.payouts[-3:]]), there, "status")
 
     def holder(self, stop: threading.Event) -> None:

@@ -7,3 +7,4 @@ mod months;
 mod repeats;
 mod requests;
 mod size;
+mod slips;

@@ -85,12 +85,13 @@ fn a_dry_run_lists_the_rows_of_a_killed_payout() {
 fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
     let scene = scene();
     let folder = &scene.folder;
-    after_each_kill(&scene, |arguments, round| {
+    // Says whether the row could still be stopped.
+    let look = |arguments: &str, round| {
         let payout = "wallet --dir alice payout";
         let dry = folder.output(&format!("{payout} {arguments} --dry-run --json"));
         let dry: Value = serde_json::from_slice(&dry.stdout).unwrap();
         if dry["results"][0]["status"] != "unknown" {
-            return;
+            return false;
         }
         let before = folder.synced_balance("bob");
         save(&scene, "corrected.csv", round, 2);
@@ -101,7 +102,7 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
         let all = folder.json("wallet --dir alice payouts");
         if all["payouts"].as_array().unwrap().last().unwrap()["committed"] == 1 {
             // Nothing can stop it, so any copy finishes it.
-            return;
+            return false;
         }
         folder.output(&format!("{payout} {arguments} --status"));
         assert_eq!(folder.synced_balance("bob"), before, "it paid for a status");
@@ -110,7 +111,15 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
         folder.refuses(&format!("{payout} dear.csv --id r{round}"), "the file differs");
         folder.write("dear.csv", &format!("address,amount\n{carol},1000\n"));
         folder.refuses(&format!("{payout} dear.csv --id dear"), "add funds");
-    });
+        assert_eq!(folder.synced_balance("bob"), before, "it paid for a refusal");
+        true
+    };
+    after_each_kill(&scene, |arguments, round| _ = look(arguments, round));
+    // Every kill may have come too early or too late.
+    save(&scene, "pay.csv", MAX_SYNCS, 1);
+    let arguments = format!("pay.csv --id r{MAX_SYNCS}");
+    leave_waiting(folder, &arguments);
+    assert!(look(&arguments, MAX_SYNCS));
 }
 
 #[test]
