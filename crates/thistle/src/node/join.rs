@@ -122,12 +122,21 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     )
 }
 
+fn is_outdated(status: &Status) -> bool {
+    status.level.is_some_and(|it| it.is_outdated)
+}
+
 fn seated_position(node: &NodeDirectory) -> Result<Position> {
     let directory = node.path();
     let status = match control::status(directory) {
         Ok(running) => running.node,
         Err(_) => present_ticket(node)?,
     };
+    ensure!(
+        status.position.is_some() || !is_outdated(&status),
+        "the network has switched to a level that this release does not speak, so the node has no \
+         seat yet. Upgrade, and run this again, which does not pay twice"
+    );
     status.position.with_context(|| {
         let reason = status.waiting_for.unwrap_or_default();
         format!(
@@ -343,7 +352,8 @@ impl Hooks for UntilSeated<'_> {
 
     fn after_turn(&mut self, node: &mut Node, _driver: &mut Driver) -> ControlFlow<()> {
         let status = self.status.insert(node.status());
-        if status.position.is_some() || self.started.elapsed() > MOST_SEATING {
+        if status.position.is_some() || is_outdated(status) || self.started.elapsed() > MOST_SEATING
+        {
             ControlFlow::Break(())
         } else {
             ControlFlow::Continue(())

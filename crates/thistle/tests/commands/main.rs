@@ -26,6 +26,7 @@ mod interrupted_payouts;
 mod joining;
 mod keyring;
 mod late_sends;
+mod later_level;
 mod links;
 #[cfg(target_os = "linux")]
 mod machines;
