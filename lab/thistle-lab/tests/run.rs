@@ -83,6 +83,29 @@ fn payers_spend_coins_with_parents_over_unequal_links_and_the_costs_add_up() {
 }
 
 #[test]
+fn phones_are_billed_for_all_of_a_payment() {
+    let report = run(&lab("trace phones --rate 4 --seconds 3", b"").stdout, "--nodes 12");
+    let count = |name: &str| report[name].as_u64().unwrap();
+    let payments = count("payments_offered");
+    assert!(payments > 5 && count("payments_final") == payments, "{report}");
+    assert_eq!(count("spends_saved") - count("spends_before_start"), 2 * payments, "{report}");
+    let price = &report["per_payment"];
+    // Each request goes to a group of 7. A busy machine only adds repeats.
+    for (kind, groups, cause) in [
+        ("Request.Prepare", 6, "two turns, each at a log's three homes"),
+        ("Request.Accept", 4, "the intent and the recipient's record, each at two homes"),
+        ("Request.Write", 2, "two inputs"),
+        ("Request.Settle", 3, "two settles, and the parent's certificate"),
+        ("Request.Clear", 1, "the recipient's note"),
+    ] {
+        let sent = price["messages_by_kind"][kind].as_f64().unwrap_or_default();
+        assert!(sent >= f64::from(groups * 7), "{kind} lacks some of {cause}: {price}");
+    }
+    // Each of two new keys meets at least one whole group.
+    assert!(price["key_agreements"].as_f64().unwrap() >= 14.0, "{price}");
+}
+
+#[test]
 fn real_wallets_are_delayed_counted_and_answered_rightly_while_nodes_crash() {
     let report = play("crashes", "--nodes 12 --rtt-ms 100 --real-wallets");
     let real = &report["real_wallets"];

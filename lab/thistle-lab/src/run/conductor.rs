@@ -23,7 +23,7 @@ use super::{
 use crate::wallets::{Cue, Encoded, Label, Memo, Tidings};
 
 /// A wallet stays online this long after its last payment, to tidy up as it would for a person.
-const LINGER: Duration = Duration::from_secs(3);
+pub const LINGER: Duration = Duration::from_secs(3);
 /// Cues go out well ahead of their times, so the conductor need not be punctual.
 const TICK: Duration = Duration::from_millis(2);
 
@@ -124,6 +124,10 @@ impl Conductor<'_> {
                 }
             }
             payment.to.chunks(MAX_RECIPIENTS).for_each(|_| self.arrive_now(payment.from));
+            if game.trace.has_phones {
+                // A closed phone delivers no note, so the payer stays until the payment is final.
+                self.arrive_now(payment.from);
+            }
             let released =
                 payment.after.map_or(Some(Time(0)), |first| game.score().payments[first].finished);
             released.into_iter().for_each(|released| self.release(self.payments, released));
@@ -247,6 +251,7 @@ impl Conductor<'_> {
                 marks.resize(count, Usage::default());
                 marks[mark] = marks[mark].plus(&usage);
             }
+            Tidings::PutAway => game.score().threads_put_away += 1,
             Tidings::Remark(text) => game.note(text),
             Tidings::PaidThemselves | Tidings::Ended(_) => {}
         }
@@ -271,6 +276,9 @@ impl Conductor<'_> {
             }
         }
         self.depart(wallet, at + LINGER);
+        if is_final && game.trace.has_phones {
+            self.depart(game.trace.payments[index].from, at);
+        }
         if game.trace.payments[index].cold {
             self.cue(wallet, Cue::Warm { wallet });
         }

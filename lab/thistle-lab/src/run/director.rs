@@ -14,6 +14,7 @@ use thistle_protocol::Time;
 use thistle_runtime::now;
 
 use super::{
+    conductor::LINGER,
     course::{Flow, Mark, Tally},
     game::{Game, POLL_PERIOD},
     report::Blow,
@@ -109,6 +110,12 @@ impl<'a> Director<'a> {
             let is_flowing = score.finished < score.payments.len() && quiet < POLL_PERIOD * 25;
             is_flowing || (quiet < limit && score.is_waiting(trace))
         });
+        if trace.has_phones {
+            // What the last phones log and clear belongs on the bill.
+            self.wait_until(now() + LINGER);
+            game.troupe.cue_all(|| Cue::PutAway);
+            self.wait_while(|| game.score().threads_put_away < game.troupe.threads());
+        }
         self.mark()
     }
 

@@ -173,6 +173,10 @@ pub fn run(args: &Args) -> Result<Report> {
     let say = |news: Arguments| eprintln!("after {:.0?}: {news}", began.elapsed());
     let trace =
         Trace::read(crate::open(&args.trace)?).with_context(|| args.trace.display().to_string())?;
+    ensure!(
+        !(trace.has_phones && args.genesis_coins),
+        "phones pay with coins that have parents: leave out --genesis-coins"
+    );
     let is_final = |action: &&Action| action.kind == FaultKind::Leave;
     let destroyed: usize = trace.faults.iter().filter(is_final).map(|it| it.machines).sum();
     let struck = trace.faults.iter().filter(|it| !is_final(it)).map(|it| it.machines).max();

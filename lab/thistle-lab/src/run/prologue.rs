@@ -2,6 +2,8 @@
 //!
 //! A genesis coin has no parents to check, so a payment from one is quicker and cheaper than any
 //! that a network in daily use sees.
+//!
+//! In a trace of phones every wallet does so, in two coins, and is then closed.
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -21,6 +23,8 @@ use thistle_lab::trace::Trace;
 const WALLETS_PER_CUE: usize = 4096;
 /// Long enough for the nodes to have copied the last spends to each other.
 const REST: Duration = Duration::from_secs(3);
+/// A payment makes two coins, so on average it also spends two.
+const COINS_OF_A_PHONE: u64 = 2;
 
 /// Returns the wallets that it has opened.
 pub fn give_parents(
@@ -32,17 +36,21 @@ pub fn give_parents(
 ) -> Result<HashSet<u32>> {
     let cheats = trace.double_spends.iter().map(|cheat| cheat.from);
     let payers = trace.payments.iter().map(|payment| payment.from).chain(cheats);
-    let payers: BTreeSet<u32> = payers.filter(|it| cast[it].genesis_coin.is_some()).collect();
+    let (payers, coins): (BTreeSet<u32>, _) = if trace.has_phones {
+        (cast.keys().copied().collect(), COINS_OF_A_PHONE)
+    } else {
+        (payers.filter(|it| cast[it].genesis_coin.is_some()).collect(), 1)
+    };
     let mut shares = vec![Vec::new(); troupe.threads()];
     for &wallet in &payers {
         let part = &cast[&wallet];
         troupe.cue(part.thread, part.opening(wallet, fleet));
-        shares[part.thread].push(wallet);
+        shares[part.thread].extend(part.genesis_coin.is_some().then_some(wallet));
     }
     let mut awaited = 0;
     for (thread, share) in shares.iter().enumerate() {
         for wallets in share.chunks(WALLETS_PER_CUE) {
-            troupe.cue(thread, Cue::PayThemselves(wallets.to_vec()));
+            troupe.cue(thread, Cue::PayThemselves { wallets: wallets.to_vec(), coins });
             awaited += 1;
         }
     }
@@ -58,6 +66,9 @@ pub fn give_parents(
             Tidings::Ended(Err(cause)) => bail!(cause),
             _ => {}
         }
+    }
+    if trace.has_phones {
+        troupe.cue_all(|| Cue::BecomePhones);
     }
     thread::sleep(REST);
     Ok(payers.into_iter().collect())

@@ -51,6 +51,8 @@ pub struct Score {
     pub wallets_checked: usize,
     pub wallets_synced: usize,
     pub spends_reread: usize,
+    /// Threads whose phones are all closed for good.
+    pub threads_put_away: usize,
     /// Whether one recipient of each double spend has been paid.
     cheats_paid: Vec<bool>,
     accounts: HashMap<u32, Account>,
@@ -74,6 +76,7 @@ impl Score {
             wallets_checked: 0,
             wallets_synced: 0,
             spends_reread: 0,
+            threads_put_away: 0,
             cheats_paid: vec![false; trace.double_spends.len()],
             accounts: HashMap::new(),
         }

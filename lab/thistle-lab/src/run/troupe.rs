@@ -30,7 +30,7 @@ impl Troupe {
                 let ((cues, queue), fleet, tidings) = (unbounded(), fleet.clone(), tidings.clone());
                 thread::spawn(move || {
                     wallets::play(
-                        || fleet.connect(Side::Main),
+                        move || fleet.connect(Side::Main),
                         label,
                         Clock::default(),
                         queue,

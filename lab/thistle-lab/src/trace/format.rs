@@ -38,6 +38,8 @@ pub enum Line {
         balance: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
         balances: Option<BTreeMap<String, u64>>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        phones: Option<bool>,
         #[serde(flatten)]
         unknown: Unknown,
     },

@@ -30,6 +30,7 @@ pub struct Generator {
     busy_payers: u32,
     /// How long the load lasts.
     pub length_ms: u64,
+    has_phones: bool,
     lines: Vec<(u64, Line)>,
     next_id: i64,
 }
@@ -39,7 +40,16 @@ impl Generator {
     pub fn new(seed: u64, wallets: u32, towns: u32, seconds: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
         let (shops, busy_payers, length_ms) = (SHOPS * towns, BUSY_PAYERS * towns, seconds * 1000);
-        Self { random, wallets, shops, busy_payers, length_ms, lines: Vec::new(), next_id: 0 }
+        Self {
+            random,
+            wallets,
+            shops,
+            busy_payers,
+            length_ms,
+            has_phones: false,
+            lines: Vec::new(),
+            next_id: 0,
+        }
     }
 
     /// The setup line, and then all others in order of time.
@@ -53,6 +63,7 @@ impl Generator {
             wallets: self.wallets,
             balance: BALANCE,
             balances,
+            phones: self.has_phones.then_some(true),
             unknown: Unknown::new(),
         };
         self.lines.sort_by_key(|(at_ms, _)| *at_ms);
@@ -94,7 +105,7 @@ impl Generator {
     ) {
         let mut clock_ms = span_ms.start as f64;
         loop {
-            clock_ms -= (1.0 - self.random.random::<f64>()).ln() * 1000.0 / per_second;
+            clock_ms += self.gap_ms(per_second);
             if clock_ms >= span_ms.end as f64 {
                 return;
             }
@@ -106,6 +117,25 @@ impl Generator {
             let cold = to_person && self.random.random_bool(cold_share);
             self.pay(clock_ms as u64, from, vec![(to, amount)], None, offline_ms, cold);
         }
+    }
+
+    /// Poisson arrivals, each between two phones that take part in no other. The amount needs both of the
+    /// payer's coins and leaves change. There are as many wallets as that takes.
+    pub fn phones(&mut self, per_second: f64) {
+        self.has_phones = true;
+        let (mut clock_ms, mut payer) = (self.gap_ms(per_second), self.first_person());
+        while clock_ms < self.length_ms as f64 {
+            let amount = self.random.random_range(BALANCE * 6 / 10..BALANCE * 9 / 10);
+            self.pay(clock_ms as u64, payer, vec![(payer + 1, amount)], None, None, false);
+            clock_ms += self.gap_ms(per_second);
+            payer += 2;
+        }
+        self.wallets = self.wallets.max(payer);
+    }
+
+    /// The time until the next of Poisson arrivals.
+    fn gap_ms(&mut self, per_second: f64) -> f64 {
+        -(1.0 - self.random.random::<f64>()).ln() * 1000.0 / per_second
     }
 
     /// A busy payer pays `width` people at once, every `period_ms`.

@@ -31,6 +31,8 @@ pub struct Trace {
     pub wallets: u32,
     balance: u64,
     balances: BTreeMap<u32, u64>,
+    /// Every wallet is closed between its payments, and has a transport key of its own.
+    pub has_phones: bool,
     pub payments: Vec<Payment>,
     pub double_spends: Vec<DoubleSpend>,
     pub faults: Vec<Action>,
@@ -137,7 +139,7 @@ struct Parser {
 
 impl Parser {
     fn start(line: Line) -> Result<Self> {
-        let Line::Setup { wallets, balance, balances, unknown } = line else {
+        let Line::Setup { wallets, balance, balances, phones, unknown } = line else {
             bail!("the first line must be setup");
         };
         ensure!(
@@ -148,6 +150,7 @@ impl Parser {
             wallets,
             balance,
             balances: BTreeMap::new(),
+            has_phones: phones.unwrap_or_default(),
             payments: Vec::new(),
             double_spends: Vec::new(),
             faults: Vec::new(),
@@ -191,6 +194,7 @@ impl Parser {
                 });
             }
             Line::DoubleSpend { id, at_ms, from, to, gap_ms, .. } => {
+                ensure!(!self.trace.has_phones, "a trace of phones can have no double_spend");
                 let at = self.advance_to(&at_ms)?;
                 to.chunks(1).try_for_each(|half| self.check_transfers(from, half))?;
                 self.name(&id, number, None)?;

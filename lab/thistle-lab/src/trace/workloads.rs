@@ -2,7 +2,7 @@
 
 use std::io::{BufWriter, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 use thistle_history::FaultKind::{
     self, Join, Kill, Leave, Lie, Partition, Pause, Retire, Rollback, Wipe,
@@ -15,6 +15,9 @@ use super::{
 
 /// Asks for more than the premise allows, so that the runner takes as many nodes as it can.
 const TWO_OF_SEVEN: f64 = 2.0 / 7.0;
+
+/// Each payment between phones takes two wallets, and genesis holds 3,000,000.
+const MAX_PHONE_PAYMENTS: u64 = 1_000_000;
 
 /// The whole collective has 1,000 shops and 500 busy payers.
 const WALLETS_PER_TOWN: u32 = 30_000;
@@ -42,6 +45,9 @@ pub struct Args {
 enum Workload {
     /// Everyday traffic with a few very busy shops and payers, and no faults.
     Calm,
+    /// Payments between two phones, with all that they cost: the turn at the log, two inputs, the
+    /// parent's certificate, the records, the clearing and a transport key for each wallet.
+    Phones,
     /// Calm, plus wide payouts, a long chain and double spends.
     Market,
     /// Calm, with every person who is paid starting without caches.
@@ -99,6 +105,7 @@ impl Workload {
     /// Payments a second, and seconds.
     fn size(self) -> (u64, u64) {
         match self {
+            Self::Phones => (15, 60),
             Self::Churn => (500, 600),
             Self::Peak | Self::Shops => (1000, 60),
             Self::Machines => (200, 300),
@@ -116,6 +123,7 @@ impl Workload {
         let (length_ms, per_second) = (trace.length_ms, rate as f64);
         match self {
             Self::Chain => return trace.chain(rate * length_ms / 1000),
+            Self::Phones => return trace.phones(per_second),
             Self::Collective => return collective(trace, rate),
             Self::Target => return target(trace, rate),
             Self::Shops => {
@@ -147,6 +155,7 @@ impl Workload {
     fn add_faults(self, trace: &mut Generator) {
         match self {
             Self::Calm
+            | Self::Phones
             | Self::Market
             | Self::Cold
             | Self::Shops
@@ -292,11 +301,16 @@ fn target(trace: &mut Generator, rate: u64) {
 /// Prints the workload as a trace.
 pub fn run(args: &Args, output: impl Write) -> Result<()> {
     let (rate, seconds) = args.name.size();
+    let (rate, seconds) = (args.rate.unwrap_or(rate), args.seconds.unwrap_or(seconds));
+    ensure!(
+        !matches!(args.name, Workload::Phones) || rate * seconds <= MAX_PHONE_PAYMENTS,
+        "for phones, --rate times --seconds may be at most {MAX_PHONE_PAYMENTS}"
+    );
     let is_collective = matches!(args.name, Workload::Collective | Workload::Target);
     let wallets = args.wallets.unwrap_or(if is_collective { 3_000_000 } else { 10_000 });
     let towns = if is_collective { wallets.div_ceil(WALLETS_PER_TOWN) } else { 1 };
-    let mut trace = Generator::new(args.seed, wallets, towns, args.seconds.unwrap_or(seconds));
-    args.name.add_load(&mut trace, args.rate.unwrap_or(rate));
+    let mut trace = Generator::new(args.seed, wallets, towns, seconds);
+    args.name.add_load(&mut trace, rate);
     args.name.add_faults(&mut trace);
     let mut output = BufWriter::new(output);
     for line in trace.finish() {

@@ -51,8 +51,14 @@ impl Memo {
 pub enum Cue {
     /// Comes before any other cue for the wallet.
     Open { wallet: u32, seed: Hash, genesis_note: Option<Encoded<Box<Note>>> },
-    /// Each of these pays all that it has to itself, and syncs. Later cues wait for that.
-    PayThemselves(Vec<u32>),
+    /// Each of these pays all that it has to itself, in so many coins, and syncs. Later cues wait for that.
+    PayThemselves { wallets: Vec<u32>, coins: u64 },
+    /// From now on each wallet is a phone, which is open only while it has a reason to be online.
+    BecomePhones,
+    /// To the thread of one phone: tidy up, and end.
+    Close,
+    /// Close the phones that are still open. They are ordinary wallets again.
+    PutAway,
     /// One more reason to be online. With `cold_seeds`, the wallet forgets its routes.
     Arrive { wallet: u32, at_us: u64, cold_seeds: Option<Vec<Peer>> },
     /// One reason fewer.
@@ -80,6 +86,8 @@ pub enum Cue {
 pub enum Tidings {
     /// A `PayThemselves` is done.
     PaidThemselves,
+    /// A `PutAway` is done.
+    PutAway,
     /// The spends of a `Pay` are saved.
     Paid {
         wallet: u32,

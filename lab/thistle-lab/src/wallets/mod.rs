@@ -2,6 +2,7 @@
 //! [`Cue`]s and give back [`Tidings`].
 
 mod cues;
+mod phones;
 mod player;
 pub mod remote;
 

@@ -6,7 +6,7 @@ use std::{
     ops::ControlFlow,
     panic::{AssertUnwindSafe, catch_unwind},
     rc::Rc,
-    sync::mpsc::Sender,
+    sync::{Arc, mpsc::Sender},
     time::Duration,
 };
 
@@ -14,6 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_channel::mpsc::UnboundedReceiver;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::{Client, Host, Operation, Settled};
+use thistle_crypto::Hash;
 use thistle_fleet::Usage;
 use thistle_money::{Amount, Note, OneTimeKey};
 use thistle_overlay::Peer;
@@ -22,22 +23,41 @@ use thistle_runtime::{Driver, now};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet};
 
-use super::{Cue, Encoded, Label, Memo, Tidings, remote::Clock};
+use super::{Cue, Encoded, Label, Memo, Tidings, phones::Phones, remote::Clock};
 
 /// How many wallets or spends one thread checks at once, at the end.
 const CHECKS_IN_FLIGHT: usize = 256;
 /// How long one wallet may take to pay itself, on a network that has no faults yet.
 const PROLOGUE_LIMIT: Duration = Duration::from_secs(120);
+/// How long a wallet that is being closed may take to log and clear what it has.
+const CLOSING_LIMIT: Duration = Duration::from_secs(120);
 const SYNC_PAUSE: Duration = Duration::from_millis(200);
 /// Once one check has run out of time the rest get this long, or a stalled group would hold up the report
 /// for hours.
 const SHORT_CHECK_LIMIT: Duration = Duration::from_secs(3);
 
-struct Player {
+/// What a thread needs to play wallets.
+#[derive(Clone)]
+pub struct Setting {
+    connect: Arc<dyn Fn() -> Result<(Driver, Host)> + Send + Sync>,
+    label: u64,
+    pub clock: Clock,
+    tidings: Sender<Tidings>,
+}
+
+/// What a wallet keeps when it is closed.
+#[derive(Clone)]
+pub struct Belongings {
+    seed: Hash,
+    store: MemoryStore,
+}
+
+pub struct Player {
     client: Client,
     clock: Clock,
     tidings: Sender<Tidings>,
     wallets: RefCell<BTreeMap<u32, Rc<Holder>>>,
+    phones: Rc<Phones>,
     /// From the intermission on: the spends to read back, with those saved since.
     saved_late: Rc<RefCell<Option<Vec<OneTimeKey>>>>,
 }
@@ -45,6 +65,7 @@ struct Player {
 /// An open wallet.
 struct Holder {
     wallet: Wallet,
+    belongings: Belongings,
     /// Payments that keep it online. A departure may come before its arrival.
     reasons: Cell<isize>,
     /// Coins on their way for which it has no caches.
@@ -53,15 +74,36 @@ struct Holder {
 
 /// Plays wallets until told to finish. Its last tidings are always `Ended`.
 pub fn play(
-    connect: impl FnOnce() -> Result<(Driver, Host)>,
+    connect: impl Fn() -> Result<(Driver, Host)> + Send + Sync + 'static,
     label: u64,
     clock: Clock,
     mut cues: UnboundedReceiver<Cue>,
     tidings: &Sender<Tidings>,
 ) {
-    let work = AssertUnwindSafe(|| {
-        let (mut driver, mut host) = connect()?;
-        let client = host.client().with_label(label);
+    let setting = Setting { connect: Arc::new(connect), label, clock, tidings: tidings.clone() };
+    setting.end(unless_it_panics(|| {
+        let (mut driver, mut host, player) = setting.player()?;
+        for number in 0.. {
+            if driver.block_on(&mut host, player.obey(&mut cues))??.is_break() {
+                break;
+            }
+            let usage = Usage::of_thread(&driver).plus(&player.phones.used());
+            player.tell(Tidings::Used(number, usage));
+        }
+        Ok(())
+    }));
+}
+
+pub fn unless_it_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work))
+        .unwrap_or_else(|_| Err(anyhow!("a thread of wallets panicked")))
+}
+
+impl Setting {
+    /// A player for the calling thread, with a new socket and a new transport key.
+    pub fn player(&self) -> Result<(Driver, Host, Rc<Player>)> {
+        let (driver, host) = (self.connect)()?;
+        let client = host.client().with_label(self.label);
         let saved_late = Rc::new(RefCell::new(None::<Vec<_>>));
         let keys = Rc::clone(&saved_late);
         host.observe(move |report| {
@@ -74,22 +116,19 @@ pub fn play(
         });
         let player = Rc::new(Player {
             saved_late,
+            phones: Phones::new(self.clone(), client.clone()),
             client,
-            clock,
-            tidings: tidings.clone(),
+            clock: self.clock,
+            tidings: self.tidings.clone(),
             wallets: RefCell::default(),
         });
-        for number in 0.. {
-            if driver.block_on(&mut host, player.obey(&mut cues))??.is_break() {
-                break;
-            }
-            player.tell(Tidings::Used(number, Usage::of_thread(&driver)));
-        }
-        Ok(())
-    });
-    let ending =
-        catch_unwind(work).unwrap_or_else(|_| Err(anyhow!("a thread of wallets panicked")));
-    _ = tidings.send(Tidings::Ended(ending.map_err(|error| format!("{error:#}"))));
+        Ok((driver, host, player))
+    }
+
+    /// Tells the run that the thread has ended. An error ends the run.
+    pub fn end(&self, ending: Result<()>) {
+        _ = self.tidings.send(Tidings::Ended(ending.map_err(|error| format!("{error:#}"))));
+    }
 }
 
 /// A client with no caches. It knows only the `seeds` of an up-to-date network file.
@@ -103,15 +142,21 @@ pub fn cold_client(client: &Client, seeds: &[Peer]) -> Client {
 
 impl Player {
     /// Returns when it is to be measured, and breaks when it has finished.
-    async fn obey(self: &Rc<Self>, cues: &mut UnboundedReceiver<Cue>) -> Result<ControlFlow<()>> {
+    pub async fn obey(
+        self: &Rc<Self>,
+        cues: &mut UnboundedReceiver<Cue>,
+    ) -> Result<ControlFlow<()>> {
         loop {
-            match cues.next().await.context("the run has gone")? {
+            let cue = cues.next().await.context("the run has gone")?;
+            let Some(cue) = self.phones.intercept(cue) else { continue };
+            match cue {
                 Cue::Open { wallet, seed, genesis_note } => {
-                    self.open(wallet, &Seed(seed.0), genesis_note.as_ref().map(|note| &*note.0))?
+                    let belongings = Belongings { seed, store: MemoryStore::new() };
+                    self.open(wallet, belongings, genesis_note.as_ref().map(|note| &*note.0))?
                 }
-                Cue::PayThemselves(wallets) => {
+                Cue::PayThemselves { wallets, coins } => {
                     stream::iter(wallets.into_iter().map(Ok))
-                        .try_for_each_concurrent(CHECKS_IN_FLIGHT, |it| self.pay_itself(it))
+                        .try_for_each_concurrent(CHECKS_IN_FLIGHT, |it| self.pay_itself(it, coins))
                         .await?;
                     self.tell(Tidings::PaidThemselves);
                 }
@@ -151,6 +196,24 @@ impl Player {
                     })?;
                 }
                 Cue::Import { wallet, note } => self.holder(wallet)?.wallet.import(&note.0)?,
+                Cue::BecomePhones => {
+                    for (number, holder) in self.wallets.take() {
+                        self.phones.add(number, holder.close()?);
+                    }
+                }
+                Cue::Close => {
+                    for holder in self.wallets.take().values() {
+                        self.tidy_up(&holder.wallet).await;
+                        holder.close()?;
+                    }
+                    return Ok(ControlFlow::Break(()));
+                }
+                Cue::PutAway => {
+                    for (number, belongings) in self.phones.put_away().await {
+                        self.open(number, belongings, None)?;
+                    }
+                    self.tell(Tidings::PutAway);
+                }
                 Cue::Measure => return Ok(ControlFlow::Continue(())),
                 Cue::Intermission => _ = self.saved_late.replace(Some(Vec::new())),
                 Cue::ReadBack(keys) => {
@@ -193,9 +256,15 @@ impl Player {
         Ok(())
     }
 
-    fn open(&self, number: u32, seed: &Seed, genesis_note: Option<&Note>) -> Result<()> {
+    pub fn open(
+        &self,
+        number: u32,
+        belongings: Belongings,
+        genesis_note: Option<&Note>,
+    ) -> Result<()> {
         let config = Config { wait_for_funds: true, ..Config::default() };
-        let wallet = Wallet::open(self.client.clone(), Box::new(MemoryStore::new()), seed, config)?;
+        let (store, seed) = (Box::new(belongings.store.clone()), Seed(belongings.seed.0));
+        let wallet = Wallet::open(self.client.clone(), store, &seed, config)?;
         genesis_note.map_or(Ok(()), |note| wallet.import(note))?;
         let (clock, tidings) = (self.clock, self.tidings.clone());
         // A busy wallet cannot be offline for one payment and online for the rest. It leaves that note alone.
@@ -218,7 +287,7 @@ impl Player {
                 });
             }
         });
-        let holder = Holder { wallet, reasons: Cell::new(0), cold_coins: Cell::new(0) };
+        let holder = Holder { wallet, belongings, reasons: Cell::new(0), cold_coins: Cell::new(0) };
         self.wallets.borrow_mut().insert(number, Rc::new(holder));
         Ok(())
     }
@@ -256,11 +325,30 @@ impl Player {
         });
     }
 
-    async fn pay_itself(&self, number: u32) -> Result<()> {
+    /// Logs and clears now what a wallet that stayed open would within a minute.
+    async fn tidy_up(&self, wallet: &Wallet) {
+        wallet.go_offline();
+        let archive = async {
+            while wallet.archive().await.is_err() {
+                self.client.sleep(SYNC_PAUSE).await;
+            }
+        };
+        if self.client.timeout(CLOSING_LIMIT, archive).await.is_none() {
+            self.tell(Tidings::Remark("a phone was closed with records left to log".to_owned()));
+        }
+    }
+
+    async fn pay_itself(&self, number: u32, coins: u64) -> Result<()> {
         let wallet = &self.holder(number)?.wallet;
-        let payee = Payee::Address(wallet.view_keys().public().address(self.client.network().id()));
+        let address = wallet.view_keys().public().address(self.client.network().id());
         let amount = wallet.balance().spendable;
-        let recipients = vec![Recipient { payee, amount, memo: String::new() }];
+        let shares = (0..coins).map(|coin| amount.0 / coins + u64::from(coin < amount.0 % coins));
+        let recipient = |share| Recipient {
+            payee: Payee::Address(address),
+            amount: Amount(share),
+            memo: String::new(),
+        };
+        let recipients = shares.filter(|share| *share > 0).map(recipient).collect();
         let work = async {
             wallet.send(Payment { id: None, recipients }).await?;
             while wallet.sync().await.is_err() || wallet.balance().spendable != amount {
@@ -348,6 +436,12 @@ impl Checks {
 }
 
 impl Holder {
+    fn close(&self) -> Result<Belongings> {
+        self.wallet.flush()?;
+        self.wallet.close();
+        Ok(self.belongings.clone())
+    }
+
     fn add_reasons(&self, change: isize) {
         self.reasons.update(|count| count + change);
         if self.reasons.get() > 0 { self.wallet.go_online() } else { self.wallet.go_offline() }

@@ -196,7 +196,7 @@ pub fn serve(mut link: Link) -> Result<()> {
         let connect = move || {
             let (mut driver, host) = Driver::host_at(address, &network)?;
             links.govern(&mut driver);
-            let mut recorder = Recorder::new(&network);
+            let (mut recorder, events) = (Recorder::new(&network), events.clone());
             host.observe(move |report| {
                 recorder.record(report, |mut event| {
                     clock.widen(&mut event);
