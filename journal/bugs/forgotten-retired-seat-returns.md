@@ -26,4 +26,7 @@ The test after it takes a key with which a seat that only left gets back in, and
 
 **Cost.** One slot of about 150 bytes for each retirement, for good. A leaver waits for it, within the 20 s that it already had for its spends.
 
+An independent tester (a model) found that `node join` chose keys with no regard to this slot. In a stalled cell it would keep a paid ticket from a jury that lacks old facts, until the cell reopened.
+A new key now avoids that. `a_new_key_has_its_tombstone_outside_stalled_cells` in `crates/thistle/src/node/join.rs` failed before. A key from `node init` or the keyring can still wait so.
+
 **What is left.** A seat has no tombstone if it retired before 0.7.0, or while the slot's cell was stalled. A retiring node that runs another program can leave none, but gains nothing: it could have kept its seat with `leave`.

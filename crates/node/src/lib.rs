@@ -68,3 +68,4 @@ pub use thistle_membership::{
     Config as MembershipConfig, LevelStatus, Providers, Reach, Room, Wait, Whereabouts,
 };
 use thistle_store::Result;
+pub use tombstones::tombstone_key;

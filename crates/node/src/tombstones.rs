@@ -65,6 +65,11 @@ fn tweak(node: &PublicKey) -> Hash {
     hash("thistle/tombstone", node)
 }
 
+/// The key of the slot in which `node` would leave its tombstone. Its jurors may have to read that.
+pub fn tombstone_key(node: &PublicKey) -> Option<PublicKey> {
+    node.tweaked(&tweak(node))
+}
+
 impl Tombstones {
     pub fn new() -> Self {
         Self { looks: Recent::new(REMEMBERED_LOOKS), laying: None, work: BASE_WORK, is_laid: false }
@@ -87,7 +92,7 @@ impl Tombstones {
 
     /// Looks for the tombstone of `node`, once. Its petition is repeated until it is answered.
     pub fn look(&mut self, shared: &mut Shared, node: PublicKey, ticket: Ticket) {
-        if let Some(owner) = node.tweaked(&tweak(&node)) {
+        if let Some(owner) = tombstone_key(&node) {
             let round = Round::start(shared, &Request::Peek(owner));
             self.looks.insert(round.id, (round, ticket));
         }

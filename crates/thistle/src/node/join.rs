@@ -14,8 +14,8 @@ use thistle_daemon::{
     Config, DaemonError, Hooks, KeptSeat, Keyring, Lease, NodeDirectory, control,
 };
 use thistle_join::{JoinError, is_unpaid, join, join_unmarked};
-use thistle_money::OneTimeKey;
-use thistle_node::{Node, Status};
+use thistle_money::{Address, OneTimeKey};
+use thistle_node::{Node, Status, tombstone_key};
 use thistle_overlay::{Peer, Position};
 use thistle_program::files::{NETWORK_FILE, read_network};
 use thistle_program::output::{Format, notice};
@@ -30,7 +30,7 @@ use super::setup::Settings;
 /// The groups that are asked at once, of which one must answer. Some may be stalled.
 const GROUPS_TRIED: usize = 8;
 /// Enough to find a key that avoids every stalled cell, even if they hold half of all addresses.
-const KEYS_TRIED: usize = 4096;
+const KEYS_TRIED: usize = 8192;
 /// How long the neighbours get to accept the ticket, before the operator is told what is wrong.
 const MOST_SEATING: Duration = Duration::from_secs(60);
 
@@ -319,7 +319,12 @@ async fn working_group(client: &Client) -> Result<Vec<Peer>> {
 fn clear_seed(client: &Client, wallet: &Wallet) -> Result<[u8; 32]> {
     for _ in 0..KEYS_TRIED {
         let seed = random_seed()?;
-        if thistle_join::avoids_stalls(client, wallet, &SecretKey::from_seed(&seed)) {
+        let secret = SecretKey::from_seed(&seed);
+        // Few juries read the tombstone, so a key that exists already may do without.
+        let is_clear = |key| !client.stalls().contains(&Address::of(&key));
+        if thistle_join::avoids_stalls(client, wallet, &secret)
+            && tombstone_key(&secret.public()).is_some_and(is_clear)
+        {
             return Ok(seed);
         }
     }
@@ -357,6 +362,36 @@ impl Hooks for UntilSeated<'_> {
             ControlFlow::Break(())
         } else {
             ControlFlow::Continue(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_store::MemoryStore;
+    use thistle_wallet::Seed;
+    use thistle_world::{Plan, World};
+
+    use super::*;
+
+    #[test]
+    fn a_new_key_has_its_tombstone_outside_stalled_cells() {
+        let mut world = World::found(Plan { seed: 1, nodes: 30, ..Plan::default() });
+        world.settle();
+        let lost = world.group(Address::of(&SecretKey::from_seed(&[1; 32]).public()));
+        lost[..3].iter().for_each(|member| world.crash(*member));
+        world.run_for(Duration::from_secs(100));
+        let machine = world.add_client();
+        let (client, asker) = (world.client(machine), world.client(machine));
+        world.block_on(machine, async move { working_group(&asker).await.unwrap() });
+        assert!(world.run_until(Duration::from_secs(10), |_| !client.stalls().is_empty()));
+
+        let disk = Box::new(MemoryStore::new());
+        let wallet =
+            Wallet::open(client.clone(), disk, &Seed([4; 32]), Default::default()).unwrap();
+        for _ in 0..200 {
+            let node = SecretKey::from_seed(&clear_seed(&client, &wallet).unwrap()).public();
+            assert!(!client.stalls().contains(&Address::of(&tombstone_key(&node).unwrap())));
         }
     }
 }
