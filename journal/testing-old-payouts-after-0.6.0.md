@@ -43,7 +43,7 @@ A run of 0.6.0 with 12,000 rows was paused while another copy wrote the fence, a
 Each exited with a request to upgrade, and no row was paid twice. Before the fence, a new copy's `cancel` stopped the old run, which could then finish.
 A request that 0.6.0 had paid, by `send` or by a row, was not paid again in either way. With no payouts, 0.6.0's copies went on beside an upgraded folder and a restored one.
 
-Old seeds beside stalled cells were tried only in the tests, and the changed `town` check was not played.
+Old seeds beside stalled cells were tried only in the tests. The changed `upgrade-stall-0.6.0` was played once: it kept every promise, and its servers paid 540 rows.
 
 Release 0.6.0 cancelled 3,000 ids. The fence over them took 0.4 s of processor time. A `refusal` that 0.6.0 had given did not open a payout that was cancelled again after it.
 
