@@ -34,7 +34,7 @@ All three are fixed.
 | Rows | Sent at the kill | Sent until booked | Outcome |
 |---|---|---|---|
 | 10,000 | 10 MB | About 20 MB | Each paid once, after 464 s |
-| 40,000 | 25 MB | About 80 MB | 31,000 paid after 1,499 s, at a steady pace, when this was written |
+| 40,000 | 25 MB | About 80 MB | All paid, after 1,866 s |
 
 Both sent 2 kB a row until they were booked, so neither began again. A single payment every 8 s waited 0.7 s in the median. The longest wait was 6.0 s, once, and so over the 5 s that are promised. That was in a third run of 40,000 rows, whose nodes shared a disk with other heavy work at a load of 330, just after the server's start. No other wait was over 3.6 s.
 
