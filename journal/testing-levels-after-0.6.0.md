@@ -21,6 +21,8 @@ These runs recorded every command and request of holders, savers, shops and audi
 | The same with wallets, servers and audits of 0.6.0, but with no join after the switch | 1,268 | 66 |
 | The network is cut in halves as soon as one node has logged its switch. Both halves had switched when the cut ended. | 537 | 30 |
 | One node is cut off through the switch, and restarts before it is back | 637 | 20 |
+| Two of the lab's liars, kills and a partition around the switch | 379 | 21 |
+| The second run again, after the last fix | 1,685 | 62 |
 
 Also by hand:
 - A daily limit held with the server's date ahead or behind, beside two nodes with wrong dates and two dead ones, and through an outage at the restart. It was free after 25 hours, and not after 23.
@@ -32,7 +34,7 @@ Also by hand:
 
 - Two liars cannot make a proof, since it needs 3 keys of one group. A word names its network and level, so it is of no use in another.
 - A proof may name a group from a node's last 128 changes. So the keys of 3 former members of one such group could force a switch, as they could already vouch for a fact. The threat model counts them as liars.
-- No run had liars at the switch, or lost the old facts of a district on real processes.
+- Lies about levels, and a district that has lost its old facts, were not tried on real processes. Simulated tests have both.
 
 ## The changed tests
 
