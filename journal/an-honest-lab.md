@@ -42,6 +42,12 @@ A busy machine also puts more writes into one sync, so the syncs are the least s
 The last column is a difference. A third run added, for each payment, two phones that were opened and paid nothing. They all
 opened within 3 s, so the column overstates messages, by repeats and lookups, and understates syncs.
 
+Release 0.6.0 (`42397439`) with the same change to its lab gave 917 messages, 162 syncs and 65 agreements. The table is from
+`f705e67b` with that change. `2aed72dc`, which has later fixes, gave 937, 163 and 65, with 7 more `Accept`.
+
+A trace of 189 payments, with offline, cold and reopened phones, ran on 24 nodes with liars, a kill and a partition. All
+became final, with no violation.
+
 ## The estimate was too low
 
 We had counted about 430 messages and 115 syncs, by adding the first four costs to `calm`. Where a kind of message shows them apart, they came out as counted:
