@@ -8,6 +8,7 @@ use thistle_world::{Id, Verdict};
 use crate::completeness::{look, records};
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, ask_and_give_up};
+use crate::thawing::hush;
 use crate::town::{
     Holder, OLD, ROUND_TRIP, Town, named, plain, recipient, request, seeds, silence,
 };
@@ -106,9 +107,8 @@ fn with_two_homes_frozen_for_good_a_coin_elsewhere_pays() {
     assert_eq!(scene.banked(), 7000);
 }
 
-#[test]
-fn a_coin_that_a_frozen_home_has_only_paid_is_moved_too() {
-    let mut scene = Scene::new();
+/// Pays the owner ten coins from one that freezes. Returns the keys of that one, and of those that do not freeze.
+fn pay_from_a_home(scene: &mut Scene) -> (OneTimeKey, Vec<OneTimeKey>) {
     let homes = scene.homes[..2].iter().map(|home| scene.town.world.group(*home));
     let lost = Vec::from_iter(homes.flat_map(|group| group[..3].to_vec()));
     let losses = |town: &Town, key: OneTimeKey| {
@@ -116,16 +116,37 @@ fn a_coin_that_a_frozen_home_has_only_paid_is_moved_too() {
     };
     let coin = |name: u32| scene.town.world.genesis().output(3 * name).unwrap().0.key;
     let payer = OWNERS.into_iter().find(|name| losses(&scene.town, coin(*name)) == 3).unwrap();
-    let payer = scene.town.create(payer);
+    let (parent, payer) = (coin(payer), scene.town.create(payer));
     let recipients = vec![recipient(scene.owner.wallet.address(), 100, ""); 10];
     let paid = scene.town.send(&payer, Payment { id: None, recipients }).unwrap().outputs;
-    let spared = paid.iter().filter(|it| losses(&scene.town, it.key) < 3).count() as u64;
     scene.town.sync(&scene.owner);
+    (parent, paid.iter().map(|it| it.key).filter(|it| losses(&scene.town, *it) < 3).collect())
+}
+
+#[test]
+fn a_coin_that_a_frozen_home_has_only_paid_is_moved_too() {
+    let mut scene = Scene::new();
+    let spared = pay_from_a_home(&mut scene).1.len() as u64;
     scene.freeze();
     let owner = scene.reopened();
     let report = scene.rescue(&owner);
     assert!(spared > 0);
     assert_eq!((report.moved.0, report.frozen.0), (7000 + 100 * spared, 1000 - 100 * spared));
+}
+
+#[test]
+fn it_signs_nothing_while_that_home_is_silent_about_its_parent() {
+    let mut scene = Scene::new();
+    let (parent, spared) = pay_from_a_home(&mut scene);
+    scene.freeze();
+    hush(&mut scene.town, parent.address(), |_| true);
+    scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { spend, .. }) if spared.contains(&spend.key) => panic!("it is signed"),
+        _ => Verdict::Pass,
+    });
+    let owner = scene.reopened();
+    let report = scene.rescue(&owner);
+    assert_eq!((report.moved.0, report.frozen.0, report.unfinished.0), (7000, 1000, 0));
 }
 
 #[test]
@@ -368,22 +389,28 @@ fn a_rescue_goes_on_when_homes_return_with_another_log() {
     assert_eq!((report.lacks_records, scene.banked()), (true, 2500));
 }
 
-/// Its intent has reached only a home that freezes, and so has its coin.
-#[test]
-fn an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return() {
-    let mut scene = Scene::new();
+/// Gives the owner a coin of less than 100 units that freezes with the first home, and returns its amount.
+fn coin_in_the_first_home(scene: &mut Scene) -> u64 {
     let lost = scene.town.world.group(scene.homes[0])[..3].to_vec();
     let units = (1..100).find(|units| {
         let key = scene.town.send(&scene.bank, plain(&scene.owner, *units)).unwrap().outputs[0].key;
         lost.iter().all(|id| scene.town.world.group(key.address()).contains(id))
     });
     scene.town.sync(&scene.owner);
+    units.unwrap()
+}
+
+/// Its intent has reached only a home that freezes, and so has its coin.
+#[test]
+fn an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return() {
+    let mut scene = Scene::new();
+    let units = coin_in_the_first_home(&mut scene);
     scene.town.go_online(&scene.owner);
     scene.town.send(&scene.owner, named("first", &scene.bank, 1000)).unwrap();
     scene.town.world.run_for(2 * SECOND);
     let before = scene.town.sync(&scene.bank).balance.spendable;
     silence(&mut scene.town, &scene.owner, scene.homes[1..].to_vec());
-    ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, units.unwrap()));
+    ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, units));
     scene.town.world.run_for(5 * SECOND);
     let owner = scene.reopened();
     let lost = scene.freeze();
@@ -393,6 +420,58 @@ fn an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return() {
     let report = scene.rescue(&owner);
     assert_eq!(scene.town.sync(&scene.bank).balance.spendable, before, "it is paid after all");
     assert!(report.is_whole() && report.dropped_orders == ["rent"], "{report:?}");
+}
+
+/// Nothing shows that the last home is outdated, since the coin's spend freezes too.
+#[test]
+fn an_intent_whose_coin_cannot_be_read_is_not_signed() {
+    let mut scene = Scene::new();
+    let units = coin_in_the_first_home(&mut scene);
+    let second = scene.town.restore(scene.owner.name);
+    scene.town.go_online(&scene.owner);
+    scene.town.send(&scene.owner, named("first", &scene.bank, 1000)).unwrap();
+    scene.town.world.run_for(2 * SECOND);
+    silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
+    ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, units));
+    scene.town.world.run_for(5 * SECOND);
+    scene.town.crash(&scene.owner);
+    silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+    scene.town.send(&second, named("water", &scene.bank, units)).unwrap();
+    scene.town.crash(&second);
+    let before = scene.town.sync(&scene.bank).balance.spendable;
+    let lost = scene.freeze();
+    let older = scene.town.open(scene.owner.name, scene.owner.disk.clone());
+    let report = scene.rescue(&older);
+    assert!(report.dropped_orders.is_empty() && report.frozen.0 >= units, "{report:?}");
+    scene.town.reopen(&lost);
+    scene.town.world.run_for(60 * SECOND);
+    assert_eq!(scene.town.sync(&scene.bank).balance.spendable, before);
+}
+
+/// The backup has an order that the folder then paid, which only the frozen homes recorded.
+#[test]
+fn a_backup_that_has_dropped_a_paid_order_moves_the_rest_when_the_homes_return() {
+    let mut scene = Scene::new();
+    let silent = silence(&mut scene.town, &scene.owner, scene.homes.to_vec());
+    ask_and_give_up(&mut scene.town, &scene.owner, named("rent", &scene.bank, 1500));
+    scene.owner.wallet.flush().unwrap();
+    let backup = scene.owner.disk.snapshot();
+    silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+    scene.town.world.lift(silent);
+    for (id, units) in [("rent", 1500), ("water", 5200)] {
+        scene.town.send(&scene.owner, named(id, &scene.bank, units)).unwrap();
+    }
+    scene.town.sync(&scene.owner);
+    scene.town.crash(&scene.owner);
+    let lost = scene.freeze();
+    let copy = scene.town.open(scene.owner.name, backup);
+    assert!(scene.try_rescue(&copy).unwrap().lacks_records);
+    scene.town.reopen(&lost);
+    let copy = scene.town.run_again(&copy);
+    let report = scene.rescue(&copy);
+    expect_all(&report, 300);
+    assert_eq!((report.lacks_records, scene.banked()), (true, 6700));
+    assert_eq!(report.dropped_orders, [""; 0], "it calls a paid order dropped");
 }
 
 /// The last home has an intent that lost. The other two decided another with its coin, or with another coin and its id.
@@ -434,6 +513,25 @@ fn a_coin_that_another_coins_spend_names_is_withheld() {
     // The folder has the plan.
     expect_all(&scene.rescue(&owner), 1500);
     assert_eq!(scene.banked(), 5500);
+}
+
+/// Only the first coin's spend names the others.
+#[test]
+fn a_coin_that_has_signed_an_unknown_transaction_is_withheld() {
+    let mut scene = Scene::new();
+    silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+    let (second, id) = (scene.owner.wallet.coins().unwrap()[1].key, scene.owner.id);
+    scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { spend, .. }) if it.from == id && spend.key != second => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    ask_and_give_up(&mut scene.town, &scene.owner, named("half", &scene.bank, 5500));
+    scene.town.world.run_for(5 * SECOND);
+    scene.town.crash(&scene.owner);
+    scene.freeze();
+    let words = scene.town.seed_only(scene.owner.name);
+    let report = scene.rescue(&words);
+    assert!(report.withheld.0 >= 2000 && !report.is_whole(), "{report:?}");
 }
 
 #[test]
