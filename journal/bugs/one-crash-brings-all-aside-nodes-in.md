@@ -10,6 +10,6 @@ an outsider could displace a member at a share at which members no longer go.
 
 **Fix.** Outsiders queue, a rush does not count towards the share, and one large machine among small ones is always spread. [The choices](../machines.md#rushes).
 
-**Tests.** `crates/node/tests/node/rushes.rs`.
+**Tests.** `crates/node/tests/rushes.rs`.
 
 **Cost.** A return waits up to 30 s behind nodes that are down. A large machine beside a few founders now always keeps to a few members, so such a network is as cheap to capture as its founders alone.

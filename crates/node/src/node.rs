@@ -215,6 +215,8 @@ impl Node {
     /// See [`thistle_membership::Membership::set_seeds`].
     pub fn set_seeds(&mut self, fixed: &[Peer], named: &[Peer]) {
         self.shared.membership.set_seeds(fixed, named);
+        // They also decide whether its machine is spread.
+        self.shared.network.seeds = fixed.to_vec();
     }
 
     /// Whether the node has started, on a disk that no cell is waiting to have replaced, in a network

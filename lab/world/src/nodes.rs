@@ -354,6 +354,12 @@ impl World {
         self.processes[id.0].node_mut().expect("the node runs").node_mut().give_up_old_disk();
     }
 
+    /// Gives a running node the seeds of a renewed network file.
+    pub fn renew_seeds(&mut self, id: Id, seeds: &[Id]) {
+        let seeds = Vec::from_iter(seeds.iter().map(|seed| self.peer(*seed)));
+        self.processes[id.0].node_mut().expect("the node runs").node_mut().set_seeds(&seeds, &[]);
+    }
+
     /// Hands a running node an aside that its transport takes for a possible recording.
     pub fn replay_aside(&mut self, from: Id, to: Id, aside: reach::Message) {
         let (from, now) = (self.peer(from), self.processes[to.0].clock.read(self.now));

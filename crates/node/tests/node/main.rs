@@ -33,8 +33,8 @@ mod overload;
 mod restarts;
 mod resuming;
 mod retired_seats;
-mod rushes;
 mod scans;
+mod scene;
 mod settles;
 mod shares;
 mod slots;
@@ -47,19 +47,12 @@ mod weak_keys;
 
 use std::time::Duration;
 
-use thistle_client::{Client, Error};
-use thistle_money::{Address, Lock, Spend};
+use thistle_money::{Address, Spend};
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Message, Record, Reply, Request, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
-const SOON: Duration = Duration::from_secs(10);
-
-/// A settled network, and one client of it.
-struct Scene {
-    world: World,
-    client: Id,
-}
+use crate::scene::{SOON, Scene, lock, write};
 
 impl Scene {
     fn new(nodes: usize) -> Self {
@@ -70,17 +63,6 @@ impl Scene {
     fn patient(mut plan: Plan) -> Self {
         plan.config.membership.quick_eviction = None;
         Self::of(plan)
-    }
-
-    fn of(plan: Plan) -> Self {
-        let mut world = World::found(plan);
-        world.settle();
-        Self { client: world.add_client(), world }
-    }
-
-    fn write(&mut self, spend: &Spend) -> Result<(), Error> {
-        let (client, spend) = (self.world.client(self.client), spend.clone());
-        self.world.block_on(self.client, async move { write(&client, &spend).await })
     }
 
     /// One node's first reply.
@@ -132,20 +114,6 @@ impl Scene {
         };
         assert!(self.world.run_until(SOON, passes));
     }
-}
-
-/// Writes a spend and its settle, if it has one. It brings no certificates, so its members read its parents.
-async fn write(client: &Client, spend: &Spend) -> Result<(), Error> {
-    let has_settle = spend.transaction().is_none_or(|it| !it.outputs().is_empty());
-    let vouches = client.write_with(spend, Vec::new(), has_settle).await?.short;
-    if has_settle {
-        client.settle(lock(spend), Some(vouches), SOON).await?.saved()?;
-    }
-    Ok(())
-}
-
-fn lock(spend: &Spend) -> Lock {
-    Lock { key: spend.key, tx: spend.signed().unwrap().tx }
 }
 
 /// For the rules that hold a cell together beyond its standbys, or before they have refilled.

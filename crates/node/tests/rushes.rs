@@ -1,5 +1,8 @@
 //! Many nodes of one machine or provider that could all come in at once.
 
+#[path = "node/scene.rs"]
+mod scene;
+
 use std::time::Duration;
 
 use thistle_node::{Config, Providers};
@@ -7,7 +10,7 @@ use thistle_overlay::{Cell, Peer, cells};
 use thistle_protocol::{Message, Notice};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
-use crate::{SOON, Scene};
+use crate::scene::{SOON, Scene};
 
 const FOUNDING_MACHINES: usize = 7;
 const LARGE: u16 = 1000;
@@ -143,6 +146,50 @@ fn a_crowd_that_is_already_in_stands_aside() {
     lose(&mut scene, &large);
 }
 
+/// Lets `count` nodes in on each of `machines`, as if they knew of no siblings, and then restarts them.
+fn restart_a_crowd(scene: &mut Scene, machines: u16, count: u16) -> Vec<Id> {
+    let loss = scene.world.filter(|envelope| match envelope.message {
+        Message::Notice(Notice::SameMachine { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let large = add(scene, (0..machines * count).map(|at| LARGE + at / count));
+    let world = &mut scene.world;
+    assert!(world.run_until(30 * SOON, |world| members(world, &large) == large));
+    world.lift(loss);
+    large.iter().for_each(|node| world.restart(*node));
+    world.run_for(12 * SOON);
+    large
+}
+
+#[test]
+#[should_panic(expected = "the crowd stays")] // Known bug: crowd-stays-in
+fn a_crowd_that_is_already_in_on_two_machines_stands_aside() {
+    let mut scene = Scene::of(plan(1));
+    let large = restart_a_crowd(&mut scene, 2, 12);
+    assert!(large.chunks(12).all(|it| crowd(&scene.world, it) <= 2), "the crowd stays");
+}
+
+#[test]
+#[should_panic(expected = "the crowd stays")] // Known bug: crowd-stays-in
+fn a_crowd_whose_file_names_only_four_other_members_stands_aside() {
+    let mut scene = Scene::of(plan(1));
+    let seeds = scene.world.nodes();
+    scene.world.set_seeds(&seeds[..4]);
+    let large = restart_a_crowd(&mut scene, 1, 12);
+    assert!(crowd(&scene.world, &large) <= 2, "the crowd stays");
+}
+
+#[test]
+fn a_crowd_stands_aside_once_its_file_is_renewed() {
+    let mut scene = Scene::of(plan(1));
+    let seeds = scene.world.nodes();
+    scene.world.set_seeds(&seeds[..4]);
+    let large = restart_a_crowd(&mut scene, 1, 12);
+    large.iter().for_each(|node| scene.world.renew_seeds(*node, &seeds));
+    scene.world.run_for(12 * SOON);
+    assert_eq!(crowd(&scene.world, &large), 2);
+}
+
 #[test]
 fn strangers_beside_a_fleet_of_one_machine_push_nobody_out() {
     let mut scene = Scene::of(Plan { nodes: 20, machines: 1, ..plan(1) });
@@ -171,6 +218,20 @@ fn a_rush_does_not_count_towards_its_machines_share() {
     crash_one(world, &large);
     assert!(watch(world, &large, 120) > 3, "there was no rush");
     assert_eq!(crowd(world, &large), 2);
+}
+
+/// A node that first looks while its machine is over its share comes in, and keeps it so.
+#[test]
+#[should_panic(expected = "the crowd stays")] // Known bug: crowd-stays-in
+fn thirty_that_start_at_once_with_four_seeds_crowd_no_group() {
+    for seed in 0..3 {
+        let mut scene = Scene::of(Plan { seed, ..plan(1) });
+        let seeds = scene.world.nodes();
+        scene.world.set_seeds(&seeds[..4]);
+        let large = add(&mut scene, std::iter::repeat_n(LARGE, 30));
+        scene.world.run_for(6 * SOON);
+        assert_eq!(crowd(&scene.world, &large), 2, "the crowd stays: seed {seed}");
+    }
 }
 
 /// One crash among `nodes`, after 150 have joined on `machines` of one provider.
