@@ -29,7 +29,8 @@ We have not timed `dist` against thin LTO. The browser's profile inherits from i
 | The README's installation reuses the release build's folder | Most dependencies are the same |
 | Mutants are hunted side by side, on 2 threads each | A hunt took all cores, and mostly ended at its first seed, so the other threads worked in vain |
 | Tests found their networks with `--expect-nodes 7` | See below |
-| Programs that run real nodes go in two waves | Most of their time is spent waiting for timeouts |
+| Programs in virtual time all run at once | Each lasts as long as its slowest test |
+| Programs that run real nodes go in two waves, and then the lab's runs alone | Most of their time is spent waiting for timeouts. But the test of floods failed once on a crowded machine, where a flood sent nothing |
 | `checks/run` plays all its runs at once, and gains `town` and `copies-race` | Each wants 2 cores |
 
 We took the slow `commands` for a matter of timeouts. Under load, a list of processes showed 15 runs of `thistle genesis`, each over a minute old.
