@@ -3,7 +3,7 @@
 An independent tester (a model) ran the scripts of earlier testers on a debug build of `1034d7b0`. Later commits were not tested.
 Up to 30 scripts shared four cores, on a machine with a load of 200 to 380. That was too many, and it spoilt some runs. Each script had its own network namespace, and most had their folders in memory.
 
-Of 194 scripts, 174 ran to their end. At the first try 149 were right, 4 showed their fault and 21 failed in their set-up. **No regression was confirmed, but one stalled cell is unexplained.**
+Of 194 scripts, 180 ran to their end. At the first try 155 were right, 4 showed their fault and 21 failed in their set-up. **No regression was confirmed, but one stalled cell is unexplained.**
 
 ## Showed their fault
 
@@ -32,17 +32,16 @@ The next step is to run it on starved cores, with `WAIT=600`, and to keep the lo
 | `cancel-pays-its-own-order`, `send-all-id-after-lost-disk`, `complete-misses-new-address`, `invoice-completed-twice-or-never`, `woken-server-misdates-payments` | They aim at [deleted mechanisms](scripts-after-the-log.md), and their set-up fails on 0.6.0 too. |
 | `balance-complete-with-parked-note`, `wrong-clock-hides-a-payment` | The same page lists them. Not run on 0.6.0. |
 | `webhook-ignores-system-trust`, `webhook-refuses-named-certificate`, `steady-trade-keeps-balance-incomplete`, `complete-balance-above-all-the-wallet-ever-had` | They ended with no message, probably from the load. Each was right in a second run, and on 0.6.0. |
-| `repeated-old-send-is-not-final` | `genesis` took over 120 s. Right in a second run. |
-| `backup-restored-in-place-pays-twice`, `nodes-add-gives-one-seat-to-two-nodes`, `old-join-fails-every-cancel-and-payout`, `one-missing-disk-stops-all-nodes`, `service-steps-fail-for-a-reused-seat`, `unit-keeps-the-old-program`, `restart-beside-a-stall-shuts-a-working-cell` | `genesis` took over 120 s. No second run ended in time, on either release, so these are untested. |
+| `repeated-old-send-is-not-final`, `backup-restored-in-place-pays-twice` | `genesis` took over 120 s. Each was right in a second run. |
+| `nodes-add-gives-one-seat-to-two-nodes`, `old-join-fails-every-cancel-and-payout`, `one-missing-disk-stops-all-nodes`, `service-steps-fail-for-a-reused-seat`, `unit-keeps-the-old-program`, `restart-beside-a-stall-shuts-a-working-cell` | `genesis` took over 120 s. No second run ended in time, on either release, so these are untested. |
 
 ## Not run, or stopped
 
-The scripts on payouts were left to another tester. These 20 were left for lack of time:
+The scripts on payouts were left to another tester. These 14 were left for lack of time:
 
 | Subject | Scripts |
 |---|---|
 | Groups | `five-down-never-listed`, `founder-first-disk`, `join-stale-routes`, `late-juror-never-asked`, `moved-node-back-off`, `repair-floods-own-link`, `retire-beside-empty-disks` |
 | Fleets | `join-pays-into-listed-cell`, `restart-unlists-dead-cell` |
-| Stores | `damaged-table-aborts`, `restore-stalls-behind-a-home-link`, `embed-failed-disk-not-stopped` |
-| Operators | `old-program-drops-wallet-store`, `retire-on-empty-store`, `stat-error-discards-store`, `status-of-older-node`, `upgraded-invoice-never-completes` |
+| Stores | `damaged-table-aborts`, `restore-stalls-behind-a-home-link` |
 | A running network of 0.3.0, which must now go through 0.6.0 | `last-three-freeze-all-money`, `three-seeds-lock-wallets-out`, `trickle-shrinks-the-network` |
