@@ -22,3 +22,4 @@ By reading, a record that they had waived would be gone too, and the member coul
 A cell that 0.6.0 has already dropped is not brought back.
 
 **Tests.** The script `returners-denial`, with the mutant `drop-what-could-count-again`. The scripts `dropped-denial` and `unnamed-denial` now evict the displaced member, so that it still drops the cell.
+The fix also let the mutants `count-released` and `drop-unconfirmed` survive `empty-hands` and `lone-speaker`, whose speakers no longer drop the spend. They are now hunted with `evicted-hands` and `last-speaker`, the same scenes with the old group ended.

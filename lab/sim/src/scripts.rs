@@ -74,8 +74,10 @@ pub const SCRIPTS: &[Script] = &[
         play: |trial| missed_group(trial, true),
     },
     Script { name: "unsealed-reporters", cast: 6, liar: 3, play: unsealed_reporters },
-    Script { name: "empty-hands", cast: 7, liar: 3, play: empty_hands },
-    Script { name: "lone-speaker", cast: 5, liar: 1, play: lone_speaker },
+    Script { name: "empty-hands", cast: 7, liar: 3, play: |trial| empty_hands(trial, false) },
+    Script { name: "evicted-hands", cast: 7, liar: 3, play: |trial| empty_hands(trial, true) },
+    Script { name: "lone-speaker", cast: 5, liar: 1, play: |trial| lone_speaker(trial, false) },
+    Script { name: "last-speaker", cast: 5, liar: 1, play: |trial| lone_speaker(trial, true) },
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
@@ -226,11 +228,15 @@ fn unsealed_reporters(trial: &mut Trial) -> Checked {
     trial.announce(&left, &[])
 }
 
-/// `late` hears a successor before that has the spend, and a speaker after that has dropped it.
-fn empty_hands(trial: &mut Trial) -> Checked {
+/// `late` hears a successor before that has the spend, and a speaker after that is released.
+/// That one drops the spend only if its old group ends, here by its own eviction.
+fn empty_hands(trial: &mut Trial, ends_group: bool) -> Checked {
     let [one, other, late, _liar, speaker, second_speaker, bystander] = trial.cast();
-    let facts = trial.newcomers(&[one, other, late])?;
+    let mut facts = trial.newcomers(&[one, other, late])?;
     let gag = trial.save_only_at(&[speaker, second_speaker])?;
+    if ends_group {
+        facts.push(trial.eviction(speaker));
+    }
     trial.announce(&facts, &[])?;
 
     trial.deafen(&[late, bystander], &[one, other, second_speaker]);
@@ -243,10 +249,16 @@ fn empty_hands(trial: &mut Trial) -> Checked {
 }
 
 /// A node that alone has marked a spend is displaced before anyone has copied it, and comes back.
-fn lone_speaker(trial: &mut Trial) -> Checked {
-    let [newcomer, _liar, _, _, speaker] = trial.cast();
-    let facts = trial.newcomers(&[newcomer])?;
+/// If its old group ends, here by a new incarnation of `member`, a release would let it drop the spend.
+fn lone_speaker(trial: &mut Trial, ends_group: bool) -> Checked {
+    let [newcomer, _liar, member, _, speaker] = trial.cast();
+    let mut facts = trial.newcomers(&[newcomer])?;
     trial.save_only_at(&[speaker])?;
+    if ends_group {
+        let left = trial.eviction(member);
+        trial.tell(member, &[left]);
+        facts.push(trial.await_petition(member)?);
+    }
     trial.announce(&facts, &[])?;
     let left = trial.eviction(newcomer);
     trial.announce(&[left], &[])
