@@ -27,7 +27,7 @@ We have not timed `dist` against thin LTO. The browser's profile inherits from i
 |---|---|
 | One link of `dist`, in the background | It is the only check of that profile, and of an installation from git |
 | The README's installation reuses the release build's folder | Most dependencies are the same |
-| Mutants are hunted side by side, on 2 threads each | A hunt took all cores, and mostly ended at its first seed, so the other threads worked in vain |
+| Mutants are hunted side by side | Most hunts play a few seeds of a script, and left the other cores idle. We first gave each hunt 2 threads, but the two that need hundreds of seeds then ran for minutes after all others |
 | Tests found their networks with `--expect-nodes 7` | See below |
 | Programs in virtual time all run at once | Each lasts as long as its slowest test |
 | Programs that run real nodes go in two waves, and then the lab's runs alone | Most of their time is spent waiting for timeouts. But the test of floods failed once on a crowded machine, where a flood sent nothing |
@@ -37,3 +37,11 @@ We took the slow `commands` for a matter of timeouts. Under load, a list of proc
 That command prints what a captured group costs among 40,000 nodes, from a Monte Carlo model that takes 31 s of CPU in a release build. About a hundred tests paid for it, and never read it.
 
 The sleep of 65 s in `served.rs` stays. It is the longest gap between two of TCP's attempts to connect, and the test is that a cancel so late still counts.
+
+## What the first whole run found
+
+Authors had run only the tests near their changes, and the whole run failed in these places:
+
+- `the_first_seeds_break_no_promise_and_do_real_work` found no violation, but wants each kind of event to occur. Any change of the nodes changes what a seed plays,
+  and `return_disk`, which 0.6.0 met twice in seeds 0 to 40, no longer came. It comes 8 times in the next 80. The test now plays all 120, so it checks all that it did.
+- Two mutants of handover survived, since [a displaced node now keeps its cell](bugs/returning-member-denies-its-spend.md).

@@ -17,9 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use table::{Mutant, SWITCH};
 
-/// Hunts run side by side, and most end at one of their first seeds. More threads would try seeds in vain.
-const HUNT_THREADS: &str = "2";
-
 /// Takes each rule out of a copy of the source, and requires the simulator to catch it.
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -165,8 +162,7 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
         Ok(report.failures)
     };
     // A standby's copy would make up for a broken handover. A hunt may ask for standbys all the same.
-    let mut arguments =
-        Vec::from(["--standbys", "0", "--threads", HUNT_THREADS].map(str::to_owned));
+    let mut arguments = Vec::from(["--standbys", "0"].map(str::to_owned));
     arguments.extend(mutant.hunt.clone());
     arguments.extend(["--until".to_owned(), mutant.caught_by.join(",")]);
     let mut failures = hunt(&mutant.name, &arguments)?.into_iter();

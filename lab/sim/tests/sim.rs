@@ -34,7 +34,7 @@ fn search(seeds: Range<u64>, script: Option<&str>) -> Report {
 
 #[test]
 fn the_first_seeds_break_no_promise_and_do_real_work() {
-    let report = search(0..40, None);
+    let report = search(0..120, None);
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
     assert!(report.seeds_safety_only + report.seeds_dropped < report.seeds_run / 2);
     assert!(report.spends_saved > 0 && report.payments_final > 0);
