@@ -45,3 +45,5 @@ Authors had run only the tests near their changes, and the whole run failed in t
 - `the_first_seeds_break_no_promise_and_do_real_work` found no violation, but wants each kind of event to occur. Any change of the nodes changes what a seed plays,
   and `return_disk`, which 0.6.0 met twice in seeds 0 to 40, no longer came. It comes 8 times in the next 80. The test now plays all 120, so it checks all that it did.
 - Two mutants of handover survived, since [a displaced node now keeps its cell](bugs/returning-member-denies-its-spend.md).
+- The hunt for `impatient-empty-disk` had found nothing after about 15 minutes of CPU, and we stopped it. Five scripts catch that mutant at their first seed, so it now plays one of them.
+  `notice-for-ever` still takes a search, which caught it at its 117th seed.
