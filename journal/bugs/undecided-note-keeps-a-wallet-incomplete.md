@@ -20,5 +20,9 @@ and which are `f+1` with their group's liars, lost disks and members that went w
 Those two were in one group, so all others abstain. They must: had the two been honest markers, and a denier the liar, the settle would be saved.
 The check does not excuse a liar's bare word, since that would also pass members that rule too late. So a search can fail on such a seed again, with exact amounts and only `unknown_notes` unfinished.
 
+**Seed 5038 fails after the fixes of 0.6.0's bugs,** with `f = 1` and no liar. A reviewer (a model) traced it to this bug, with a copied node as the lost disk. One member alone marked a settle whose key was then burnt,
+and a copy of another took a new incarnation in that group. The simulator removed the copy and restarted the original, which cannot say what the copy had marked, so the others abstain to the end.
+The amounts are exact, and the code that rules on marks is that of 0.6.0, where this seed plays another storm. By reading, the check fails because it does not count a removed copy's disk as lost. It is unchanged.
+
 **Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer`, `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good` and `so_do_the_words_of_liars_beside_a_lost_disk`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
 The last is that seed's case. `so_do_the_words_of_liars` is the same without the lost disk, and passes.

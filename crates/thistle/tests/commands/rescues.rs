@@ -99,13 +99,18 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
     };
     let moved = report("old");
     assert!(moved > 0);
+    assert_eq!(folder.synced_balance("new"), moved);
     folder.refuses(&format!("wallet --dir old rescue {new}"), "Add --yes");
     folder.refuses(&format!("wallet --dir old rescue {old} --yes"), "this wallet's own");
     folder.refuses(&format!("wallet --dir old send {new} 1"), "Use the new wallet");
 
     assert!(!restore(&folder, "again", &seed, " --timeout 2"));
-    assert_eq!(report("again"), moved);
+    // Evictions go on meanwhile, and each can free coins that a stalled cell has paid.
+    let moved_again = report("again");
+    assert!(moved_again >= moved);
+    assert_eq!(folder.synced_balance("new"), moved_again);
     let program = Handle::open(folder.path("old"), "test").wait().unwrap();
-    assert_eq!(program.rescue(new).wait().unwrap().moved.0, moved);
-    assert_eq!(folder.synced_balance("new"), moved);
+    let moved_last = program.rescue(new).wait().unwrap().moved.0;
+    assert!(moved_last >= moved_again);
+    assert_eq!(folder.synced_balance("new"), moved_last);
 }
