@@ -61,8 +61,10 @@ func main() {
 	to := must(shop.CreateAddress(ctx).AddressTerms(*thistle.NewAddressTerms("wages")).Execute()).Address
 	rows := []thistle.Recipient{{To: to, Amount: 1}, {To: to, Amount: 2}}
 	batch := must(payer.SendBatch(ctx).BatchTerms(*thistle.NewBatchTerms("tips", rows)).Execute())
-	payout := must(payer.RunPayout(ctx).PayoutTerms(*thistle.NewPayoutTerms("2027-03", rows)).Execute())
-	file := payer.RunPayoutFile(ctx).Id("2027-03").Body("address,amount\n" + to + ",0.000002\n")
+	wages := thistle.NewPayoutTerms("2027-03")
+	wages.SetRows(rows)
+	payout := must(payer.RunPayout(ctx).PayoutTerms(*wages).Execute())
+	file := payer.RunPayoutFile(ctx).Id("2027-03").Body("address,amount\n" + to + ",0.000002\n" + to + ",0.000001\n")
 	status := must(file.Mode(thistle.STATUS).Execute())
 	sent := strings.Count(must(payer.ExportHistory(ctx).Execute()), ",sent,")
 	fmt.Println("many:", len(batch.Keys), payout.GetPaid(), status.GetCollected(), sent)

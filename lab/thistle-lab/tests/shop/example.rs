@@ -48,7 +48,7 @@ fn a_generated_client_bills_pays_and_checks_the_proof() {
     let output = run.output().unwrap();
     assert_eq!(
         String::from_utf8_lossy(&output.stdout),
-        "completes: true 5000000000\npaid: order 17\nfinal: true\nmany: 2 2 1 5\nhealth: ok true\n",
+        "completes: true 5000000000\npaid: order 17\nfinal: true\nmany: 2 2 2 5\nhealth: ok true\n",
         "{}",
         String::from_utf8_lossy(&output.stderr)
     );
