@@ -113,4 +113,7 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
     let moved_last = program.rescue(new).wait().unwrap().moved.0;
     assert!(moved_last >= moved_again);
     assert_eq!(folder.synced_balance("new"), moved_last);
+    drop(program);
+    let agree = |_| report("old") == report("again");
+    assert!((0..3).any(agree), "the words go on moving what the folder leaves");
 }

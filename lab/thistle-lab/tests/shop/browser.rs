@@ -139,15 +139,16 @@ impl Browser {
         }
     }
 
-    /// One click on an element. The page may move between the driver's aim and its press. Such a
-    /// miss is kept from the page, and aimed again.
+    /// One click on an element. The page may move or hide it between the driver's aim and its press.
+    /// Such a miss is kept from the page, and aimed again.
     pub fn click(&self, selector: &str) {
         let hits = |_: &Fleet| {
             self.find_place(selector);
             self.order("/execute/sync", &json!({ "script": CATCH_MISSES, "args": [selector] }));
             let path = format!("{}/click", self.element(selector));
             let (status, answer) = self.session.call(&path, Some(&json!({}))).unwrap();
-            let has_moved = answer["value"]["error"] == "element click intercepted";
+            let misses = ["element click intercepted", "element not interactable"];
+            let has_moved = misses.iter().any(|it| answer["value"]["error"] == *it);
             assert!(status == 200 || has_moved, "{selector}: {answer}");
             // The click may have loaded another page.
             self.evaluate("window.endAim?.()") != true && !has_moved
