@@ -55,3 +55,6 @@ Authors had run only the tests near their changes, and the whole run failed in t
 - A browser test clicked a button that the page hides while it asks the wallet: the text that the test had waited for was that of the answer before. The tests' browser now aims such a click again.
 
 With warm caches the steps that need no timing took 464 s, most of it for the mutants, and `commands` took 247 s. No cold run has been timed.
+
+`send_says_that_a_stalled_cell_may_hide_more_money`, unchanged since 0.6.0, timed out in 1 run of about 20. It kills three nodes beside a random wallet, and we infer that they then
+took two of its homes too, so that no refusal could be logged. The folders were gone, so that is not shown. It now draws a wallet that keeps two homes.

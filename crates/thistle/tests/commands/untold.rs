@@ -6,6 +6,7 @@ use std::process::Output;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use thistle_daemon::control;
+use thistle_embed::local::Secret;
 use thistle_money::{Address, WalletAddress};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
@@ -259,12 +260,24 @@ fn send_says_that_a_stalled_cell_may_hide_more_money() {
     devnet.wait_for_line("}");
     folder.keep_ports("net");
     let ready: Value = serde_json::from_str(&devnet.log()).unwrap();
-    let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
-    let inbox = Address::of(&alice.parse::<WalletAddress>().unwrap().inbox_key());
-    let (mut driver, mut host) =
-        Driver::host(&read_network(&folder.path(NETWORK)).unwrap()).unwrap();
+    let bob = folder.create_wallet("bob", NETWORK);
+    let network = read_network(&folder.path(NETWORK)).unwrap();
+    let (mut driver, mut host) = Driver::host(&network).unwrap();
     let client = host.client();
-    let group = driver.block_on(&mut host, client.locate(inbox)).unwrap().unwrap();
+    let mut locate = |address| driver.block_on(&mut host, client.locate(address)).unwrap().unwrap();
+    // A wallet that lost two of its homes as well could log no refusal.
+    let draw = |_| {
+        let _ = fs::remove_dir_all(folder.path("alice"));
+        let alice = folder.create_wallet("alice", NETWORK).parse::<WalletAddress>().unwrap();
+        let words = folder.run("wallet --dir alice seed-words");
+        let view = Secret::from_words(&words).unwrap().view().unwrap();
+        let (secret, owner) = (view.derive("thistle/log", &network.id()), view.public().spend);
+        let group = locate(Address::of(&alice.inbox_key()));
+        let homes = thistle_log::Keys { secret, owner, signer: None }.homes().map(&mut locate);
+        let lost = homes.iter().filter(|it| group.peers[..3].iter().all(|p| it.peers.contains(p)));
+        (lost.count() < 2).then_some(group)
+    };
+    let group = (0..100).find_map(draw).unwrap();
     for index in 0..NODES {
         let key = control::status(&folder.path(format!("net/nodes/{index}"))).unwrap().key;
         if group.peers[..3].iter().any(|peer| peer.key == key) {
