@@ -4,7 +4,6 @@
 //! [`control`] talks to it while it runs. A [`Keyring`] lets its seat outlive it.
 
 mod ages;
-mod agreement;
 mod boot;
 mod config;
 pub mod control;

@@ -11,7 +11,6 @@ use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
 use thistle_store::{DiskStore, Store, StoreError};
 
-use crate::agreement::Agreement;
 use crate::gateway::NodeGateway;
 use crate::listener::Remote;
 use crate::marker::Marker;
@@ -174,7 +173,6 @@ fn serve<H: Hooks>(
     let mut seeds = Seeds::new(directory, network);
     let introducer = Introducer::start(directory, network)?;
     let mut meter = Meter::new(&driver);
-    let mut agreement = Agreement::default();
     let mut chores_due = driver.now();
     while !stop.load(Ordering::Relaxed) {
         // Between turns all is durable, and the first turn has promised nothing yet.
@@ -205,7 +203,6 @@ fn serve<H: Hooks>(
             seeds.advance(node);
             gateway.iter_mut().for_each(|it| it.follow_file(directory.path()));
         }
-        agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
         if node.has_retired() && node.keeps_seat() {
             directory.mark_left(node.roster().get(&peer.key).map(|seat| seat.stage))?;
             tracing::info!("left");

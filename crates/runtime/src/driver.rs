@@ -143,16 +143,6 @@ impl Driver {
         self.versions.recent(now()).collect()
     }
 
-    /// See [`Endpoint::agree`].
-    pub fn agree(&mut self, peer: PublicKey) -> bool {
-        self.endpoint.agree(peer)
-    }
-
-    /// See [`Endpoint::keep_agreed`].
-    pub fn keep_agreed(&mut self, is_kept: impl Fn(&PublicKey) -> bool) {
-        self.endpoint.keep_agreed(is_kept);
-    }
-
     /// Says by which address the node is known. A socket with several then speaks first from that.
     pub fn set_home(&mut self, ip: IpAddr) {
         self.socket.set_home(ip);

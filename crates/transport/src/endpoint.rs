@@ -331,21 +331,6 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Agrees keys with `peer` now, so that no meeting with it costs a Diffie-Hellman. Returns whether
-    /// that was work. The caller bounds how many there are, at up to 150 bytes each.
-    pub fn agree(&mut self, peer: PublicKey) -> bool {
-        let is_new = !self.identity.agreed.contains_key(&peer);
-        if is_new && let Some(keys) = self.identity.pair_keys(&peer) {
-            self.identity.agreed.insert(peer, keys);
-        }
-        is_new
-    }
-
-    /// Forgets what was [agreed](Self::agree) with the peers that `is_kept` does not pick.
-    pub fn keep_agreed(&mut self, is_kept: impl Fn(&PublicKey) -> bool) {
-        self.identity.agreed.retain(|peer, _| is_kept(peer));
-    }
-
     /// How many peers' keys are cached.
     pub fn cached_peers(&self) -> usize {
         self.links.len()

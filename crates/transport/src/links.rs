@@ -26,13 +26,11 @@ pub(crate) struct Identity {
     network: Hash,
     seed: Hash,
     draws: u64,
-    /// Keys that were agreed ahead. They outlast their links.
-    pub agreed: HashMap<PublicKey, PairKeys>,
 }
 
 impl Identity {
     pub fn new(secret: SecretKey, network: Hash, seed: [u8; 32]) -> Self {
-        Self { secret, network, seed: Hash(seed), draws: 0, agreed: HashMap::default() }
+        Self { secret, network, seed: Hash(seed), draws: 0 }
     }
 
     pub fn random<const N: usize>(&mut self) -> [u8; N] {
@@ -41,7 +39,7 @@ impl Identity {
     }
 
     pub fn pair_keys(&self, peer: &PublicKey) -> Option<PairKeys> {
-        self.agreed.get(peer).cloned().or_else(|| self.pair_keys_in(VERSION, peer))
+        self.pair_keys_in(VERSION, peer)
     }
 
     pub fn pair_keys_in(&self, version: u8, peer: &PublicKey) -> Option<PairKeys> {
