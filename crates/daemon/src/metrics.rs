@@ -178,6 +178,10 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
     ];
     let upgrades = upgrades(node);
     let gateway = status.gateway.iter().flat_map(thistle_gateway::Status::metrics);
+    let causes = node.causes.iter().map(|(cause, count)| Sample {
+        labels: vec![label("cause", cause)],
+        ..Sample::of(("roster_events_total", "Departures, facts and polls, by cause.", *count))
+    });
     let mut release = Sample::of(("build_info", "The running release.", 1));
     release.labels.push(label("version", &status.release));
     metrics
@@ -186,6 +190,7 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
         .chain(upgrades)
         .chain(gateway)
         .map(Sample::of)
+        .chain(causes)
         .chain([release])
         .collect()
 }

@@ -13,6 +13,7 @@ use thistle_protocol::{Time, reach};
 
 use crate::adopting::pending::{Entry, Pending};
 use crate::adopting::surroundings::Surroundings;
+use crate::causes::{Causes, Origin};
 use crate::liveness::watch::GRACE_TICKS;
 use crate::message::Message;
 use crate::roster::book::Book;
@@ -44,6 +45,7 @@ pub struct Context {
     pub small_fleet: usize,
     pub random: ChaCha8Rng,
     pub actions: VecDeque<Action>,
+    pub causes: Causes,
 }
 
 impl Context {
@@ -91,26 +93,28 @@ impl Context {
 
     /// Takes a proven fact. It `fits` if those who proved it have named this node's own
     /// [surroundings](Self::surroundings). Otherwise it is pending, unless it changes no group.
-    pub fn learn(&mut self, fact: Fact, certificate: &Certificate, fits: bool) {
+    pub fn learn(&mut self, fact: Fact, certificate: &Certificate, fits: bool, origin: Origin) {
         let roster = self.book.roster();
         let was_live = roster.resident_at(fact.position()).is_some_and(|it| it.stage.is_live());
         if fits || was_live == fact.seat.stage.is_live() {
+            self.causes.count(&["adopted", origin.name()]);
             self.book.adopt(fact, certificate);
             self.pending.follow(&self.book, fact.position());
         } else {
-            self.put_off(fact, certificate.clone(), true);
+            self.put_off(fact, certificate.clone(), true, origin);
         }
     }
 
     /// Takes a departure on the word of a group that only pending facts make.
     pub fn presume(&mut self, fact: Fact) {
-        self.put_off(fact, Certificate::new(), false);
+        self.put_off(fact, Certificate::new(), false, Origin::Rumour);
     }
 
-    fn put_off(&mut self, fact: Fact, certificate: Certificate, is_proven: bool) {
+    fn put_off(&mut self, fact: Fact, certificate: Certificate, is_proven: bool, origin: Origin) {
         if self.is_news(&fact) {
             let expires = self.now + self.tick * PENDING_TICKS;
-            self.pending.add(Entry { fact, certificate, is_proven, expires });
+            self.causes.count(&["pending", origin.name()]);
+            self.pending.add(Entry { fact, certificate, is_proven, origin, expires });
         }
     }
 

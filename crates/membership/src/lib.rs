@@ -11,6 +11,7 @@
 mod addresses;
 mod adopting;
 mod budget;
+mod causes;
 mod commons;
 mod context;
 mod debt;

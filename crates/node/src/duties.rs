@@ -479,7 +479,7 @@ impl Duties {
             (self.has_stood_aside, self.standbys) = (is_live, None);
             (self.outside_since, self.has_announced) = (None, false);
             self.courtesy.cancel();
-            shared.membership.step_out(shared.now);
+            shared.membership.stand_aside(shared.now);
         }
     }
 

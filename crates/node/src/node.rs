@@ -288,6 +288,11 @@ impl Node {
         self.shared.counters
     }
 
+    /// See [`Membership::causes`].
+    pub fn causes(&self) -> &[(String, u64)] {
+        self.shared.membership.causes()
+    }
+
     /// The group in which it would answer a read at `position` now.
     pub fn sealed_group(&self, position: Position) -> Option<&Arc<Group>> {
         self.shared.handover.as_ref()?.sealed_group(position)

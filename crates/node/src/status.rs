@@ -127,6 +127,9 @@ pub struct Status {
     pub writes_in_flight: usize,
     /// Totals since it started.
     pub counters: Counters,
+    /// Why members have left and why it has asked about members, counted by name.
+    #[serde(default)]
+    pub causes: Vec<(String, u64)>,
 }
 
 /// The cells that a node has yet to hand over.
@@ -195,6 +198,7 @@ impl Status {
             repair_backlog: duties.repair_backlog(),
             writes_in_flight,
             counters: shared.counters,
+            causes: shared.membership.causes().to_vec(),
             cells,
         }
     }

@@ -172,7 +172,8 @@ impl Hooks for Lab {
         if now - self.dialled >= LOOK_PERIOD || kinds::take_news_from_outside() {
             self.dialled = now;
             let (fsyncs, agreements) = (thistle_store::syncs(), thistle_crypto::agreements());
-            self.dial.set(Totals { turns: self.turns, fsyncs, agreements, ..Totals::of(driver) });
+            let totals = Totals { turns: self.turns, fsyncs, agreements, ..Totals::of(driver) };
+            self.dial.set(totals, Self::node(machine).causes());
         }
         let is_calm = self.told.is_sealed && version == self.looked.1;
         if now - self.looked.0 >= if is_calm { CALM_LOOK_PERIOD } else { LOOK_PERIOD } {

@@ -28,6 +28,8 @@ pub struct Traffic {
     pub kinds: Kinds,
     /// Requests that came from the product's own wallet programs, by kind.
     pub from_outside: Kinds,
+    /// Why members left, and why nodes asked about members.
+    pub causes: Kinds,
 }
 
 /// The last three count only for nodes.
@@ -59,7 +61,7 @@ impl Traffic {
     /// What `driver` has sent. It must be the only one of the calling thread.
     pub fn of(driver: &Driver) -> Self {
         let kinds = kinds::SENT.with_borrow(|counts| counts.named.iter().cloned().collect());
-        Self { totals: Totals::of(driver), kinds, from_outside: Kinds::new() }
+        Self { totals: Totals::of(driver), kinds, ..Self::default() }
     }
 
     pub(crate) fn combine(&self, other: &Self, operation: fn(u64, u64) -> u64) -> Self {
@@ -84,6 +86,7 @@ impl Traffic {
             },
             kinds: by_kind(&self.kinds, &other.kinds),
             from_outside: by_kind(&self.from_outside, &other.from_outside),
+            causes: by_kind(&self.causes, &other.causes),
         }
     }
 }
@@ -106,12 +109,13 @@ impl Dial {
         File::options().write(true).open(path).map(Self)
     }
 
-    /// Shows `totals` and the calling thread's counts. New kinds go at the end, so that a reader who
+    /// Shows `totals`, `causes` and the calling thread's counts. New kinds go at the end, so that a reader who
     /// meets a write half done still finds each count in its place.
-    pub fn set(&self, totals: Totals) {
+    pub fn set(&self, totals: Totals, causes: &[(String, u64)]) {
         let bytes = kinds::SENT.with_borrow(|sent| {
-            kinds::FROM_OUTSIDE
-                .with_borrow(|outside| borsh::to_vec(&(totals, &sent.named, &outside.named)))
+            kinds::FROM_OUTSIDE.with_borrow(|outside| {
+                borsh::to_vec(&(totals, &sent.named, &outside.named, causes))
+            })
         });
         _ = bytes.and_then(|bytes| self.0.write_all_at(&bytes, 0));
     }
@@ -121,8 +125,9 @@ impl Dial {
         type Named = Vec<(String, u64)>;
         let mut bytes = [0; DIAL_BYTES];
         let read = self.0.read_at(&mut bytes, 0);
-        let (totals, sent, outside): (Totals, Named, Named) =
+        let (totals, sent, outside, causes): (Totals, Named, Named, Named) =
             read.and_then(|length| borsh::from_slice(&bytes[..length])).unwrap_or_default();
-        Traffic { totals, kinds: Kinds::from_iter(sent), from_outside: Kinds::from_iter(outside) }
+        let [kinds, from_outside, causes] = [sent, outside, causes].map(Kinds::from_iter);
+        Traffic { totals, kinds, from_outside, causes }
     }
 }

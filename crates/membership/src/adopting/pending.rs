@@ -7,6 +7,7 @@ use thistle_overlay::{Group, Peer, Position, Prefix, Roster, Seat};
 use thistle_protocol::Time;
 
 use crate::adopting::surroundings;
+use crate::causes::Origin;
 use crate::roster::book::Book;
 use crate::roster::fact::{Certificate, Fact};
 
@@ -18,6 +19,7 @@ pub struct Entry {
     pub certificate: Certificate,
     /// If not, it rests on a group that only other pending facts make, and is told to nobody.
     pub is_proven: bool,
+    pub origin: Origin,
     /// A fact that nobody else can prove must not hold its scope up for ever.
     pub expires: Time,
 }

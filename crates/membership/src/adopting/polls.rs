@@ -176,6 +176,18 @@ impl Poll {
         open.map(|(peer, _)| *peer).collect()
     }
 
+    /// Names why the next try is made.
+    fn cause(&self, context: &Context, is_urgent: bool) -> [&'static str; 4] {
+        let first = context.pending.under(self.question.scope).next();
+        let place = match first {
+            Some(entry) if context.book.is_near(entry.fact.position()) => "near",
+            _ if is_urgent => "needed",
+            _ => "far",
+        };
+        let origin = first.map_or("none", |entry| entry.origin.name());
+        ["asked", origin, place, if self.retry.is_some() { "again" } else { "first" }]
+    }
+
     fn dissenters(&self) -> impl Iterator<Item = Peer> {
         let agrees = |answer| matches!(answer, None | Some(Agreement::Has | Agreement::Expects));
         self.answers.values().filter(move |(_, answer)| !agrees(*answer)).map(|(peer, _)| *peer)
@@ -252,7 +264,11 @@ impl Polls {
                 let informer = poll.dissenters().choose(&mut context.random);
                 informers.extend(informer.map(|peer| (peer, poll.question.scope)));
                 let is_urgent = gossip.is_urgent(now, poll.question.scope);
+                let cause = poll.cause(context, is_urgent);
                 for peer in poll.next_try(context, with_contacts, is_urgent) {
+                    if peer.key != context.key && !questions.contains_key(&peer) {
+                        context.causes.count(&cause);
+                    }
                     questions.entry(peer).or_default().push(poll.question);
                 }
             }

@@ -11,6 +11,7 @@ use thistle_overlay::{Peer, Prefix, Quorum, Seat};
 
 use crate::adopting::pending::Entry;
 use crate::adopting::surroundings::Surroundings;
+use crate::causes::Origin;
 use crate::context::Context;
 use crate::message::Message;
 use crate::roster::fact::{Certificate, Fact, Vouch};
@@ -81,7 +82,7 @@ pub fn adopt_fitting(context: &mut Context) {
     let found = certified.filter(may_fit).map(|it| (it.fact, it.certificate.clone()));
     for (fact, certificate) in Vec::from_iter(found) {
         if judge(context, &fact, &certificate) == (Verdict::Valid { fits: true }) {
-            context.learn(fact, &certificate, true);
+            context.learn(fact, &certificate, true, Origin::Certificate);
         }
     }
 }

@@ -12,6 +12,7 @@ use thistle_overlay::{Peer, Seat};
 use thistle_protocol::Time;
 
 use crate::adopting::proof;
+use crate::causes::Origin;
 use crate::context::Context;
 use crate::debt::Debt;
 use crate::message::Message;
@@ -261,7 +262,7 @@ impl Inquiries {
                     context.presume(*fact);
                     continue;
                 }
-                context.learn(*fact, &Certificate::new(), false);
+                context.learn(*fact, &Certificate::new(), false, Origin::Rumour);
                 context.pending.witnesses.clone_from(&inquiry.asked.members);
                 proof::seek(context, *fact);
             }

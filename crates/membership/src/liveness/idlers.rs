@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use thistle_overlay::Position;
 
+use crate::causes::Ground;
 use crate::context::Context;
 use crate::liveness::absences::Absences;
 use crate::liveness::watch::GRACE_TICKS;
@@ -27,7 +28,7 @@ impl Idlers {
                 let ticks = before.get(&fact.position()).map_or(1, |it| it.saturating_add(1));
                 self.0.insert(fact.position(), ticks);
                 if ticks > IDLE_TICKS {
-                    votes.endorse_if_spared(context, fact.left());
+                    votes.endorse_if_spared(context, fact.left(), Ground::Idleness);
                 }
             }
         }

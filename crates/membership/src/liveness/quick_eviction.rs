@@ -16,6 +16,7 @@ use thistle_overlay::{MachineShare, Peer, Position, Seat};
 use thistle_protocol::Time;
 
 use crate::addresses::knocks;
+use crate::causes::Ground;
 use crate::context::Context;
 use crate::liveness::census::Census;
 use crate::liveness::trials::Trials;
@@ -289,7 +290,7 @@ impl QuickEviction {
             }
             let fact = context.book.at(seat.position).filter(|fact| fact.seat == *seat);
             if let Some(fact) = fact.filter(|_| is_isolated && probe.pings >= VERDICT_AT) {
-                votes.endorse_if_spared(context, fact.left());
+                votes.endorse_if_spared(context, fact.left(), Ground::QuickSilence);
             }
         }
         probe.pings += 1;

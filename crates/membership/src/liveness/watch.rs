@@ -12,6 +12,7 @@ use thistle_overlay::{Peer, Position, Seat};
 use thistle_protocol::Time;
 
 use crate::addresses::knocks;
+use crate::causes::Ground;
 use crate::context::Context;
 use crate::liveness::census::Census;
 use crate::liveness::lost_machine::LostMachine;
@@ -220,7 +221,7 @@ impl Watch {
                 // Two sides of a partition cannot both reach two thirds.
                 Some(census) if census.reached(2, 3) && watched.ticks > grace && !must_wait => {
                     if let Some(fact) = context.book.at(position) {
-                        votes.endorse(context, fact.left());
+                        votes.endorse(context, fact.left(), Ground::LongSilence);
                     }
                 }
                 _ => {}

@@ -4,6 +4,7 @@ use thistle_protocol::Level;
 
 use super::Membership;
 use crate::LevelStatus;
+use crate::causes::Ground;
 
 impl Membership {
     /// The level whose rules the node must follow. It is in the store by the time that it shows here.
@@ -25,7 +26,7 @@ impl Membership {
     pub(super) fn tick_levels(&mut self) {
         let straggler = self.ascent.tick(&mut self.context);
         if let Some(fact) = straggler.and_then(|position| self.context.book.at(position)) {
-            self.votes.endorse_if_spared(&mut self.context, fact.left());
+            self.votes.endorse_if_spared(&mut self.context, fact.left(), Ground::OldLevel);
         }
     }
 }

@@ -29,6 +29,7 @@ use crate::adopting::polls::Polls;
 use crate::adopting::references::References;
 use crate::adopting::rumours::Inquiries;
 use crate::budget::Budget;
+use crate::causes::{Causes, Motive};
 use crate::context::Context;
 use crate::fetching::backfill::Backfill;
 use crate::fetching::bootstrap::Bootstrap;
@@ -184,6 +185,7 @@ impl Membership {
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),
             random,
             actions: VecDeque::new(),
+            causes: Causes::default(),
             secret,
         };
         let has_admission = admission.is_some();
@@ -263,6 +265,11 @@ impl Membership {
     /// Equal at two nodes that have the same current facts.
     pub fn roster_sum(&self) -> u128 {
         self.context.book.sum(crate::message::Extent::Current, Prefix::ROOT)
+    }
+
+    /// Why members have left and why it has asked about members, counted by name since its start.
+    pub fn causes(&self) -> &[(String, u64)] {
+        self.context.causes.all()
     }
 
     /// What the node may do.
@@ -440,9 +447,18 @@ impl Membership {
     /// Ends the seat's live incarnation as an eviction would, once the fleet can spare it. A return
     /// that is waiting its turn is called off.
     pub fn step_out(&mut self, now: Time) {
+        self.leave_for(now, Motive::NotReady);
+    }
+
+    /// The same, to make room in its groups.
+    pub fn stand_aside(&mut self, now: Time) {
+        self.leave_for(now, Motive::Aside);
+    }
+
+    fn leave_for(&mut self, now: Time, motive: Motive) {
         self.wake(now);
         self.stagger.cancel();
-        self.is_unsettled |= self.life.step_out(&self.context);
+        self.is_unsettled |= self.life.step_out(&self.context, motive);
     }
 
     /// Leaves the roster for good. The jury waits if fewer than a group would remain.

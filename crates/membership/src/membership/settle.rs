@@ -65,6 +65,10 @@ impl Membership {
             // News goes only to those whom its sender already knows as members.
             if fact.seat.key == context.key {
                 self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
+                let stage = before.map(|it| it.seat.stage);
+                if let Some(ended) = stage.filter(|it| it.is_live() && *it != fact.seat.stage) {
+                    context.causes.count(&["left", self.life.cause_of_end(ended, fact)]);
+                }
             }
         }
         self.votes.roster_changed(context);

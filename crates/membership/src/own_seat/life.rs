@@ -13,6 +13,7 @@ use thistle_store::{Store, StoreError, StoreExt};
 use thistle_ticket::Admission;
 
 use crate::addresses::sightings;
+use crate::causes::{Ground, Motive};
 use crate::context::Context;
 use crate::message::Message;
 use crate::roster::fact::Fact;
@@ -80,6 +81,7 @@ pub struct Life {
     wants_incarnation: bool,
     /// The incarnation that is to end without giving up the seat.
     steps_out_of: Option<Stage>,
+    motive: Motive,
     /// It came back to fill a group, and waits a random time before it tries to leave again.
     is_filling_in: bool,
     petition: Option<Petition>,
@@ -108,6 +110,7 @@ impl Life {
             ticket,
             wants_incarnation: record.claim.is_some(),
             steps_out_of: None,
+            motive: Motive::NotReady,
             is_filling_in: false,
             petition: None,
             stranded: None,
@@ -157,9 +160,21 @@ impl Life {
     }
 
     /// Asks that the seat's live incarnation end, whichever disk had it. Returns whether that is news.
-    pub fn step_out(&mut self, context: &Context) -> bool {
+    pub fn step_out(&mut self, context: &Context, motive: Motive) -> bool {
+        self.motive = motive;
         let stage = context.seat().map(|seat| seat.stage).filter(|stage| stage.is_live());
         std::mem::replace(&mut self.steps_out_of, stage) != stage
+    }
+
+    /// Names why its incarnation `ended` has.
+    pub fn cause_of_end(&self, ended: Stage, next: &Fact) -> &'static str {
+        match self.record.held {
+            _ if self.record.retiring => "retired",
+            _ if self.steps_out_of == Some(ended) => self.motive.name(),
+            _ if next.is_departure() => "evicted",
+            Some(held) if held == ended => "challenged",
+            _ => "new_disk",
+        }
     }
 
     /// Asks for the next incarnation without leaving, unless this one is ending anyway. Returns whether it does.
@@ -319,7 +334,7 @@ impl Life {
         context.send_seats(jury, &Message::Petition { fact: *fact, admission });
         sightings::tell_neighbours(context, fact.seat.address);
         // A live seat is in its own jury.
-        votes.endorse_if_spared(context, *fact);
+        votes.endorse_if_spared(context, *fact, Ground::Request);
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

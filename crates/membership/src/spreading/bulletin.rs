@@ -12,6 +12,7 @@ use thistle_overlay::{Prefix, Seat};
 use thistle_protocol::Time;
 
 use crate::adopting::surroundings::Surroundings;
+use crate::causes::Origin;
 use crate::context::Context;
 use crate::debt::Debt;
 use crate::message::{MAX_FACTS, Message};
@@ -132,7 +133,7 @@ impl Bulletins {
             if holders >= context.quorum().witnesses() {
                 let own = context.surroundings(fact);
                 let fits = words.filter(|it| *it == own).count() >= context.quorum().witnesses();
-                context.learn(*fact, &Certificate::new(), fits);
+                context.learn(*fact, &Certificate::new(), fits, Origin::Bulletin);
                 self.count(context);
             }
         }

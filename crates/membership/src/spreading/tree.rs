@@ -13,6 +13,7 @@ use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
 use thistle_protocol::Time;
 
 use crate::adopting::proof::{Verdict, judge};
+use crate::causes::Origin;
 use crate::context::Context;
 use crate::message::Message;
 use crate::roster::fact::{Certificate, Fact};
@@ -196,7 +197,9 @@ impl Spread {
     fn try_news(&mut self, context: &mut Context, news: News) -> Option<News> {
         if context.is_news(&news.fact) {
             match judge(context, &news.fact, &news.certificate) {
-                Verdict::Valid { fits } => context.learn(news.fact, &news.certificate, fits),
+                Verdict::Valid { fits } => {
+                    context.learn(news.fact, &news.certificate, fits, Origin::Certificate)
+                }
                 Verdict::Forged => return None,
                 Verdict::Unproven => return Some(news),
             }

@@ -282,3 +282,20 @@ fn a_pong_cancels_no_word_of_absence_that_it_was_sent_with() {
     fleet.run_for(millis(500));
     assert!(!is_missing_after(&mut fleet, Message::Pong { nonce: 0, levels: Default::default() }));
 }
+
+#[test]
+fn jurors_and_leavers_count_why_a_member_left() {
+    let mut fleet = Fleet::found(30, 1);
+    fleet.run_for(seconds(60));
+    fleet.step_out([4]);
+    fleet.run_until(seconds(10), |fleet| fleet.all_see(4, has_left));
+    assert_eq!((fleet.counted("left"), fleet.counted("left.not_ready")), (1, 1));
+    assert!((5..=8).contains(&fleet.counted("endorsed.request")));
+
+    fleet.cut(|from, to| from == 9 || to == 9);
+    fleet.run_for(seconds(15));
+    fleet.cut(|_, _| false);
+    fleet.run_until(seconds(60), |fleet| fleet.counted("left.evicted") == 1);
+    assert!((5..=7).contains(&fleet.counted("endorsed.quick_silence")));
+    assert!(fleet.counted("pending.rumour") > 0 && fleet.counted("asked.rumour") > 0);
+}

@@ -442,6 +442,12 @@ impl Fleet {
         self.nodes[number].running.as_ref().expect("the node is running")
     }
 
+    /// How often all running nodes together have counted a cause whose name begins so.
+    pub fn counted(&self, start: &str) -> u64 {
+        let causes = self.running().into_iter().flat_map(|number| self.node(number).causes());
+        causes.filter(|(name, _)| name.starts_with(start)).map(|(_, count)| count).sum()
+    }
+
     pub fn running(&self) -> Vec<usize> {
         (0..self.nodes.len()).filter(|number| self.nodes[*number].running.is_some()).collect()
     }

@@ -191,6 +191,7 @@ fn reach_of_the_tree() {
     let ((network, seats), mut store) = (founding(FULL_SCALE, 2, 4), MemoryStore::new());
     found(&mut store, &network, &secret(0), &seats, thistle_protocol::Levels::SPOKEN.highest);
     let mut context = Context {
+        causes: Default::default(),
         company: None,
         small_fleet: crate::Config::default().small_fleet,
         network: network.id(),

@@ -6,6 +6,7 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::pace::Retry;
 use thistle_protocol::{Acknowledgement, Time};
 
+use crate::causes::Ground;
 use crate::context::Context;
 use crate::message::Message;
 use crate::voting::votes::Votes;
@@ -56,7 +57,7 @@ impl Reports {
             if retry.fires(context.now) {
                 let jury = context.book.jury(fact.position());
                 context.send_seats(&jury, &Message::Equivocation(pair.clone()));
-                votes.endorse_if_spared(context, fact.left());
+                votes.endorse_if_spared(context, fact.left(), Ground::Equivocation);
             }
             true
         });

@@ -12,6 +12,7 @@ use thistle_ticket::{Admission, Admitted};
 
 use crate::Action;
 use crate::addresses::knocks;
+use crate::causes::Ground;
 use crate::context::Context;
 use crate::roster::dates::MOST_DATES_AHEAD;
 use crate::roster::fact::Fact;
@@ -102,7 +103,7 @@ impl Petitions {
         }
         // Only a node that leaves need not show that it can be reached.
         if held.is_some_and(|held| held.seat.address == fact.seat.address && fact.is_departure()) {
-            return votes.endorse(context, fact);
+            return votes.endorse(context, fact, Ground::Request);
         }
         if !self.cases.iter().any(|case| case.fact == fact) {
             let ticket = admission.and_then(|admission| self.ticket(context, &fact, admission));
@@ -247,7 +248,7 @@ impl Petitions {
 impl Case {
     fn conclude(&self, context: &mut Context, votes: &mut Votes) {
         if !self.awaits_echo && self.awaited_ticket.is_none() {
-            votes.endorse(context, self.fact);
+            votes.endorse(context, self.fact, Ground::Request);
         }
     }
 }

@@ -16,6 +16,7 @@ use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 
+use crate::causes::{Ground, Origin};
 use crate::context::Context;
 use crate::message::Message;
 use crate::roster::fact::{Certificate, Fact, Vouch};
@@ -43,6 +44,8 @@ struct Motion {
     vouches: BTreeMap<PublicKey, (Vouch, Time)>,
     /// This node's own vouch.
     pledge: Option<Pledge>,
+    /// On which this node has last endorsed it.
+    ground: Option<Ground>,
 }
 
 #[derive(Default)]
@@ -105,18 +108,19 @@ impl Votes {
     }
 
     /// This node has checked the evidence for `fact`.
-    pub fn endorse(&mut self, context: &mut Context, fact: Fact) {
+    pub fn endorse(&mut self, context: &mut Context, fact: Fact, ground: Ground) {
         let key = context.key;
-        if self.motion(context, &key, fact).is_some() {
+        if let Some(motion) = self.motion(context, &key, fact) {
+            motion.ground = Some(ground);
             context.send_seats(&context.book.jury(fact.position()), &Message::Endorse(fact));
             self.endorsed(context, key, fact);
         }
     }
 
     /// Endorses a departure only if the fleet can spare the member.
-    pub fn endorse_if_spared(&mut self, context: &mut Context, fact: Fact) {
+    pub fn endorse_if_spared(&mut self, context: &mut Context, fact: Fact, ground: Ground) {
         if !fact.is_departure() || self.can_spare(context, fact.position()) {
-            self.endorse(context, fact);
+            self.endorse(context, fact, ground);
         }
     }
 
@@ -206,7 +210,7 @@ impl Votes {
                 let certificate: Certificate = signatures.collect();
                 let own = context.surroundings(&fact);
                 let fits = certificate.iter().all(|(_, vouch)| vouch.surroundings == own);
-                context.learn(fact, &certificate, fits);
+                context.learn(fact, &certificate, fits, Origin::Votes);
                 return self.certified.push((fact, certificate));
             };
             vouches.remove(&signers[forged].key);
@@ -225,6 +229,12 @@ impl Votes {
                 context.book.lacks(fact) && context.book.is_juror(&context.key, fact.position());
             if !is_open && motion.pledge.is_some() {
                 self.unsaved.push((*fact, false));
+            }
+            if let Some(ground) = motion.ground
+                && fact.is_departure()
+                && context.book.holds(fact)
+            {
+                context.causes.count(&["endorsed", ground.name()]);
             }
             is_open
         });

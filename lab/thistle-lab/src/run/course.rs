@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
-use thistle_fleet::{Percentiles, Traffic, Usage};
+use thistle_fleet::{Kinds, Percentiles, Traffic, Usage};
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
@@ -69,11 +69,13 @@ struct Stage {
     /// The same, for all recipients but the one that is paid most often.
     final_ms_without_top_shop: Option<Percentiles>,
     per_payment: Price,
+    roster_events: Kinds,
 }
 
 #[derive(Serialize)]
 pub struct Course {
     per_payment: Price,
+    roster_events: Kinds,
     wallet_process_rss_mib_max: f64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     stages: Vec<Stage>,
@@ -124,6 +126,10 @@ impl Course {
                 wallet_cpu_us: ratio(wallets.cpu.as_micros() as f64, payments),
             }
         };
+        let roster_events = |first: usize, last: usize| {
+            let causes = marks[last].nodes.since(&marks[first].nodes).sent.causes;
+            causes.into_iter().filter(|(_, count)| *count > 0).collect()
+        };
         // A payment that never finishes has waited for longer than the whole run.
         let never = now() - game.start;
         let first_payment = |stage: usize| {
@@ -155,10 +161,12 @@ impl Course {
                     payments.map(wait).collect(),
                 ),
                 per_payment: price(mark, mark + 1),
+                roster_events: roster_events(mark, mark + 1),
             }
         };
         Self {
             per_payment: price(0, last),
+            roster_events: roster_events(0, last),
             wallet_process_rss_mib_max: wallets[last].rss_mib_max,
             stages: (1..last).map(stage).collect(),
             stalls: std::mem::take(&mut game.stalls.lock().expect("no holder panics")),
