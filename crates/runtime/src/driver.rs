@@ -189,6 +189,7 @@ impl Driver {
         let sync_start = machine.is_dirty().then(now);
         machine.commit().map_err(RuntimeError::Machine)?;
         let sync = sync_start.map(|start| now() - start);
+        self.statistics.committing += sync.unwrap_or_default();
         self.transmit(machine);
         (self.last_start, self.last_work) = (start, now() - start);
         self.pacing.note_turn(woken, self.statistics.datagrams_received - received, sync, &System);
@@ -365,9 +366,12 @@ impl Driver {
     }
 
     fn flush(&mut self, now: Time) {
+        let mut start = None;
         while let Some(transmit) = self.endpoint.poll_transmit(now.0) {
+            start.get_or_insert_with(crate::now);
             self.socket.send(&transmit, &mut self.statistics);
         }
         self.socket.flush(&mut self.statistics);
+        self.statistics.sending += start.map(|start| crate::now() - start).unwrap_or_default();
     }
 }

@@ -1,5 +1,7 @@
 //! What a driver has done since it was bound.
 
+use std::time::Duration;
+
 /// Running totals. Bytes are UDP payload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
@@ -25,4 +27,8 @@ pub struct Statistics {
     pub messages_malformed: u64,
     /// Messages that the transport refused, and datagrams that the socket refused.
     pub send_failures: u64,
+    /// The time spent handing datagrams to the socket.
+    pub sending: Duration,
+    /// The time spent in commits that had something to store.
+    pub committing: Duration,
 }

@@ -5,13 +5,21 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::Traffic;
+use crate::{Machines, Traffic};
 
 /// What node processes, or threads of wallets, have used.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time, summed over all their threads.
     pub cpu: Duration,
+    /// The system time alone.
+    pub kernel: Duration,
+    /// How long they were ready to run, and had no core.
+    pub awaiting_core: Duration,
+    /// How many of them are running.
+    pub running: usize,
+    /// The machines that they run on.
+    pub machines: Machines,
     /// What they have sent.
     pub sent: Traffic,
     /// The largest resident size that any one of them has reached.
@@ -23,20 +31,28 @@ pub struct Usage {
 impl Usage {
     /// A child that has not been reaped. One that has exited still shows its time, but no memory.
     pub fn of(process: u32) -> Self {
-        let read =
-            |file: &str| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
+        Self::read(&format!("/proc/{process}"))
+    }
+
+    fn read(folder: &str) -> Self {
+        let read = |file: &str| fs::read_to_string(format!("{folder}/{file}")).unwrap_or_default();
         let number = |text: &str| text.parse::<u64>().ok();
         let (stat, status) = (read("stat"), read("status"));
         // The second field is the program's name, which may hold spaces. The times are fields 14 and 15.
         let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let ticks: u64 = fields.skip(11).take(2).filter_map(number).sum();
+        let mut times = fields.skip(11).filter_map(number).map(|ticks| {
+            Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+        });
+        let [user, kernel] = [(); 2].map(|()| times.next().unwrap_or_default());
+        let awaited_ns = read("schedstat").split_whitespace().nth(1).and_then(number);
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
         let peak_kib =
             peak.and_then(|text| text.split_whitespace().find_map(number)).unwrap_or_default();
         Self {
-            cpu: Duration::from_secs_f64(
-                ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
-            ),
+            cpu: user + kernel,
+            kernel,
+            awaiting_core: Duration::from_nanos(awaited_ns.unwrap_or_default()),
+            running: 1,
             rss_mib_max: (peak_kib * 10 / 1024) as f64 / 10.0,
             ..Self::default()
         }
@@ -51,13 +67,22 @@ impl Usage {
 
     /// The calling thread's time, with what `driver` has sent, and the size of its whole process.
     pub fn of_thread(driver: &thistle_runtime::Driver) -> Self {
-        Self { cpu: thread_cpu(), sent: Traffic::of(driver), ..Self::of(std::process::id()) }
+        let (cpu, sent, machines) = (thread_cpu(), Traffic::of(driver), Machines::here());
+        Self { cpu, sent, machines, ..Self::read("/proc/thread-self") }
+    }
+
+    /// Of something that no longer runs.
+    pub fn ended(self) -> Self {
+        Self { running: 0, ..self }
     }
 
     /// What was used after the `earlier` reading.
     pub fn since(&self, earlier: &Self) -> Self {
         Self {
             cpu: self.cpu.saturating_sub(earlier.cpu),
+            kernel: self.kernel.saturating_sub(earlier.kernel),
+            awaiting_core: self.awaiting_core.saturating_sub(earlier.awaiting_core),
+            machines: self.machines.since(&earlier.machines),
             sent: self.sent.combine(&earlier.sent, u64::saturating_sub),
             ..*self
         }
@@ -67,6 +92,10 @@ impl Usage {
     pub fn plus(&self, other: &Self) -> Self {
         Self {
             cpu: self.cpu + other.cpu,
+            kernel: self.kernel + other.kernel,
+            awaiting_core: self.awaiting_core + other.awaiting_core,
+            running: self.running + other.running,
+            machines: self.machines.with(&other.machines),
             sent: self.sent.combine(&other.sent, u64::saturating_add),
             rss_mib_max: self.rss_mib_max.max(other.rss_mib_max),
             disk_mib_max: self.disk_mib_max.max(other.disk_mib_max),

@@ -190,7 +190,7 @@ impl Remote {
             Some(Ok(Err(cause))) => return Err(anyhow!("site {}: {cause}", self.address)),
             Some(Ok(Ok(usage))) if matches!(**order, Order::Measure) => {
                 if usage.cpu < line.latest.cpu {
-                    line.earlier = line.earlier.plus(&line.latest);
+                    line.earlier = line.earlier.plus(&line.latest).ended();
                 }
                 line.latest = usage;
             }

@@ -20,7 +20,7 @@ use thistle_program::files::NETWORK_FILE;
 use thistle_protocol::Network;
 
 use crate::{
-    Usage,
+    Machines, Usage,
     conditions::Conditions,
     node_process::Role,
     process::{News, Process},
@@ -172,10 +172,10 @@ impl Nodes {
                 let running = self.nodes.values().flat_map(|node| &node.process);
                 let stores =
                     self.nodes.values().map(|node| Usage::of_store(&node.directory.store_path()));
-                return Ok(running
-                    .map(Process::usage)
-                    .chain(stores)
-                    .fold(self.ended.clone(), |sum, it| sum.plus(&it)));
+                return Ok(running.map(Process::usage).chain(stores).fold(
+                    Usage { machines: Machines::here(), ..self.ended.clone().ended() },
+                    |sum, it| sum.plus(&it),
+                ));
             }
             Order::SetConditions(conditions) => {
                 self.conditions = conditions.clone();

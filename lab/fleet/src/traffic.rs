@@ -41,6 +41,10 @@ pub struct Totals {
     pub datagrams: u64,
     /// UDP payload.
     pub bytes: u64,
+    /// Microseconds in which the driver was sending.
+    pub sending_us: u64,
+    /// Microseconds in which it was committing.
+    pub committing_us: u64,
     /// Turns of the driver.
     pub turns: u64,
     /// Commits that were synced.
@@ -53,7 +57,9 @@ impl Totals {
     pub(crate) fn of(driver: &Driver) -> Self {
         let it = driver.statistics();
         let (messages, datagrams, bytes) = (it.messages_sent, it.datagrams_sent, it.bytes_sent);
-        Self { messages, datagrams, bytes, ..Self::default() }
+        let [sending_us, committing_us] =
+            [it.sending, it.committing].map(|it| it.as_micros() as u64);
+        Self { messages, datagrams, bytes, sending_us, committing_us, ..Self::default() }
     }
 }
 
@@ -80,6 +86,8 @@ impl Traffic {
                 messages: total(|it| it.messages),
                 datagrams: total(|it| it.datagrams),
                 bytes: total(|it| it.bytes),
+                sending_us: total(|it| it.sending_us),
+                committing_us: total(|it| it.committing_us),
                 turns: total(|it| it.turns),
                 fsyncs: total(|it| it.fsyncs),
                 agreements: total(|it| it.agreements),

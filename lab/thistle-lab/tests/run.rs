@@ -80,6 +80,17 @@ fn payers_spend_coins_with_parents_over_unequal_links_and_the_costs_add_up() {
         "{price}"
     );
     assert!(figure("fsyncs") > 1.0 && figure("node_turns") > figure("fsyncs"), "{price}");
+    let time = &report["time"];
+    for step in [1, 2] {
+        assert!(
+            time["steps"][step]["ms"]["p50"].as_f64().unwrap() >= 20.0,
+            "no round trip: {time}"
+        );
+    }
+    for state in ["user", "kernel", "sending", "committing"] {
+        assert!(time["nodes"][state].as_f64().unwrap() > 0.0, "{time}");
+    }
+    assert_eq!(time["nodes"]["machines"]["count"], 1);
 }
 
 #[test]

@@ -214,7 +214,8 @@ impl Conductor<'_> {
     fn hear(&mut self, tidings: Tidings) {
         let game = self.game;
         match tidings {
-            Tidings::Paid { wallet, at_us, index, amount, tx, lead } => {
+            Tidings::Paid { wallet, at_us, index, amount, tx, lead, milestones } => {
+                game.score().payments[index].milestones = milestones;
                 game.score().end_send(wallet, amount, Label::Payment(index), Time(at_us));
                 self.depart(wallet, Time(at_us) + LINGER);
                 if game.trace.payments[index].cold {

@@ -1,6 +1,6 @@
 //! How a run went over time: a short series, and the figures of each stage of its trace.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::Serialize;
 use thistle_fleet::{Kinds, Percentiles, Traffic, Usage};
@@ -9,8 +9,9 @@ use thistle_runtime::now;
 
 use super::{
     game::Game,
-    report::{ratio, shares},
+    report::{Blow, ratio, shares},
     stalls::Stall,
+    time::{Slowest, Spent, Suspects},
 };
 
 /// No payment within the premise should wait this long.
@@ -70,12 +71,14 @@ struct Stage {
     final_ms_without_top_shop: Option<Percentiles>,
     per_payment: Price,
     roster_events: Kinds,
+    time: Spent,
 }
 
 #[derive(Serialize)]
 pub struct Course {
     per_payment: Price,
     roster_events: Kinds,
+    time: Spent,
     wallet_process_rss_mib_max: f64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     stages: Vec<Stage>,
@@ -106,12 +109,20 @@ impl Tally {
 
 impl Course {
     /// The first mark is from before the trace and the last from after it. Each of the rest begins a stage.
-    pub fn of(game: &Game, marks: &[Mark], series: Vec<Flow>) -> Self {
+    pub fn of(game: &Game, marks: &[Mark], series: Vec<Flow>, faults: &[Blow]) -> Self {
         let (trace, score, last) = (&game.trace, game.score(), marks.len() - 1);
         let wallets = game.wallet_usage();
+        let used = |first: usize, last: usize| {
+            (marks[last].nodes.since(&marks[first].nodes), wallets[last].since(&wallets[first]))
+        };
+        let suspects = Suspects::of(trace, faults);
+        let time = |first: usize, last: usize, payments: Range<usize>| {
+            let (nodes, wallets) = used(first, last);
+            let length = marks[last].tally.at - marks[first].tally.at;
+            Spent::of(Slowest::of(trace, &score, payments, &suspects), &nodes, &wallets, length)
+        };
         let price = |first: usize, last: usize| {
-            let nodes = marks[last].nodes.since(&marks[first].nodes);
-            let wallets = wallets[last].since(&wallets[first]);
+            let (nodes, wallets) = used(first, last);
             let payments = (marks[last].tally.finished - marks[first].tally.finished) as f64;
             let Traffic { totals: sent, kinds, .. } = nodes.plus(&wallets).sent;
             Price {
@@ -138,15 +149,12 @@ impl Course {
             offered.partition_point(|it| begun.get(stage).is_none_or(|(at, _)| it.at < *at))
         };
         let breaches = game.breaches.lock().expect("no holder panics");
-        let mut receipts = BTreeMap::<u32, usize>::new();
-        trace.payments.iter().for_each(|it| *receipts.entry(it.to[0].0).or_default() += 1);
-        let top_shop = receipts.into_iter().max_by_key(|(_, count)| *count).map(|(shop, _)| shop);
         let stage = |mark: usize| {
             let payments = first_payment(mark - 1)..first_payment(mark);
             let wait = |index| score.final_wait(trace, index).unwrap_or(never);
             let is_within = |it: &usize| wait(*it) <= SLOW || !breaches.touch(game, &score, *it);
             let within = Vec::from_iter(payments.clone().filter(is_within));
-            let others = within.iter().filter(|it| Some(trace.payments[**it].to[0].0) != top_shop);
+            let others = within.iter().filter(|it| !suspects.is_to_top_shop(&trace.payments[**it]));
             let final_ms_without_top_shop = Percentiles::of(others.copied().map(wait).collect());
             let within = Vec::from_iter(within.into_iter().map(wait));
             Stage {
@@ -154,6 +162,7 @@ impl Course {
                 slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
                 final_ms_within_premise: Percentiles::of(within),
                 final_ms_without_top_shop,
+                time: time(mark, mark + 1, payments.clone()),
                 name: trace.stages[mark - 1].1.clone(),
                 flow: marks[mark + 1].tally.flow_since(
                     &marks[mark].tally,
@@ -167,6 +176,7 @@ impl Course {
         Self {
             per_payment: price(0, last),
             roster_events: roster_events(0, last),
+            time: time(0, last, 0..score.payments.len()),
             wallet_process_rss_mib_max: wallets[last].rss_mib_max,
             stages: (1..last).map(stage).collect(),
             stalls: std::mem::take(&mut game.stalls.lock().expect("no holder panics")),

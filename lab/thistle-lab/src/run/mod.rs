@@ -16,6 +16,7 @@ mod saved;
 mod score;
 mod scribe;
 mod stalls;
+mod time;
 mod troupe;
 mod witness;
 
@@ -333,7 +334,8 @@ fn play(
         wallet_cpu: wallets[last].since(&wallets[0]).cpu,
         nodes: fleet.usage()?,
     };
-    Ok((Figures::of(&game, &costs, blows, audit), Course::of(&game, &marks, series), real))
+    let course = Course::of(&game, &marks, series, &blows);
+    Ok((Figures::of(&game, &costs, blows, audit), course, real))
 }
 
 fn order_checks(game: &Game, budget: Option<Duration>) {

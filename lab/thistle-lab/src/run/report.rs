@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::Serialize;
 use thistle_fleet::{Kinds, Percentiles, Usage};
 use thistle_history::{Event, FaultKind, Verdict};
+use thistle_lab::trace::Payment;
 use thistle_overlay::Prefix;
 use thistle_protocol::Time;
 
@@ -76,6 +77,12 @@ pub struct Costs {
     pub nodes: Usage,
 }
 
+pub fn is_in_aftermath(faults: &[Blow], payment: &Payment) -> bool {
+    let at_s = payment.at.as_secs_f64();
+    let before = &faults[..faults.partition_point(|fault| fault.at_s <= at_s)];
+    before.last().is_some_and(|fault| at_s - fault.at_s <= AFTERMATH.as_secs_f64())
+}
+
 /// Adds each payment's fate to the history.
 pub fn record_payments(game: &Game) {
     let is_promised = !game.fleet.has_stalled_groups();
@@ -106,11 +113,7 @@ impl Figures {
     ) -> Self {
         let (trace, score) = (&game.trace, game.score());
         let all = || 0..score.payments.len();
-        let is_after_fault = |index: &usize| {
-            let at_s = trace.payments[*index].at.as_secs_f64();
-            let before = &faults[..faults.partition_point(|fault| fault.at_s <= at_s)];
-            before.last().is_some_and(|fault| at_s - fault.at_s <= AFTERMATH.as_secs_f64())
-        };
+        let is_after_fault = |index: &usize| is_in_aftermath(&faults, &trace.payments[*index]);
         let is_in_flood = |index: &usize| {
             trace.floods.iter().any(|flood| {
                 (flood.at..flood.at + flood.length).contains(&trace.payments[*index].at)

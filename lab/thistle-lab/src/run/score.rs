@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use crate::wallets::Label;
+use crate::wallets::{Label, Milestones};
 
 use thistle_history::Event;
 use thistle_money::OneTimeKey;
@@ -21,6 +21,8 @@ pub struct Progress {
     /// When the payer held certificates for all its spends.
     pub saved: Option<Time>,
     pub finished: Option<Time>,
+    /// Of its last transaction.
+    pub milestones: Option<Milestones>,
     /// The coins that its recipients were credited.
     pub coins: Vec<OneTimeKey>,
     /// The transfers that are not yet final.

@@ -81,6 +81,17 @@ pub enum Cue {
     Finish { limit: Duration, budget: Option<Duration> },
 }
 
+/// When a payment passed each point in its payer's wallet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Milestones {
+    /// The wallet was told to pay.
+    pub ordered_us: u64,
+    /// It began to write the first spend.
+    pub signed_us: u64,
+    /// The last write ended.
+    pub written_us: u64,
+}
+
 /// What a thread of wallets tells.
 #[derive(Serialize, Deserialize)]
 pub enum Tidings {
@@ -96,6 +107,7 @@ pub enum Tidings {
         amount: u64,
         tx: TxId,
         lead: Encoded<Source>,
+        milestones: Option<Milestones>,
     },
     /// The spends of a `Fund` are saved.
     Funded {

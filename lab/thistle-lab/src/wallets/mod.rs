@@ -6,5 +6,5 @@ mod phones;
 mod player;
 pub mod remote;
 
-pub use cues::{Cue, Encoded, Label, Memo, Tidings};
+pub use cues::{Cue, Encoded, Label, Memo, Milestones, Tidings};
 pub use player::{cold_client, play};

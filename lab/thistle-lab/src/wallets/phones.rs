@@ -164,5 +164,5 @@ fn visit(
     host.client().load_routes(routes)?;
     player.open(number, belongings.clone(), None)?;
     _ = driver.block_on(&mut host, player.obey(&mut cues))??;
-    Ok(Usage::of_thread(&driver))
+    Ok(Usage::of_thread(&driver).ended())
 }

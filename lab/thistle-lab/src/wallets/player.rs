@@ -16,14 +16,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::{Client, Host, Operation, Settled};
 use thistle_crypto::Hash;
 use thistle_fleet::Usage;
-use thistle_money::{Amount, Note, OneTimeKey};
+use thistle_money::{Amount, Note, OneTimeKey, TxId};
 use thistle_overlay::Peer;
 use thistle_protocol::Time;
 use thistle_runtime::{Driver, now};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet};
 
-use super::{Cue, Encoded, Label, Memo, Tidings, phones::Phones, remote::Clock};
+use super::{Cue, Encoded, Label, Memo, Milestones, Tidings, phones::Phones, remote::Clock};
 
 /// How many wallets or spends one thread checks at once, at the end.
 const CHECKS_IN_FLIGHT: usize = 256;
@@ -60,6 +60,8 @@ pub struct Player {
     phones: Rc<Phones>,
     /// From the intermission on: the spends to read back, with those saved since.
     saved_late: Rc<RefCell<Option<Vec<OneTimeKey>>>>,
+    /// From the start of each transaction's first write to the end of its last, until that is told.
+    writes: Rc<RefCell<BTreeMap<TxId, (Time, Time)>>>,
 }
 
 /// An open wallet.
@@ -106,7 +108,12 @@ impl Setting {
         let client = host.client().with_label(self.label);
         let saved_late = Rc::new(RefCell::new(None::<Vec<_>>));
         let keys = Rc::clone(&saved_late);
+        let writes = Rc::new(RefCell::new(BTreeMap::new()));
+        let spans = Rc::clone(&writes);
         host.observe(move |report| {
+            if let Operation::Write { tx, .. } = report.operation {
+                spans.borrow_mut().entry(tx).or_insert((report.start, report.end)).1 = report.end;
+            }
             if let Operation::Write { result: Ok(_), .. }
             | Operation::Settle { result: Ok(Settled::Saved(_)), .. } = report.operation
                 && let Some(keys) = &mut *keys.borrow_mut()
@@ -116,6 +123,7 @@ impl Setting {
         });
         let player = Rc::new(Player {
             saved_late,
+            writes,
             phones: Phones::new(self.clone(), client.clone()),
             client,
             clock: self.clock,
@@ -304,7 +312,7 @@ impl Player {
 
     async fn pay(&self, wallet: u32, holder: &Holder, label: Label, recipients: Vec<Recipient>) {
         let amount = recipients.iter().map(|recipient| recipient.amount.0).sum();
-        let mut backoff = self.client.backoff();
+        let (mut backoff, ordered_us) = (self.client.backoff(), self.clock.run_us(now().0));
         let Receipt { transaction: tx, outputs, mut origins, .. } = loop {
             match holder.wallet.send(Payment { id: None, recipients: recipients.clone() }).await {
                 Ok(receipt) => break receipt,
@@ -313,9 +321,15 @@ impl Player {
             }
         };
         let at_us = self.clock.run_us(now().0);
+        let milestones = self.writes.borrow_mut().remove(&tx).map(|(start, end)| Milestones {
+            ordered_us,
+            signed_us: self.clock.run_us(start.0),
+            written_us: self.clock.run_us(end.0),
+        });
         self.tell(match label {
             Label::Payment(index) => {
-                Tidings::Paid { wallet, at_us, index, amount, tx, lead: Encoded(outputs[0].source) }
+                let lead = Encoded(outputs[0].source);
+                Tidings::Paid { wallet, at_us, index, amount, tx, lead, milestones }
             }
             Label::DoubleSpend(index) => Tidings::Funded {
                 wallet,
