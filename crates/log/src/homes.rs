@@ -45,7 +45,7 @@ pub(crate) struct Homes {
     places: [Place; PLACES],
     /// Empty at a copy that can only read.
     signing_keys: Vec<SecretKey>,
-    /// The two that last answered come first. Until some have, all are asked.
+    /// The two that last answered come first.
     order: Cell<Option<[usize; PLACES]>>,
     round_trip: Cell<RoundTrip>,
 }
@@ -91,7 +91,7 @@ impl Homes {
     /// Shows `head` to the home that is left out, and to one more, so that every quorum sees it.
     /// It decides nothing, so it is not worth a wait for the slower.
     pub async fn announce(&self, client: &Client, ballot: Ballot, head: &[u8]) {
-        let ([first, _, last], started) = (self.order.get().unwrap_or([0, 1, 2]), client.now());
+        let ([first, _, last], started) = (self.order(client), client.now());
         let writes = [first, last].map(|home| self.write(client, home, ballot, head));
         let mut writes = FuturesUnordered::from_iter(writes);
         if client.timeout(self.timeout(), writes.next()).await.is_some() {
@@ -101,7 +101,7 @@ impl Homes {
 
     /// Shows `head` only to the home that is left out, which is all that a rescue may have.
     pub async fn back_up(&self, client: &Client, ballot: Ballot, head: &[u8]) {
-        let [.., last] = self.order.get().unwrap_or([0, 1, 2]);
+        let [.., last] = self.order(client);
         if !client.stalls().contains(&self.places[last].address()) {
             client.timeout(self.timeout(), self.write(client, last, ballot, head)).await;
         }
@@ -174,7 +174,8 @@ impl Homes {
     }
 
     /// The answers of two homes or more. The third is asked when one of the others is late, and when
-    /// their answers are not `is_clear`: then it gets one timeout.
+    /// their answers are not `is_clear`: then it gets one timeout. A run's first request has no times to go by,
+    /// so there late means well after the other.
     async fn gather<T, F>(
         &self,
         client: &Client,
@@ -189,10 +190,11 @@ impl Homes {
             let (started, answer) = (client.now(), ask(home));
             async move { (home, answer.await, client.now() - started) }
         };
-        let [first, second, third] = self.order.get().unwrap_or([0, 1, 2]);
+        let [first, second, third] = self.order(client);
+        let (started, is_untried) = (client.now(), self.order.get().is_none());
         let mut asked = FuturesUnordered::from_iter([first, second].map(timed));
         let (mut spare, mut answers, mut failures) = (Some(third), Vec::new(), 0);
-        if is_for_all || self.order.get().is_none() {
+        if is_for_all {
             asked.extend(spare.take().map(timed));
         }
         let mut due = client.now() + self.timeout();
@@ -204,6 +206,9 @@ impl Homes {
                     self.time(took);
                     self.prefer(&answers);
                     if answers.len() < QUORUM {
+                        if is_untried {
+                            due = due.min(straggler_due(started, client.now()));
+                        }
                         continue;
                     } else if is_clear(&answers) {
                         break;
@@ -218,6 +223,15 @@ impl Homes {
             asked.extend(spare.take().map(timed));
         }
         if answers.len() >= QUORUM { Ok(answers) } else { Err(Error::Unavailable.into()) }
+    }
+
+    /// Until two have answered, all copies choose alike, so that a reader asks those that the leader wrote to.
+    fn order(&self, client: &Client) -> [usize; PLACES] {
+        self.order.get().unwrap_or_else(|| {
+            let (mut order, stalls) = ([0, 1, 2], client.stalls());
+            order.sort_by_key(|home| stalls.contains(&self.places[*home].address()));
+            order
+        })
     }
 
     fn time(&self, took: Duration) {

@@ -10,11 +10,12 @@ use thistle_client::sync::Semaphore;
 
 use crate::format::{Item, MAX_PAGE_BYTES, Stage};
 use crate::homes::Stop;
+use crate::log::Callers;
 use crate::outbox::Pending;
 use crate::run::Run;
 use crate::term::Term;
 use crate::turns::Bid;
-use crate::{Error, Halted};
+use crate::{Error, Halted, Reading};
 
 /// How often a copy that waits looks at its clock.
 const CLOCK_GAP: Duration = Duration::from_millis(25);
@@ -28,7 +29,15 @@ impl Run<'_> {
     pub async fn keep_leading(&self) -> Error {
         loop {
             let bid = self.await_turn().await;
-            let stop = match self.win(bid).await {
+            let readers = self.shared.reads.take();
+            let won = self.win(bid, &readers).await;
+            if let Err(Stop::Failed(error)) = &won {
+                readers.answer(&Err(error.clone()));
+            } else if readers.any() {
+                self.shared.reads.add(&readers);
+                self.shared.changed.notify_all();
+            }
+            let stop = match won {
                 Ok(term) => term.hold().await,
                 Err(stop) => stop,
             };
@@ -80,12 +89,16 @@ impl Run<'_> {
         }
     }
 
-    async fn win(&self, bid: Bid) -> Result<Term<'_>, Stop> {
+    /// A quorum's promises show all that was decided before, so they also serve the `readers` who asked before the bid.
+    async fn win(&self, bid: Bid, readers: &Callers<Reading>) -> Result<Term<'_>, Stop> {
         self.save_bid(bid)?;
         let asked_at = self.folded();
         let head = self.homes.prepare(&self.client(), bid).await?;
         let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
         self.shared.outbox.borrow_mut().adopt(&open);
+        if open.entries.is_empty() {
+            readers.answer(&Ok(Reading::default()));
+        }
         if head.stage == Stage::Resting {
             for fact in &open.entries {
                 self.owner.use_fact(&fact.clone().into_bytes()).map_err(|Halted| Error::Halted)?;

@@ -8,7 +8,7 @@ use thistle_client::Stalls;
 use thistle_client::sync::Notify;
 
 use crate::keys::QUORUM;
-use crate::outbox::Outbox;
+use crate::outbox::{Kind, Outbox};
 use crate::run::Run;
 use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, Owner};
 
@@ -168,26 +168,32 @@ impl Log {
     /// in the order of these calls. But an entry that equals another copy's may be taken for it, even if that
     /// was decided before this call, or ahead of this copy's earlier ones. A nonce rules that out.
     pub fn append(&self, entry: Vec<u8>) -> Result<Appending, Error> {
-        self.push(entry, false)
+        self.push(entry, Kind::Plain)
+    }
+
+    /// The same for an entry whose effects show elsewhere whether it was decided. As a rule no further head
+    /// is sent to show that, so it is open to a reader that cannot hear a whole quorum's votes.
+    pub fn append_traceable(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+        self.push(entry, Kind::Traceable)
     }
 
     /// The same for a *fact*: an entry that other copies can use while it is open.
     /// No further head is sent to show it decided.
     pub fn append_fact(&self, entry: Vec<u8>) -> Result<Appending, Error> {
-        self.push(entry, true)
+        self.push(entry, Kind::Fact)
     }
 
-    fn push(&self, entry: Vec<u8>, is_fact: bool) -> Result<Appending, Error> {
+    fn push(&self, entry: Vec<u8>, kind: Kind) -> Result<Appending, Error> {
         self.check_writable()?;
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(Error::Oversized);
         }
         self.0.changed.notify_all();
-        Ok(self.0.outbox.borrow_mut().push(entry, is_fact, &self.0.changed))
+        Ok(self.0.outbox.borrow_mut().push(entry, kind, &self.0.changed))
     }
 
     /// Waits a few round trips at most for entries under way, and tells the homes that this copy
-    /// rests. For a command that is about to exit.
+    /// rests, if anybody needs to know. For a command that is about to exit.
     pub async fn finish(&self) {
         if self.has_turn() {
             // It only saves others time, so its failure is nobody's concern.

@@ -19,6 +19,17 @@ pub enum Outcome {
     Withdrawn,
 }
 
+/// What a reader can do with an entry while it is open, and so what its writer owes it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    /// Nothing.
+    Plain,
+    /// Find out elsewhere whether it was decided.
+    Traceable,
+    /// Use it.
+    Fact,
+}
+
 /// An entry on its way into the log. Dropping this changes nothing.
 #[derive(Clone)]
 pub struct Appending(Rc<Pending>);
@@ -54,7 +65,7 @@ pub(crate) struct Pending {
     pub large: RefCell<Vec<u8>>,
     /// A large entry has none until its pieces are stored.
     pub item: OnceCell<Item>,
-    is_fact: bool,
+    kind: Kind,
     was_proposed: Cell<bool>,
     is_withdrawn: Cell<bool>,
     /// It is in the log that the present turn extends.
@@ -94,7 +105,7 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, bytes: Vec<u8>, is_fact: bool, log_changed: &Notify) -> Appending {
+    pub fn push(&mut self, bytes: Vec<u8>, kind: Kind, log_changed: &Notify) -> Appending {
         let (item, large) = match bytes.len() {
             ..=MAX_INLINE_BYTES => (Item::Inline(bytes).into(), RefCell::default()),
             _ => (OnceCell::new(), bytes.into()),
@@ -104,7 +115,7 @@ impl Outbox {
         let pending = Rc::new(Pending {
             large,
             item,
-            is_fact,
+            kind,
             was_proposed,
             is_withdrawn,
             is_placed,
@@ -138,8 +149,8 @@ impl Outbox {
         }
     }
 
-    /// The next entry to propose, which will have this `number`, and whether it is a fact.
-    pub fn take(&mut self, number: u64) -> Option<(Entry, bool)> {
+    /// The next entry to propose, which will have this `number`.
+    pub fn take(&mut self, number: u64) -> Option<(Entry, Kind)> {
         loop {
             let pending = self.queue.get(self.taken)?;
             if pending.has_ended() || pending.is_placed.get() {
@@ -153,7 +164,7 @@ impl Outbox {
                 self.places.entry(number).or_default().push(Rc::clone(pending));
                 self.taken += 1;
                 let joined = pending.large.borrow().clone();
-                return Some((Entry { item, joined }, pending.is_fact));
+                return Some((Entry { item, joined }, pending.kind));
             }
         }
     }

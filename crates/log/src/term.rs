@@ -16,6 +16,7 @@ use crate::draft::Draft;
 use crate::format::{self, Head, Link, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
+use crate::outbox::Kind;
 use crate::run::{Run, alarm};
 use crate::turns::Bid;
 
@@ -28,8 +29,12 @@ const HEAD_BURST: u32 = 4;
 const PAGE_GAP: Duration = Duration::from_millis(20);
 /// While heads flow, one goes to all three homes this often.
 const THIRD_HOME_GAP: Duration = Duration::from_millis(500);
-/// A leader that has had nothing to do for this long says so.
+/// A leader that has had nothing to do for this long says so, if another copy needs to know.
 const REST_AFTER: Duration = Duration::from_millis(500);
+/// A promise hides the votes for the adopted head. The head that makes up for that waits this long for an entry.
+const RECOUNT_AFTER: Duration = Duration::from_secs(5);
+/// So does the link to a new page.
+const LINK_AFTER: Duration = Duration::from_secs(60);
 /// How many timeouts [`crate::Log::finish`] waits at most: for a page, a head, and the last word.
 const FINISH_TIMEOUTS: u32 = 3;
 /// While a head has gone unanswered for this long, new entries stay where they can be withdrawn.
@@ -59,6 +64,12 @@ pub(crate) struct Term<'a> {
     knows_adopted: bool,
     /// Only facts follow, so a head whose count reaches here can be the last.
     facts_from: u64,
+    /// Readers need a head whose count reaches here. What follows they can use or trace.
+    owed: u64,
+    /// The count of the last head, be it this turn's or the adopted one.
+    counted: u64,
+    /// When a head is due that would rather go with an entry.
+    tidy_due: Option<Time>,
     /// This turn's own log, from where it is not known to be decided.
     open: Open,
     flights: VecDeque<Flight<'a>>,
@@ -85,6 +96,9 @@ impl<'a> Term<'a> {
             adopted_end,
             knows_adopted: has_rested && open.first < adopted_end,
             facts_from: if has_rested { head.decided } else { adopted_end },
+            owed: if has_rested || open.entries.is_empty() { 0 } else { adopted_end },
+            counted: head.decided,
+            tidy_due: (!has_rested && head.decided < adopted_end).then(|| now + RECOUNT_AFTER),
             draft: Draft::new(head.pages, head.tail),
             open,
             flights: VecDeque::new(),
@@ -125,12 +139,15 @@ impl<'a> Term<'a> {
         // The owner may withdraw its entries once it has folded those that were adopted.
         while shared.is_leading.get()
             && self.draft.has_room()
-            && let Some((entry, is_fact)) = shared.outbox.borrow_mut().take(self.draft.end())
+            && let Some((entry, kind)) = shared.outbox.borrow_mut().take(self.draft.end())
         {
             self.draft.push(entry.item.clone());
             self.open.entries.push(entry);
-            if !is_fact {
+            if kind != Kind::Fact {
                 self.facts_from = self.draft.end();
+            }
+            if kind == Kind::Plain {
+                self.owed = self.draft.end();
             }
         }
         let now = client.now();
@@ -151,9 +168,7 @@ impl<'a> Term<'a> {
                 self.resting.take_if(|it| it.poll_unpin(context).is_ready()).is_some();
             while let Poll::Ready(Some(link)) = self.pages.poll_next_unpin(context) {
                 self.draft.stored(link);
-                if self.stage == Stage::Resting {
-                    self.begin_work(client.now());
-                }
+                self.tidy_due.get_or_insert(client.now() + LINK_AFTER);
                 is_woken = true;
             }
             is_woken |=
@@ -168,7 +183,7 @@ impl<'a> Term<'a> {
     }
 
     fn begin_work(&mut self, now: Time) {
-        self.stage = self.run.turns.borrow().working(now, self.bid);
+        self.stage = self.run.turns.borrow().working(now, self.bid, self.owed <= self.open.first);
     }
 
     fn overdue_at(&self) -> Option<Time> {
@@ -207,15 +222,16 @@ impl<'a> Term<'a> {
         }
         self.head_due = self.head_due.max(now) + HEAD_GAP;
         let confirms = self.run.shared.confirms.take();
+        let was_idle = self.flights.is_empty() && now >= self.rest_due;
         if self.draft.would_show_the_rest() && self.facts_from <= self.open.first && !confirms.any()
         {
             self.stage = Stage::Resting;
-        } else if !matches!(self.stage, Stage::Working { .. })
+        } else if (was_idle || !matches!(self.stage, Stage::Working { .. }))
             && (self.draft.has_more_to_show() || confirms.any())
         {
             self.begin_work(now);
         }
-        if self.flights.is_empty() && now >= self.rest_due {
+        if was_idle {
             self.third_home_due = now + THIRD_HOME_GAP;
         }
         let is_for_all = now >= self.third_home_due;
@@ -238,18 +254,21 @@ impl<'a> Term<'a> {
     }
 
     fn rest(&mut self, now: Time) -> Option<Time> {
-        let has_rested = self.stage == Stage::Resting;
-        if has_rested && !self.run.shared.wants_backup.get() || self.is_busy() {
-            return None;
-        } else if now < self.rest_due && !self.run.shared.finishes.any() {
-            return Some(self.rest_due);
+        let is_needed = self.counted < self.owed
+            || self.run.turns.borrow().is_awaited(now, self.bid, self.stage);
+        let is_prompt = is_needed || self.run.shared.wants_backup.get();
+        let due =
+            is_prompt.then_some(self.rest_due).or(self.tidy_due).filter(|_| !self.is_busy())?;
+        if now < due && !self.run.shared.finishes.any() {
+            return Some(due);
         }
+        let is_only_backup = !is_needed && self.tidy_due.is_none();
         self.run.turns.borrow_mut().stop_waiting();
         self.stage = Stage::Resting;
         self.run.shared.wants_backup.set(false);
         let (run, (ballot, head, _)) = (self.run, self.next_head());
         let announced = async move {
-            match has_rested {
+            match is_only_backup {
                 true => run.homes.back_up(&run.client(), ballot, &head).await,
                 false => run.homes.announce(&run.client(), ballot, &head).await,
             }
@@ -262,7 +281,7 @@ impl<'a> Term<'a> {
         let finishes = &self.run.shared.finishes;
         let limit = self.run.homes.timeout() * FINISH_TIMEOUTS;
         let due = self.finish_due.take().unwrap_or(now + limit);
-        if now >= due || self.stage == Stage::Resting && self.resting.is_none() && !self.is_busy() {
+        if now >= due || self.resting.is_none() && !self.is_busy() {
             finishes.answer(&Ok(()));
         }
         self.finish_due = finishes.any().then_some(due);
@@ -270,7 +289,7 @@ impl<'a> Term<'a> {
     }
 
     fn next_head(&mut self) -> (Ballot, Vec<u8>, u64) {
-        self.step += 1;
+        (self.step, self.counted, self.tidy_due) = (self.step + 1, self.open.first, None);
         let (pages, tail) = self.draft.show();
         let end = tail.end();
         let head = Head { stage: self.stage, decided: self.open.first, pages, tail };

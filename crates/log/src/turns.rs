@@ -88,13 +88,16 @@ pub(crate) struct Turns {
     shown: Option<Shown>,
     /// The term in which this copy began to wait, until it has written something or had time to.
     waits_since: Option<u32>,
+    /// Its last bid took the turn from a copy that had only just won it, or came after a wait.
+    is_contested: bool,
 }
 
 impl Turns {
     pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
         let own = |bid| Holder { bid, stage: Stage::Resting, is_own: true };
         let shown = last_bid.map(|bid| Shown { term: bid.term, seen_at: now });
-        Self { started: (now, unix_ms), holder: last_bid.map(own), shown, waits_since: None }
+        let holder = last_bid.map(own);
+        Self { started: (now, unix_ms), holder, shown, waits_since: None, is_contested: false }
     }
 
     pub fn see(&mut self, now: Time, bid: Bid, stage: Option<Stage>) {
@@ -127,9 +130,20 @@ impl Turns {
         self.holder.is_some_and(|holder| holder.bid > bid)
     }
 
-    /// The stage of a turn whose first own entries go out now.
-    pub fn working(&self, now: Time, bid: Bid) -> Stage {
-        Stage::Working { next_term: self.term(now).max(bid.term.saturating_add(1)) }
+    /// The stage of a turn whose first own entries go out now. One that `may_not_rest` claims no time
+    /// unless it is contested, since others would wait that out.
+    pub fn working(&self, now: Time, bid: Bid, may_not_rest: bool) -> Stage {
+        let claimed = u32::from(self.is_contested || !may_not_rest);
+        Stage::Working { next_term: self.term(now).max(bid.term.saturating_add(claimed)) }
+    }
+
+    /// Whether other copies wait for this one, which has made `bid` and shown `stage`.
+    pub fn is_awaited(&self, now: Time, bid: Bid, stage: Stage) -> bool {
+        match stage {
+            Stage::Starting => !bid.is_early(),
+            Stage::Working { next_term } => self.term(now) < next_term,
+            Stage::Resting => false,
+        }
     }
 
     /// The copy has had its turn, or wants none.
@@ -178,6 +192,10 @@ impl Turns {
             }
             bid = bid.max(holder.bid.successor());
         }
+        let is_rival = |it: Holder| {
+            !it.is_own && it.stage != Stage::Resting && term.saturating_sub(it.bid.term) <= 1
+        };
+        self.is_contested = term > since || self.holder.is_some_and(is_rival);
         bid.tag |= random >> (u64::BITS - RANDOM_BITS);
         self.see(now, bid, None);
         self.holder.iter_mut().for_each(|holder| holder.is_own = holder.bid == bid);

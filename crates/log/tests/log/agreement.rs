@@ -99,6 +99,24 @@ fn a_head_that_one_member_holds_is_open_until_a_leader_has_it_decided() {
 }
 
 #[test]
+fn a_reader_that_bids_is_shown_what_is_open() {
+    let world = &mut small_world();
+    let (first, second) = (Copy::new(world), Copy::new(world));
+    first.append_traceable(world, entry(0, 8));
+    world.run_for(millis(2000));
+    lose_heads_of(world, &second);
+    let (reading, _) = second.timed(world, async |log| {
+        let _appending = log.append(entry(1, 8));
+        log.read().await.unwrap()
+    });
+    assert_eq!(
+        [second.entries(), reading.open].concat(),
+        [entry(0, 8)],
+        "a reading missed an entry"
+    );
+}
+
+#[test]
 fn a_head_that_one_home_holds_is_open() {
     let world = &mut small_world();
     let (copy, watcher) = (Copy::new(world), Copy::watcher(world));

@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use futures_util::future::join;
+use thistle_log::Reading;
 use thistle_protocol::{Message, Refusal, Reply};
 use thistle_world::{Plan, Verdict, World};
 
@@ -63,7 +65,7 @@ fn an_early_turn_takes_no_head_and_keeps_nobody_waiting() {
     let requests = count(world, |_| true);
     early.timed(world, async |log| log.lead_early().await.unwrap());
     world.run_for(millis(1000));
-    assert_eq!(requests.get(), 21);
+    assert_eq!(requests.get(), 14);
     other.read(world).unwrap();
     assert!(other.append(world, entry(0, 50)) < millis(220));
 }
@@ -129,6 +131,34 @@ fn a_copy_does_not_wait_for_one_that_rests() {
 }
 
 #[test]
+fn a_copy_does_not_wait_for_one_that_ended_with_a_traceable_entry() {
+    let (world, first) = &mut far_world();
+    set_round_trip(world, millis(10));
+    let mut copies = [first.clone(), Copy::new(world)];
+    copies[1].learn_routes(world);
+    for number in 0..20 {
+        let copy = &mut copies[number as usize % 2];
+        copy.read(world).unwrap();
+        assert!(
+            copy.append_traceable(world, entry(number, 50)) < millis(25),
+            "it waited for nothing"
+        );
+        copy.finish(world);
+        copy.restart(world);
+    }
+}
+
+#[test]
+fn a_promise_that_hides_the_votes_for_an_entry_is_soon_followed_by_a_head() {
+    let (world, copy) = &mut far_world();
+    copy.append_traceable(world, entry(0, 50));
+    copy.restart(world);
+    copy.timed(world, async |log| log.lead_early().await.unwrap());
+    world.run_for(millis(5500));
+    assert_eq!(Copy::watcher(world).read(world), Ok(Reading::default()), "it stayed open");
+}
+
+#[test]
 fn a_copy_carries_3000_entries_a_second_for_about_a_request_each() {
     for (round_trip, most) in [(2, 30), (80, 300), (250, 2000)] {
         let (round_trip, most) = (millis(round_trip), millis(most));
@@ -160,4 +190,87 @@ fn the_log_pays_the_tolls_of_nodes_that_are_filling_up() {
     world.finish(copy.stream(world, 0..40, 1100, millis(30)));
     watcher.read(world).unwrap();
     assert!(tolls.get() > 100 && watcher.entries() == copy.entries());
+}
+
+/// Counts of `Peek`, `Prepare` and `Accept`, each taken by a call.
+fn requests(world: &mut World) -> impl Fn() -> [usize; 3] + use<> {
+    let counts = [
+        count(world, |sent| sent.is_peek()),
+        count(world, |sent| !sent.is_peek() && !sent.is_accept()),
+        count(world, |sent| sent.is_accept()),
+    ];
+    move || counts.each_ref().map(|count| count.take())
+}
+
+#[test]
+fn a_traceable_entry_takes_one_head_whether_its_copy_stays_or_exits() {
+    let (world, copy) = &mut far_world();
+    let (watcher, requests) = (Copy::watcher(world), requests(world));
+    for number in 0..6 {
+        copy.append_traceable(world, entry(number, 50));
+        world.run_for(millis(number % 2 * 100_000));
+        assert!(copy.finish(world) < millis(10), "a needless head");
+        assert_eq!(requests(), [0, 14, 14], "a needless head");
+        assert_eq!(watcher.read(world), Ok(Reading::default()));
+        assert_eq!((watcher.entries(), requests()), (copy.entries(), [14, 0, 0]));
+        copy.restart(world);
+    }
+}
+
+#[test]
+fn an_opened_copy_reads_bids_and_confirms_with_one_request_to_two_homes_each() {
+    let (world, copy) = &mut far_world();
+    copy.append(world, entry(0, 50));
+    copy.finish(world);
+    copy.restart(world);
+    let requests = requests(world);
+    copy.read(world).unwrap();
+    assert_eq!(requests(), [14, 0, 0], "a third home was asked");
+    copy.confirm(world).unwrap();
+    world.run_for(millis(100_000));
+    copy.finish(world);
+    assert_eq!(requests(), [0, 14, 14], "a needless head");
+}
+
+#[test]
+fn a_bid_serves_the_readers_who_asked_before_it_and_no_later_ones() {
+    let (world, copy) = &mut far_world();
+    let other = Copy::new(world);
+    other.append(world, entry(0, 50));
+    world.run_for(millis(2000));
+    let requests = requests(world);
+    copy.timed(world, async |log| join(log.read(), log.lead_early()).await.0.unwrap());
+    assert_eq!((copy.entries(), requests()), (other.entries(), [0, 14, 0]));
+
+    // The promises are given at once, and their answers are slow.
+    copy.restart(world);
+    let (id, log) = (copy.id, copy.log.clone());
+    let slow = world.filter(move |it| match it.message {
+        Message::Reply { .. } if it.to == id => Verdict::Delay(millis(3000)),
+        _ => Verdict::Pass,
+    });
+    let _leading = world.spawn(id, async move { log.lead_early().await });
+    world.run_for(millis(100));
+    other.append(world, entry(1, 50));
+    other.finish(world);
+    copy.read(world).unwrap();
+    world.lift(slow);
+    assert_eq!(copy.entries(), other.entries(), "a reading missed an entry");
+}
+
+#[test]
+fn a_page_is_linked_by_the_next_entrys_head_or_else_at_the_end() {
+    let (world, copy) = &mut far_world();
+    copy.confirm(world).unwrap();
+    let heads = count(world, |sent| sent.is_accept() && sent.home.is_some());
+    for number in 0..3 {
+        copy.append_traceable(world, entry(number, 4000));
+        world.run_for(millis(5000));
+    }
+    assert_eq!(heads.take(), 3 * 14, "a needless head");
+    copy.finish(world);
+    copy.restart(world);
+    let pages = count(world, |sent| sent.home.is_none());
+    copy.confirm(world).unwrap();
+    assert_eq!(pages.get(), 0, "a page was stored twice");
 }

@@ -163,6 +163,14 @@ impl Copy {
     }
 
     #[track_caller]
+    pub fn append_traceable(&self, world: &mut World, entry: Vec<u8>) -> Duration {
+        let (outcome, took) =
+            self.timed(world, async |log| log.append_traceable(entry)?.outcome().await);
+        assert_eq!(outcome, Ok(Outcome::Decided));
+        took
+    }
+
+    #[track_caller]
     pub fn read(&self, world: &mut World) -> Result<Reading, Error> {
         self.timed(world, async |log| log.read().await).0
     }

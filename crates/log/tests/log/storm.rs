@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_client::Task;
 use thistle_liar::{Plot, Tactic};
-use thistle_log::{Appending, Error, Outcome, Reading};
+use thistle_log::{Appending, Error, Log, Outcome, Reading};
 use thistle_ticket::Admission;
 use thistle_world::{Filter, Id, Links, Plan, Purse, Verdict, World};
 
@@ -115,10 +115,12 @@ struct Storm {
     no_copying: Option<Filter>,
     joiners: Vec<(Id, Admission)>,
     leavers: Vec<Id>,
+    /// Two entries in three are traceable.
+    is_terse: bool,
 }
 
 impl Storm {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, is_terse: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (faults, spare) = (random.random_range(1..=2), random.random_range(0..8));
         let (nodes, outputs) = (3 * usize::from(faults) + 1 + spare, Purse::outputs(2));
@@ -152,7 +154,7 @@ impl Storm {
         };
         let actors = Vec::from_iter((0..=WRITERS).map(&mut actor));
         let (stall, no_copying, runs, leavers) = (None, None, WRITERS + 1, nodes);
-        Self { world, random, oracle, actors, runs, stall, no_copying, joiners, leavers }
+        Self { world, random, oracle, actors, runs, stall, no_copying, joiners, leavers, is_terse }
     }
 
     fn event(&mut self) {
@@ -196,8 +198,10 @@ impl Storm {
         let number = oracle.borrow().appended.len() as u64;
         let entry = entry(number, self.random.random_range(0..most));
         oracle.borrow_mut().appended.insert(number, (actor.run, entry.clone()));
+        let is_traceable = self.is_terse && !number.is_multiple_of(3);
+        let append = if is_traceable { Log::append_traceable } else { Log::append };
         let (appending, disk) =
-            (actor.copy.log.append(entry).unwrap(), Rc::clone(&actor.copy.disk));
+            (append(&actor.copy.log, entry).unwrap(), Rc::clone(&actor.copy.disk));
         actor.appendings.push(appending.clone());
         actor.tasks.push(self.world.spawn(actor.copy.id, async move {
             let outcome = appending.outcome().await.unwrap();
@@ -287,6 +291,8 @@ impl Storm {
         faults.chain(self.no_copying.take()).for_each(|filter| self.world.lift(filter));
         self.world.set_links(Links::default());
         self.stall_quarters(1);
+        // A traceable entry may stay open for a reader, so the last are plain.
+        self.is_terse = false;
         (0..WRITERS).for_each(|writer| self.append(writer));
         let mut tasks = Vec::from_iter(self.actors.iter().flat_map(|actor| &actor.tasks));
         let has_ended = self.world.run_until(millis(60_000), |_| {
@@ -304,11 +310,11 @@ impl Storm {
     }
 }
 
-fn blow(seeds: impl Iterator<Item = u64>) -> BTreeMap<&'static str, u64> {
+fn blow(seeds: impl Iterator<Item = u64>, is_terse: bool) -> BTreeMap<&'static str, u64> {
     let mut counts = BTreeMap::new();
     for seed in seeds {
         println!("seed {seed}");
-        let mut storm = Storm::new(seed);
+        let mut storm = Storm::new(seed, is_terse);
         (0..EVENTS).for_each(|_| storm.event());
         storm.aftermath();
         for (what, count) in &storm.oracle.borrow().counts {
@@ -320,9 +326,18 @@ fn blow(seeds: impl Iterator<Item = u64>) -> BTreeMap<&'static str, u64> {
 
 #[test]
 fn copies_agree_through_a_storm() {
+    weather(false);
+}
+
+#[test]
+fn copies_with_traceable_entries_agree_through_a_storm() {
+    weather(true);
+}
+
+fn weather(is_terse: bool) {
     let seeds = std::env::var("THISTLE_LOG_SEEDS").unwrap_or("0..16".into());
     let (first, end) = seeds.split_once("..").expect("THISTLE_LOG_SEEDS is FIRST..END");
-    let counts = blow(first.parse().unwrap()..end.parse().unwrap());
+    let counts = blow(first.parse().unwrap()..end.parse().unwrap(), is_terse);
     println!("{counts:?}");
     assert_eq!(counts.len(), 5, "the storm is too mild or too wild to check everything");
 }

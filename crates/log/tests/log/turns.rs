@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use thistle_client::Task;
 use thistle_crypto::hash;
+use thistle_log::{Appending, Error, Log};
 use thistle_world::{Plan, Verdict, World};
 
 use crate::stage::{
@@ -31,13 +32,23 @@ fn copies_in<const N: usize>(seed: u64, round_trip: u64, clocks: [Clock; N]) -> 
 
 /// Leads, drafts and appends without a pause, as a busy wallet does. Gives its longest wait.
 fn keep_busy(world: &World, copy: &Copy, first: u64, time: Duration) -> Task<Duration> {
+    keep_busy_with(Log::append, world, copy, first, time)
+}
+
+fn keep_busy_with(
+    append: fn(&Log, Vec<u8>) -> Result<Appending, Error>,
+    world: &World,
+    copy: &Copy,
+    first: u64,
+    time: Duration,
+) -> Task<Duration> {
     let (client, log) = (world.client(copy.id), copy.log.clone());
     world.spawn(copy.id, async move {
         let (end, mut waits) = (client.now() + time, Vec::new());
         while client.now() < end {
             let started = client.now();
             log.lead().await.unwrap();
-            log.append(entry(first + waits.len() as u64, 400)).unwrap().outcome().await.unwrap();
+            append(&log, entry(first + waits.len() as u64, 400)).unwrap().outcome().await.unwrap();
             waits.push(client.now() - started);
         }
         longest(&waits)
@@ -134,6 +145,20 @@ fn nor_do_two_sound_copies_starve_a_lossy_one() {
 }
 
 #[test]
+fn none_of_three_copies_busy_with_traceable_entries_waits_5_s_or_bids_without_pause() {
+    for round_trip in [20, 100, 250] {
+        let (world, copies) = &mut copies(round_trip, [TRUE; 3]);
+        let bids = count(world, |sent| !sent.is_accept() && !sent.is_peek());
+        let tasks = [0, 1, 2].map(|it| {
+            let first = (it as u64) << 32;
+            keep_busy_with(Log::append_traceable, world, &copies[it], first, millis(30_000))
+        });
+        assert!(longest(&tasks.map(|task| world.finish(task))) < millis(5000), "a copy starved");
+        assert!(bids.get() < 30 * 3 * 21, "the copies duelled: {}", bids.get());
+    }
+}
+
+#[test]
 fn wrong_clocks_starve_nobody() {
     let clocks: [[Clock; 3]; 5] = [
         [TRUE, |ms| EPOCH_MS + ms + 3_600_400, |ms| ms],
@@ -171,7 +196,7 @@ fn a_copy_that_dies_as_it_wins_costs_the_next_3_s_at_most() {
 #[test]
 fn a_caller_that_gives_up_on_leading_bids_no_more() {
     let (world, [holder, other]) = &mut copies(20, [TRUE, |ms| ms]);
-    holder.confirm(world).unwrap();
+    holder.append(world, entry(1, 8));
     let client = world.client(other.id);
     let (led, _) =
         other.timed(world, async move |log| client.timeout(millis(200), log.lead()).await);
