@@ -103,7 +103,7 @@ fn phones_are_billed_for_all_of_a_payment() {
     let price = &report["per_payment"];
     // Each request goes to a group of 7. A busy machine only adds repeats.
     for (kind, groups, cause) in [
-        ("Request.Prepare", 6, "two turns, each at a log's three homes"),
+        ("Request.Prepare", 4, "two turns, each at two of a log's homes"),
         ("Request.Accept", 4, "the intent and the recipient's record, each at two homes"),
         ("Request.Write", 2, "two inputs"),
         ("Request.Settle", 3, "two settles, and the parent's certificate"),
