@@ -131,9 +131,9 @@ impl Draft {
         self.reach() > self.shown
     }
 
-    /// Whether the next head would bring all items that no head has had, and there are some.
-    pub fn would_show_the_rest(&self) -> bool {
-        self.shown < self.end() && self.reach() == self.end()
+    /// Whether the next head would have all items.
+    pub fn would_show_all(&self) -> bool {
+        self.reach() == self.end()
     }
 
     /// The next head's count of pages, and its tail.

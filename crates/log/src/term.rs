@@ -223,8 +223,8 @@ impl<'a> Term<'a> {
         self.head_due = self.head_due.max(now) + HEAD_GAP;
         let confirms = self.run.shared.confirms.take();
         let was_idle = self.flights.is_empty() && now >= self.rest_due;
-        if self.draft.would_show_the_rest() && self.facts_from <= self.open.first && !confirms.any()
-        {
+        let has_only_facts = (self.facts_from..self.draft.end()).contains(&self.open.first);
+        if has_only_facts && self.draft.would_show_all() {
             self.stage = Stage::Resting;
         } else if (was_idle || !matches!(self.stage, Stage::Working { .. }))
             && (self.draft.has_more_to_show() || confirms.any())

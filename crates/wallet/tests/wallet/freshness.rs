@@ -272,23 +272,24 @@ fn a_coin_costs_a_complete_balance_and_an_idle_sync_one_question() {
             count.update(|count| count + u32::from(is_work && !others.contains(&it.from)));
             Verdict::Pass
         });
-        // Two inboxes, and the homes: all three at first, and then the two that answered.
+        // Two inboxes, and two homes. The first reading also looks them up.
         let held = shop.wallet.coins().unwrap().len() as u32;
         assert!(held as usize > coins / 2);
-        for homes in [3, 2] {
+        for round_trips in [3, 2] {
             let start = town.world.now();
             assert_eq!(checked(&mut town, &shop), settled(coins as u64));
-            assert_eq!(requests.take(), 7 * (2 + homes + held), "with {coins} coins");
+            assert_eq!(requests.take(), 7 * (2 + 2 + held), "with {coins} coins");
             assert!(
-                town.world.now() - start < ROUND_TRIP * (2 * (homes + held.div_ceil(128)) + 1) / 2
+                town.world.now() - start
+                    < ROUND_TRIP * (2 * (round_trips + held.div_ceil(128)) + 1) / 2
             );
         }
         shop = town.run_again(&shop);
         town.sync(&shop);
         let (start, _) = (town.world.now(), requests.take());
         town.sync(&shop);
-        // Two inboxes, a reading and two heads for two homes, and the coins. A client asks 128 at once.
-        assert_eq!(requests.take(), 7 * (2 + 3 * 2 + held), "with {coins} coins");
+        // Two inboxes, a reading and a head for two homes, and the coins. A client asks 128 at once.
+        assert_eq!(requests.take(), 7 * (2 + 2 * 2 + held), "with {coins} coins");
         let took = town.world.now() - start;
         assert!(took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2, "{took:?} for {held} coins");
         town.send(&payer, plain(&shop, 1)).unwrap();

@@ -260,7 +260,7 @@ fn a_command_pays_in_four_round_trips_with_all_routes_and_one_more_with_few() {
                 let settles = if id == "a" { 7 } else { 14 };
                 // Two heads, and now and then a page.
                 let all = |accepts| {
-                    format!("Accept {accepts}, Check 7, Hint 3, Post 7, Prepare 21, Settle {settles}, Write 7")
+                    format!("Accept {accepts}, Check 7, Hint 3, Post 7, Prepare 14, Settle {settles}, Write 7")
                 };
                 let shown = shown(&requests);
                 assert!(shown == all(28) || shown == all(49), "{shown}");
@@ -300,13 +300,13 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 6.0);
-        // One head, and one that rests. These entries fill a page, which the second names.
+        // One head, which the third home is shown too. These entries fill a page, which a second names.
         let checks = 7 * coins;
-        let accepts = if id == "c" { 28 + 21 } else { 28 };
+        let accepts = if id == "c" { 28 + 21 } else { 21 };
         assert_eq!(
             shown(&requests),
             format!(
-                "Accept {accepts}, Check {checks}, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"
+                "Accept {accepts}, Check {checks}, Clear 7, List 14, Prepare 14, Settle 7, Take 1"
             ),
             "for {id}"
         );
