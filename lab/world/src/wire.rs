@@ -1,6 +1,9 @@
 //! What becomes of a message between its sender and its receiver.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Write;
+use std::thread;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -94,6 +97,19 @@ pub struct Wire {
 impl Wire {
     pub fn is_cut(&self, from: Id, to: Id) -> bool {
         self.cuts.contains(&(from, to)) || [from, to].iter().any(|id| self.isolated.contains(id))
+    }
+}
+
+/// With `THISTLE_HISTORIES` set to a file, each world adds its test's name and its traffic to that. Two builds that
+/// write the same lines have sent the same messages at the same times.
+impl Drop for Wire {
+    fn drop(&mut self) {
+        let Some(path) = std::env::var_os("THISTLE_HISTORIES") else { return };
+        let line = format!("{} {:?}\n", thread::current().name().unwrap_or("-"), self.traffic);
+        let file = File::options().create(true).append(true).open(path);
+        if let Err(error) = file.and_then(|mut file| file.write_all(line.as_bytes())) {
+            eprintln!("THISTLE_HISTORIES: {error}");
+        }
     }
 }
 
