@@ -18,7 +18,7 @@ use thistle_money::Note;
 
 /// A note, and our efforts on it. The store holds this encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Claim {
+pub struct Claim {
     pub address_number: u32,
     pub note: Box<Note>,
     /// Attempts that the network answered.
@@ -31,7 +31,7 @@ pub(crate) struct Claim {
 
 /// What one attempt showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Finding {
+pub enum Finding {
     /// The payment is final, and in the books.
     Credited,
     /// The note is rubbish, or is of no payment that an honest payer has made.
@@ -78,7 +78,7 @@ impl Finding {
 
 /// Where a claim goes after an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Next {
+pub enum Next {
     /// Its note is cleared, and it is never looked at again.
     End,
     /// It stays where it is, and is tried again.

@@ -29,7 +29,7 @@ pub enum WalletError {
         "the network's record of this wallet contradicts this store. Pay nothing from it; restore the seed words into a new folder, and compare the two histories"
     )]
     Contradicted,
-    /// A [rescue](crate::Wallet::rescue) has begun in this store.
+    /// A rescue has begun in this store.
     #[error(
         "this folder has given up its wallet with `rescue`, and can only run that again. Use the new wallet"
     )]
@@ -37,7 +37,7 @@ pub enum WalletError {
     /// Something is too large for one entry of the log.
     #[error("this is too large for the wallet's log; split it")]
     Oversized,
-    /// [`Wallet::close`](crate::Wallet::close) was called.
+    /// `Wallet::close` was called.
     #[error("the wallet was closed; open it again")]
     Closed,
     /// The wallet holds no spending key.
@@ -122,7 +122,7 @@ pub enum SendError {
         needed: Amount,
         /// What is spendable, or soon will be.
         available: Amount,
-        /// As in [`Balance::frozen`](crate::Balance::frozen).
+        /// As in `Balance::frozen`.
         frozen: Amount,
     },
     /// The money or its note would have gone into a stalled cell.
@@ -166,7 +166,7 @@ pub enum SendError {
          id's last refusal"
     )]
     Withdrawn,
-    /// The same for a [command](crate::Asking::is_command). Another copy may have asked for the id again.
+    /// The same for a command. Another copy may have asked for the id again.
     #[error(
         "this id was cancelled or refused after this command began, or at another copy of the wallet. \
          This command paid nothing. If you still want it paid, run the command again"
@@ -229,5 +229,21 @@ impl SendError {
 impl From<WalletError> for SendError {
     fn from(error: WalletError) -> Self {
         Self::Wallet(error)
+    }
+}
+
+impl From<thistle_log::Error> for WalletError {
+    fn from(error: thistle_log::Error) -> Self {
+        use thistle_log::Error;
+
+        match error {
+            Error::Unavailable => Self::Unavailable,
+            Error::ReadOnly => Self::WatchOnly,
+            Error::Abandoned => Self::Rescued,
+            Error::Contradicted => Self::Contradicted,
+            Error::NewerFormat => Self::NewerFormat,
+            Error::Oversized => Self::Oversized,
+            Error::Halted => Self::Closed,
+        }
     }
 }

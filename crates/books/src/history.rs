@@ -45,7 +45,7 @@ pub enum Kind {
 
 /// An entry as it is stored.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Posting {
+pub struct Posting {
     pub unix_ms: u64,
     pub output: Input,
     pub memo: String,
@@ -53,7 +53,7 @@ pub(crate) struct Posting {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Cause {
+pub enum Cause {
     Received {
         address_number: u32,
     },
@@ -78,7 +78,7 @@ impl Cause {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Direction {
+pub enum Direction {
     In = 0,
     Out = 1,
     Lost = 2,

@@ -31,7 +31,7 @@ pub fn address_of(seed: &Seed, network: NetworkId) -> WalletAddress {
     WalletKeys::from_seed(&seed.0).view().address(network)
 }
 
-pub(crate) struct Keyring {
+pub struct Keyring {
     pub network: NetworkId,
     pub view: ViewKeys,
     /// `None` in a watch-only wallet.

@@ -70,7 +70,7 @@ impl Recipient {
         self.line(network).map(drop)
     }
 
-    pub(crate) fn line(&self, network: NetworkId) -> Result<Line, InvalidPayment> {
+    pub fn line(&self, network: NetworkId) -> Result<Line, InvalidPayment> {
         if self.amount == Amount::ZERO {
             return Err(InvalidPayment::ZeroAmount);
         }
@@ -89,13 +89,13 @@ impl Recipient {
 
 /// A checked [`Payment`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Order {
+pub struct Order {
     pub id: Option<String>,
     pub lines: Vec<Line>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Line {
+pub struct Line {
     pub to: Destination,
     pub amount: Amount,
     pub memo: String,
@@ -103,7 +103,7 @@ pub(crate) struct Line {
 
 /// Bare keys, since decoding an address checks two curve points, which a long history would feel.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Destination {
+pub enum Destination {
     Wallet(PublicKeys),
     Key(OneTimeKey),
 }
@@ -151,6 +151,12 @@ impl Order {
             }
         }
         receipt
+    }
+
+    /// Memos are left out, since someone who types a payment again may word it anew.
+    pub fn terms(&self) -> Hash {
+        let terms: Vec<_> = self.lines.iter().map(|line| (line.to, line.amount)).collect();
+        hash("thistle/order-terms", &terms)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{Receipt, WalletError};
 
 /// The arguments from which any copy of the wallet builds the same transaction and notes.
 #[derive(Clone, Debug)]
-pub(crate) struct Plan {
+pub struct Plan {
     /// Fresh for each attempt, so it also names the intent.
     pub entropy: Hash,
     pub unix_ms: u64,
@@ -73,7 +73,7 @@ impl BorshDeserialize for Plan {
 }
 
 /// A plan with its keys derived.
-pub(crate) struct Built {
+pub struct Built {
     pub plan: Plan,
     pub assembled: Assembled,
     pub change: Vec<Coin>,

@@ -1,9 +1,8 @@
 //! What a wallet has.
 
+use thistle_books::{Cause, Plan};
 use thistle_money::Amount;
 
-use crate::history::Cause;
-use crate::plan::Plan;
 use crate::pool::SILENT_AFTER;
 use crate::{Wallet, WalletError};
 

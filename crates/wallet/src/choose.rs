@@ -4,9 +4,9 @@
 //! wallet moves as little as it can: it pays from the smallest coin that suffices, and cuts a coin
 //! that is far too large into a rung of smaller ones.
 
+use thistle_books::End;
 use thistle_money::{Amount, MAX_INPUTS, MAX_OUTPUTS, OneTimeKey};
 
-use crate::books::End;
 use crate::{MAX_RECIPIENTS, Wallet, WalletError};
 
 /// The most change coins of one transaction.

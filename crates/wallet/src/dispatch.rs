@@ -6,18 +6,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use thistle_books::{Built, End, Life, Order, Refusal};
 use thistle_client::Place;
 use thistle_money::Amount;
 use thistle_protocol::Time;
 
-use crate::books::End;
-use crate::choose::{self, Candidate};
-use crate::order::{Life, Refusal};
-use crate::payment::Order;
-use crate::plan::Built;
+use crate::choose::Candidate;
 use crate::pool::SILENT_AFTER;
 use crate::sync::STALL;
-use crate::{MAX_RECIPIENTS, Waiting, Wallet, WalletError};
+use crate::{MAX_RECIPIENTS, Waiting, Wallet, WalletError, choose};
 
 /// Payments that come closer together than this share a transaction. The first never waits.
 const TRANSACTION_GAP: Duration = Duration::from_millis(4);

@@ -17,10 +17,10 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_books::Books;
 use thistle_client::sync::Notify;
 use thistle_protocol::Time;
 
-use crate::books::Books;
 use crate::claim::Collector;
 use crate::log::Interest;
 use crate::search::Search;

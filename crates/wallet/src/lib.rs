@@ -21,21 +21,14 @@
 mod addresses;
 mod attachments;
 mod balance;
-mod bookmark;
-mod books;
 mod choose;
 mod claim;
 mod clock;
 mod dispatch;
-mod error;
 mod finality;
 mod flushing;
-#[cfg(test)]
-mod formats;
 mod freshness;
-mod history;
 mod inboxes;
-mod keyring;
 mod live;
 mod log;
 mod migrate;
@@ -44,10 +37,8 @@ mod online;
 mod order;
 mod pace;
 mod payees;
-mod payment;
 pub mod payout;
 mod place;
-mod plan;
 mod pool;
 mod probe;
 mod proof;
@@ -65,29 +56,22 @@ mod trade;
 mod transfer;
 mod wallet;
 
-pub use addresses::MAX_ADDRESSES;
-pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
+pub use attachments::MAX_ATTACHMENT_BYTES;
 pub use balance::{Balance, LastBalance};
-pub use bookmark::Bookmark;
-pub use books::StopsHeard;
 pub use claim::treasury_delivery;
 pub use clock::Clock;
-pub use error::{InvalidPayment, SendError, WalletError};
 pub use finality::{Finality, finality};
-pub use history::{Entry, Kind};
-pub use keyring::{Seed, address_of};
-pub use migrate::OldLine;
-pub use order::{
-    Asking, Fingerprint, IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder,
-    Waiting,
-};
-pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
+pub use order::{Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use payout::Cancelled;
 pub use place::Place;
 pub use proof::{PaymentProof, ProofError};
 pub use rescue::{RescueError, RescueReport};
 pub use sync::SyncReport;
-pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};
+pub use thistle_books::old::OldLine;
+pub use thistle_books::{
+    Attachment, Bookmark, COMPLETED_PREFIX, Completion, Entry, INVOICE_PREFIX, InvalidPayment,
+    Kind, MAX_ADDRESSES, MAX_ID_BYTES, MAX_RECIPIENTS, MAX_REFUSED_ORDERS, Past, Payee, Payment,
+    Receipt, Recipient, Seed, SendError, StopsHeard, Terms, Trade, WalletError, address_of,
+};
 pub use thistle_money::{Counted, PaymentUri, UriError};
-pub use trade::Trade;
 pub use wallet::{Config, Wallet};

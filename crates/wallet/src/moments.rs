@@ -9,9 +9,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use thistle_books::Cause;
 use thistle_protocol::Time;
 
-use crate::history::Cause;
 use crate::log::Interest;
 use crate::search::Search;
 use crate::{Balance, LastBalance, Wallet, WalletError};

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join4};
+use thistle_books::Claim;
 use thistle_client::Watch;
 use thistle_money::Note;
 use thistle_protocol::Time;
 
-use crate::claim::{Claim, Collector, Cue};
+use crate::claim::{Collector, Cue};
 use crate::log::Interest;
 use crate::pool::Bid;
 use crate::search::{LogCheck, Search};

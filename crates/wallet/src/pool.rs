@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_books::{Built, Life};
 use thistle_log::Appending;
 use thistle_money::{OneTimeKey, TxId};
 use thistle_protocol::Time;
-
-use crate::order::Life;
-use crate::plan::Built;
 
 /// A coin whose groups have taken this long to answer is passed over for others.
 pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(1);

@@ -6,13 +6,13 @@
 
 use futures_util::future::{join, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
+use thistle_books::log::Record;
+use thistle_books::{Books, Built, Fate};
 use thistle_client::Client;
 use thistle_money::{Coin, Lock, OneTimeKey};
 
-use crate::books::{Books, Fate};
 use crate::finality::{Finality, finality};
-use crate::log::{Interest, Record};
-use crate::plan::Built;
+use crate::log::Interest;
 use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};
 

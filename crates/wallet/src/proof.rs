@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use futures_util::future::{join_all, try_join_all};
+use thistle_books::{Cause, Direction, Posting};
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{
@@ -13,7 +14,6 @@ use thistle_money::{
 use thistle_protocol::ShortId;
 
 use crate::finality::{Finality, finality};
-use crate::history::{Cause, Direction, Posting};
 use crate::{Wallet, WalletError};
 
 /// Then comes a version, and a colon.

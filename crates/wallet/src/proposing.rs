@@ -2,16 +2,13 @@
 
 use std::rc::Rc;
 
+use thistle_books::log::{Intent, Record};
+use thistle_books::{Built, Life, Order, Plan, missing};
 use thistle_crypto::Hash;
 use thistle_log::Appending;
 use thistle_money::{Amount, Steering};
 
-use crate::books::missing;
 use crate::choose::Candidate;
-use crate::log::{Intent, Record};
-use crate::order::Life;
-use crate::payment::Order;
-use crate::plan::{Built, Plan};
 use crate::pool::Proposal;
 use crate::{Wallet, WalletError};
 

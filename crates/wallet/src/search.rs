@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3, try_join_all};
+use thistle_books::Claim;
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
-use crate::claim::{Claim, Collector, Cue};
+use crate::claim::{Collector, Cue};
 use crate::freshness::Outlook;
 use crate::log::Interest;
 use crate::{Wallet, WalletError};

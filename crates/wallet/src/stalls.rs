@@ -9,12 +9,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
+use thistle_books::{Destination, Order, Plan};
 use thistle_client::{Stalls, spare_inbox};
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Source, Steering};
 
-use crate::payment::{Destination, Order};
-use crate::plan::Plan;
 use crate::{Wallet, WalletError};
 
 /// A wallet hears of stalled cells only in answers, so its list may be wrong after a longer silence.

@@ -7,14 +7,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use thistle_books::payout::is_batch;
+use thistle_books::{Built, Destination, Order};
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Inbox};
 use thistle_money::{Address, Note, PublicKeys, Sealer};
 
 use crate::pace::{Pace, Room};
-use crate::payment::{Destination, Order};
-use crate::payout::is_batch;
-use crate::plan::Built;
 use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use thistle_books::End;
 use thistle_money::{Amount, MAX_INPUTS};
 
-use crate::books::End;
 use crate::choose::{Candidate, covering, total};
 use crate::dispatch::MAX_READY_COINS;
 use crate::pool::{Bid, SILENT_AFTER};

@@ -1,40 +1,9 @@
-//! The attachments and the payments to invoices, in the log's order.
-//!
-//! The history has each payment where this copy first heard of it. This list is the same at every copy, so
-//! it says which payments came before an invoice was made, and which one covered it.
+//! Reading the list of trade, and a reader's bookmark.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_books::Books;
 use thistle_money::OneTimeKey;
-use thistle_store::{StoreExt, Table};
 
-use crate::books::{Books, missing};
-use crate::{Attachment, Entry, Wallet, WalletError};
-
-/// Serial to [`Row`].
-const TRADE: Table = Table(79);
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Row {
-    Attachment(String),
-    /// Its number in the history.
-    Sale(u64),
-}
-
-/// One item of that list.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Trade {
-    /// As it is now. A watch-only wallet's own is listed at once, and again if the log gives its name a value.
-    Attachment(Attachment),
-    /// A payment with an invoice's memo.
-    Sale(Box<Entry>),
-}
-
-impl Books {
-    pub(crate) fn add_to_trade(&mut self, row: &Row) {
-        self.totals.trades += 1;
-        self.store.save(TRADE, &self.totals.trades.to_be_bytes(), row);
-    }
-}
+use crate::{Bookmark, Trade, Wallet, WalletError};
 
 impl Wallet {
     /// How long the list is. A crash may take back the last few items, which then come again.
@@ -54,17 +23,16 @@ impl Wallet {
 
     /// Up to `limit` items after the first `serial`.
     pub fn trades_after(&self, serial: u64, limit: usize) -> Result<Vec<Trade>, WalletError> {
-        self.read(|books| {
-            let rows = books.range(TRADE, &serial.saturating_add(1).to_be_bytes(), limit)?;
-            let item = |(_, row)| match row {
-                Row::Attachment(name) => {
-                    books.attachment(&name)?.map(Trade::Attachment).ok_or_else(|| missing("values"))
-                }
-                Row::Sale(at) => {
-                    Ok(Trade::Sale(books.posting(at)?.entry(at, self.0.keys.network).into()))
-                }
-            };
-            rows.into_iter().map(item).collect()
-        })
+        self.read(|books| books.trades_after(serial, limit))
+    }
+
+    /// The last one that this store was given.
+    pub fn bookmark(&self) -> Result<Bookmark, WalletError> {
+        self.read(Books::bookmark)
+    }
+
+    /// It reaches the disk with the next write that has to, and so costs none of its own.
+    pub fn set_bookmark(&self, bookmark: Bookmark) {
+        self.0.books.borrow_mut().set_bookmark(bookmark);
     }
 }

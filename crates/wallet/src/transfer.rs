@@ -5,81 +5,47 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use thistle_books::log::Record;
+use thistle_books::{Author, Built, Open, Plan};
 use thistle_client::sync::Notify;
-use thistle_client::{Error, Stalls, Standing};
-use thistle_money::{Address, Coin, Lock, OneTimeKey, TxId};
+use thistle_client::{Error, Standing};
+use thistle_money::{Lock, TxId};
 use thistle_protocol::{Refusal, ShortCertificate, Time};
-use thistle_store::{StoreExt, Table};
 
-use crate::books::{Books, Fate};
 use crate::finality::has_moved_on;
-use crate::log::Record;
-use crate::payout::is_batch;
-use crate::plan::{Built, Plan, bare_coin};
 use crate::settles::Unsettled;
 use crate::telling::Telling;
 use crate::{Waiting, Wallet, WalletError};
-
-/// Transaction to its plan and whether an earlier release made it, until it has ended.
-const OPEN: Table = Table(75);
-/// An open transaction to [which of its lines are told](Wallet::told_lines), once anybody has asked.
-const TOLD: Table = Table(111);
 
 /// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
 /// It comes before an idle leader says that it rests, which would otherwise have to say so twice.
 const ENDED_WITHIN: Duration = Duration::from_millis(100);
 
-/// Who drafted a transaction.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Author {
-    ThisRun,
-    Another,
-    /// Its change may have been spent by such a release too.
-    EarlierRelease,
-}
-
 /// A spend that is saved, and the vouches for its settle if that is still to be written.
 struct Saved(Option<ShortCertificate>);
 
 pub(crate) struct Transfer {
-    pub built: Rc<Built>,
+    open: Rc<Open>,
     pub opened_at: Time,
-    author: Author,
-    /// Where its inputs and their parents lie.
-    places: Vec<Address>,
     /// The task that finishes it.
     task: Cell<Option<u64>>,
-    is_saved: Cell<bool>,
+
     /// Notified when it is final, when an order gets its receipt, and at the end.
     changed: Notify,
-    /// For each order, whether it has its receipt.
-    is_done: RefCell<Vec<bool>>,
+
     telling: RefCell<Weak<Telling>>,
 }
 
-impl Transfer {
-    pub fn is_saved(&self) -> bool {
-        self.is_saved.get()
-    }
+impl Deref for Transfer {
+    type Target = Open;
 
-    pub fn is_of_this_run(&self) -> bool {
-        self.author == Author::ThisRun
-    }
-
-    /// The change that is still to come. Earlier releases spent some before it was saved.
-    pub fn change_to_come(&self, books: &Books) -> u64 {
-        let is_old = self.author == Author::EarlierRelease;
-        let is_to_come = |it: &&Coin| !is_old || books.knows_coin(&it.input.key) == Ok(false);
-        self.built.change.iter().filter(is_to_come).map(|coin| coin.input.amount.0).sum()
-    }
-
-    /// Whether a stalled cell keeps it from being final.
-    pub fn is_stuck(&self, stalls: &Stalls) -> bool {
-        !stalls.is_empty() && !self.is_saved() && self.places.iter().any(|it| stalls.contains(it))
+    fn deref(&self) -> &Open {
+        &self.open
     }
 }
 
@@ -112,13 +78,6 @@ impl Transfers {
     }
 }
 
-impl Books {
-    /// Has every later run finish the transaction. It `is_old` if an earlier release made it.
-    pub(crate) fn keep_open(&mut self, built: &Built, is_old: bool) {
-        self.store.save(OPEN, &built.id().0.0, &(&built.plan, is_old));
-    }
-}
-
 impl Wallet {
     /// How many transactions of earlier releases are open, and wait for no stalled cell.
     pub(crate) fn moving_old_transfers(&self) -> u64 {
@@ -146,7 +105,7 @@ impl Wallet {
     }
 
     pub(crate) fn waiting_of(&self, transfer: &Transfer) -> Waiting {
-        let is_done = transfer.is_done.borrow();
+        let is_done = transfer.done();
         let mut untold = transfer.built.plan.orders.iter().zip(&*is_done).filter(|(_, it)| !**it);
         if !transfer.is_saved() {
             let is_stuck = transfer.is_stuck(&self.client().stalls());
@@ -162,12 +121,12 @@ impl Wallet {
     pub(crate) fn told_lines(&self, transfer: &Transfer) -> Result<Vec<Vec<bool>>, WalletError> {
         let (id, orders) = (transfer.built.id(), &transfer.built.plan.orders);
         let none = || Vec::from_iter(orders.iter().map(|order| vec![false; order.lines.len()]));
-        let mut told = self.read(|books| books.store.load(TOLD, &id.0.0))?.unwrap_or_else(none);
+        let mut told = self.read(|books| books.told_lines(&id))?.unwrap_or_else(none);
         if let Some(telling) = transfer.telling.borrow().upgrade() {
             for (position, lines) in told.iter_mut().enumerate() {
                 (0..).zip(lines).for_each(|(line, it)| *it |= telling.is_told(position, line));
             }
-            self.change(|books| books.store.save(TOLD, &id.0.0, &told))?;
+            self.change(|books| books.set_told_lines(&id, &told))?;
         }
         Ok(told)
     }
@@ -195,85 +154,6 @@ impl Wallet {
 
     pub(crate) async fn awake(&self) -> Result<(), WalletError> {
         self.until(|| Ok(self.is_awake())).await
-    }
-
-    /// Picks up the transactions that an earlier run left unfinished.
-    pub(crate) fn reload_transfers(&self) -> Result<(), WalletError> {
-        for (_, (plan, is_old)) in self.read(|books| books.range(OPEN, &[], usize::MAX))? {
-            let author = if is_old { Author::EarlierRelease } else { Author::Another };
-            self.track(self.build(plan)?, author)?;
-        }
-        Ok(())
-    }
-
-    /// The coins that the books have only add hints for walks to genesis.
-    pub(crate) fn build(&self, plan: Plan) -> Result<Rc<Built>, WalletError> {
-        let mut coins = Vec::new();
-        for input in &plan.inputs {
-            let coin = self.read(|books| books.coin(&input.key))?;
-            coins.push(coin.unwrap_or_else(|| bare_coin(*input)));
-        }
-        Built::new(plan, &coins, &self.0.keys).map(Rc::new)
-    }
-
-    /// Enters a decided transaction in the books, once.
-    pub(crate) fn open_transfer(
-        &self,
-        built: Rc<Built>,
-        author: Author,
-    ) -> Result<(), WalletError> {
-        let id = built.id();
-        if self.0.transfers.get(&id).is_some()
-            || matches!(self.read(|books| books.fate(&id))?, Some(Fate::Paid | Fate::Burnt))
-        {
-            return Ok(());
-        }
-        for input in &built.plan.inputs {
-            if self.read(|books| books.coin(&input.key))?.is_none() {
-                // Change is spent only once it is final.
-                let is_parent =
-                    |it: &Rc<Transfer>| it.built.change.iter().any(|it| it.input.key == input.key);
-                if let Some(parent) = self.0.transfers.unsaved().into_iter().find(is_parent) {
-                    self.mark_saved(&parent)?;
-                }
-            }
-            self.write(|books| books.bind_coin(&input.key))?;
-            self.0.pool.borrow_mut().forget(&input.key);
-        }
-        self.change(|books| books.keep_open(&built, author == Author::EarlierRelease))?;
-        if author != Author::ThisRun || built.plan.ids().any(is_batch) {
-            self.give_way_to(&built.plan.orders)?;
-        }
-        self.track(built, author)
-    }
-
-    fn track(&self, built: Rc<Built>, author: Author) -> Result<(), WalletError> {
-        let (id, mut places, mut is_done) = (built.id(), Vec::new(), Vec::new());
-        for input in &built.plan.inputs {
-            let coin = self.read(|books| books.coin(&input.key))?;
-            let keys = coin.iter().flat_map(parents_of).chain([&input.key]);
-            places.extend(keys.map(OneTimeKey::address));
-        }
-        let is_saved = self.read(|books| books.fate(&id))? == Some(Fate::Paid);
-        for order in &built.plan.orders {
-            is_done.push(is_saved && self.read(|books| books.receipt_for(order))?.is_some());
-        }
-        let transfer = Transfer {
-            built,
-            opened_at: self.now(),
-            author,
-            places,
-            task: Cell::new(None),
-            is_saved: Cell::new(is_saved),
-            changed: Notify::new(),
-            is_done: RefCell::new(is_done),
-            telling: RefCell::default(),
-        };
-        self.0.transfers.open.borrow_mut().insert(id, Rc::new(transfer));
-        if author != Author::ThisRun {
-            self.0.transfers.idle.borrow_mut().push(id);
-        }
-        Ok(())
     }
 
     /// Starts to finish what other runs have left open. It is for a copy that has just caught up, since
@@ -313,7 +193,7 @@ impl Wallet {
         let locks = || transfer.built.assembled.locks();
         let saved = try_join_all(locks().map(|lock| self.save_input(transfer, lock))).await?;
         let Some(vouches) = saved.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
-        let telling = Rc::new(self.tell(&transfer.built, &transfer.is_done.borrow())?);
+        let telling = Rc::new(self.tell(&transfer.built, &transfer.done())?);
         transfer.telling.replace(Rc::downgrade(&telling));
         let settles =
             locks().zip(vouches).map(|(lock, Saved(it))| self.settle_input(transfer, lock, it));
@@ -387,58 +267,11 @@ impl Wallet {
         .await
     }
 
-    fn mark_saved(&self, transfer: &Transfer) -> Result<(), WalletError> {
-        if !transfer.is_saved.replace(true) {
-            let is_old = transfer.author == Author::EarlierRelease;
-            self.write(|books| books.record_sent(&transfer.built, is_old))?;
-            if self.is_online() && transfer.author == Author::ThisRun {
-                // So that the payments which use the change need not.
-                let client = self.client();
-                transfer.built.change.iter().for_each(|it| client.look_up(it.input.key.address()));
-            }
-            transfer.changed.notify_all();
-            self.coins_changed();
-        }
-        Ok(())
-    }
-
-    fn conclude_order(&self, transfer: &Transfer, position: usize) -> Result<(), WalletError> {
-        if !std::mem::replace(&mut transfer.is_done.borrow_mut()[position], true) {
-            let (built, order) = (&transfer.built, &transfer.built.plan.orders[position]);
-            self.change(|books| books.save_receipt(order, || built.receipt(position)))?;
-            transfer.changed.notify_all();
-        }
-        Ok(())
-    }
-
-    /// Ends a transaction. False if it was not open.
-    pub(crate) fn close_transfer(&self, id: &TxId, is_burnt: bool) -> Result<bool, WalletError> {
-        let Some(transfer) = self.0.transfers.open.borrow_mut().remove(id) else {
-            return Ok(false);
-        };
-        transfer.task.take().into_iter().for_each(|task| self.abort(task));
-        self.0.transfers.idle.borrow_mut().retain(|it| it != id);
-        self.change(|books| {
-            [OPEN, TOLD].into_iter().for_each(|it| books.store.delete(it, &id.0.0))
-        })?;
-        // A burn does not undo what this copy saw saved before it.
-        if is_burnt && !transfer.is_saved() {
-            self.write(|books| books.record_burnt(&transfer.built))?;
-        } else {
-            self.mark_saved(&transfer)?;
-            let mut orders = 0..transfer.built.plan.orders.len();
-            orders.try_for_each(|position| self.conclude_order(&transfer, position))?;
-        }
-        transfer.changed.notify_all();
-        self.coins_changed();
-        Ok(true)
-    }
-
     /// Finishes the transaction, and waits until it has ended or the order at `position` has its receipt.
     pub(crate) async fn await_order(&self, transaction: &TxId, position: usize) {
         self.finish_transfer(transaction);
         while let Some(transfer) = self.0.transfers.get(transaction)
-            && !transfer.is_done.borrow()[position]
+            && !transfer.done()[position]
         {
             transfer.changed.notified().await;
         }
@@ -475,8 +308,57 @@ impl Wallet {
         let others = self.0.transfers.unsaved().into_iter();
         try_join_all(others.filter(|it| it.author != Author::ThisRun).map(check)).await.map(drop)
     }
-}
 
-fn parents_of(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
-    coin.origin.summary.iter().flat_map(|summary| &summary.keys)
+    pub(crate) fn build(&self, plan: Plan) -> Result<Rc<Built>, WalletError> {
+        self.consult(|books| books.build(plan))
+    }
+
+    fn mark_saved(&self, transfer: &Transfer) -> Result<(), WalletError> {
+        if transfer.is_saved() { Ok(()) } else { self.write(|books| books.mark_saved(transfer)) }
+    }
+
+    fn conclude_order(&self, transfer: &Transfer, position: usize) -> Result<(), WalletError> {
+        let is_done = transfer.done()[position];
+        if is_done { Ok(()) } else { self.change(|books| books.conclude_order(transfer, position)) }
+    }
+
+    /// Ends a transaction. False if it was not open.
+    pub(crate) fn close_transfer(&self, id: &TxId, is_burnt: bool) -> Result<bool, WalletError> {
+        if !self.read(|books| Ok(books.is_open(id)))? {
+            return Ok(false);
+        }
+        self.write(|books| books.close_transfer(id, is_burnt)).map(|()| true)
+    }
+
+    pub(crate) fn on_decided(&self, open: Rc<Open>) {
+        let (id, opened_at) = (open.built.id(), self.now());
+        if !open.is_of_this_run() {
+            self.0.transfers.idle.borrow_mut().push(id);
+        }
+        let (task, changed, telling) = Default::default();
+        let transfer = Transfer { open, opened_at, task, changed, telling };
+        self.0.transfers.open.borrow_mut().insert(id, Rc::new(transfer));
+    }
+
+    pub(crate) fn on_saved(&self, id: &TxId) {
+        if let Some(transfer) =
+            self.0.transfers.get(id).filter(|it| self.is_online() && it.is_of_this_run())
+        {
+            // So that the payments which use the change need not.
+            let client = self.client();
+            transfer.built.change.iter().for_each(|it| client.look_up(it.input.key.address()));
+        }
+        self.on_changed(id);
+    }
+
+    pub(crate) fn on_changed(&self, id: &TxId) {
+        self.0.transfers.get(id).inspect(|transfer| transfer.changed.notify_all());
+    }
+
+    pub(crate) fn on_ended(&self, id: &TxId) {
+        let Some(transfer) = self.0.transfers.open.borrow_mut().remove(id) else { return };
+        transfer.task.take().into_iter().for_each(|task| self.abort(task));
+        self.0.transfers.idle.borrow_mut().retain(|it| it != id);
+        transfer.changed.notify_all();
+    }
 }

@@ -7,21 +7,19 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::select;
+use thistle_books::{Books, Direction, Keyring};
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Task};
 use thistle_log::Log;
 use thistle_money::{Input, Lock, OneTimeKey, ViewKeys, WalletAddress, WalletKeys};
 use thistle_protocol::Time;
-use thistle_store::{MemoryStore, Store, StoreError};
+use thistle_store::{Store, StoreError};
 
-use crate::books::Books;
 use crate::claim::Claims;
 use crate::dispatch::Queue;
 use crate::flushing::Flushes;
 use crate::freshness::Freshness;
-use crate::history::Direction;
 use crate::inboxes::{Clearing, InboxKeys, SpareNotes};
-use crate::keyring::Keyring;
 use crate::log::Chores;
 use crate::migrate::Importer;
 use crate::moments::Moments;
@@ -33,7 +31,7 @@ use crate::rescue::Rescue;
 use crate::settles::Certificates;
 use crate::telling::Posts;
 use crate::transfer::Transfers;
-use crate::{Clock, Entry, Seed, WalletError};
+use crate::{Clock, Entry, Seed, StopsHeard, WalletError};
 
 /// How a wallet is opened.
 #[derive(Clone, Debug, Default)]
@@ -54,6 +52,7 @@ pub struct Config {
 pub struct Wallet(pub(crate) Rc<Shared>);
 
 type Observer = Box<dyn Fn(&Entry)>;
+type StopObserver = Box<dyn Fn(StopsHeard)>;
 
 pub(crate) struct Shared {
     pub keys: Keyring,
@@ -84,7 +83,10 @@ pub(crate) struct Shared {
     client: RefCell<Client>,
     pub books: RefCell<Books>,
     opened_at: Time,
-    observer: RefCell<Option<Observer>>,
+    pub observer: RefCell<Option<Observer>>,
+    pub stop_observer: RefCell<Option<StopObserver>>,
+    /// Who waits for the log to give each name a value.
+    pub awaited_names: RefCell<BTreeMap<String, Notify>>,
     tasks: RefCell<BTreeMap<u64, Task<()>>>,
     tasks_started: Cell<u64>,
     failure: RefCell<Option<WalletError>>,
@@ -135,7 +137,7 @@ impl Wallet {
         let keys = Keyring { network: client.network().id(), view, spending, is_new_seed };
         let books = Books::open(store, &keys, config.restoring)?;
         let wallet = Wallet(Rc::new(Shared {
-            log: Log::new(keys.log_keys(), books.cursor.clone()),
+            log: Log::new(keys.log_keys(), books.cursor().clone()),
             keys,
             config,
             pool: RefCell::default(),
@@ -163,6 +165,8 @@ impl Wallet {
             client: RefCell::new(client),
             books: RefCell::new(books),
             observer: RefCell::default(),
+            stop_observer: RefCell::default(),
+            awaited_names: RefCell::default(),
             tasks: RefCell::default(),
             tasks_started: Cell::new(0),
             failure: RefCell::default(),
@@ -173,7 +177,7 @@ impl Wallet {
             wallet.0.log.abandon();
         }
         wallet.run_log();
-        wallet.reload_transfers()?;
+        wallet.deliver()?;
         wallet.reload_orders()?;
         Ok(wallet)
     }
@@ -181,7 +185,7 @@ impl Wallet {
     /// Stops at once and lets go of the store, as a crash would. [`Wallet::flush`] first for a clean stop.
     pub fn close(&self) {
         self.stop(WalletError::Closed);
-        self.0.books.borrow_mut().store = Box::new(MemoryStore::new());
+        self.0.books.borrow_mut().close();
     }
 
     /// Makes later requests through another client of the same host.
@@ -305,6 +309,14 @@ impl Wallet {
         &self,
         look: impl FnOnce(&Books) -> Result<T, StoreError>,
     ) -> Result<T, WalletError> {
+        self.consult(|books| Ok(look(books)?))
+    }
+
+    /// A [read](Self::read) that may fail for other reasons than the store.
+    pub(crate) fn consult<T>(
+        &self,
+        look: impl FnOnce(&Books) -> Result<T, WalletError>,
+    ) -> Result<T, WalletError> {
         self.check_running()?;
         let result = look(&self.0.books.borrow());
         self.stop_on_error(result)
@@ -315,17 +327,19 @@ impl Wallet {
         &self,
         change: impl FnOnce(&mut Books) -> Result<T, StoreError>,
     ) -> Result<T, WalletError> {
+        self.enter(|books| Ok(change(books)?))
+    }
+
+    /// A [write](Self::write) that may fail for other reasons than the store.
+    pub(crate) fn enter<T>(
+        &self,
+        change: impl FnOnce(&mut Books) -> Result<T, WalletError>,
+    ) -> Result<T, WalletError> {
         self.check_running()?;
         let result = change(&mut self.0.books.borrow_mut());
-        let value = self.stop_on_error(result)?;
-        let postings = std::mem::take(&mut self.0.books.borrow_mut().unreported);
-        if let Some(observer) = &*self.0.observer.borrow() {
-            for (sequence, posting) in postings {
-                observer(&posting.entry(sequence, self.0.keys.network));
-            }
-        }
+        let value = self.stop_on_error(result);
         self.flush_soon();
-        Ok(value)
+        self.deliver().and(value)
     }
 
     /// A [write](Self::write) that cannot fail.
@@ -340,8 +354,15 @@ impl Wallet {
         self.0.failure.borrow().clone().map_or(Ok(()), Err)
     }
 
-    pub(crate) fn stop_on_error<T>(&self, result: Result<T, StoreError>) -> Result<T, WalletError> {
-        result.map_err(WalletError::from).inspect_err(|error| self.stop(error.clone()))
+    pub(crate) fn stop_on_error<T>(
+        &self,
+        result: Result<T, impl Into<WalletError>>,
+    ) -> Result<T, WalletError> {
+        result.map_err(Into::into).inspect_err(|error| {
+            if let WalletError::Store(_) = error {
+                self.stop(error.clone());
+            }
+        })
     }
 
     pub(crate) fn stop(&self, cause: WalletError) {

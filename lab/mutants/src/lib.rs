@@ -55,8 +55,8 @@ struct Failure {
 }
 
 /// The packages of the simulator, and of the tests that catch mutants.
-const PACKAGES: [&str; 4] =
-    ["thistle-sim", "thistle-log", "thistle-payout-rules", "thistle-wallet"];
+const PACKAGES: [&str; 5] =
+    ["thistle-sim", "thistle-books", "thistle-log", "thistle-payout-rules", "thistle-wallet"];
 
 /// The programs that have every mutant in them, by their names.
 struct Programs(HashMap<String, PathBuf>);

@@ -4,10 +4,10 @@
 //! leaves a bookmark in both, under a name that it draws for each run.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_store::StoreExt;
+use thistle_store::{StoreError, StoreExt};
 
-use crate::books::HEAD;
-use crate::{Wallet, WalletError};
+use super::Books;
+use crate::fold::tables::HEAD;
 
 const BOOKMARK: &[u8] = b"bookmark";
 
@@ -33,15 +33,13 @@ impl Bookmark {
     }
 }
 
-impl Wallet {
-    /// The last one that this store was given.
-    pub fn bookmark(&self) -> Result<Bookmark, WalletError> {
-        self.read(|books| Ok(books.store.load(HEAD, BOOKMARK)?.unwrap_or_default()))
+impl Books {
+    pub fn bookmark(&self) -> Result<Bookmark, StoreError> {
+        Ok(self.store.load(HEAD, BOOKMARK)?.unwrap_or_default())
     }
 
-    /// It reaches the disk with the next write that has to, and so costs none of its own.
-    pub fn set_bookmark(&self, bookmark: Bookmark) {
-        self.0.books.borrow_mut().store.save(HEAD, BOOKMARK, &bookmark);
+    pub fn set_bookmark(&mut self, bookmark: Bookmark) {
+        self.store.save(HEAD, BOOKMARK, &bookmark);
     }
 }
 

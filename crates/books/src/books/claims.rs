@@ -4,30 +4,26 @@ use std::time::Duration;
 
 use thistle_client::NoteId;
 use thistle_crypto::Hash;
-use thistle_money::{Coin, NoteVersion, Received, ViewKeys};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_money::{Coin, Note, NoteVersion, Received, ViewKeys};
+use thistle_store::{StoreError, StoreExt};
 
-use super::state::{Claim, Finding, Next};
-use crate::books::{Books, HEAD, PARKED, PARKED_SINCE};
+use super::Books;
+use crate::claim::{Claim, Finding, Next};
+use crate::event::Event;
+use crate::fold::tables::{CONTESTED, HEAD, HIDDEN_CLAIMS, PARKED, PARKED_SINCE};
 use crate::history::Direction;
 use crate::log::{Arrival, Chore, Income, Record};
 
-/// The ids of parked claims whose last answer was that a stalled cell hides whether they are final.
-const HIDDEN_CLAIMS: Table = Table(63);
-/// The ids of parked claims that this store has found contested.
-const CONTESTED: Table = Table(101);
-// Table 76 may have junk that release 0.5.0 kept.
-
 /// Stands in [`HIDDEN_CLAIMS`] for the claims that are not in the books.
 const UNPARKED: &[u8] = b"unparked";
-/// While so many claims are parked, further notes [stay in their inboxes](super::overflow).
+/// While so many claims are parked, further notes stay in their inboxes.
 const MAX_PARKED: u64 = 256;
 
 /// Set from an upgrade until every note in the inboxes has had an answer.
 const FIRST_LISTING: &[u8] = b"first-listing";
 
 impl Books {
-    pub fn await_first_listing(&mut self) {
+    pub(crate) fn await_first_listing(&mut self) {
         self.store.save(HEAD, FIRST_LISTING, &());
     }
 
@@ -38,25 +34,25 @@ impl Books {
     }
 
     /// Whether the claim may be from before this wallet was upgraded. Payers then posted ahead of their spends.
-    pub(super) fn may_be_inherited(&self, claim: &Claim) -> Result<bool, StoreError> {
+    pub fn may_be_inherited(&self, claim: &Claim) -> Result<bool, StoreError> {
         Ok(claim.archived
             || self.totals.restoring
             || self.store.get(HEAD, FIRST_LISTING)?.is_some())
     }
 
     /// Whether an earlier attempt may have found it contested. Full books cannot tell.
-    pub(super) fn may_be_contested(&self, claim: &Claim) -> Result<bool, StoreError> {
+    pub fn may_be_contested(&self, claim: &Claim) -> Result<bool, StoreError> {
         match claim.answers {
             0 => self.are_full(),
             _ => Ok(self.store.get(CONTESTED, &claim.id().0)?.is_some()),
         }
     }
 
-    pub(super) fn are_full(&self) -> Result<bool, StoreError> {
+    pub fn are_full(&self) -> Result<bool, StoreError> {
         Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED)
     }
 
-    pub(super) fn hide_unparked_claims(&mut self) {
+    pub fn hide_unparked_claims(&mut self) {
         self.store.save(HIDDEN_CLAIMS, UNPARKED, &());
     }
 
@@ -92,14 +88,14 @@ impl Books {
         !self.frost.stalls.is_empty() && self.count(HIDDEN_CLAIMS, 1).ok() != Some(0)
     }
 
-    pub fn park(&mut self, claim: &Claim, since_unix_ms: u64) {
+    pub(crate) fn park(&mut self, claim: &Claim, since_unix_ms: u64) {
         let id = claim.id();
         self.store.save(PARKED, &id.0, claim);
         self.store.save(PARKED_SINCE, &id.0, &since_unix_ms);
     }
 
     /// Returns the claim, if it was parked.
-    pub(super) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
+    pub(crate) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         let claim = self.parked(id)?;
         for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED] {
             self.store.delete(table, &id.0);
@@ -107,23 +103,34 @@ impl Books {
         Ok(claim)
     }
 
-    /// Parks a note that the log has. False if it was parked already.
-    pub fn park_archived(&mut self, claim: Claim, since_unix_ms: u64) -> Result<bool, StoreError> {
-        let is_new = self.parked(&claim.id())?.is_none();
-        if is_new {
-            self.park(&Claim { archived: true, answers: 1, ..claim }, since_unix_ms);
+    /// Parks a note that the log has, unless it is parked.
+    pub fn adopt_claim(
+        &mut self,
+        address_number: u32,
+        note: Note,
+        since_unix_ms: u64,
+    ) -> Result<(), StoreError> {
+        let claim = Claim { archived: true, answers: 1, ..Claim::new(address_number, note) };
+        let id = claim.id();
+        if self.parked(&id)?.is_none() {
+            self.park(&claim, since_unix_ms);
+            self.events.push(Event::Parked(id));
         }
-        Ok(is_new)
+        Ok(())
+    }
+
+    pub fn parked_claims(&self) -> Result<Vec<Claim>, StoreError> {
+        Ok(self.range(PARKED, &[], usize::MAX)?.into_iter().map(|(_, claim)| claim).collect())
     }
 
     /// Parks a note that no inbox has, and logs it.
-    pub(super) fn park_imported(&mut self, claim: Claim, now_unix_ms: u64) {
+    pub fn park_imported(&mut self, claim: Claim, now_unix_ms: u64) {
         self.add_chore(&waiting(&claim, now_unix_ms));
         self.park(&Claim { archived: true, ..claim }, now_unix_ms);
     }
 
     /// Moves the claim on. Returns its age, if it is to be tried again.
-    pub(super) fn advance(
+    pub fn advance(
         &mut self,
         mut claim: Claim,
         finding: Finding,
@@ -169,7 +176,7 @@ impl Books {
     }
 
     /// Credits a final payment, once.
-    pub(super) fn credit(
+    pub fn credit(
         &mut self,
         received: &Received,
         coin: &Coin,
@@ -186,11 +193,7 @@ impl Books {
     }
 
     /// Sees that the log will have a credited payment, before its note is cleared.
-    pub(super) fn log_credit(
-        &mut self,
-        received: &Received,
-        view: &ViewKeys,
-    ) -> Result<(), StoreError> {
+    pub fn log_credit(&mut self, received: &Received, view: &ViewKeys) -> Result<(), StoreError> {
         let key = &received.coin.input.key;
         if !self.is_income_logged(key)?
             && let Some(sequence) = self.sequence_of(Direction::In, key)?

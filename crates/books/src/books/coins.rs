@@ -9,10 +9,11 @@ use thistle_crypto::PublicKey;
 use thistle_money::{Coin, Input, OneTimeKey};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
-use super::{Books, COINS, LARGEST, SMALLEST, UNCHECKED};
+use super::Books;
+use crate::fold::tables::{COINS, LARGEST, SMALLEST, UNCHECKED};
 
 /// [`SMALLEST`] in memory. A busy payer has few coins, but a scan of the store passes over all that it has lately spent.
-pub(super) type Ranks = OnceCell<BTreeSet<(u64, OneTimeKey)>>;
+pub type Ranks = OnceCell<BTreeSet<(u64, OneTimeKey)>>;
 /// It is read once the coins are this few, and kept until they are that many.
 const RANKED_FROM: u64 = 1024;
 const RANKED_UNTIL: u64 = 65_536;
@@ -27,7 +28,7 @@ enum State {
 
 /// Where a scan of the unspent coins starts.
 #[derive(Clone, Copy)]
-pub(crate) enum End {
+pub enum End {
     Smallest,
     Largest,
 }
@@ -70,7 +71,7 @@ impl Books {
     }
 
     /// Returns whether the coin is new and unspent. It `may_be_old` unless a logged intent made it.
-    pub fn add_coin(&mut self, coin: &Coin, may_be_old: bool) -> Result<bool, StoreError> {
+    pub(crate) fn add_coin(&mut self, coin: &Coin, may_be_old: bool) -> Result<bool, StoreError> {
         let input = &coin.input;
         match self.state(&input.key)? {
             None => {}
@@ -146,7 +147,7 @@ impl Books {
     }
 
     /// Forgets all of a coin but that it is gone.
-    pub fn retire_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+    pub(crate) fn retire_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         self.bind_coin(key)?;
         self.store.save(COINS, &key.0.0, &State::Spent);
         Ok(())
@@ -158,7 +159,7 @@ impl Books {
     }
 
     /// Forgets a coin that is not money yet, unless it has been used.
-    pub fn forget_unspent(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+    pub(crate) fn forget_unspent(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         if self.unspent(key)?.is_some() {
             self.bind_coin(key)?;
             self.store.delete(COINS, &key.0.0);

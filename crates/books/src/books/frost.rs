@@ -8,10 +8,11 @@ use thistle_overlay::Position;
 use thistle_protocol::{Time, position_of};
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, STALLS, UNCHECKED};
+use super::Books;
+use crate::fold::tables::{STALLS, UNCHECKED};
 
 #[derive(Default)]
-pub(crate) struct Frost {
+pub struct Frost {
     /// The stalled cells, as last heard.
     pub stalls: Stalls,
     /// When this run last added one.
@@ -42,7 +43,7 @@ impl Frost {
     }
 
     /// Takes one more of so many `unspent` coins.
-    pub(super) fn take_in(&mut self, coin: &Coin, unspent: u64) {
+    pub(crate) fn take_in(&mut self, coin: &Coin, unspent: u64) {
         self.places
             .take_if(|it| it.len() as u64 > FEW_PLACES.max(unspent * (MAX_INPUTS as u64 + 1)));
         if let Some(places) = &mut self.places {
@@ -59,7 +60,7 @@ impl Frost {
 }
 
 impl Books {
-    pub(super) fn load_frost(&mut self) -> Result<(), StoreError> {
+    pub(crate) fn load_frost(&mut self) -> Result<(), StoreError> {
         // The flag is unused, and kept for the encoding.
         (self.frost.stalls, _) =
             self.store.load::<(Stalls, bool)>(STALLS, b"list")?.unwrap_or_default();

@@ -5,17 +5,22 @@ use thistle_crypto::Hash;
 use thistle_money::{Amount, TxId};
 use thistle_store::{StoreError, StoreExt, Table};
 
-use super::{
-    Books, CANCELS, GIVEN_AMOUNTS, IdState, LOGGED_REASONS, MINTED, ORDERS, OWN_INTENTS, RECEIPTS,
-    REFUSED, REFUSED_AT, UNPAID,
+use super::Books;
+use super::stops::StopsHeard;
+use crate::Receipt;
+use crate::fold::IdState;
+use crate::fold::tables::{
+    CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, OWN_INTENTS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID,
 };
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
-use crate::{MAX_REFUSED_ORDERS, Receipt, StopsHeard};
+
+/// How many refused orders a copy keeps.
+pub const MAX_REFUSED_ORDERS: usize = 100;
 
 /// An order under way.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Placed {
+pub struct Placed {
     pub order: Order,
     pub unix_ms: u64,
     /// The order may be paid only in this life of its id.
@@ -24,7 +29,7 @@ pub(crate) struct Placed {
 
 /// What is kept of a refused order, for whoever did not hear the answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Unpaid {
+pub struct Unpaid {
     /// Later refusals have greater ones.
     serial: u64,
     pub id: String,
@@ -69,25 +74,9 @@ impl Books {
         Ok(self.refused(id)?.map(|(refusal, _)| refusal))
     }
 
-    /// Why the id was last stopped, if this copy did that or the log says.
-    pub fn last_reason(&self, id: &str) -> Result<Option<Refusal>, StoreError> {
-        Ok(self.reason_in(LOGGED_REASONS, id)?.or(self.reason_in(REFUSED, id)?))
-    }
-
-    fn reason_in(&self, table: Table, id: &str) -> Result<Option<Refusal>, StoreError> {
+    pub(crate) fn reason_in(&self, table: Table, id: &str) -> Result<Option<Refusal>, StoreError> {
         let Some((refusal, life)) = self.store.load(table, id.as_bytes())? else { return Ok(None) };
         Ok((self.known_life(id)? == life).then_some(refusal))
-    }
-
-    /// Takes the reason for the stop with this `nonce`, which has just been folded, if it came with one.
-    pub fn log_reason(&mut self, id: &str, nonce: [u8; 8]) -> Result<(), StoreError> {
-        if let Some(note) = self.attachment(&Refusal::name_of_note(nonce))?
-            && let Ok(reason) = borsh::from_slice::<Refusal>(&note.value)
-            && let IdState::Open(life) = self.id_state(id)?
-        {
-            self.store.save(LOGGED_REASONS, id.as_bytes(), &(life.explain(reason), life));
-        }
-        Ok(())
     }
 
     /// When this copy heard of the id's last refusal. `None` also if it gave that before release 0.5.0.
@@ -97,7 +86,7 @@ impl Books {
         Ok(heard.or(is_foreign.then_some(StopsHeard::UNCOUNTED)))
     }
 
-    pub(super) fn hear_refusal(&mut self, id: &str) -> Result<(), StoreError> {
+    pub(crate) fn hear_refusal(&mut self, id: &str) -> Result<(), StoreError> {
         let heard = self.hear_stop()?;
         self.store.save(REFUSED_AT, id.as_bytes(), &heard);
         Ok(())
@@ -190,7 +179,7 @@ impl Books {
         }
     }
 
-    pub fn keep_receipt(&mut self, id: &str, order: Hash, receipt: Receipt) {
+    pub(crate) fn keep_receipt(&mut self, id: &str, order: Hash, receipt: Receipt) {
         self.store.delete(ORDERS, id.as_bytes());
         self.store.delete(REFUSED, id.as_bytes());
         self.store.delete(REFUSED_AT, id.as_bytes());
@@ -215,7 +204,7 @@ impl Books {
         }))
     }
 
-    pub fn note_own_intent(&mut self, transaction: &TxId) {
+    pub(crate) fn note_own_intent(&mut self, transaction: &TxId) {
         self.store.save(OWN_INTENTS, &transaction.0.0, &());
     }
 
@@ -232,7 +221,7 @@ impl Books {
         self.store.load(MINTED, &terms.0)
     }
 
-    pub fn keep_minted_id(&mut self, terms: &Hash, id: &str) {
+    pub(crate) fn keep_minted_id(&mut self, terms: &Hash, id: &str) {
         self.store.save(MINTED, &terms.0, &id);
     }
 

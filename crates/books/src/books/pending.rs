@@ -11,7 +11,8 @@ use thistle_crypto::PublicKey;
 use thistle_money::{Amount, OneTimeKey, Output, TxId};
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, UNSETTLED};
+use super::Books;
+use crate::fold::tables::UNSETTLED;
 
 impl Books {
     fn unsettled(&self, key: &OneTimeKey) -> Result<Option<(Amount, Option<TxId>)>, StoreError> {
@@ -55,7 +56,7 @@ impl Books {
         Ok(())
     }
 
-    pub(super) fn drop_unsettled(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+    pub(crate) fn drop_unsettled(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         if let Some((amount, _)) = self.unsettled(key)? {
             self.store.delete(UNSETTLED, &key.0.0);
             self.totals.unsettled_units = self.totals.unsettled_units.wrapping_sub(amount.0);
@@ -64,7 +65,7 @@ impl Books {
     }
 
     /// Stops counting credited payments as pending. Release 0.2.0 could leave them so.
-    pub(super) fn drop_credited_from_pending(&mut self) -> Result<(), StoreError> {
+    pub(crate) fn drop_credited_from_pending(&mut self) -> Result<(), StoreError> {
         let mut keys = Vec::new();
         self.store.scan(UNSETTLED, &[], &mut |key, _| {
             keys.extend(key.try_into().map(|key| OneTimeKey(PublicKey(key))));

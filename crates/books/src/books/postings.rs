@@ -4,14 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Coin, Input, OneTimeKey, Paid, TxId};
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, FATES, HISTORY, POSTED, missing};
+use super::{Books, missing};
+use crate::WalletError;
+use crate::event::Event;
+use crate::fold::tables::{FATES, HISTORY, POSTED};
 use crate::history::{Cause, Direction, Posting};
+use crate::log::{Arrival, Income};
 use crate::payment::Destination;
 use crate::plan::{Built, input_of};
 
 /// How a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Fate {
+pub enum Fate {
     /// Saved, and we know its plan.
     Paid,
     /// Saved, but an earlier release has lost whom it paid.
@@ -72,7 +76,7 @@ impl Books {
         let sequence = self.totals.last_sequence;
         self.store.save(POSTED, &name, &sequence);
         self.store.save(HISTORY, &sequence.to_be_bytes(), &posting);
-        self.unreported.push((sequence, posting));
+        self.events.push(Event::Posted(sequence, posting.into()));
         Ok(())
     }
 
@@ -81,7 +85,7 @@ impl Books {
     }
 
     /// Credits a final payment, once. `coin` is the paid one, or what that was collected into.
-    pub fn record_received(
+    pub(crate) fn record_received(
         &mut self,
         posting: Posting,
         coin: &Coin,
@@ -94,8 +98,18 @@ impl Books {
         self.post_income(posting).map(|()| true)
     }
 
+    /// The same for a payment as the log has it, decided or not.
+    pub fn credit_income(&mut self, income: &Income) -> Result<Arrival, WalletError> {
+        let arrival = income.arrival(&self.keys.view);
+        if !self.is_credited(&arrival.output.key)? {
+            let coin = income.coin(&arrival, &self.keys)?;
+            self.record_received(arrival.posting(), &coin, income.may_be_old())?;
+        }
+        Ok(arrival)
+    }
+
     /// Enters a payment that is not credited yet, without its coin.
-    pub fn post_income(&mut self, posting: Posting) -> Result<(), StoreError> {
+    pub(crate) fn post_income(&mut self, posting: Posting) -> Result<(), StoreError> {
         self.drop_unsettled(&posting.output.key)?;
         if let Cause::Received { address_number } = posting.cause {
             self.learn_address(address_number);
@@ -112,7 +126,7 @@ impl Books {
     }
 
     /// Records a transaction that is final. It `is_old` if an earlier release made it.
-    pub fn record_sent(&mut self, built: &Built, is_old: bool) -> Result<(), StoreError> {
+    pub(crate) fn record_sent(&mut self, built: &Built, is_old: bool) -> Result<(), StoreError> {
         let (transaction, plan) = (built.id(), &built.plan);
         self.set_fate(&transaction, Fate::Paid);
         for input in &plan.inputs {
@@ -138,7 +152,7 @@ impl Books {
     }
 
     /// Records a transaction that can never be completed, and all its inputs as lost.
-    pub fn record_burnt(&mut self, built: &Built) -> Result<(), StoreError> {
+    pub(crate) fn record_burnt(&mut self, built: &Built) -> Result<(), StoreError> {
         self.set_fate(&built.id(), Fate::Burnt);
         // Every copy has this date.
         let unix_ms = built.plan.unix_ms;

@@ -5,32 +5,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_log::Cursor;
 use thistle_money::{Amount, OneTimeKey, TxId};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, HEAD};
-use crate::INVOICE_PREFIX;
+use super::payout::Batch;
+use super::tables::{
+    ADDRESSES, BURNS, HEAD, IDS, INCOMES, LOGGED_NAMES, LOGGED_REASONS, REFUSED, USED_COINS,
+};
+use crate::books::{Books, Row};
 use crate::history::{Direction, Posting};
-use crate::order::{Life, Stop};
-use crate::payout::Batch;
+use crate::order::{Life, Refusal, Stop};
 use crate::plan::{Built, Plan};
-use crate::trade::Row;
+use crate::{Attachment, INVOICE_PREFIX};
 
-/// The keys of coins that no further intent may name.
-const USED_COINS: Table = Table(70);
-/// Id to [`IdState`].
-const IDS: Table = Table(71);
-/// Transactions that have ended burnt.
-const BURNS: Table = Table(72);
-/// The keys of incoming payments.
-const INCOMES: Table = Table(73);
-/// An address's number to the nonce of the record that gave it out.
-const ADDRESSES: Table = Table(74);
-
-pub(super) const CURSOR: &[u8] = b"log-cursor";
+pub(crate) const CURSOR: &[u8] = b"log-cursor";
 
 /// What the log says of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum IdState {
+pub enum IdState {
     /// Orders of earlier lives can never be paid.
     Open(Life),
     Taken {
@@ -50,15 +41,15 @@ impl Books {
         Ok(self.store.load(IDS, id.as_bytes())?.unwrap_or(IdState::Open(Life::FIRST)))
     }
 
-    pub fn log_id(&mut self, id: &str, state: IdState) {
+    pub(super) fn log_id(&mut self, id: &str, state: IdState) {
         self.store.save(IDS, id.as_bytes(), &state);
     }
 
-    pub fn is_coin_used(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
+    pub(crate) fn is_coin_used(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
         Ok(self.store.get(USED_COINS, &key.0.0)?.is_some())
     }
 
-    pub fn log_use(&mut self, key: &OneTimeKey) {
+    pub(super) fn log_use(&mut self, key: &OneTimeKey) {
         self.store.save(USED_COINS, &key.0.0, &());
     }
 
@@ -89,7 +80,7 @@ impl Books {
     }
 
     /// Uses the transaction's coins and ids for good.
-    pub fn log_intent(&mut self, built: &Built) {
+    pub(super) fn log_intent(&mut self, built: &Built) {
         built.plan.inputs.iter().for_each(|input| self.log_use(&input.key));
         for order in &built.plan.orders {
             if let Some(id) = &order.id {
@@ -99,7 +90,7 @@ impl Books {
         }
     }
 
-    pub fn log_stop(&mut self, id: &str, life: Life, stop: Stop) -> Result<(), StoreError> {
+    pub(super) fn log_stop(&mut self, id: &str, life: Life, stop: Stop) -> Result<(), StoreError> {
         if let IdState::Open(open) = self.id_state(id)? {
             self.log_life(id, open.max(life).after(stop))?;
         }
@@ -107,7 +98,7 @@ impl Books {
     }
 
     /// Whichever copy has stopped the id, this one has now heard of it.
-    pub fn log_life(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
+    pub(super) fn log_life(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
         if life > self.known_life(id)? && !life.is_closed() {
             self.hear_refusal(id)?;
         }
@@ -115,16 +106,16 @@ impl Books {
         Ok(())
     }
 
-    pub fn log_burn(&mut self, transaction: &TxId) {
+    pub(super) fn log_burn(&mut self, transaction: &TxId) {
         self.store.save(BURNS, &transaction.0.0, &());
     }
 
-    pub fn is_burn_logged(&self, transaction: &TxId) -> Result<bool, StoreError> {
+    pub(crate) fn is_burn_logged(&self, transaction: &TxId) -> Result<bool, StoreError> {
         Ok(self.store.get(BURNS, &transaction.0.0)?.is_some())
     }
 
     /// A credited payment takes the date and the place that its first record gives it.
-    pub fn log_income(&mut self, key: &OneTimeKey, unix_ms: u64) -> Result<(), StoreError> {
+    pub(super) fn log_income(&mut self, key: &OneTimeKey, unix_ms: u64) -> Result<(), StoreError> {
         if self.is_income_logged(key)? {
             return Ok(());
         }
@@ -141,7 +132,7 @@ impl Books {
         Ok(self.store.get(INCOMES, &key.0.0)?.is_some())
     }
 
-    pub fn log_address(&mut self, number: u32, nonce: [u8; 16]) -> Result<(), StoreError> {
+    pub(super) fn log_address(&mut self, number: u32, nonce: [u8; 16]) -> Result<(), StoreError> {
         if self.giver_of_address(number)?.is_none() {
             self.store.save(ADDRESSES, &number.to_be_bytes(), &nonce);
         }
@@ -151,5 +142,38 @@ impl Books {
 
     pub fn giver_of_address(&self, number: u32) -> Result<Option<[u8; 16]>, StoreError> {
         self.store.load(ADDRESSES, &number.to_be_bytes())
+    }
+
+    pub fn is_attachment_logged(&self, name: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(LOGGED_NAMES, name.as_bytes())?.is_some())
+    }
+
+    /// Returns whether this value counts.
+    pub(super) fn log_attachment(&mut self, name: &str, value: &[u8]) -> Result<bool, StoreError> {
+        let is_first = !self.is_attachment_logged(name)?;
+        if is_first {
+            self.store.save(LOGGED_NAMES, name.as_bytes(), &());
+            let logged = Attachment { name: name.into(), value: value.into(), is_archived: true };
+            if !self.would_reopen(&logged)? {
+                self.show(&logged);
+            }
+        }
+        Ok(is_first)
+    }
+
+    /// Why the id was last stopped, if this copy did that or the log says.
+    pub fn last_reason(&self, id: &str) -> Result<Option<Refusal>, StoreError> {
+        Ok(self.reason_in(LOGGED_REASONS, id)?.or(self.reason_in(REFUSED, id)?))
+    }
+
+    /// Takes the reason for the stop with this `nonce`, which has just been folded, if it came with one.
+    pub(super) fn log_reason(&mut self, id: &str, nonce: [u8; 8]) -> Result<(), StoreError> {
+        if let Some(note) = self.attachment(&Refusal::name_of_note(nonce))?
+            && let Ok(reason) = borsh::from_slice::<Refusal>(&note.value)
+            && let IdState::Open(life) = self.id_state(id)?
+        {
+            self.store.save(LOGGED_REASONS, id.as_bytes(), &(life.explain(reason), life));
+        }
+        Ok(())
     }
 }

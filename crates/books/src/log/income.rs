@@ -6,14 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{Coin, Input, NoteVersion, Origin, Received, ViewKeys};
 
-use super::{TightArrival, TightCoin};
+use super::tight::{TightArrival, TightCoin};
 use crate::history::{Cause, Posting};
 use crate::keyring::Keyring;
 use crate::plan::bare_coin;
 use crate::{INVOICE_PREFIX, WalletError};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Arrival {
+pub struct Arrival {
     pub unix_ms: u64,
     pub output: Input,
     pub address_number: u32,
@@ -33,7 +33,7 @@ impl Arrival {
 
 /// What leads from the seed to the coin that a final payment brought.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Income {
+pub enum Income {
     /// [`Income::Steered`] in short.
     Tight(TightArrival),
     /// By a note of version 2, whose collection follows from the paid key's tweak.

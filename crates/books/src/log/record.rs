@@ -8,14 +8,16 @@ use thistle_money::{Input, Note, TxId};
 use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
-use super::{Income, TightPlan};
+use super::income::Income;
+use super::tight::TightPlan;
+use crate::WalletError;
 use crate::books::Books;
+use crate::fold::{old, payout};
 use crate::order::{Life, Remark, Stop};
 use crate::plan::{Built, Plan};
-use crate::{WalletError, migrate, payout};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Record {
+pub enum Record {
     /// If it counts, any copy signs it, and its coins and ids are used for good.
     Intent(Intent),
     /// No copy need finish this intent: it is final and its notes are stored, or it is burnt.
@@ -58,8 +60,8 @@ pub(crate) enum Record {
     },
     Payout(payout::Record),
     /// What an earlier release left.
-    Old(migrate::Record),
-    /// Every copy runs release 0.7.0 or later. See [`Wallet::upgrade`](crate::Wallet::upgrade).
+    Old(old::Record),
+    /// Every copy runs release 0.7.0 or later. See `Wallet::upgrade`.
     Fence,
 }
 
@@ -91,7 +93,7 @@ const FOLLOWS_INCOME: u32 = 1;
 
 /// A transaction that a copy wants to make.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Intent {
+pub struct Intent {
     plan: TightPlan,
     /// A copy that builds another transaction from the plan must not sign.
     pub transaction: TxId,

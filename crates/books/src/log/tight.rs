@@ -11,10 +11,10 @@ use thistle_money::{Amount, Coin, Input, OneTimeKey, Origin, Source, Steering, T
 use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
-use super::Arrival;
+use super::income::Arrival;
 use crate::books::Books;
+use crate::fold::payout::Batch;
 use crate::payment::{Destination, Line, Order};
-use crate::payout::Batch;
 use crate::plan::Plan;
 
 type TightLine = (Destination, Amount, Text);
@@ -25,7 +25,7 @@ fn tight_line(Line { to, amount, memo }: Line) -> TightLine {
 
 /// A [`Plan`] with counters. Its last change is what the rest leaves of its inputs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TightPlan {
+pub struct TightPlan {
     entropy: Hash,
     unix_ms: Number<u64>,
     counters: List<u8>,
@@ -106,7 +106,7 @@ impl TightPlan {
 
 /// An [`Arrival`] by a note of version 2. The key that was paid follows from the tweak.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TightArrival {
+pub struct TightArrival {
     unix_ms: Number<u64>,
     pub tweak: Hash,
     /// The first key of the transaction that paid.
@@ -139,7 +139,7 @@ impl TightArrival {
 /// An [`Arrival`] by a note of version 3, and its coin. It has the key, which would cost each reader a curve
 /// multiplication, and leaves the payer to the origin.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TightCoin {
+pub struct TightCoin {
     unix_ms: Number<u64>,
     pub tweak: Hash,
     key: OneTimeKey,

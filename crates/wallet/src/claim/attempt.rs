@@ -1,14 +1,13 @@
 //! One attempt at a note, and what the books make of it.
 
+use thistle_books::log::{Arrival, Income, Record};
+use thistle_books::{Books, Claim, Finding};
 use thistle_money::{Coin, NoteError, NoteVersion, Received, TxId};
 
 use super::Cue;
 use super::dates::Place;
 use super::inquiry::Inquiry;
-use super::state::{Claim, Finding};
-use crate::books::Books;
 use crate::freshness::Outlook;
-use crate::log::{Arrival, Income, Record};
 use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 

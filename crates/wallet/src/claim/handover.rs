@@ -1,11 +1,12 @@
 //! Money that comes through no watched inbox: notes handed over as text, and genesis coins.
 
+use thistle_books::Claim;
 use thistle_money::{
     Amount, Coin, Delivery, GenesisTree, Note, NoteError, NoteVersion, PayError, Received, Source,
     ViewKeys,
 };
 
-use super::{Claim, Collector, Cue};
+use super::{Collector, Cue};
 use crate::{Wallet, WalletError};
 
 const TREASURY_MEMO: &str = "genesis";

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use thistle_books::{Claim, Finding};
 use thistle_client::{Error, SHORT_LINGER};
 use thistle_money::{Collection, Lock, NoteVersion, Parents, Received};
 
-use super::state::{Claim, Finding};
 use crate::finality::{Finality, finality};
 use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};

@@ -1,6 +1,6 @@
 //! Receiving: from a note to a final payment.
 //!
-//! `state` says where a claim goes, `inquiry` asks the network, and `attempt` and `ledger` keep the books.
+//! `inquiry` asks the network, and `attempt` keeps the books.
 //! This module says when: each claim has one attempt at a time, and parked ones have a queue of their own.
 
 mod attempt;
@@ -8,11 +8,9 @@ mod dates;
 mod handover;
 mod holdings;
 mod inquiry;
-mod ledger;
 mod memos;
 mod overflow;
 mod repost;
-mod state;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,23 +19,21 @@ use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use thistle_books::{Books, Claim, Finding};
 use thistle_client::NoteId;
 use thistle_client::sync::{Notify, Permit, Semaphore};
 use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::{Recent, Time};
 
-use dates::Line;
 pub use handover::treasury_delivery;
+
+use crate::freshness::Outlook;
+use crate::{Wallet, WalletError};
+use dates::Line;
 use memos::Memos;
 use overflow::Overflow;
 use repost::Checks;
-pub(crate) use state::Claim;
-use state::Finding;
-
-use crate::books::{Books, PARKED};
-use crate::freshness::Outlook;
-use crate::{Wallet, WalletError};
 
 /// Attempts at once on notes that may well be paid: several seconds of the busiest shop's payments.
 const MAX_ATTEMPTS: usize = 4096;
@@ -260,8 +256,8 @@ impl Collector<'_> {
 
     /// What a sync would make of the `listed` notes and the parked ones.
     pub async fn glance(self, listed: Vec<Claim>) -> Result<Outlook, WalletError> {
-        let parked = self.0.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
-        let claims = listed.into_iter().chain(parked.into_iter().map(|(_, claim)| claim));
+        let parked = self.0.read(Books::parked_claims)?;
+        let claims = listed.into_iter().chain(parked);
         let claims = BTreeMap::from_iter(claims.map(|claim| (claim.id(), claim)));
         let glance = async |claim: Claim| {
             attempt::glance(self.0, &claim, self.opening(&claim, None)()).await
@@ -278,19 +274,15 @@ impl Collector<'_> {
     }
 
     /// Takes in a note that the log has.
-    pub fn adopt(self, claim: Claim, since_unix_ms: u64) -> Result<(), WalletError> {
-        let id = claim.id();
-        if self.0.write(|books| books.park_archived(claim, since_unix_ms))? {
-            self.claims().unanswered.borrow_mut().insert(id, self.0.now());
-            self.set_alarm(id, Duration::ZERO);
-        }
-        Ok(())
+    pub fn adopt(self, id: Hash) {
+        self.claims().unanswered.borrow_mut().insert(id, self.0.now());
+        self.set_alarm(id, Duration::ZERO);
     }
 
     /// Forgets a claim that some copy has seen end.
-    pub fn abandon(self, id: &Hash) -> Result<(), WalletError> {
+    pub fn abandon(self, id: &Hash, parked: Option<Claim>) -> Result<(), WalletError> {
         let claims = self.claims();
-        if let Some(claim) = self.0.write(|books| books.drop_claim(id))?
+        if let Some(claim) = parked
             && let Ok(received) = self.opening(&claim, None)()
         {
             claims.overflow.borrow_mut().follow(*id, &received, Finding::Dead, false);

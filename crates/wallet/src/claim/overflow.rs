@@ -6,11 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use thistle_books::{Claim, Finding};
 use thistle_crypto::Hash;
 use thistle_money::{OneTimeKey, Received, TxId};
 use thistle_protocol::Time;
-
-use super::state::{Claim, Finding};
 
 #[derive(Default)]
 pub(super) struct Overflow {

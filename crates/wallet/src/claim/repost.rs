@@ -5,32 +5,20 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
+use thistle_books::{Books, Claim, Kept};
 use thistle_client::{Inbox, NoteId};
-use thistle_money::{Coin, Note, NoteError, OneTimeKey};
+use thistle_money::{Coin, NoteError, OneTimeKey};
 use thistle_protocol::Time;
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_store::StoreError;
 
-use super::{Claim, Collector};
-use crate::books::{Books, HEAD};
+use super::Collector;
 use crate::{Wallet, WalletError};
-
-/// A paid key to its note.
-const KEPT: Table = Table(100);
-const KEPT_COUNT: &[u8] = b"kept-notes";
 
 /// A note is asked after at once, and then at gaps that double between these bounds.
 const FIRST_GAP: Duration = Duration::from_secs(60);
 const LONGEST_GAP: Duration = Duration::from_secs(24 * 3600);
 const NOTES_PER_ROUND: usize = 256;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Kept {
-    key: OneTimeKey,
-    address_number: u32,
-    note: Box<Note>,
-}
 
 /// When each kept note is next asked after, and the gap that follows.
 #[derive(Default)]
@@ -38,26 +26,6 @@ pub(super) struct Checks(RefCell<BTreeMap<(Time, OneTimeKey), Duration>>);
 
 fn damaged(error: NoteError) -> StoreError {
     StoreError::Damaged(format!("a kept note: {error}"))
-}
-
-impl Books {
-    fn kept_count(&self) -> Result<u64, StoreError> {
-        Ok(self.store.load(HEAD, KEPT_COUNT)?.unwrap_or(0))
-    }
-
-    fn kept(&self, key: &OneTimeKey) -> Result<Option<Kept>, StoreError> {
-        self.store.load(KEPT, &key.0.0)
-    }
-
-    /// The log has the payment to this key.
-    pub(crate) fn forget_kept_note(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
-        if self.store.get(KEPT, &key.0.0)?.is_some() {
-            self.store.delete(KEPT, &key.0.0);
-            let count = self.kept_count()?.saturating_sub(1);
-            self.store.save(HEAD, KEPT_COUNT, &count);
-        }
-        Ok(())
-    }
 }
 
 impl Wallet {
@@ -80,12 +48,7 @@ impl Wallet {
             return Ok(());
         }
         let kept = Kept { key, address_number: claim.address_number, note: claim.note.clone() };
-        self.write(|books| {
-            books.store.save(KEPT, &key.0.0, &kept);
-            let count = books.kept_count()? + 1;
-            books.store.save(HEAD, KEPT_COUNT, &count);
-            Ok(())
-        })?;
+        self.write(|books| books.keep_note(&kept))?;
         self.0.claims.checks.0.borrow_mut().insert((self.now(), key), FIRST_GAP);
         self.0.progress.notify_all();
         Ok(())
@@ -97,14 +60,8 @@ impl Wallet {
             return Ok(());
         }
         let checks = &self.0.claims.checks.0;
-        let (mut all, now) = (BTreeMap::new(), self.now());
-        self.read(|books| {
-            books.store.scan(KEPT, &[], &mut |key, _| {
-                all.extend(borsh::from_slice(key).map(|key| ((now, key), FIRST_GAP)));
-                std::ops::ControlFlow::Continue(())
-            })
-        })?;
-        checks.replace(all);
+        let (kept, now) = (self.read(Books::kept_keys)?, self.now());
+        checks.replace(kept.into_iter().map(|key| ((now, key), FIRST_GAP)).collect());
         let first_due = || checks.borrow().first_key_value().map(|((time, _), _)| *time);
         let is_due = || first_due().is_some_and(|time| time <= self.now());
         loop {
@@ -169,7 +126,7 @@ impl Wallet {
         let is_posted = client.post(inbox, &note).await.is_ok();
         if is_posted && !is_logged()? {
             let kept = Kept { note: Box::new(note), ..kept };
-            self.change(|books| books.store.save(KEPT, &kept.key.0.0, &kept))?;
+            self.change(|books| books.replace_kept_note(&kept))?;
         }
         Ok(is_posted)
     }

@@ -4,25 +4,17 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::future::Future;
 use std::ops::Range;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join;
+use thistle_books::log::Chore;
 use thistle_client::NoteId;
 use thistle_log::Log;
-use thistle_money::{TxId, ViewKeys};
 use thistle_protocol::Time;
-use thistle_store::{StoreError, StoreExt, Table};
 
-use super::Record;
-use crate::books::{Books, missing};
 use crate::{Wallet, WalletError};
-
-/// Serial to chore.
-const CHORES: Table = Table(77);
-/// Transactions that have ended here, and whose end the fold has not had.
-const UNLOGGED_ENDS: Table = Table(88);
 
 /// A head costs as much however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
@@ -32,12 +24,6 @@ const BATCH_WAIT: Duration = Duration::from_secs(60);
 /// Up to this much is taken off each wait, or wallets that one payout paid would all write at once.
 const BATCH_SPREAD_MS: u64 = 20_000;
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Chore {
-    Log(Record),
-    Clear { address_number: u32, note: NoteId },
-}
-
 #[derive(Default)]
 pub(crate) struct Chores {
     /// This run has given the log the chores before this one.
@@ -45,55 +31,6 @@ pub(crate) struct Chores {
     /// Batches whose notes are not cleared yet.
     batches: Cell<u64>,
     due_at: Cell<Option<Time>>,
-}
-
-impl Books {
-    /// A watch-only wallet writes nothing, and clears nothing: a copy with the seed may need the note.
-    pub fn add_chore(&mut self, chore: &Chore) {
-        if !self.is_watch_only {
-            self.store.save(CHORES, &self.totals.next_chore.to_be_bytes(), chore);
-            self.totals.next_chore += 1;
-        }
-    }
-
-    pub fn log_later(&mut self, record: Record) {
-        if let Record::Ended { transaction, is_burnt: false } = &record
-            && !self.is_watch_only
-        {
-            self.store.save(UNLOGGED_ENDS, &transaction.0.0, &());
-        }
-        self.add_chore(&Chore::Log(record));
-    }
-
-    pub(super) fn log_end(&mut self, transaction: &TxId) -> Result<(), StoreError> {
-        if self.store.get(UNLOGGED_ENDS, &transaction.0.0)?.is_some() {
-            self.store.delete(UNLOGGED_ENDS, &transaction.0.0);
-        }
-        Ok(())
-    }
-
-    /// Served copies collect the same payments, and one entry is enough for each.
-    fn has_logged(&self, record: &Record, view: &ViewKeys) -> Result<bool, StoreError> {
-        match record {
-            Record::Received(income) => self.is_income_logged(&income.arrival(view).output.key),
-            Record::Ended { transaction, is_burnt: false } => {
-                Ok(self.store.get(UNLOGGED_ENDS, &transaction.0.0)?.is_none())
-            }
-            Record::Attached { name, .. } => self.is_attachment_logged(&name.0),
-            _ => Ok(false),
-        }
-    }
-
-    fn chore(&self, serial: u64) -> Result<Chore, StoreError> {
-        self.store.load(CHORES, &serial.to_be_bytes())?.ok_or_else(|| missing("chores"))
-    }
-
-    fn drop_chores(&mut self, end: u64) {
-        for serial in self.totals.first_chore..end {
-            self.store.delete(CHORES, &serial.to_be_bytes());
-        }
-        self.totals.first_chore = self.totals.first_chore.max(end);
-    }
 }
 
 impl Wallet {

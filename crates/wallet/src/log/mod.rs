@@ -1,10 +1,7 @@
 //! The wallet's log, in which all its copies agree on everything.
 //!
 //! ```text
-//! record   what an entry can say
-//! income   how it says that a payment has come in
-//! tight    the short forms of both
-//! fold     what each record does to the books, and whether it counts
+//! fold     gives each decided record to the books
 //! fence    the record that stops copies of earlier releases, ahead of any that they cannot read
 //! chores   facts that wait on disk for the next head
 //! reading  how a copy catches up, and what it makes of entries that may not be decided
@@ -16,21 +13,16 @@
 mod chores;
 mod fence;
 mod fold;
-mod income;
 mod reading;
-mod record;
 #[cfg(test)]
 mod tests;
-mod tight;
 
+use thistle_books::log::Record;
 use thistle_client::Client;
-use thistle_log::{Appending, Cursor, Error, Halted};
+use thistle_log::{Appending, Cursor, Halted};
 
-pub(crate) use chores::{Chore, Chores};
-pub(crate) use income::{Arrival, Income};
+pub(crate) use chores::Chores;
 pub(crate) use reading::Interest;
-pub(crate) use record::{Intent, Record};
-pub(crate) use tight::{TightArrival, TightCoin, TightPlan};
 
 use crate::{Wallet, WalletError};
 
@@ -60,20 +52,6 @@ impl Owner {
     fn halt(&self, error: WalletError) -> Halted {
         self.0.stop(error);
         Halted
-    }
-}
-
-impl From<Error> for WalletError {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Unavailable => Self::Unavailable,
-            Error::ReadOnly => Self::WatchOnly,
-            Error::Abandoned => Self::Rescued,
-            Error::Contradicted => Self::Contradicted,
-            Error::NewerFormat => Self::NewerFormat,
-            Error::Oversized => Self::Oversized,
-            Error::Halted => Self::Closed,
-        }
     }
 }
 

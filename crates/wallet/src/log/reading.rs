@@ -4,13 +4,11 @@
 //! shows which. Otherwise only a copy with the seed can tell, by having a head of its own decided.
 
 use futures_util::future::join_all;
+use thistle_books::log::{Income, Record};
+use thistle_books::{Author, Refusal};
 use thistle_log::Reading;
 
-use super::{Income, Record};
-use crate::claim::{Claim, Collector};
 use crate::finality::{Finality, finality};
-use crate::order::Refusal;
-use crate::transfer::Author;
 use crate::{Wallet, WalletError};
 
 /// Readings that wait for another copy to close its open entries. A busy writer needs two.
@@ -107,7 +105,7 @@ impl Wallet {
         &self,
         interest: Interest<'_>,
     ) -> Result<(Vec<Record>, bool), WalletError> {
-        let folded = || self.read(|books| Ok(books.cursor.entries()));
+        let folded = || self.read(|books| Ok(books.cursor().entries()));
         // Entries beyond those of the first reading were not decided when the call began.
         let mut end = u64::MAX;
         let (mut doubts, mut is_ahead) = (Vec::new(), false);
@@ -140,7 +138,7 @@ impl Wallet {
                 if !self
                     .read(|books| books.is_credited(&income.arrival(self.view_keys()).output.key))?
                 {
-                    self.credit_income(income)?;
+                    self.enter(|books| books.credit_income(income))?;
                     self.change(|books| books.log_later(record.clone()))?;
                     self.coins_changed();
                 }
@@ -152,8 +150,8 @@ impl Wallet {
             }
             // A copy with the seed would go on to clear the note.
             Record::Parked { address_number, note, since_unix_ms } if self.is_watch_only() => {
-                let claim = Claim::new(*address_number, thistle_money::Note::clone(note));
-                Collector(self).adopt(claim, *since_unix_ms)?;
+                let note = thistle_money::Note::clone(note);
+                self.write(|books| books.adopt_claim(*address_number, note, *since_unix_ms))?;
             }
             Record::Address { number, .. } => {
                 self.0.books.borrow_mut().expect_address(*number);
@@ -179,13 +177,16 @@ impl Wallet {
                 result = Err(WalletError::Undecided);
                 continue;
             };
-            let plan = self.plan_of(&intent)?;
+            let plan = self.consult(|books| books.plan_of(&intent))?;
             let client = self.client();
             let found = join_all(plan.inputs.iter().map(|it| finality(&client, it.key))).await;
             let is_unpaid = self.is_watch_only() && found.iter().all(|it| *it == Finality::NotYet);
             if found.contains(&Finality::Final(intent.transaction)) {
                 self.0.moments.count_unordered();
-                self.open_transfer(self.rebuild(plan, intent.transaction)?, Author::Another)?;
+                let built = self.consult(|books| books.rebuild(plan, intent.transaction))?;
+                if !self.read(|books| books.has_transfer(&intent.transaction))? {
+                    self.write(|books| books.open_transfer(built, Author::Another))?;
+                }
             } else if !is_unpaid && !found.iter().any(|it| matches!(it, Finality::Final(_))) {
                 result = Err(WalletError::Undecided);
             }

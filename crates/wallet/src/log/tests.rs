@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use thistle_books::log::{Arrival, Income, Intent, Record};
+use thistle_books::{Built, Life, Order, Plan, Stop};
 use thistle_crypto::{Hash, hash};
 use thistle_log::Cursor;
 use thistle_money::{Amount, Coin, Source, Steering, WalletKeys};
@@ -10,10 +12,6 @@ use thistle_store::short::{List, Text};
 use thistle_store::{MemoryStore, Store, Table};
 use thistle_world::World;
 
-use super::{Arrival, Income, Intent, Record};
-use crate::order::{Life, Stop};
-use crate::payment::Order;
-use crate::plan::{Built, Plan};
 use crate::{Config, Kind, Payment, Seed, Wallet};
 
 const COINS: u32 = 24;

@@ -8,13 +8,13 @@ use std::mem;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
+use thistle_books::Books;
+use thistle_books::old::{Content, Item, Lasting, Record};
 use thistle_client::Peeked;
 use thistle_money::Address;
 
-use super::page::Item;
-use super::record::{Content, Record};
-use super::slots::{Lasting, Unknown};
-use crate::books::Books;
+use super::slots::Unknown;
+use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
 /// A writer passed over no more places in a row.
@@ -49,7 +49,7 @@ impl Wallet {
     /// Where this copy's reading goes on.
     fn next_place(&self) -> Result<u64, WalletError> {
         self.read(|books| {
-            let import = &books.import;
+            let import = books.import();
             Ok(if books.is_watch_only { import.previewed.next } else { import.logged.next })
         })
     }
@@ -179,7 +179,7 @@ impl Wallet {
     /// A place that does not answer stays hidden.
     async fn read_reopened_places(&self) -> Result<(), WalletError> {
         let mut places: Vec<u64> = self.read(|books| {
-            let import = &books.import;
+            let import = books.import();
             Ok(match books.is_watch_only {
                 true => import.gaps_in_order().collect(),
                 false => import.logged.hidden.iter().copied().collect(),
@@ -199,5 +199,16 @@ impl Wallet {
             self.enter_old(records).await?;
         }
         Ok(())
+    }
+
+    /// Once the import is done, has the log get what this store knows of hidden places. It does so once.
+    pub(super) async fn keep_hidden_facts(&self) -> Result<(), WalletError> {
+        let is_due = |it: &Books| Ok(it.import().read.is_due && it.import().logged.is_done);
+        if self.is_watch_only() || !self.read(is_due)? {
+            return Ok(());
+        }
+        self.write(Books::keep_hidden_facts)?;
+        // The first payout or look at an id should find all that the store had.
+        self.client().timeout(STALL, self.await_archive()).await.transpose().map(drop)
     }
 }

@@ -5,25 +5,18 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use futures_util::future::try_join_all;
+use thistle_books::old::{Certainty, Record};
+use thistle_books::{Books, log};
 use thistle_client::{Peeked, Reading};
-use thistle_crypto::PublicKey;
 use thistle_money::{OneTimeKey, TxId};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_store::StoreError;
 
-use super::intents::{Certainty, Trace};
-use super::record::Record;
+use super::intents::Trace;
 use super::slots::{Shown, Unknown};
-use crate::books::{Books, UNCHECKED};
-use crate::{Wallet, WalletError, log};
-
-/// The coins of which the log says that no earlier release has used them.
-const FREE_COINS: Table = Table(98);
-/// Coins that are looked at together.
-const MAX_LOOKS: usize = 1024;
+use crate::{Wallet, WalletError};
 
 /// One pass over the coins in doubt.
 #[derive(Default)]
@@ -36,33 +29,6 @@ struct Survey {
     /// Those that have signed a transaction which only its first coin's spend shows.
     strays: RefCell<Vec<OneTimeKey>>,
     answers: Cell<usize>,
-}
-
-impl Books {
-    pub(super) fn is_coin_free(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.store.get(FREE_COINS, &key.0.0)?.is_some())
-    }
-
-    pub(super) fn log_free(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
-        self.store.save(FREE_COINS, &key.0.0, &());
-        self.trust(key)
-    }
-
-    /// Whether a coin that no logged intent made is in doubt until it has had its look.
-    pub(crate) fn may_have_old_slot(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
-        Ok(!self.import.is_needless && !self.is_coin_free(key)?)
-    }
-
-    /// Some of the coins in doubt that have not been `seen`, and are in no stalled cell.
-    fn next_doubted(&self, seen: &BTreeSet<OneTimeKey>) -> Result<Vec<OneTimeKey>, StoreError> {
-        let mut keys = Vec::new();
-        self.store.scan(UNCHECKED, &[], &mut |key, _| {
-            let key = key.try_into().map(|key| OneTimeKey(PublicKey(key))).ok();
-            keys.extend(key.filter(|key| !seen.contains(key) && !self.frost.hides(key)));
-            if keys.len() < MAX_LOOKS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        Ok(keys)
-    }
 }
 
 /// A look at the slot of a coin that is about to be credited.
@@ -105,7 +71,7 @@ impl Wallet {
     /// One attempt to end the doubt about each coin, and to finish what earlier releases left. False if some
     /// coin that has had its look is still in doubt.
     pub(crate) async fn check_old_coins(&self) -> Result<bool, WalletError> {
-        if self.read(|books| Ok(books.import.is_needless))? {
+        if self.read(|books| Ok(books.import().is_needless))? {
             return Ok(true);
         }
         self.ensure_imported().await?;

@@ -6,56 +6,13 @@
 
 use std::collections::BTreeSet;
 
+use thistle_books::old::{Certainty, Intent};
+use thistle_books::payout::is_batch;
+use thistle_books::{Books, Order};
 use thistle_money::OneTimeKey;
-use thistle_store::{StoreError, Table};
 
-use super::intents::Certainty;
-use super::slots::{Intent, Unknown};
-use crate::books::{Books, IdState, Placed};
-use crate::order::Refusal;
-use crate::payment::Order;
-use crate::plan::Plan;
+use super::slots::Unknown;
 use crate::{OpenOrder, Waiting, Wallet, WalletError};
-
-/// Entropy to intent, as earlier releases left it.
-const DRAFTS: Table = Table(5);
-
-impl Books {
-    pub(super) fn drafts(&self) -> Result<Vec<Intent>, StoreError> {
-        Ok(self.range(DRAFTS, &[], usize::MAX)?.into_iter().map(|(_, draft)| draft).collect())
-    }
-
-    /// Whether it has orders, of which the books know nothing else.
-    fn stands_alone(&self, plan: &Plan) -> Result<bool, StoreError> {
-        for id in plan.ids() {
-            let is_known = self.placed(id)?.is_some() || self.refusal(id)?.is_some();
-            if is_known
-                || matches!(self.id_state(id)?, IdState::Taken { .. })
-                || self.receipt(id)?.is_some()
-            {
-                return Ok(false);
-            }
-        }
-        Ok(!plan.orders.is_empty())
-    }
-
-    /// An order that only the draft had is refused here, unless the log has paid it.
-    fn end_draft(&mut self, draft: Intent) -> Result<(), StoreError> {
-        self.store.delete(DRAFTS, &draft.plan.entropy.0);
-        let lives = draft.lives();
-        let named = draft.plan.orders.into_iter().filter_map(|it| Some((it.id.clone()?, it)));
-        for ((id, order), life) in named.zip(lives) {
-            if matches!(self.id_state(&id)?, IdState::Open(_))
-                && self.placed(&id)?.is_none()
-                && self.refusal(&id)?.is_none()
-            {
-                self.place(&Placed { order, unix_ms: draft.plan.unix_ms, life })?;
-                self.record_refused(&id, &Refusal::Withdrawn, life)?;
-            }
-        }
-        Ok(())
-    }
-}
 
 impl Wallet {
     /// The orders that are under way as a draft alone.
@@ -110,7 +67,7 @@ impl Wallet {
             let is_cancelled =
                 ids.try_fold(false, |any, id| self.is_being_cancelled(id).map(|it| any || it))?;
             // The fence has made a batch void, so to offer it pays nothing.
-            let is_void = self.is_upgraded()? && draft.plan.ids().any(crate::payout::is_batch);
+            let is_void = self.is_upgraded()? && draft.plan.ids().any(is_batch);
             if !is_void && (is_cancelled || !self.is_awake()) {
                 return Ok(false);
             }

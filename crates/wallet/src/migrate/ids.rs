@@ -4,21 +4,16 @@
 
 use std::collections::{HashSet, VecDeque};
 
+use thistle_books::old::{Certainty, Lasting, Record, Value, life_of};
+use thistle_books::{Life, Stop, log};
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Address, Amount, TxId};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_money::{Address, Amount};
+use thistle_payout_rules::Digest;
 
-use super::intents::{Certainty, Trace};
-use super::record::{Reader, Record};
-use super::slots::{Lasting, Shown, Unknown, Value, life_of};
-use crate::books::{Books, IdState};
-use crate::order::{Life, Stop};
-use crate::payout::Digest;
-use crate::plan::Built;
-use crate::{Wallet, WalletError, log};
+use super::intents::Trace;
+use super::slots::{Shown, Unknown};
+use crate::{Wallet, WalletError};
 
-/// The ids of which the log says that no earlier release has paid them.
-const UNPAID: Table = Table(94);
 const MAX_UNUSED_IDS: usize = 65_536;
 
 /// The last ids whose old slots have shown nothing. The next record about one says as much to the log.
@@ -42,57 +37,9 @@ impl UnusedIds {
     }
 }
 
-impl Books {
-    /// Every record about an id follows a look at its old slot.
-    pub(crate) fn has_logged_id(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(self.id_state(id)? != IdState::Open(Life::FIRST)
-            || self.store.get(UNPAID, id.as_bytes())?.is_some())
-    }
-
-    pub(super) fn may_have_paid_with(&self, id: &str, own: TxId) -> Result<bool, StoreError> {
-        Ok(matches!(self.id_state(id)?, IdState::Taken { transaction, .. } if transaction == own)
-            || !self.has_logged_id(id)?)
-    }
-
-    pub(crate) fn log_unpaid(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
-        if !self.has_logged_id(id)? {
-            self.store.save(UNPAID, id.as_bytes(), &());
-            self.log_life(id, life)?;
-        }
-        Ok(())
-    }
-
-    /// A signature is certain, so even a watch-only copy may enter it ahead of the log.
-    pub(super) fn log_paid(
-        &mut self,
-        id: &str,
-        transaction: TxId,
-        order: Hash,
-        total: Amount,
-        reader: Reader,
-    ) -> Result<(), StoreError> {
-        if matches!(self.id_state(id)?, IdState::Open(_)) {
-            self.log_id(id, IdState::Taken { transaction, order, total });
-        }
-        // A batch's id says whom it paid only together with its booking.
-        let says_whom = Digest::in_id(id).is_none() || self.payout_of(id)?.is_some();
-        if reader == Reader::Fold && says_whom { self.explain(&transaction) } else { Ok(()) }
-    }
-
-    pub(super) fn log_ids(&mut self, built: &Built) -> Result<(), StoreError> {
-        for order in &built.plan.orders {
-            if let Some(id) = &order.id {
-                let total = Amount(order.total());
-                self.log_paid(id, built.id(), order.digest(), total, Reader::Preview)?;
-            }
-        }
-        Ok(())
-    }
-}
-
 impl Wallet {
     fn needs_a_look(&self, id: &str) -> Result<bool, WalletError> {
-        Ok(!self.read(|books| Ok(books.import.is_needless || books.has_logged_id(id)?))?
+        Ok(!self.read(|books| Ok(books.import().is_needless || books.has_logged_id(id)?))?
             && !self.0.importer.unused_ids.borrow().has(id)
             && !self.is_marked(id))
     }

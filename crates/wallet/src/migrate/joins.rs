@@ -3,12 +3,11 @@
 //! No wallet buys a ticket with a coin that was paid to its address. So a payment whose outputs have all
 //! become tickets was no payout. Each copy finds that out by itself.
 
+use thistle_books::{Books, Cause};
 use thistle_client::Reading;
 use thistle_money::{Effect, OneTimeKey};
 
 use super::slots::Unknown;
-use crate::books::Books;
-use crate::history::Cause;
 use crate::{Wallet, WalletError};
 
 impl Wallet {
@@ -31,7 +30,7 @@ impl Wallet {
         })?;
         for (transaction, keys) in lost.iter().zip(outputs) {
             if self.are_tickets(&keys).await? {
-                self.write(|books| books.explain(transaction))?;
+                self.write(|books| books.explain_by_tickets(transaction))?;
             }
         }
         Ok(())

@@ -6,19 +6,15 @@
 //! Silence is never taken for an empty slot.
 //!
 //! ```text
-//! slots, page  the old encodings in the overlay
-//! store        and on disk
-//! record       what the importer logs, and what that does to the books
+//! slots        peeking
 //! progress     how far the archive has been read, and its gaps
 //! archive      reading it
-//! keepsakes    what an upgraded store knows of pages that a stalled cell hides
 //! coins, ids   the look at an old slot, before a coin or an id is used
 //! intents      whether an intent in such slots may have been signed
 //! drafts       intents that an upgraded store had proposed
 //! spends       transactions whose plans are lost
 //! joins        those of them that bought a ticket
 //! letters      notes that were archived in place of being posted
-//! invoices     the order in which old pages have an invoice's terms and payments
 //! sales        payments that completed an invoice before any page had them
 //! hidden_sales those of them that a stalled cell may hide
 //! ```
@@ -29,37 +25,28 @@
 mod archive;
 mod coins;
 mod drafts;
-#[cfg(test)]
-mod formats;
 mod hidden_sales;
 mod ids;
 mod intents;
-mod invoices;
 mod joins;
-mod keepsakes;
 mod letters;
-mod page;
 mod progress;
-mod record;
 mod sales;
 mod slots;
 mod spends;
-mod store;
 mod unsettled;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+use thistle_books::log;
+use thistle_books::old::Record;
 use thistle_client::sync::Semaphore;
 use thistle_crypto::Hash;
 use thistle_log::Appending;
 
-pub use invoices::OldLine;
-pub(crate) use progress::Import;
-pub(crate) use record::Record;
-
 use crate::sync::STALL;
-use crate::{Wallet, WalletError, log};
+use crate::{Wallet, WalletError};
 
 /// What one run remembers of its looks at old slots.
 pub(crate) struct Importer {
@@ -118,5 +105,10 @@ impl Wallet {
     /// One attempt, unless the import is done.
     async fn ensure_imported(&self) -> Result<(), WalletError> {
         if self.is_imported()? { Ok(()) } else { self.import_old().await }
+    }
+
+    fn preview_old(&self, record: Record) -> Result<(), WalletError> {
+        let now_unix_ms = self.unix_ms();
+        self.enter(|books| books.preview_old(record, now_unix_ms))
     }
 }

@@ -1,184 +1,31 @@
-//! How far the old archive has been read.
-//!
-//! Its pages lie in numbered *places*. A place that a stalled cell hides is a *gap*, unless it is known to
-//! have nothing that the log lacks. Every hidden place is read once its cell reopens.
+//! What callers are told of the import, and the waiver of its doubts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use thistle_books::old::Record;
+use thistle_books::{Books, log};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_store::{Store, StoreError, StoreExt};
-
-use super::hidden_sales::Hidden;
-use super::record::Record;
-use crate::books::{Books, HEAD};
-use crate::{MAX_ADDRESSES, Wallet, WalletError, log};
-
-const IMPORT: &[u8] = b"import";
-
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Progress {
-    /// Every place before this one has been looked at.
-    pub next: u64,
-    pub is_done: bool,
-    pub hidden: BTreeSet<u64>,
-    /// Hidden places whose facts have come from a store that had read them.
-    pub replaced: BTreeSet<u64>,
-    pub waived: BTreeSet<u64>,
-    /// The counted addresses that the pages give out.
-    pub addresses: u32,
-    /// By the number of an address.
-    pub hidden_sales: BTreeMap<u32, Hidden>,
-}
-
-/// The places that a store had read when it was upgraded.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Read {
-    pub end: u64,
-    pub except: BTreeSet<u64>,
-    /// The length of its history then.
-    pub last_sequence: u64,
-    /// It has yet to give the log what it knows.
-    pub is_due: bool,
-}
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Import {
-    /// Only the fold changes it.
-    pub(super) logged: Progress,
-    /// What a watch-only copy has read by itself.
-    pub(super) previewed: Progress,
-    pub(super) read: Read,
-    /// How many sales the fold has met since the import.
-    pub(super) late_sales: u64,
-    #[borsh(skip)]
-    pub is_needless: bool,
-}
-
-/// What keeps payouts from knowing all that earlier releases booked or paid.
-#[derive(Default)]
-pub(crate) struct OldDoubts {
-    /// The gaps, waived or not.
-    pub unread: usize,
-    pub gaps: usize,
-    pub lost_plans: usize,
-    /// The log has yet to take in the archive, and a watch-only copy reads no bookings there.
-    pub is_unlogged: bool,
-}
-
-impl OldDoubts {
-    pub fn are_any(&self) -> bool {
-        self.unread + self.lost_plans > 0 || self.is_unlogged
-    }
-}
-
-impl Progress {
-    /// Moves on for what a look has found at a place. False if that is no news.
-    pub fn visit(&mut self, place: u64, is_hidden: bool) -> bool {
-        if self.is_done || place != self.next {
-            return !is_hidden && self.hidden.remove(&place);
-        }
-        self.next += 1;
-        self.hidden.extend(is_hidden.then_some(place));
-        true
-    }
-
-    /// Also if release 0.4.0 has closed the place, since it could close one that had a page.
-    pub fn is_gap(&self, place: u64) -> bool {
-        self.hidden.contains(&place) && !self.replaced.contains(&place)
-    }
-
-    pub fn gaps(&self) -> impl Iterator<Item = u64> {
-        self.hidden.iter().copied().filter(|place| self.is_gap(*place))
-    }
-}
-
-impl Read {
-    pub fn has(&self, place: u64) -> bool {
-        place < self.end && !self.except.contains(&place)
-    }
-}
-
-impl Import {
-    pub fn load(store: &dyn Store, is_new_seed: bool) -> Result<Self, StoreError> {
-        Ok(Self { is_needless: is_new_seed, ..store.load(HEAD, IMPORT)?.unwrap_or_default() })
-    }
-
-    pub(super) fn is_done(&self) -> bool {
-        self.is_needless || self.logged.is_done || self.previewed.is_done
-    }
-
-    /// The gaps in what this copy knows.
-    pub(super) fn gaps(&self) -> impl Iterator<Item = u64> {
-        self.gaps_in_order().filter(|place| !self.read.has(*place))
-    }
-
-    /// Those, and the ones that its store had read. A store has a page's facts, but not their order.
-    pub(super) fn gaps_in_order(&self) -> impl Iterator<Item = u64> {
-        let Self { logged, previewed, .. } = self;
-        let first = if previewed.is_done { previewed } else { logged };
-        first.gaps().filter(|place| !logged.is_done || logged.is_gap(*place))
-    }
-}
-
-/// The number of the address that is named after a place.
-pub(super) fn placed_address(place: u64) -> Option<u32> {
-    u32::try_from(place).ok()?.checked_add(MAX_ADDRESSES)
-}
-
-impl Books {
-    pub(super) fn change_import<T>(&mut self, change: impl FnOnce(&mut Import) -> T) -> T {
-        let result = change(&mut self.import);
-        self.store.save(HEAD, IMPORT, &self.import);
-        result
-    }
-
-    /// The addresses that a gap may have given out. A page gave out one at most.
-    pub(crate) fn addresses_in_gaps(&self) -> Vec<u32> {
-        let Import { logged, previewed, .. } = &self.import;
-        let counted = logged.addresses.max(previewed.addresses) + 1..MAX_ADDRESSES;
-        let placed = self.import.gaps().filter_map(placed_address);
-        counted.take(self.import.gaps().count()).chain(placed).collect()
-    }
-
-    /// The places that this store has read, and whose facts are on their way to the log.
-    pub(super) fn gaps_being_filled(&self) -> impl Iterator<Item = u64> {
-        self.import
-            .logged
-            .gaps()
-            .filter(|place| !self.is_watch_only && self.import.read.has(*place))
-    }
-
-    /// It rests only on what the fold has written, and on tickets, which are final.
-    pub(crate) fn old_doubts(&self) -> Result<OldDoubts, StoreError> {
-        let logged = &self.import.logged;
-        Ok(OldDoubts {
-            unread: logged.gaps().count(),
-            gaps: logged.gaps().filter(|place| !logged.waived.contains(place)).count(),
-            lost_plans: self.count_lost_plans()?,
-            is_unlogged: !self.import.is_needless && !logged.is_done,
-        })
-    }
-}
+use crate::log::Interest;
+use crate::{OldLine, Wallet, WalletError};
 
 impl Wallet {
     /// Whether this copy has all that earlier releases archived, but for [gaps](Wallet::old_gaps).
     pub fn is_imported(&self) -> Result<bool, WalletError> {
-        self.read(|books| Ok(books.import.is_done()))
+        self.read(|books| Ok(books.import().is_done()))
     }
 
     /// How many places a stalled cell hides that may hold a page of an earlier release.
     pub fn old_gaps(&self) -> Result<usize, WalletError> {
-        self.read(|books| Ok(books.import.gaps_in_order().count()))
+        self.read(|books| Ok(books.import().gaps_in_order().count()))
     }
 
     /// Whether a store's facts stand in for a page that is still hidden.
     pub(crate) fn has_filled_gaps(&self) -> bool {
-        let logged = &self.0.books.borrow().import.logged;
+        let books = self.0.books.borrow();
+        let logged = &books.import().logged;
         !logged.hidden.is_disjoint(&logged.replaced)
     }
 
     pub(crate) fn has_gaps(&self) -> bool {
-        self.0.books.borrow().import.gaps().next().is_some()
+        self.0.books.borrow().import().gaps().next().is_some()
     }
 
     /// Records the owner's word that no payout hides in the gaps, nor in the transactions whose payees an
@@ -188,7 +35,7 @@ impl Wallet {
         self.run(async |wallet| {
             wallet.lead().await?;
             // A copy that has lost its turn unawares lacks later doubts, and would take an earlier waiver for this.
-            wallet.persist(async |_| wallet.catch_up(log::Interest::Everything).await).await?;
+            wallet.persist(async |_| wallet.catch_up(Interest::Everything).await).await?;
             let doubts = wallet.read(Books::old_doubts)?;
             if doubts.gaps + doubts.lost_plans > 0 {
                 wallet.record(&log::Record::Old(Record::Waived)).await?;
@@ -196,5 +43,11 @@ impl Wallet {
             Ok(())
         })
         .await
+    }
+
+    /// What the pages of earlier releases have under an invoice's name, in their order, each line once.
+    /// `None` until they are imported, and while a gap may hide more of an invoice that they name.
+    pub fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, WalletError> {
+        self.read(|books| books.old_lines(name))
     }
 }

@@ -7,90 +7,19 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::{join_all, try_join_all};
+use thistle_books::log::Arrival;
+use thistle_books::old::{Hidden, Record};
+use thistle_books::{Books, Posting};
 use thistle_money::{NoteVersion, OneTimeKey};
-use thistle_store::StoreError;
 
-use super::hidden_sales::Hidden;
-use super::keepsakes::{FACTS_PER_ENTRY, Keepsake};
-use super::page::Item;
-use super::record::{Content, Record};
-use crate::attachments::{ATTACHMENTS, Attachment};
-use crate::books::{Books, PARKED};
-use crate::claim::Claim;
-use crate::history::{Cause, Posting};
-use crate::log::Arrival;
-use crate::{Finality, INVOICE_PREFIX, Terms, Wallet, WalletError, finality};
-
-/// Later releases put a nonce after the terms, and completed nothing before a page had its payment.
-pub(super) fn is_invoice_of_0_3_0(it: &Attachment) -> bool {
-    it.name.starts_with(INVOICE_PREFIX)
-        && Terms::of(it).is_ok_and(|terms| terms.amount.is_some() && terms.to_bytes() == it.value)
-}
-
-impl Record {
-    pub(super) fn of_sales(first_rank: u64, sales: Vec<Posting>) -> Vec<Self> {
-        let sales =
-            (first_rank..).zip(sales).map(|(rank, posting)| Keepsake::Sale { rank, posting });
-        Vec::from_iter(sales).chunks(FACTS_PER_ENTRY).map(|it| Self::Kept(it.to_vec())).collect()
-    }
-
-    /// Whether it has or hides the terms of an invoice.
-    pub(super) fn may_bill(&self) -> bool {
-        let (Self::Place { content: Content::Page(items), .. } | Self::Facts(items)) = self else {
-            return matches!(self, Self::Place { content: Content::Hidden, .. });
-        };
-        items
-            .iter()
-            .any(|it| matches!(it, Item::Attachment(name, _) if name.starts_with(INVOICE_PREFIX)))
-    }
-}
-
-impl Books {
-    pub(super) fn may_have_invoices_of_0_3_0(&self) -> Result<bool, StoreError> {
-        let values = self.range(ATTACHMENTS, INVOICE_PREFIX.as_bytes(), usize::MAX)?;
-        Ok(self.may_lack_terms() || values.iter().any(|(_, it)| is_invoice_of_0_3_0(it)))
-    }
-
-    fn may_lack_terms(&self) -> bool {
-        self.import.logged.gaps().chain(self.import.previewed.gaps()).next().is_some()
-    }
-
-    fn may_be_unpaged_sale(&self, posting: &Posting) -> Result<bool, StoreError> {
-        Ok(matches!(posting.cause, Cause::Received { .. })
-            && posting.memo.starts_with(INVOICE_PREFIX)
-            && !self.is_income_logged(&posting.output.key)?
-            && self
-                .attachment(&posting.memo)?
-                .map_or(self.may_lack_terms(), |it| is_invoice_of_0_3_0(&it)))
-    }
-
-    /// No page has the invoices that a watch-only server made, so its store stands in for them.
-    pub(super) fn index_own_invoices(&mut self) -> Result<(), StoreError> {
-        let is_own = |it: &Attachment| it.name.starts_with(INVOICE_PREFIX) && !it.is_archived;
-        let values = self.range(ATTACHMENTS, INVOICE_PREFIX.as_bytes(), usize::MAX)?;
-        values
-            .iter()
-            .filter(|(_, it)| is_own(it))
-            .for_each(|(_, it)| self.index_kept_terms(&it.name));
-        let mut rank = 0;
-        self.visit_postings(self.totals.last_sequence, |books, posting| {
-            if matches!(posting.cause, Cause::Received { .. })
-                && books.attachment(&posting.memo)?.is_some_and(|it| is_own(&it))
-            {
-                books.index_kept_payment(rank, &posting);
-                rank += 1;
-            }
-            Ok(())
-        })
-    }
-}
+use crate::{Finality, Wallet, WalletError, finality};
 
 impl Wallet {
     /// The books must have every page by now.
     pub(super) async fn unpaged_sales(&self) -> Result<Vec<Record>, WalletError> {
         let mut sales = Vec::new();
         self.write(|books| {
-            books.visit_postings(books.import.read.last_sequence, |books, posting| {
+            books.visit_postings(books.import().read.last_sequence, |books, posting| {
                 sales.extend(books.may_be_unpaged_sale(&posting)?.then_some(posting));
                 Ok(())
             })
@@ -119,9 +48,9 @@ impl Wallet {
         let (mut notes, is_whole) = self.list_all_notes(address_number).await?;
         // Another copy may have moved a note from the inbox to the log.
         self.0.log.read().await?;
-        let parked = self.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
-        let parked = parked.into_iter().filter(|(_, it)| it.address_number == address_number);
-        notes.extend(parked.map(|(_, claim)| *claim.note));
+        let parked = self.read(Books::parked_claims)?;
+        let parked = parked.into_iter().filter(|it| it.address_number == address_number);
+        notes.extend(parked.map(|claim| *claim.note));
         let mut sales = Vec::new();
         for received in
             notes.iter().filter_map(|it| receiver.open(it, client.network().genesis()).ok())

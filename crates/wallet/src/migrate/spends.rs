@@ -5,118 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
+use thistle_books::old::{Intent, Item, Lasting, Pointer, Record, Value};
+use thistle_books::{Books, Cause, Destination, Fate, IdState, Line, Placed, Posting, log};
 use thistle_client::{Error, Reading};
-use thistle_crypto::Hash;
-use thistle_money::{Assembled, Delivery, Input, Lock, OneTimeKey, Transaction, TxId};
+use thistle_money::{Assembled, Delivery, Input, Lock, OneTimeKey, TxId};
 use thistle_protocol::{Reply, Request, ShortId};
-use thistle_store::{StoreError, StoreExt, Table};
 
-use super::page::Item;
-use super::record::{Reader, Record};
-use super::slots::{Intent, Lasting, Pointer, Shown, Unknown, Value};
-use crate::books::{Books, Fate, IdState, Placed};
+use super::slots::{Shown, Unknown};
 use crate::finality::has_moved_on;
-use crate::history::{Cause, Direction, Posting};
-use crate::payment::{Destination, Line};
-use crate::{Receipt, Wallet, WalletError, log};
-
-/// An old transaction to what the log has of it.
-const KNOWN: Table = Table(95);
-/// Those that paid somebody, of whom the log has nothing.
-const LOST_PLANS: Table = Table(96);
-/// The outputs whose payees the log has without a plan.
-const RECALLED: Table = Table(97);
-
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Known {
-    is_saved: bool,
-    /// An id that it paid, or a payee.
-    is_explained: bool,
-    has_plan: bool,
-}
-
-impl Books {
-    fn known(&self, transaction: &TxId) -> Result<Known, StoreError> {
-        Ok(self.store.load(KNOWN, &transaction.0.0)?.unwrap_or_default())
-    }
-
-    pub(super) fn has_logged_plan(&self, transaction: &TxId) -> Result<bool, StoreError> {
-        Ok(self.known(transaction)?.has_plan)
-    }
-
-    pub(super) fn was_saved_unplanned(&self, transaction: &TxId) -> Result<bool, StoreError> {
-        self.known(transaction).map(|known| known.is_saved && !known.has_plan)
-    }
-
-    pub(super) fn log_plan(&mut self, transaction: &TxId) {
-        let known = Known { is_saved: true, is_explained: true, has_plan: true };
-        self.store.save(KNOWN, &transaction.0.0, &known);
-        self.store.delete(LOST_PLANS, &transaction.0.0);
-    }
-
-    pub(crate) fn explain(&mut self, transaction: &TxId) -> Result<(), StoreError> {
-        let known = Known { is_explained: true, ..self.known(transaction)? };
-        self.store.save(KNOWN, &transaction.0.0, &known);
-        self.store.delete(LOST_PLANS, &transaction.0.0);
-        Ok(())
-    }
-
-    pub(super) fn log_lost_plan(&mut self, transaction: &TxId) -> Result<(), StoreError> {
-        if !self.known(transaction)?.is_explained {
-            self.store.save(LOST_PLANS, &transaction.0.0, transaction);
-        }
-        Ok(())
-    }
-
-    pub(super) fn count_lost_plans(&self) -> Result<usize, StoreError> {
-        Ok(self.count(LOST_PLANS, u64::MAX)? as usize)
-    }
-
-    pub(super) fn lost_plans(&self) -> Result<Vec<TxId>, StoreError> {
-        Ok(self.range(LOST_PLANS, &[], usize::MAX)?.into_iter().map(|(_, it)| it).collect())
-    }
-
-    pub(super) fn waive_lost_plans(&mut self) -> Result<(), StoreError> {
-        self.lost_plans()?.iter().try_for_each(|transaction| self.explain(transaction))
-    }
-
-    /// Takes in whom one output paid. With its `order`'s digest, that is the whole order.
-    pub(super) fn take_recalled(
-        &mut self,
-        posting: Posting,
-        order: Option<Hash>,
-        place: u64,
-        reader: Reader,
-    ) -> Result<(), StoreError> {
-        let (Cause::Sent { transaction, to, id }, output) = (&posting.cause, posting.output) else {
-            return self.post(posting);
-        };
-        if let (Some(id), Some(order)) = (id, order) {
-            self.log_paid(id, *transaction, order, output.amount, reader)?;
-            let (transaction, outputs) = (*transaction, vec![output]);
-            let receipt = Receipt { transaction, repeated: false, outputs, origins: Vec::new() };
-            self.keep_receipt(id, order, receipt);
-        }
-        if reader == Reader::Fold
-            && (id.is_some() || to.is_some())
-            && self.store.get(RECALLED, &output.key.0.0)?.is_none()
-        {
-            self.store.save(RECALLED, &output.key.0.0, &());
-            self.explain(transaction)?;
-            if let (Some(id), Some((keys, _))) = (id, to) {
-                let (to, memo) = (Destination::Wallet(*keys), posting.memo.clone());
-                self.fold_old_rows(place, id, &[Line { to, amount: output.amount, memo }], false)?;
-            }
-        }
-        let known = self.sequence_of(Direction::Out, &output.key)?;
-        match known.map(|sequence| self.posting(sequence)).transpose()?.map(|it| it.cause) {
-            Some(Cause::Sent { to: None, id: None, .. }) | None => self.post(posting),
-            Some(_) => Ok(()),
-        }
-    }
-}
+use crate::{Receipt, Wallet, WalletError};
 
 impl Wallet {
     /// The intent behind a signature of `lead`, if this store has it, or members that lack the spend do.
@@ -235,53 +133,6 @@ impl Wallet {
         self.ask_about(key.0, write).await
     }
 
-    pub(super) fn take_spent(
-        &self,
-        transaction: Transaction,
-        is_burnt: bool,
-        unix_ms: u64,
-        reader: Reader,
-    ) -> Result<(), WalletError> {
-        let assembled =
-            transaction.assemble(self.0.keys.network).map_err(|_| WalletError::NewerFormat)?;
-        let (id, inputs) = (assembled.id(), &assembled.transaction().inputs);
-        let change = self.view_keys().own_coins(&assembled);
-        let outputs = (0..).zip(assembled.transaction().outputs());
-        let mut paid: Vec<Input> =
-            outputs.map(|(at, it)| it.as_input(assembled.source(), at)).collect();
-        paid.retain(|output| change.iter().all(|coin| coin.input.key != output.key));
-        let has_plan = self.0.transfers.get(&id).is_some();
-        self.write(|books| {
-            // What follows is true even if the log has the coin already, since the spends show it.
-            if reader == Reader::Fold && !books.is_coin_used(&inputs[0].key)? {
-                inputs.iter().for_each(|input| books.log_use(&input.key));
-                let known = Known { is_saved: !is_burnt, ..books.known(&id)? };
-                books.store.save(KNOWN, &id.0.0, &known);
-                if is_burnt {
-                    books.log_burn(&id);
-                } else if !paid.is_empty() {
-                    books.log_lost_plan(&id)?;
-                }
-            }
-            if has_plan || matches!(books.fate(&id)?, Some(Fate::Paid | Fate::Burnt)) {
-                return Ok(());
-            }
-            books.set_fate(&id, if is_burnt { Fate::Burnt } else { Fate::Seen });
-            if is_burnt {
-                return inputs.iter().try_for_each(|input| books.record_lost(*input, unix_ms));
-            }
-            inputs.iter().try_for_each(|input| books.retire_coin(&input.key))?;
-            change.iter().try_for_each(|coin| books.add_coin(coin, true).map(drop))?;
-            for output in paid {
-                if books.sequence_of(Direction::Out, &output.key)?.is_none() {
-                    let cause = Cause::Sent { transaction: id, to: None, id: None };
-                    books.post(Posting { unix_ms, output, memo: String::new(), cause })?;
-                }
-            }
-            Ok(())
-        })
-    }
-
     /// The receipt of an id that an earlier release has paid with a plan that is lost, if the network shows
     /// all its spends saved. It has no origins, and does not say who was paid.
     pub async fn find_receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError> {
@@ -313,7 +164,7 @@ impl Wallet {
             return Ok(None);
         };
         if self.0.transfers.get(&transaction).is_some()
-            || self.read(|it| Ok(it.import.is_needless))?
+            || self.read(|it| Ok(it.import().is_needless))?
         {
             return Ok(None);
         }
@@ -371,7 +222,7 @@ impl Wallet {
             Item::Recalled(Box::new(posting), sole)
         };
         let items: Vec<_> = order.lines.iter().zip(&receipt.outputs).map(recall).collect();
-        self.take_items(items.clone(), None, Reader::Preview)?;
+        self.preview_old(Record::Facts(items.clone()))?;
         self.change(|books| {
             books.save_receipt(order, || receipt);
             books.log_later(log::Record::Old(Record::Facts(items)));

@@ -2,16 +2,12 @@
 
 use futures_util::future::join_all;
 use thistle_money::{Input, Lock, Source, TxId};
-use thistle_store::{StoreExt, Table};
+use thistle_payout_rules::Digest;
 
 use super::slots::Unknown;
 use crate::finality::has_moved_on;
-use crate::payout::Digest;
 use crate::settles::Unsettled;
 use crate::{Finality, Receipt, SendError, Wallet, WalletError, finality};
-
-/// The transactions of earlier releases that this copy has seen to be final.
-const FINAL: Table = Table(112);
 
 impl Wallet {
     /// Returns once the payment of this id's receipt is final, as all but an earlier release's are at once.
@@ -39,7 +35,7 @@ impl Wallet {
     pub(crate) async fn settle_old(&self, id: TxId, output: &Input) -> Result<bool, WalletError> {
         let Source::Lead(lead) = output.source else { return Ok(true) };
         if self.0.keys.is_new_seed
-            || self.read(|books| books.store.get(FINAL, &id.0.0))?.is_some()
+            || self.read(|books| books.is_seen_final(&id))?
             || self.prove(&output.key)?.is_some_and(|proof| !proof.needs_collection())
         {
             return Ok(true);
@@ -55,6 +51,6 @@ impl Wallet {
         } else if !settles.iter().all(|it| matches!(it, Some(Ok(_)))) {
             return Err(WalletError::Unavailable);
         }
-        self.change(|books| books.store.save(FINAL, &id.0.0, &())).map(|()| true)
+        self.change(|books| books.see_final(&id)).map(|()| true)
     }
 }

@@ -4,7 +4,8 @@
 //! names the refusal that it follows, which it can do only if it was made after it. The name holds the
 //! life that the refusal began, and a check that only this wallet's refusal of this id can have.
 
-use super::Life;
+use thistle_books::Life;
+
 use crate::{InvalidPayment, StopsHeard, Wallet, WalletError};
 
 impl Wallet {

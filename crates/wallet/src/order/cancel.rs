@@ -8,50 +8,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hex::FromHex;
-use thistle_crypto::PublicKey;
+use thistle_books::log::Record;
+use thistle_books::{Fate, IdState, Life, Refusal, Stop, cancel_of, is_lookalike};
 use thistle_store::short::{List, Text};
 
-use super::requests::is_of_request;
-use super::{Asking, Life, Refusal, Stop};
-use crate::books::{Fate, IdState};
-use crate::log::Record;
-use crate::payout::Batch;
-use crate::{
-    MAX_ID_BYTES, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
-};
+use super::state::Asking;
+use crate::{MAX_ID_BYTES, Payment, Receipt, SendError, Wallet, WalletError};
 
 /// How long a cancel that came too late waits for the payment, so that a command does not leave it half done.
 const FINISH_PATIENCE: Duration = Duration::from_secs(5);
-
-/// Whether the id has the form of one that is derived from a payment request, a payout's file or a
-/// node's key. Their users cannot take another, so no cancel closes one.
-pub(crate) fn is_derived(id: &str) -> bool {
-    let batch = id.strip_prefix("payout-").and_then(|rest| rest.split_once('-'));
-    PaymentUri::is_payment_id(id)
-        || Batch::of(id).is_some()
-        || batch.is_some_and(|(digest, number)| {
-            <[u8; 16]>::from_hex(digest).is_ok() && number.parse::<usize>().is_ok()
-        })
-        || id.strip_prefix("ticket:").is_some_and(|key| key.parse::<PublicKey>().is_ok())
-}
-
-/// What a cancel does to the id.
-pub(crate) fn cancel_of(id: &str) -> Stop {
-    if is_derived(id) { Stop::Refuse } else { Stop::Close }
-}
-
-/// Whether `id` has the form of a derived one, and is not that of a request for these terms.
-fn is_lookalike(id: &str, recipients: &[Recipient]) -> bool {
-    is_derived(id) && !is_of_request(id, recipients)
-}
-
-impl Payment {
-    /// Whether its id only looks like a derived one, so that [`Wallet::send_chosen`] follows no refusal.
-    pub fn has_lookalike_id(&self) -> bool {
-        self.id.as_ref().is_some_and(|id| is_lookalike(id, &self.recipients))
-    }
-}
 
 /// The ids whose cancels a task is deciding.
 pub(super) type Cancels = RefCell<BTreeSet<String>>;

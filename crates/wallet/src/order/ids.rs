@@ -1,8 +1,8 @@
 //! Ids that the wallet makes, and the round trip that a payment can spend ahead.
 
 use hex::FromHex;
+use thistle_books::IdState;
 
-use crate::books::IdState;
 use crate::{InvalidPayment, MAX_ID_BYTES, SendError, Wallet, WalletError};
 
 const PREFIX: &str = "send-";

@@ -20,16 +20,16 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::{select, try_join};
+use thistle_books::{
+    Fate, IdState, Life, Order, Placed, Refusal, Stop, is_derived, names_its_request,
+};
 use thistle_client::sync::Notify;
 use thistle_client::{Backoff, Stalls};
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
-use super::requests::names_its_request;
-use super::{Asking, Life, Refusal, Stop, Waiting, is_derived};
-use crate::books::{Fate, IdState, Placed};
+use super::state::{Asking, Waiting};
 use crate::log::Interest;
-use crate::payment::Order;
 use crate::{Receipt, SendError, Wallet, WalletError};
 
 /// An online wallet whose look takes longer than this syncs instead.

@@ -3,7 +3,6 @@
 //! ```text
 //! mod        what callers can ask, and how a repeat joins the order that is under way
 //! machine    the stages of one order
-//! life       how refusals divide an id's orders
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
 //! requests   paying a request once, whichever id has paid it
@@ -16,11 +15,11 @@
 mod again;
 mod cancel;
 mod ids;
-mod life;
 mod machine;
 mod remarks;
 mod requests;
 mod state;
+mod stops;
 mod used;
 
 use std::cell::{Cell, RefCell};
@@ -28,20 +27,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_crypto::{Hash, hash};
+use thistle_books::payout::Batch;
+use thistle_books::{Fate, IdState, Life, Order, Placed, Refusal, Remark, Unpaid};
+use thistle_crypto::Hash;
 use thistle_money::{OneTimeKey, TxId};
 
-pub(crate) use cancel::{cancel_of, is_derived};
-pub(crate) use life::{Life, Stop};
-pub(crate) use remarks::Remark;
-pub(crate) use requests::{requests_for, requests_met};
-pub(crate) use state::Refusal;
-pub use state::{Asking, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
+pub use state::{Asking, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{Fingerprint, IdPeek, IdUse};
 
-use crate::books::{Fate, IdState, Placed, Unpaid};
-use crate::payment::Order;
-use crate::payout::Batch;
 use crate::transfer::Transfer;
 use crate::{InvalidPayment, Payment, Receipt, SendError, Wallet, WalletError};
 use machine::{Handle, Machine};
@@ -341,13 +334,7 @@ impl Wallet {
     }
 
     fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {
-        Ok(Self::terms(&Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?))
-    }
-
-    /// Memos are left out, since someone who types a payment again may word it anew.
-    pub(crate) fn terms(order: &Order) -> Hash {
-        let terms: Vec<_> = order.lines.iter().map(|line| (line.to, line.amount)).collect();
-        hash("thistle/order-terms", &terms)
+        Ok(Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?.terms())
     }
 
     fn describe(&self, placed: Placed) -> Result<OpenOrder, WalletError> {

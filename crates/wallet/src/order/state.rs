@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Amount, Counted};
 
 use crate::{Receipt, Recipient, SendError};
@@ -56,9 +55,6 @@ pub struct OpenOrder {
     /// It is final, and in the history. Only its notes are left to post.
     pub is_sent: bool,
 }
-
-/// How many [`RefusedOrder`]s a copy keeps.
-pub const MAX_REFUSED_ORDERS: usize = 100;
 
 /// An order that this copy took, and that ended unpaid.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,56 +118,5 @@ impl fmt::Display for Waiting {
             Self::Stalled => "waiting for a stalled cell",
             Self::Telling => "paid, and waiting for its recipient's inbox to take the note",
         })
-    }
-}
-
-/// Why an order ended unpaid. It is stored and logged: add variants at the end, and change nothing.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Refusal {
-    Insufficient { needed: Amount, available: Amount },
-    Withdrawn,
-    IdReused,
-    Burnt,
-    Frozen { needed: Amount, available: Amount, frozen: Amount },
-    Stalled,
-    Closed,
-    RequestPaid,
-    Reserved,
-}
-
-impl Refusal {
-    pub const NOTE_PREFIX: &str = "refusal:";
-
-    /// A stop's record has no room for its reason, so an attachment with this name goes ahead of it.
-    pub fn name_of_note(nonce: [u8; 8]) -> String {
-        format!("{}{}", Self::NOTE_PREFIX, hex::encode(nonce))
-    }
-
-    /// Whether the order could be paid if every stalled cell reopened.
-    pub fn ends_with_a_stall(&self) -> bool {
-        match self {
-            Self::Frozen { needed, available, frozen } => {
-                needed.0 <= available.0.saturating_add(frozen.0)
-            }
-            other => *other == Self::Stalled,
-        }
-    }
-}
-
-impl From<Refusal> for SendError {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Insufficient { needed, available } => Self::Insufficient { needed, available },
-            Refusal::Frozen { needed, available, frozen } => {
-                Self::Frozen { needed, available, frozen }
-            }
-            Refusal::Stalled => Self::Stalled,
-            Refusal::Withdrawn => Self::Withdrawn,
-            Refusal::Closed => Self::IdClosed,
-            Refusal::IdReused => Self::IdReused,
-            Refusal::RequestPaid => Self::RequestPaid,
-            Refusal::Reserved => Self::Reserved,
-            Refusal::Burnt => Self::Burnt,
-        }
     }
 }

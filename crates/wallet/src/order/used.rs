@@ -2,14 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join;
+use thistle_books::log::Record;
+use thistle_books::{IdState, Life, Order, Stop, payout};
 use thistle_crypto::Hash;
 use thistle_money::Amount;
 
-use super::{Life, Stop};
-use crate::books::IdState;
-use crate::log::{Interest, Record};
-use crate::payment::Order;
-use crate::{Payment, SendError, Wallet, WalletError, payout};
+use crate::log::Interest;
+use crate::{Payment, SendError, Wallet, WalletError};
 
 /// What the log said of an id when [`Wallet::peek_id`] was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,7 +106,7 @@ impl Wallet {
         for record in open {
             match record {
                 Record::Intent(intent) => {
-                    let orders = self.plan_of(&intent)?.orders;
+                    let orders = self.consult(|books| books.plan_of(&intent))?.orders;
                     let order = orders.iter().find(|order| order.id.as_deref() == Some(id));
                     return Ok(IdUse::Proposed(order.map(|order| Amount(order.total()))));
                 }

@@ -3,16 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_books::log;
+use thistle_books::payout::{Batch, Change, Part, Record, Standing, State, Terms, key_of};
 use thistle_money::Amount;
 use thistle_payout_rules::{self as rules, Ask, File, Name, Objection, Plan, Refusal, Row};
 
-use super::batch::Batch;
-use super::items::{Standing, State, Terms, key_of};
-use super::old;
+use super::old::Looks;
 use super::past::Known;
-use super::record::{Change, Record};
-use super::rows::Part;
-use crate::log::{self, Interest};
+use crate::log::Interest;
 use crate::{InvalidPayment, Payee, Recipient, StopsHeard, Wallet, WalletError};
 
 const REFUSAL_BYTES: usize = 6;
@@ -53,7 +51,7 @@ pub struct Payout<'a> {
     pub(super) wallet: Wallet,
     pub(super) name: Name,
     pub(super) file: Option<File<'a>>,
-    pub(super) old: old::Looks,
+    pub(super) old: Looks,
     again: bool,
     began: StopsHeard,
     followed: Option<String>,
@@ -113,7 +111,7 @@ impl<'a> Payout<'a> {
             Some(file) => file.name(id)?,
             None => Name::new(id.unwrap_or_default())?,
         };
-        let (wallet, old) = (wallet.clone(), old::Looks::new(id));
+        let (wallet, old) = (wallet.clone(), Looks::new(id));
         let mut payout = Payout { wallet, name, file, old, again: false, began, followed: None };
         Ok(payout.find_old_name().map(|()| payout)?)
     }

@@ -6,23 +6,15 @@
 
 use std::cell::RefCell;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
+use thistle_books::payout::{Cancel, Change, Item, ROWS_PER_BATCH, Record, State, key_of};
+use thistle_books::{Books, NameCancel, Stop, cancel_of, log};
 use thistle_payout_rules::{MAX_NAME_BYTES, Name, Objection};
 use thistle_store::short::List;
-use thistle_store::{StoreError, StoreExt, Table};
 
-use super::batch::ROWS_PER_BATCH;
 use super::booking::PayoutError;
-use super::items::{Item, State, key_of};
-use super::record::{Cancel, Change, Record};
-use crate::books::Books;
-use crate::log::{self, Interest};
-use crate::order::{Stop, cancel_of};
+use crate::log::Interest;
 use crate::{OpenOrder, OrderState, Wallet, WalletError};
-
-/// Name to [`Stored`], for cancels that have yet to end.
-const NAME_CANCELS: Table = Table(54);
 
 /// What [`Wallet::cancel_by_name`] found. All that it found unpaid is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,57 +50,10 @@ pub struct Ended {
     pub paid: usize,
 }
 
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Stored {
-    name: String,
-    nonce: [u8; 16],
-}
-
 type Observer = Box<dyn Fn(&str, Option<[u8; 16]>)>;
 
 #[derive(Default)]
 pub(crate) struct Cancels(RefCell<Option<Observer>>);
-
-impl Books {
-    /// Release 0.4.0 kept more after these fields.
-    fn name_cancels_from(&self, name: &str, limit: usize) -> Result<Vec<Stored>, StoreError> {
-        let mut found = Vec::new();
-        self.store.scan(NAME_CANCELS, name.as_bytes(), &mut |_, mut value| {
-            found.push(
-                Stored::deserialize(&mut value).map_err(|_| crate::books::missing("cancels")),
-            );
-            match found.len() < limit {
-                true => std::ops::ControlFlow::Continue(()),
-                false => std::ops::ControlFlow::Break(()),
-            }
-        })?;
-        found.into_iter().collect()
-    }
-
-    fn name_cancels(&self) -> Result<Vec<Stored>, StoreError> {
-        self.name_cancels_from("", usize::MAX)
-    }
-
-    fn name_cancel(&self, name: &str) -> Result<Option<Stored>, StoreError> {
-        Ok(self.name_cancels_from(name, 1)?.pop().filter(|it| it.name == name))
-    }
-
-    /// The cancels that this copy has stored, and the log lacks.
-    fn unlogged_cancels(&self) -> Result<Vec<Stored>, StoreError> {
-        let mut unlogged = Vec::new();
-        for stored in self.name_cancels()? {
-            if !self.has_counted(&stored.nonce)? {
-                unlogged.push(stored);
-            }
-        }
-        Ok(unlogged)
-    }
-
-    /// The names of those.
-    pub(super) fn names_being_cancelled(&self) -> Result<Vec<String>, StoreError> {
-        Ok(self.unlogged_cancels()?.into_iter().map(|it| it.name).collect())
-    }
-}
 
 impl Wallet {
     /// [Cancels](Wallet::cancel) the id, and holds the payout that has it for a name until a later run
@@ -192,7 +137,7 @@ impl Wallet {
         }
     }
 
-    fn resume_name_cancel(&self, cancel: Stored) {
+    fn resume_name_cancel(&self, cancel: NameCancel) {
         self.spawn(async move |wallet| {
             wallet.awake().await?;
             // A later cancel of the name goes on in its place.
@@ -205,7 +150,7 @@ impl Wallet {
         });
     }
 
-    fn holds(&self, cancel: &Stored) -> Result<bool, WalletError> {
+    fn holds(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
         Ok(self.read(|books| books.name_cancel(&cancel.name))?.as_ref() == Some(cancel))
     }
 
@@ -216,21 +161,21 @@ impl Wallet {
     }
 
     /// All of it reaches the disk together.
-    fn store_name_cancel(&self, name: &str, nonce: [u8; 16]) -> Result<Stored, WalletError> {
+    fn store_name_cancel(&self, name: &str, nonce: [u8; 16]) -> Result<NameCancel, WalletError> {
         self.0.keys.spending()?;
         if name.len() > MAX_NAME_BYTES {
             return Err(WalletError::Oversized);
         }
-        let cancel = Stored { name: name.to_owned(), nonce };
+        let cancel = NameCancel { name: name.to_owned(), nonce };
         self.store_cancel(name, cancel_of(name))?;
         self.tell_of_cancel(name, Some(nonce));
-        self.change(|books| books.store.save(NAME_CANCELS, name.as_bytes(), &cancel))?;
+        self.change(|books| books.keep_name_cancel(&cancel))?;
         Name::new(name).iter().for_each(|name| self.take_back_batches(key_of(name)));
         Ok(cancel)
     }
 
     /// Says whether the payment with the name for its id had been made.
-    async fn decide_name_cancel(&self, cancel: &Stored) -> Result<bool, WalletError> {
+    async fn decide_name_cancel(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
         self.log_name_cancel(cancel).await?;
         let is_paid = self.cancel(cancel.name.clone()).await?;
         self.end_name_cancel(cancel)?;
@@ -238,7 +183,10 @@ impl Wallet {
         Ok(is_paid)
     }
 
-    async fn log_name_cancel(&self, Stored { name, nonce }: &Stored) -> Result<(), WalletError> {
+    async fn log_name_cancel(
+        &self,
+        NameCancel { name, nonce }: &NameCancel,
+    ) -> Result<(), WalletError> {
         self.durable().await?;
         if self.read(|books| books.has_counted(nonce))? {
             return Ok(());
@@ -252,10 +200,10 @@ impl Wallet {
         Ok(())
     }
 
-    fn end_name_cancel(&self, cancel: &Stored) -> Result<(), WalletError> {
+    fn end_name_cancel(&self, cancel: &NameCancel) -> Result<(), WalletError> {
         if self.holds(cancel)? {
             self.tell_of_cancel(&cancel.name, None);
-            self.change(|books| books.store.delete(NAME_CANCELS, cancel.name.as_bytes()))?;
+            self.change(|books| books.drop_name_cancel(&cancel.name))?;
             self.0.progress.notify_all();
         }
         Ok(())

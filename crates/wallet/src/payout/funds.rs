@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use thistle_books::payout::{Batch, Key};
 use thistle_money::Amount;
 use thistle_payout_rules::Objection;
 
-use super::batch::Batch;
-use super::items::Key;
 use crate::{Wallet, WalletError};
 
 impl Wallet {

@@ -2,12 +2,11 @@
 
 use std::collections::HashMap;
 
+use thistle_books::Books;
+use thistle_books::payout::{Batch, ROWS_PER_BATCH, Standing, State};
 use thistle_money::Amount;
 use thistle_payout_rules::Name;
 
-use super::batch::{Batch, ROWS_PER_BATCH};
-use super::items::{Standing, State};
-use crate::books::Books;
 use crate::{Wallet, WalletError};
 
 /// A payout in short.

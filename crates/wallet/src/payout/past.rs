@@ -2,19 +2,15 @@
 
 use std::collections::HashSet;
 
+use thistle_books::payout::{AFTER_FENCE, Item, Standing, State, is_batch};
+use thistle_books::{Books, Cause, Destination, Order, Posting};
 use thistle_money::{PaymentUri, PublicKeys, WalletAddress};
 use thistle_payout_rules::{
     self as rules, Dealing, Mark, Name, Past, Payee, Place, Single, Summary,
 };
 
-use super::batch::is_batch;
 use super::booking::Aim;
-use super::fold::AFTER_FENCE;
-use super::items::{Item, Standing, State};
 use super::old::Unadopted;
-use crate::books::Books;
-use crate::history::{Cause, Posting};
-use crate::payment::{Destination, Order};
 use crate::{Wallet, WalletError};
 
 /// What a copy knows of all payouts and payments.
@@ -38,9 +34,10 @@ impl Wallet {
         &self,
         look: impl FnOnce(&Books) -> Result<T, thistle_store::StoreError>,
     ) -> Result<T, WalletError> {
-        let folded = self.read(|books| Ok((!books.is_fenced).then(|| books.cursor.entries())))?;
+        let folded =
+            self.read(|books| Ok((!books.is_fenced()).then(|| books.cursor().entries())))?;
         if self.0.payouts.previewed.replace(folded) != folded && folded.is_some() {
-            self.write(Books::begin_items)?;
+            self.write(Books::preview_items)?;
         }
         self.read(look)
     }

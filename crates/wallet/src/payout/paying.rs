@@ -2,19 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
+use std::future::Future;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use thistle_books::payout::{Batch, Item, Key, State, key_of};
+use thistle_books::{Fate, Order, Refusal};
 use thistle_payout_rules::{Name, Problems};
 
-use super::batch::Batch;
 use super::booking::{Booked, Payout};
-use super::items::{Item, Key, State, key_of};
 use super::results::{Results, Status};
-use crate::books::Fate;
-use crate::order::Refusal;
-use crate::payment::Order;
 use crate::{SendError, Waiting, Wallet, WalletError};
 
 /// Enough to keep the network busy while the next batches are built.

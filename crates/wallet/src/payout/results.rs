@@ -5,16 +5,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use thistle_books::payout::{Batch, Record, State, key_of};
+use thistle_books::{Direction, log};
 use thistle_money::OneTimeKey;
 use thistle_payout_rules::{self as rules, Objection, Plan, Request, Row};
 
-use super::batch::Batch;
 use super::booking::{Aim, Booked, Edits, Payout, PayoutError};
-use super::items::{State, key_of};
 use super::past::Known;
-use super::record::Record;
-use crate::history::Direction;
-use crate::{Finality, OrderState, SendError, WalletError, finality, log};
+use crate::{Finality, OrderState, SendError, WalletError, finality};
 
 pub(super) const READS_IN_FLIGHT: usize = 512;
 

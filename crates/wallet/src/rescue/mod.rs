@@ -16,19 +16,15 @@ mod sweep;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
+use thistle_books::{Books, Stage};
 use thistle_client::sync::Semaphore;
 use thistle_money::{Amount, PublicKeys, TxId, WalletAddress};
-use thistle_store::{StoreError, StoreExt};
+use thistle_store::StoreError;
 
-use crate::books::{Books, HEAD};
 use crate::claim::Collector;
-use crate::order::{Life, Stop};
 use crate::search::Search;
 use crate::{InvalidPayment, Wallet, WalletError};
 use survey::Survey;
-
-/// The store's [`Stage`], unless that is the first.
-const STAGE: &[u8] = b"rescue";
 
 /// What a rescue has moved, and what it has not.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -85,16 +81,6 @@ pub enum RescueError {
     Wallet(#[from] WalletError),
 }
 
-/// It is stored: add variants at the end, and change nothing.
-#[derive(Clone, Copy, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
-enum Stage {
-    #[default]
-    Unneeded,
-    Begun,
-    /// A coin's spend or a quorum of homes contradicts the salvaged log, so that log's last intents may have lost.
-    Outdated,
-}
-
 pub(crate) struct Rescue {
     stage: Cell<Stage>,
     /// The open transactions that this run has found safe to sign.
@@ -104,7 +90,7 @@ pub(crate) struct Rescue {
 
 impl Rescue {
     pub fn load(books: &Books) -> Result<Self, StoreError> {
-        let stage = Cell::new(books.store.load(HEAD, STAGE)?.unwrap_or_default());
+        let stage = Cell::new(books.stage_of_rescue()?);
         Ok(Self { stage, cleared: RefCell::default(), turn: Semaphore::new(1) })
     }
 }
@@ -175,7 +161,7 @@ impl Wallet {
 
     fn enter_stage(&self, stage: Stage) -> Result<(), WalletError> {
         self.0.rescue.stage.set(stage);
-        self.change(|books| books.store.save(HEAD, STAGE, &stage))
+        self.change(|books| books.enter_stage(stage))
     }
 
     fn is_outdated(&self) -> bool {
@@ -225,13 +211,12 @@ impl Wallet {
         let mut dropped_orders = Vec::new();
         for id in self.read(Books::placed_orders)?.into_iter().filter_map(|it| it.order.id) {
             if !self.is_id_taken(&id)? {
-                // A home that returns may have its intent, and the owner may have paid it anew by then.
-                self.write(|books| books.log_stop(&id, Life::FIRST, Stop::Close))?;
+                self.write(|books| books.drop_for_rescue(&id))?;
                 dropped_orders.push(id);
             }
         }
         Ok(RescueReport {
-            moved: self.swept()?,
+            moved: self.read(Books::swept)?,
             unknown_notes: self.0.claims.count_unknown(),
             has_stalled_records: self.hides_records(),
             lacks_records: self.is_outdated() || self.is_restoring(),

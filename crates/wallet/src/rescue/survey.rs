@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use thistle_books::Stage;
 use thistle_client::Reading;
 use thistle_money::{Amount, Assembled, Compact, Input, Lock, OneTimeKey, PublicKeys, TxId};
 
-use super::{RescueReport, Stage};
+use super::RescueReport;
 use crate::settles::Unsettled;
 use crate::transfer::Transfer;
 use crate::{Wallet, WalletError};
@@ -71,8 +72,9 @@ impl<'a> Survey<'a> {
                 |it: &Input| trace(it) == Some(Trace::None) && !self.claimed.contains(&it.key);
             let is_safe =
                 transfer.is_saved() || inputs.iter().all(|it| is_signed(it) || is_free(it));
-            let is_begun =
-                transfer.is_saved() || inputs.iter().any(is_signed) || self.wallet.is_sweep(&id)?;
+            let is_begun = transfer.is_saved()
+                || inputs.iter().any(is_signed)
+                || self.wallet.read(|books| books.is_sweep(&id))?;
             if is_safe && is_begun == begun && !self.tried.contains(&id) {
                 found.push(id);
             }
@@ -147,14 +149,7 @@ impl<'a> Survey<'a> {
         } else if !settles.iter().all(|it| matches!(it, Some(Ok(_)))) {
             return Ok(());
         }
-        let change = wallet.view_keys().own_coins(assembled);
-        wallet.write(|books| {
-            for input in inputs {
-                books.log_use(&input.key);
-                books.retire_coin(&input.key)?;
-            }
-            change.iter().try_for_each(|coin| books.add_coin(coin, false).map(drop))
-        })
+        wallet.write(|books| books.follow_for_rescue(assembled))
     }
 
     /// The unspent coins that have signed nothing and can be spent now. Those that a stalled cell has paid come last.
@@ -220,7 +215,8 @@ impl<'a> Survey<'a> {
     /// A payment's inputs are gone once any transaction of theirs is final. A sweep has yet to tell the new wallet.
     fn unmoved_inputs(&self, transfer: &Transfer) -> Result<Vec<Input>, WalletError> {
         let (wallet, mut inputs) = (self.wallet, Vec::new());
-        let is_untold = transfer.is_saved() && wallet.is_sweep(&transfer.built.id())?;
+        let is_untold =
+            transfer.is_saved() && wallet.read(|books| books.is_sweep(&transfer.built.id()))?;
         for input in &transfer.built.plan.inputs {
             if is_untold || wallet.read(|books| books.coin(&input.key))?.is_some() {
                 inputs.push(*input);

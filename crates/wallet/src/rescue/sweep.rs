@@ -5,17 +5,11 @@
 
 use std::rc::Rc;
 
+use thistle_books::{Built, Destination, Line, Order, Plan};
 use thistle_money::{Amount, COUNTERS, Input, PublicKeys, Steering, TxId};
-use thistle_store::{StoreExt, Table};
 
-use crate::books::Fate;
-use crate::payment::{Destination, Line, Order};
-use crate::plan::{Built, Plan};
-use crate::transfer::Author;
 use crate::{Wallet, WalletError};
 
-/// A sweep's id to itself and its amount.
-const SWEEPS: Table = Table(170);
 const MEMO: &str = "rescue";
 /// So many are stored, and then signed, at a time.
 const SWEEPS_AT_ONCE: usize = 256;
@@ -57,23 +51,6 @@ impl Wallet {
         Ok(false)
     }
 
-    pub(super) fn is_sweep(&self, transaction: &TxId) -> Result<bool, WalletError> {
-        Ok(self.read(|books| books.store.get(SWEEPS, &transaction.0.0))?.is_some())
-    }
-
-    /// What the sweeps that have ended have paid.
-    pub(super) fn swept(&self) -> Result<Amount, WalletError> {
-        self.read(|books| {
-            let mut units = 0u64;
-            for (_, (id, amount)) in books.range::<(TxId, Amount)>(SWEEPS, &[], usize::MAX)? {
-                if books.fate(&id)? == Some(Fate::Paid) && self.0.transfers.get(&id).is_none() {
-                    units = units.saturating_add(amount.0);
-                }
-            }
-            Ok(Amount(units))
-        })
-    }
-
     /// The transaction must be the same in every release.
     fn plan_sweep(&self, coin: Input, to: PublicKeys) -> Plan {
         let keys = &self.0.keys;
@@ -88,12 +65,7 @@ impl Wallet {
     }
 
     fn open_sweep(&self, built: Rc<Built>) -> Result<TxId, WalletError> {
-        let (id, coin) = (built.id(), built.plan.inputs[0]);
-        self.change(|books| {
-            // No intent that a later salvage finds may count with this coin.
-            books.log_use(&coin.key);
-            books.store.save(SWEEPS, &id.0.0, &(id, coin.amount));
-        })?;
-        self.open_transfer(built, Author::ThisRun).map(|()| id)
+        let id = built.id();
+        self.write(|books| books.open_sweep(built)).map(|()| id)
     }
 }

@@ -8,22 +8,23 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::hash;
-use thistle_money::{Amount, OneTimeKey, ViewKeys};
-use thistle_store::{StoreError, StoreExt, Table, decode};
+use thistle_money::{Amount, OneTimeKey};
+use thistle_store::{StoreError, StoreExt, decode};
 
 use super::page::Item;
 use super::sales::is_invoice_of_0_3_0;
+use crate::INVOICE_PREFIX;
 use crate::books::Books;
+use crate::fold::tables::{LINES, SUMMARIES};
 use crate::history::Posting;
-use crate::{INVOICE_PREFIX, Wallet, WalletError};
 
-/// The hash of a name, a place and a position there, to the line.
-const LINES: Table = Table(90);
-/// A hidden place to its summary.
-const SUMMARIES: Table = Table(91);
 /// Stand for the places of payments that no page has.
 const SALES: [u8; 8] = (u64::MAX - 1).to_be_bytes();
+
 const KEPT: [u8; 8] = u64::MAX.to_be_bytes();
+
+/// The start of a name's hash.
+type Mark = [u8; 4];
 
 /// What a page of a release before 0.5.0 says of an invoice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -39,12 +40,9 @@ pub enum OldLine {
     },
 }
 
-/// The start of a name's hash.
-type Mark = [u8; 4];
-
 /// Which invoices an earlier page has lines of. This encoding stays in the overlay for ever.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Summary {
+pub struct Summary {
     place: u64,
     paid: BTreeSet<Mark>,
     /// Each with a digest of its terms.
@@ -63,17 +61,12 @@ fn prefix_of(name: &str) -> [u8; 32] {
 }
 
 impl Books {
-    pub(super) fn index_lines(
-        &mut self,
-        place: u64,
-        items: &[Item],
-        view: &ViewKeys,
-    ) -> Result<(), StoreError> {
+    pub(super) fn index_lines(&mut self, place: u64, items: &[Item]) -> Result<(), StoreError> {
         for (position, item) in (0_u64..).zip(items) {
             let (name, line) = match (item, item.income()) {
                 (Item::Attachment(name, _), _) => (name.clone(), OldLine::Terms),
                 (_, Some(income)) => {
-                    let arrival = income.arrival(view);
+                    let arrival = income.arrival(&self.keys.view);
                     let (key, amount) = (arrival.output.key, arrival.output.amount);
                     (arrival.memo, OldLine::Payment { key, amount })
                 }
@@ -122,7 +115,7 @@ impl Books {
         }
     }
 
-    fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, StoreError> {
+    pub fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, StoreError> {
         if !self.import.is_done() || self.gaps_being_filled().next().is_some() {
             return Ok(None);
         }
@@ -152,13 +145,5 @@ impl Books {
             }
         }
         Ok(Some(lines))
-    }
-}
-
-impl Wallet {
-    /// What the pages of earlier releases have under an invoice's name, in their order, each line once.
-    /// `None` until they are imported, and while a gap may hide more of an invoice that they name.
-    pub fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, WalletError> {
-        self.read(|books| books.old_lines(name))
     }
 }

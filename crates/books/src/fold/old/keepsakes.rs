@@ -5,24 +5,22 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{Amount, Coin, TxId};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_store::{StoreError, StoreExt};
 
 use super::page::Item;
-use super::record::{Reader, Record};
-use crate::attachments::{ATTACHMENTS, Attachment};
-use crate::books::{Books, IdState, PARKED_SINCE};
+use super::record::Record;
+use crate::books::Books;
+use crate::fold::logged::IdState;
+use crate::fold::tables::{ATTACHMENTS, PARKED_SINCE, REGISTER};
 use crate::history::{Cause, Posting};
-use crate::sync::STALL;
-use crate::{INVOICE_PREFIX, MAX_ADDRESSES, Wallet, WalletError, log};
+use crate::{Attachment, INVOICE_PREFIX, MAX_ADDRESSES, WalletError, log};
 
-/// Place to page, as earlier releases kept the register of payouts.
-const REGISTER: Table = Table(41);
 /// Facts of up to a few KiB that share an entry.
-pub(super) const FACTS_PER_ENTRY: usize = 256;
+pub(crate) const FACTS_PER_ENTRY: usize = 256;
 
 /// The log keeps this encoding.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Keepsake {
+pub enum Keepsake {
     /// A payment that came in. Its coin may be long spent.
     Received(Posting),
     /// It was unspent as far as the store knew.
@@ -122,55 +120,42 @@ impl Books {
         Ok(None)
     }
 
-    pub(super) fn log_old_later(&mut self, record: Record) {
+    pub fn log_old_later(&mut self, record: Record) {
         self.log_later(log::Record::Old(record));
     }
-}
 
-impl Wallet {
-    /// Once the import is done, has the log get what this store knows of hidden places. It does so once.
-    pub(super) async fn keep_hidden_facts(&self) -> Result<(), WalletError> {
-        let is_due = |it: &Books| Ok(it.import.read.is_due && it.import.logged.is_done);
-        if self.is_watch_only() || !self.read(is_due)? {
-            return Ok(());
+    /// Once the import is done, has the log get what this store knows of hidden places.
+    pub fn keep_hidden_facts(&mut self) -> Result<(), StoreError> {
+        let places = Vec::from_iter(self.gaps_being_filled());
+        if !places.is_empty() {
+            self.keep_facts(places)?;
         }
-        self.write(|books| {
-            let places = Vec::from_iter(books.gaps_being_filled());
-            if !places.is_empty() {
-                books.keep_facts(places)?;
-            }
-            books.drop_table(REGISTER)?;
-            books.change_import(|import| import.read.is_due = false);
-            Ok(())
-        })?;
-        // The first payout or look at an id should find all that the store had.
-        self.client().timeout(STALL, self.await_archive()).await.transpose().map(drop)
+        self.drop_table(REGISTER)?;
+        self.change_import(|import| import.read.is_due = false);
+        Ok(())
     }
 
-    pub(super) fn fold_kept(&self, keepsake: Keepsake) -> Result<(), WalletError> {
+    pub(super) fn fold_kept(&mut self, keepsake: Keepsake) -> Result<(), WalletError> {
         match keepsake {
-            Keepsake::Received(posting) => self.write(|books| {
+            Keepsake::Received(posting) => {
                 let (key, unix_ms) = (posting.output.key, posting.unix_ms);
-                books.index_kept_payment(unix_ms, &posting);
-                if !books.is_credited(&key)? {
-                    books.post_income(posting)?;
+                self.index_kept_payment(unix_ms, &posting);
+                if !self.is_credited(&key)? {
+                    self.post_income(posting)?;
                 }
-                books.log_income(&key, unix_ms)
-            }),
-            Keepsake::Coin(coin) => self.write(|books| books.add_coin(&coin, true).map(drop)),
-            Keepsake::Address(number) => self.change(|books| books.learn_address(number)),
-            Keepsake::Register { place, page } => {
-                self.take_items(vec![Item::Register(page)], Some(place), Reader::Fold)
+                self.log_income(&key, unix_ms)?;
             }
-            Keepsake::LostPlan(transaction) => self.write(|it| it.log_lost_plan(&transaction)),
-            Keepsake::Terms(name) => self.change(|books| books.index_kept_terms(&name)),
+            Keepsake::Coin(coin) => _ = self.add_coin(&coin, true)?,
+            Keepsake::Address(number) => self.learn_address(number),
+            Keepsake::Register { place, page } => self.fold_old_register(place, &page)?,
+            Keepsake::LostPlan(transaction) => self.log_lost_plan(&transaction)?,
+            Keepsake::Terms(name) => self.index_kept_terms(&name),
             // The copy that ended the import first may have settled it since.
-            Keepsake::Sale { posting, .. } if self.read(|it| Ok(it.import.logged.is_done))? => {
-                self.write(|books| books.log_collected(&posting))
+            Keepsake::Sale { posting, .. } if self.import.logged.is_done => {
+                self.log_collected(&posting)?
             }
-            Keepsake::Sale { rank, posting } => {
-                self.change(|books| books.index_sale(rank, &posting))
-            }
+            Keepsake::Sale { rank, posting } => self.index_sale(rank, &posting),
         }
+        Ok(())
     }
 }

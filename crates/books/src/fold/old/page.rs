@@ -12,7 +12,7 @@ use crate::log::{Arrival, Income, TightArrival, TightPlan};
 use crate::plan::Plan;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Item {
+pub enum Item {
     Settled(Arrival),
     Genesis(Arrival, Box<Coin>),
     /// One of the wallet's transactions, whose spends are saved.
@@ -67,7 +67,7 @@ pub(crate) enum Item {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Letter {
+pub struct Letter {
     pub inbox: Inbox,
     pub note: Box<Note>,
 }

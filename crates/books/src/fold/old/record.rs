@@ -11,16 +11,15 @@ use super::intents::Certainty;
 use super::keepsakes::Keepsake;
 use super::page::{Item, Letter};
 use super::progress::{Import, Progress, placed_address};
-use crate::attachments::Attachment;
 use crate::books::Books;
-use crate::claim::{Claim, Collector};
+use crate::event::Event;
+use crate::fold::payout::old::Booking;
 use crate::order::Life;
-use crate::payout::old::Booking;
 use crate::plan::Plan;
-use crate::{Wallet, WalletError};
+use crate::{Attachment, WalletError};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Record {
+pub enum Record {
     /// It counts for the archive's next place, and for a hidden one.
     Place { place: u64, content: Content },
     /// The archive has no further page.
@@ -53,37 +52,6 @@ pub(crate) enum Record {
     Booked(Vec<Booking>),
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Content {
-    Page(Vec<Item>),
-    Empty,
-    /// Its cell is stalled.
-    Hidden,
-}
-
-/// Who takes a record in.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reader {
-    Fold,
-    /// A watch-only copy, ahead of the log.
-    Preview,
-}
-
-impl Reader {
-    fn progress(self, import: &mut Import) -> &mut Progress {
-        match self {
-            Self::Fold => &mut import.logged,
-            // It may go on from the log's, to read a gap that has reopened.
-            Self::Preview => {
-                if import.logged.is_done && !import.previewed.is_done {
-                    import.previewed = import.logged.clone();
-                }
-                &mut import.previewed
-            }
-        }
-    }
-}
-
 impl Record {
     /// Whether it can change a balance, the history or an answer about an id.
     pub fn is_news(&self) -> bool {
@@ -97,79 +65,114 @@ impl Record {
     }
 }
 
-impl Wallet {
-    pub(crate) fn fold_old(&self, record: Record) -> Result<(), WalletError> {
-        self.take_old(record, Reader::Fold)
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Content {
+    Page(Vec<Item>),
+    Empty,
+    /// Its cell is stalled.
+    Hidden,
+}
+
+/// Who takes a record in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    Fold,
+    /// A watch-only copy, ahead of the log.
+    Preview,
+}
+
+impl Reader {
+    pub fn progress(self, import: &mut Import) -> &mut Progress {
+        match self {
+            Self::Fold => &mut import.logged,
+            // It may go on from the log's, to read a gap that has reopened.
+            Self::Preview => {
+                if import.logged.is_done && !import.previewed.is_done {
+                    import.previewed = import.logged.clone();
+                }
+                &mut import.previewed
+            }
+        }
+    }
+}
+
+impl Books {
+    pub(in crate::fold) fn fold_old(
+        &mut self,
+        record: Record,
+        now_unix_ms: u64,
+    ) -> Result<(), WalletError> {
+        self.take_old(record, Reader::Fold, now_unix_ms)?;
+        Ok(if self.is_fenced { self.adopt_late() } else { Ok(()) }?)
     }
 
-    pub(super) fn preview_old(&self, record: Record) -> Result<(), WalletError> {
-        self.take_old(record, Reader::Preview)
+    /// Takes in ahead of the log what is certain of a record.
+    pub fn preview_old(&mut self, record: Record, now_unix_ms: u64) -> Result<(), WalletError> {
+        self.take_old(record, Reader::Preview, now_unix_ms)
     }
 
-    fn take_old(&self, record: Record, reader: Reader) -> Result<(), WalletError> {
+    fn take_old(&mut self, record: Record, reader: Reader, now: u64) -> Result<(), WalletError> {
         match record {
             Record::Place { place, content } => {
                 let is_hidden = matches!(content, Content::Hidden);
-                if self.advance(reader, |progress| progress.visit(place, is_hidden))?
+                if self.go_on(reader, |progress| progress.visit(place, is_hidden))
                     && let Content::Page(items) = content
                 {
-                    self.write(|books| books.index_lines(place, &items, self.view_keys()))?;
-                    self.take_items(items, Some(place), reader)?;
+                    self.index_lines(place, &items)?;
+                    items
+                        .into_iter()
+                        .try_for_each(|it| self.take_item(it, Some(place), reader, now))?;
                 }
-                self.watch_inboxes()
+                self.events.push(Event::Addresses);
             }
-            Record::Imported => self.advance(reader, |progress| progress.is_done = true),
-            Record::Facts(items) => self.take_items(items, None, reader),
+            Record::Imported => self.go_on(reader, |progress| progress.is_done = true),
+            Record::Facts(items) => {
+                items.into_iter().try_for_each(|it| self.take_item(it, None, reader, now))?
+            }
             // The log has overtaken this search for sales.
-            Record::Kept(_)
-                if reader == Reader::Preview && self.read(|it| Ok(it.import.logged.is_done))? =>
-            {
-                Ok(())
+            Record::Kept(_) if reader == Reader::Preview && self.import.logged.is_done => {}
+            Record::Kept(keepsakes) => {
+                keepsakes.into_iter().try_for_each(|it| self.fold_kept(it))?
             }
-            Record::Kept(keepsakes) => keepsakes.into_iter().try_for_each(|it| self.fold_kept(it)),
-            Record::Replaced(places) => self.advance(reader, |it| it.replaced.extend(places)),
-            Record::Free(keys) => self.write(|it| keys.iter().try_for_each(|key| it.log_free(key))),
-            Record::Unpaid { id, life } => self.write(|books| books.log_unpaid(&id, life)),
+            Record::Replaced(places) => self.go_on(reader, |it| it.replaced.extend(places)),
+            Record::Free(keys) => keys.iter().try_for_each(|key| self.log_free(key))?,
+            Record::Unpaid { id, life } => self.log_unpaid(&id, life)?,
             Record::Paid { id, transaction, order, total } => {
-                self.write(|books| books.log_paid(&id, transaction, order, total, reader))
+                self.log_paid(&id, transaction, order, total, reader)?;
             }
             Record::Intent { plan, coins, lives, certainty } => {
-                self.take_intent(plan, &coins, &lives, certainty, reader)
+                self.take_intent(plan, &coins, &lives, certainty, reader)?;
             }
             Record::Spent { transaction, is_burnt, unix_ms } => {
-                self.take_spent(transaction, is_burnt, unix_ms, reader)
+                let assembled =
+                    transaction.assemble(self.network).map_err(|_| WalletError::NewerFormat)?;
+                self.take_spent(&assembled, is_burnt, unix_ms, reader)?;
             }
-            Record::Posted(note) => self.change(|books| books.log_posted(&note)),
+            Record::Posted(note) => self.log_posted(&note),
             Record::Waived => {
-                self.advance(reader, |it| it.waived.extend(&it.hidden))?;
-                self.write(Books::waive_lost_plans)
+                self.go_on(reader, |it| it.waived.extend(&it.hidden));
+                self.waive_lost_plans()?;
             }
             Record::Searched { address_number, hidden } => {
-                self.advance(reader, |progress| progress.searched(address_number, hidden))
+                self.go_on(reader, |progress| progress.searched(address_number, hidden));
             }
-            Record::Unsold(key) => self.change(|books| books.log_unsold(&key)),
-            Record::Booked(bookings) => self.write(|books| books.fold_late_bookings(bookings)),
+            Record::Unsold(key) => self.log_unsold(&key),
+            Record::Booked(bookings) => self.fold_late_bookings(bookings)?,
         }
+        Ok(())
     }
 
-    fn advance<T>(
-        &self,
-        reader: Reader,
-        step: impl FnOnce(&mut Progress) -> T,
-    ) -> Result<T, WalletError> {
-        self.write(|books| Ok(books.change_import(|import| step(reader.progress(import)))))
+    fn go_on<T>(&mut self, reader: Reader, step: impl FnOnce(&mut Progress) -> T) -> T {
+        self.change_import(|import| step(reader.progress(import)))
     }
 
-    pub(super) fn take_items(
-        &self,
-        items: Vec<Item>,
+    fn take_item(
+        &mut self,
+        item: Item,
         place: Option<u64>,
         reader: Reader,
+        now: u64,
     ) -> Result<(), WalletError> {
-        items.into_iter().try_for_each(|item| self.take_item(item, place, reader))
-    }
-
-    fn take_item(&self, item: Item, place: Option<u64>, reader: Reader) -> Result<(), WalletError> {
         if let Some(income) = item.income() {
             // A decided page is as durable as the log, and its notes may have been cleared.
             return match (reader, place) {
@@ -178,46 +181,42 @@ impl Wallet {
             };
         }
         let date = place.unwrap_or(u64::MAX);
-        let adopt =
-            |number, note: Box<_>, since| Collector(self).adopt(Claim::new(number, *note), since);
         match item {
-            Item::Sent { plan, .. } => self.take_sent(plan, date, reader),
+            Item::Sent { plan, .. } => self.take_sent(plan, date, reader)?,
             Item::Planned(plan) => {
-                self.take_sent(plan.plan().ok_or(WalletError::NewerFormat)?, date, reader)
+                self.take_sent(plan.plan().ok_or(WalletError::NewerFormat)?, date, reader)?;
             }
-            Item::Recalled(posting, order) => {
-                self.write(|books| books.take_recalled(*posting, order, date, reader))
+            Item::Recalled(posting, order) => self.take_recalled(*posting, order, date, reader)?,
+            Item::Unsettled { address_number, note } => {
+                self.adopt_claim(address_number, *note, now)?
             }
-            Item::Unsettled { address_number, note } => adopt(address_number, note, self.unix_ms()),
             Item::Waiting { address_number, note, since_unix_ms } => {
-                adopt(address_number, note, since_unix_ms)
+                self.adopt_claim(address_number, *note, since_unix_ms)?;
             }
             Item::Unposted { inbox, note } => {
-                self.write(|books| books.keep_letter(&Letter { inbox: inbox.into(), note }))
+                self.keep_letter(&Letter { inbox: inbox.into(), note })?
             }
-            Item::Undelivered(letter) => self.write(|books| books.keep_letter(&letter)),
+            Item::Undelivered(letter) => self.keep_letter(&letter)?,
             Item::Addresses(count) => {
-                self.advance(reader, |progress| {
-                    progress.addresses = progress.addresses.max(count)
-                })?;
-                self.change(|books| books.learn_address(count))
+                self.go_on(reader, |progress| progress.addresses = progress.addresses.max(count));
+                self.learn_address(count);
             }
-            Item::PlacedAddress => self.change(|books| {
-                place.and_then(placed_address).into_iter().for_each(|it| books.learn_address(it));
-            }),
+            Item::PlacedAddress => {
+                place.and_then(placed_address).into_iter().for_each(|it| self.learn_address(it));
+            }
             Item::Attachment(name, value) if reader == Reader::Fold => {
-                self.write(|books| books.log_attachment(&name, &value).map(drop))
+                self.log_attachment(&name, &value)?;
             }
+            Item::Attachment(name, _)
+                if self.attachment(&name)?.is_some_and(|it| it.is_archived) => {}
             Item::Attachment(name, value) => {
-                if self.attachment(&name)?.is_some_and(|known| known.is_archived) {
-                    return Ok(());
-                }
-                self.change(|books| books.show(&Attachment { name, value, is_archived: true }))
+                self.show(&Attachment { name, value, is_archived: true })
             }
             Item::Register(page) if reader == Reader::Fold => {
-                self.write(|books| Ok(books.fold_old_register(date, &page)))?
+                self.fold_old_register(date, &page)?
             }
-            _ => Ok(()),
+            _ => {}
         }
+        Ok(())
     }
 }

@@ -16,31 +16,19 @@ use super::keepsakes::Keepsake;
 use super::page::{Item, Letter};
 use super::progress::Read;
 use super::record::Record;
-use crate::attachments::{ATTACHMENTS, Attachment};
-use crate::books::{Books, Fate, HEAD, PARKED, PARKED_SINCE, Totals, missing};
+use crate::books::{Books, Fate, Totals, missing};
 use crate::claim::Claim;
+use crate::fold::tables::{
+    ATTACHMENTS, HEAD, OBSOLETE, OLD_CHORES, OUTBOX, PARKED, PARKED_SINCE, PASSED_PLACES, REFUSED,
+    REGISTER, SIGNING, WAITING_PAGES,
+};
 use crate::history::Cause;
 use crate::keyring::Keyring;
 use crate::log::Chore;
 use crate::order::{Life, Refusal};
 use crate::plan::{Built, Plan, bare_coin};
-use crate::{Wallet, WalletError};
+use crate::{Attachment, WalletError};
 
-/// Transaction to [`Signing`], for those that were decided and not saved.
-const SIGNING: Table = Table(6);
-/// Serial to [`OldChore`].
-const CHORES: Table = Table(11);
-/// Note id to letter.
-const OUTBOX: Table = Table(13);
-/// Id to its last refusal, and its life.
-const REFUSED: Table = Table(16);
-/// Number to itself and a date, for pages with unpaid notes.
-const WAITING_PAGES: Table = Table(21);
-/// Number to itself and whether it is closed, for places that were passed over.
-const PASSED_PLACES: Table = Table(26);
-const REGISTER: Table = Table(41);
-/// Those above that nothing reads any more, and the ones that ordered invoices, dated refusals or guarded slots.
-const OBSOLETE: [u8; 16] = [6, 11, 13, 21, 26, 31, 32, 33, 34, 35, 36, 37, 38, 45, 52, 53];
 /// In [`PARKED_SINCE`], once a note has been left to the archive alone.
 const HAS_SLEPT: &[u8] = b"has-slept";
 
@@ -162,7 +150,7 @@ impl Books {
     }
 
     fn upgrade_chores(&mut self, format: u32) -> Result<(), StoreError> {
-        for (_, chore) in self.range(CHORES, &[], usize::MAX)? {
+        for (_, chore) in self.range(OLD_CHORES, &[], usize::MAX)? {
             match chore {
                 OldChore::Archive(item) => self.log_old_later(Record::Facts(vec![item])),
                 OldChore::Clear { address_number, note } => {
@@ -209,7 +197,7 @@ impl Books {
         }
         // Nobody has been told the outcome of those with no id, and once they end nothing else shows that.
         for order in plans.iter().flat_map(|plan| &plan.orders).filter(|it| it.id.is_none()) {
-            let terms = Wallet::terms(order);
+            let terms = order.terms();
             if self.minted_id(&terms)?.is_none() {
                 self.keep_minted_id(&terms, "");
             }

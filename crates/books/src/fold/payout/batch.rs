@@ -16,7 +16,7 @@ const PREFIX: &str = "rows-";
 
 /// Items that follow each other, at one version of their payout.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Batch {
+pub struct Batch {
     pub payout: Key,
     pub version: u32,
     pub items: Range<u32>,

@@ -14,25 +14,20 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::TxId;
 use thistle_payout_rules::{Mark, Name, Place, Request};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_store::{StoreError, StoreExt};
 
 use super::batch::Batch;
 use super::items::{Standing, State, Terms};
 use super::record::{Cancel, Change, Record};
-use crate::books::{Books, HEAD, missing};
-use crate::order::{Life, Stop, requests_for, requests_met};
+use crate::books::{Books, missing, requests_for, requests_met};
+use crate::fold::tables::{CANCELS_DONE, HEAD, REQUESTS_SENT, SINGLES};
+use crate::order::{Life, Stop};
 use crate::payment::{Destination, Line, Order};
 
-/// The nonces of the cancels that have counted.
-const CANCELS_DONE: Table = Table(87);
-/// A request's id to the place of the last single payment that may be for it.
-const REQUESTS_SENT: Table = Table(146);
-/// A transaction with single payments to its place.
-const SINGLES: Table = Table(147);
 const CLOCK: &[u8] = b"payout-clock";
 
 /// Earlier places are numbers in this copy's history, which only the guard compares.
-pub(super) const AFTER_FENCE: Place = 1 << 48;
+pub const AFTER_FENCE: Place = 1 << 48;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Clock {
@@ -43,12 +38,12 @@ struct Clock {
 
 impl Books {
     /// What the fence does to payouts.
-    pub(crate) fn begin_items(&mut self) -> Result<(), StoreError> {
+    pub(in crate::fold) fn begin_items(&mut self) -> Result<(), StoreError> {
         self.clear_items()?;
         self.adopt_old_payouts()
     }
 
-    pub(crate) fn fold_payout(&mut self, record: Record) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_payout(&mut self, record: Record) -> Result<(), StoreError> {
         match record {
             Record::Cancel(cancel) => self.fold_cancel(&cancel),
             record if !self.is_fenced => self.fold_old_payout(record),
@@ -134,7 +129,7 @@ impl Books {
         self.stop_payout(self.standing_or_new(&name)?)
     }
 
-    pub(super) fn has_counted(&self, nonce: &[u8; 16]) -> Result<bool, StoreError> {
+    pub fn has_counted(&self, nonce: &[u8; 16]) -> Result<bool, StoreError> {
         Ok(self.store.get(CANCELS_DONE, nonce)?.is_some())
     }
 
@@ -152,7 +147,7 @@ impl Books {
     }
 
     /// Whether an intent could take the batch's items now.
-    pub(crate) fn admits_batch(&self, batch: &Batch) -> Result<bool, StoreError> {
+    pub fn admits_batch(&self, batch: &Batch) -> Result<bool, StoreError> {
         let Some(payout) = self.standing_by_key(&batch.payout)? else { return Ok(false) };
         if !self.is_fenced || payout.held_since.is_some() || payout.version != batch.version {
             return Ok(false);
@@ -167,7 +162,7 @@ impl Books {
     }
 
     /// What the batch pays. An intent has only its id.
-    pub(crate) fn lines_of(&self, batch: &Batch) -> Result<Vec<Line>, StoreError> {
+    pub fn lines_of(&self, batch: &Batch) -> Result<Vec<Line>, StoreError> {
         let Some(payout) = self.standing_by_key(&batch.payout)? else { return Ok(Vec::new()) };
         let mut lines = Vec::new();
         for number in batch.items.clone() {
@@ -191,7 +186,7 @@ impl Books {
     }
 
     /// Whether it is a single payment of a request that an unpaid item has, or is about to pay.
-    pub(crate) fn pays_reserved(&self, order: &Order) -> Result<bool, StoreError> {
+    pub fn pays_reserved(&self, order: &Order) -> Result<bool, StoreError> {
         for request in self.requests_sent_by(order) {
             if self.is_reserved(&request)?
                 || order.id.as_ref() == Some(&request) && self.is_due_as_row(&request, order)?
@@ -229,7 +224,11 @@ impl Books {
     }
 
     /// Takes in an order of an intent that counts.
-    pub(crate) fn fold_order(&mut self, order: &Order, paid_by: TxId) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_order(
+        &mut self,
+        order: &Order,
+        paid_by: TxId,
+    ) -> Result<(), StoreError> {
         if !self.is_fenced {
             return self.fold_logged_order(order);
         }
@@ -248,7 +247,7 @@ impl Books {
         Ok(())
     }
 
-    pub(crate) fn fold_end(
+    pub(in crate::fold) fn fold_end(
         &mut self,
         transaction: &TxId,
         is_burnt: bool,
@@ -265,12 +264,12 @@ impl Books {
     }
 
     /// `None` if it came before the fence.
-    pub(super) fn place_of_singles(&self, paid_by: &TxId) -> Result<Option<Place>, StoreError> {
+    pub fn place_of_singles(&self, paid_by: &TxId) -> Result<Option<Place>, StoreError> {
         self.store.load(SINGLES, &paid_by.0.0)
     }
 
     /// The place of the last record that counted.
-    pub(super) fn last_place(&self) -> Result<Place, StoreError> {
+    pub fn last_place(&self) -> Result<Place, StoreError> {
         Ok(self.clock()?.now)
     }
 

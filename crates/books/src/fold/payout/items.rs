@@ -10,33 +10,19 @@ use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use crate::StopsHeard;
 use crate::books::{Books, missing};
+use crate::fold::tables::{ADOPTED, BATCHES, BY_PAYEE, ITEMS, NUMBERS, PAYOUTS, RESERVED, TAKERS};
 use crate::payment::{Destination, Line};
 
-/// [`Key`] to [`Standing`].
-const PAYOUTS: Table = Table(140);
-/// The numbers of a payout and of an item to that [`Item`].
-const ITEMS: Table = Table(141);
-/// The same, after its payee.
-const BY_PAYEE: Table = Table(142);
-/// A payout's number and a batch's id to the items that it has taken.
-const BATCHES: Table = Table(143);
-/// A transaction that has not ended to the payout and the id of each of its batches.
-const TAKERS: Table = Table(144);
-/// A request's id to how many unpaid items have it.
-const RESERVED: Table = Table(145);
-/// The complement of each payout's number, so that the highest comes first, to that number.
-const NUMBERS: Table = Table(151);
-
 /// The start of a hash of a payout's name.
-pub(crate) type Key = [u8; 16];
+pub type Key = [u8; 16];
 
-pub(super) fn key_of(name: &Name) -> Key {
+pub fn key_of(name: &Name) -> Key {
     *hash("thistle/payout-name", name).0.first_chunk().expect("a hash is longer")
 }
 
 /// All of a payout but its items.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Standing {
+pub struct Standing {
     pub name: Name,
     pub number: u32,
     pub version: u32,
@@ -55,7 +41,7 @@ pub(crate) struct Standing {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Item {
+pub struct Item {
     pub mark: Mark,
     /// Earlier releases kept only the mark.
     pub terms: Option<Terms>,
@@ -63,7 +49,7 @@ pub(crate) struct Item {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum State {
+pub enum State {
     Unpaid,
     /// Committed, and paid once the batch's id has its receipt.
     Taken {
@@ -76,7 +62,7 @@ pub(crate) enum State {
 
 /// A row, with bare keys as in a [`Line`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Terms {
+pub struct Terms {
     pub to: PublicKeys,
     pub amount: Amount,
     pub memo: String,
@@ -112,7 +98,7 @@ fn batch_key(payout: u32, id: &str) -> Vec<u8> {
 
 impl Books {
     /// The rows whose keys begin with the first `shared` bytes of `from`, each with the rest of its key.
-    pub(super) fn rows_from<T: BorshDeserialize>(
+    pub(crate) fn rows_from<T: BorshDeserialize>(
         &self,
         table: Table,
         from: &[u8],
@@ -129,16 +115,16 @@ impl Books {
         found.into_iter().collect()
     }
 
-    pub(crate) fn standing_by_key(&self, key: &Key) -> Result<Option<Standing>, StoreError> {
+    pub fn standing_by_key(&self, key: &Key) -> Result<Option<Standing>, StoreError> {
         self.store.load(PAYOUTS, key)
     }
 
-    pub(crate) fn standing_of(&self, name: &Name) -> Result<Option<Standing>, StoreError> {
+    pub fn standing_of(&self, name: &Name) -> Result<Option<Standing>, StoreError> {
         self.standing_by_key(&key_of(name))
     }
 
     /// A new one has its number only until another is saved.
-    pub(crate) fn standing_or_new(&self, name: &Name) -> Result<Standing, StoreError> {
+    pub fn standing_or_new(&self, name: &Name) -> Result<Standing, StoreError> {
         if let Some(known) = self.standing_of(name)? {
             return Ok(known);
         }
@@ -157,35 +143,31 @@ impl Books {
         })
     }
 
-    pub(crate) fn save_standing(&mut self, standing: &Standing) {
+    pub(super) fn save_standing(&mut self, standing: &Standing) {
         self.store.save(PAYOUTS, &key_of(&standing.name), standing);
         self.store.save(NUMBERS, &(!standing.number).to_be_bytes(), &standing.number);
     }
 
     /// By their numbers.
-    pub(crate) fn standings(&self) -> Result<Vec<Standing>, StoreError> {
+    pub fn standings(&self) -> Result<Vec<Standing>, StoreError> {
         let found = self.range::<Standing>(PAYOUTS, &[], usize::MAX)?;
         let mut all = Vec::from_iter(found.into_iter().map(|(_, it)| it));
         all.sort_by_key(|it| it.number);
         Ok(all)
     }
 
-    pub(crate) fn item(&self, payout: u32, number: u32) -> Result<Option<Item>, StoreError> {
+    pub fn item(&self, payout: u32, number: u32) -> Result<Option<Item>, StoreError> {
         self.store.load(ITEMS, &item_key(payout, number))
     }
 
     /// By their numbers, from 0.
-    pub(crate) fn items(&self, payout: u32) -> Result<Vec<Item>, StoreError> {
+    pub fn items(&self, payout: u32) -> Result<Vec<Item>, StoreError> {
         let found = self.rows_from(ITEMS, &payout.to_be_bytes(), size_of::<u32>())?;
         Ok(found.into_iter().map(|(_, item)| item).collect())
     }
 
     /// The items for the payee in the payouts from this number on, each with its payout's number.
-    pub(super) fn items_to(
-        &self,
-        payee: &Payee,
-        from: u32,
-    ) -> Result<Vec<(u32, Item)>, StoreError> {
+    pub fn items_to(&self, payee: &Payee, from: u32) -> Result<Vec<(u32, Item)>, StoreError> {
         let from = [&payee[..], &from.to_be_bytes()].concat();
         let item = |(key, ()): (Vec<u8>, ())| {
             let item = self.store.load(ITEMS, &key)?.ok_or_else(|| missing("payouts"))?;
@@ -195,12 +177,12 @@ impl Books {
     }
 
     /// Whether an unpaid item has the request with this id.
-    pub(super) fn is_reserved(&self, request: &str) -> Result<bool, StoreError> {
+    pub(crate) fn is_reserved(&self, request: &str) -> Result<bool, StoreError> {
         Ok(self.store.get(RESERVED, request.as_bytes())?.is_some())
     }
 
     /// Adds an unpaid item, and returns its number. Like all that follows, it leaves the standing to be saved.
-    pub(crate) fn add_item(
+    pub(super) fn add_item(
         &mut self,
         payout: &mut Standing,
         mark: Mark,
@@ -227,7 +209,7 @@ impl Books {
         self.tally(payout, &item, 1)
     }
 
-    pub(crate) fn set_state(
+    pub(super) fn set_state(
         &mut self,
         payout: &mut Standing,
         number: u32,
@@ -252,7 +234,7 @@ impl Books {
     }
 
     /// Gives the items to the batch. If it has a `transaction`, a burn of that gives them back.
-    pub(crate) fn take_items(
+    pub(super) fn take_items(
         &mut self,
         payout: &mut Standing,
         items: Range<u32>,
@@ -288,7 +270,7 @@ impl Books {
     }
 
     /// The ids that have taken the payout's items.
-    pub(crate) fn batches(&self, payout: u32) -> Result<Vec<String>, StoreError> {
+    pub fn batches(&self, payout: u32) -> Result<Vec<String>, StoreError> {
         let found =
             self.rows_from::<Range<u32>>(BATCHES, &payout.to_be_bytes(), size_of::<u32>())?;
         Ok(found.iter().map(|(id, _)| String::from_utf8_lossy(id).into_owned()).collect())
@@ -296,9 +278,7 @@ impl Books {
 
     /// Empties the tables, which before the fence hold only a preview of old payouts.
     pub(super) fn clear_items(&mut self) -> Result<(), StoreError> {
-        for table in
-            [PAYOUTS, NUMBERS, ITEMS, BY_PAYEE, BATCHES, TAKERS, RESERVED, super::old::ADOPTED]
-        {
+        for table in [PAYOUTS, NUMBERS, ITEMS, BY_PAYEE, BATCHES, TAKERS, RESERVED, ADOPTED] {
             let mut keys = Vec::new();
             self.store.scan(table, &[], &mut |key, _| {
                 keys.push(key.to_vec());

@@ -10,7 +10,7 @@ use thistle_store::short::{List, Number, Text};
 use super::old;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Record {
+pub enum Record {
     /// Of releases 0.5.0 and 0.6.0. It is void after the fence.
     Book(old::Book),
     /// Closes the name as an id, and holds its payout.
@@ -28,7 +28,7 @@ pub(crate) enum Record {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Cancel {
+pub struct Cancel {
     pub name: String,
     /// An old backup may still hold the cancel, and must not stop a payout that has been run again.
     pub nonce: [u8; 16],
@@ -37,7 +37,7 @@ pub(crate) struct Cancel {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TightRow {
+pub struct TightRow {
     pub to: Payee,
     pub amount: Amount,
     pub memo: Text,
@@ -45,18 +45,18 @@ pub(crate) struct TightRow {
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Payee {
+pub enum Payee {
     New(PublicKeys),
     /// Addresses are numbered as the log's rows first bring them.
     Known(u32),
 }
 
 /// The start of a hash of the rows of one [`Record::Rows`].
-pub(crate) type RowsHash = [u8; 16];
+pub type RowsHash = [u8; 16];
 
 /// Creates, amends or opens a payout. It counts whole or not at all.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Change {
+pub struct Change {
     pub payout: Name,
     /// The payout's version, and the fold's place, when its writer checked it.
     pub version: u32,
@@ -71,7 +71,7 @@ pub(crate) struct Change {
 
 /// Numbers of items, as runs: each has its first number and its length.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Numbers(List<(Number<u32>, Number<u32>)>);
+pub struct Numbers(List<(Number<u32>, Number<u32>)>);
 
 impl Numbers {
     pub fn iter(&self) -> impl Iterator<Item = u32> {

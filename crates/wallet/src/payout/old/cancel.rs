@@ -3,12 +3,9 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use thistle_payout_rules::Digest;
-use thistle_store::StoreError;
+use thistle_books::payout::old::Name;
+use thistle_books::{Books, is_derived};
 
-use super::rows::Name;
-use crate::books::Books;
-use crate::order::is_derived;
 use crate::search::Search;
 use crate::{Wallet, WalletError};
 
@@ -21,21 +18,6 @@ pub(crate) struct OldFate {
     pub may_miss_batches: bool,
     pub has_nameless: bool,
     pub may_be_nameless: bool,
-}
-
-impl Books {
-    /// Whether a draft with this id must wait for a cancel. Its booking may have yet to be imported.
-    pub fn is_payout_being_cancelled(&self, id: &str) -> Result<bool, StoreError> {
-        if Digest::in_id(id).is_none() {
-            return Ok(false);
-        }
-        let payout = self.payout_of(id)?;
-        if payout.is_none() && self.import.is_needless {
-            return Ok(false);
-        }
-        let is_meant = |name: &String| payout.as_ref().is_none_or(|own| own.given() == Some(name));
-        Ok(self.names_being_cancelled()?.iter().any(is_meant))
-    }
 }
 
 impl Wallet {

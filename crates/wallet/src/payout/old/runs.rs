@@ -7,20 +7,20 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use thistle_payout_rules::{Mark, Objection, Row};
+use thistle_books::log;
+use thistle_books::payout::old::Booking;
+use thistle_books::payout::{ROWS_PER_BATCH, State, old};
+use thistle_payout_rules::{Digest, Mark, Objection, Row};
 
-use super::rows::{self, Booking, Digest};
-use crate::payout::booking::{Payout, PayoutError};
-use crate::payout::items::State;
+use crate::payout::booking::{Booked, Payout, PayoutError};
 use crate::payout::results::{READS_IN_FLIGHT, Results, RowResult, Status};
-use crate::payout::{Booked, ROWS_PER_BATCH};
-use crate::{Payee, Payment, Recipient, Wallet, WalletError, log, migrate};
+use crate::{Payee, Payment, Recipient, Wallet, WalletError};
 
 /// Keeps a record far below the log's limit.
 const BOOKINGS_PER_RECORD: usize = 100;
 
 /// What one run has asked of earlier releases.
-pub(in crate::payout) struct Looks {
+pub(crate) struct Looks {
     id: Option<String>,
     /// That of the file under the `id`, for a seed that an earlier release may have used.
     digest: Option<Digest>,
@@ -86,7 +86,7 @@ impl<'a> Payout<'a> {
             let is_cut_otherwise = books.has_own_booking(digest)?;
             for (number, rows) in file.rows().chunks(ROWS_PER_BATCH).enumerate() {
                 let id = digest.batch_id(number);
-                if !books.import.is_needless
+                if !books.import().is_needless
                     && books.payout_of(&id)?.is_none()
                     && (!is_cut_otherwise || books.has_batch_paid(&id)?)
                 {
@@ -144,11 +144,11 @@ impl<'a> Payout<'a> {
         let namesake = wallet.standing(&self.name)?;
         let payout = match wallet.read(|books| books.payout_of_file(digest))? {
             Some(booked) => booked,
-            None if namesake.born.is_none() => rows::Name::new(self.old.id.as_deref(), digest),
+            None if namesake.born.is_none() => old::Name::new(self.old.id.as_deref(), digest),
             // Its id was ended for good, or corrected. The check says how the file differs.
             None if namesake.was_stopped || namesake.held_since.is_some() => return Ok(false),
             // To that release each file was a payout of its own.
-            None => rows::Name::Forgotten(digest),
+            None => old::Name::Forgotten(digest),
         };
         let booking = |(id, rows): Cut| {
             let rows = rows.iter().map(|(mark, _)| (*mark, 0)).collect();
@@ -156,7 +156,7 @@ impl<'a> Payout<'a> {
         };
         let bookings = cuts.into_iter().take(BOOKINGS_PER_RECORD).map(booking).collect();
         wallet.upgrade().await?;
-        wallet.record(&log::Record::Old(migrate::Record::Booked(bookings))).await?;
+        wallet.record(&log::Record::Old(thistle_books::old::Record::Booked(bookings))).await?;
         Ok(true)
     }
 

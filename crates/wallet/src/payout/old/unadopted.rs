@@ -4,20 +4,17 @@
 
 use std::collections::HashMap;
 
+use thistle_books::payout::old;
+use thistle_books::payout::old::{Knowledge, OldFile, birth};
+use thistle_books::{Books, Order};
 use thistle_payout_rules::{Dealing, Name, Payee, Place, Summary, names_near};
 use thistle_store::StoreError;
 
-use super::adopt::birth;
-use super::register::Knowledge;
-use super::rows;
-use super::unbooked::OldFile;
-use crate::books::Books;
-use crate::payment::Order;
-use crate::payout::Aim;
+use crate::payout::booking::Aim;
 use crate::{OpenOrder, Payment, Wallet, WalletError};
 
 #[derive(Default)]
-pub(in crate::payout) struct Unadopted {
+pub(crate) struct Unadopted {
     pub payouts: Vec<Summary>,
     pub dealings: HashMap<Payee, Vec<Dealing>>,
     /// One of them has paid under the id in hand.
@@ -60,7 +57,7 @@ impl Unadopted {
         began: Option<Place>,
     ) -> Result<(), StoreError> {
         let guessed = match &file.payout {
-            rows::Name::Given(id) => Name::new(id).ok(),
+            old::Name::Given(id) => Name::new(id).ok(),
             _ => None,
         };
         // To that release each file was a payout of its own. Another under its id is likely a correction.

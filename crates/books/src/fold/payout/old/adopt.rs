@@ -6,23 +6,22 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_payout_rules::{Name, Place};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_payout_rules::{Digest, Name, Place};
+use thistle_store::{StoreError, StoreExt};
 
 use super::register::{Date, IN_THE_LOG, Knowledge};
-use super::rows::{self, Booking, Digest};
+use super::rows;
+use super::rows::Booking;
 use crate::StopsHeard;
-use crate::books::{Books, HEAD, IdState};
+use crate::books::Books;
+use crate::fold::logged::IdState;
+use crate::fold::payout::items::{Standing, State};
+use crate::fold::tables::{ADOPTED, DECIDED_AFTER, HEAD};
 use crate::history::Direction;
 use crate::order::Life;
-use crate::payout::items::{Standing, State};
 
-/// A booked id to [`Adopted`].
-pub(in crate::payout) const ADOPTED: Table = Table(159);
 /// The register's version when its bookings were last adopted.
 const ADOPTED_VERSION: &[u8] = b"payouts-adopted";
-/// Of release 0.6.0: a batch's id to the length of the history when its intent was folded.
-const DECIDED_AFTER: Table = Table(131);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Adopted {
@@ -41,14 +40,14 @@ enum Fate {
 }
 
 /// Orders old payouts among themselves, and before all that follows the fence.
-pub(super) fn birth((place, order): Date) -> Place {
+pub fn birth((place, order): Date) -> Place {
     const BITS: u32 = 23;
     (place.min(1 << BITS) << BITS) + order.min((1 << BITS) - 1)
 }
 
 impl Books {
     /// Fills the emptied tables of items.
-    pub(in crate::payout) fn adopt_old_payouts(&mut self) -> Result<(), StoreError> {
+    pub(in crate::fold) fn adopt_old_payouts(&mut self) -> Result<(), StoreError> {
         self.adopt_bookings()?;
         for (name, old) in self.cancelled_names()? {
             let Ok(name) = Name::new(&name) else { continue };
@@ -68,7 +67,7 @@ impl Books {
     }
 
     /// Takes in what the importer has logged since the fence.
-    pub(crate) fn adopt_late(&mut self) -> Result<(), StoreError> {
+    pub(in crate::fold) fn adopt_late(&mut self) -> Result<(), StoreError> {
         if self.store.load(HEAD, ADOPTED_VERSION)? != Some(self.version()?)
             && self.adopt_bookings()?
         {
@@ -87,7 +86,7 @@ impl Books {
     }
 
     /// The booked ids that may have paid in their old slots.
-    pub(super) fn unseen_batches(&self) -> Result<Vec<String>, StoreError> {
+    pub fn unseen_batches(&self) -> Result<Vec<String>, StoreError> {
         let mut unseen = Vec::new();
         for (id, _) in self.booked_ids()? {
             unseen.extend((self.fate_of_old(&id)? == Fate::Unseen).then_some(id));
@@ -96,7 +95,7 @@ impl Books {
     }
 
     /// The payout that a booking is part of.
-    pub(super) fn name_of_old(&self, payout: &rows::Name, id: &str) -> Result<Name, StoreError> {
+    pub fn name_of_old(&self, payout: &rows::Name, id: &str) -> Result<Name, StoreError> {
         let known = match payout {
             rows::Name::Forgotten(file) => self.payout_of_file(*file)?,
             _ => None,
@@ -191,7 +190,7 @@ impl Books {
     }
 
     /// Where the batch stands in this copy's history, among the single payments. They end in any order.
-    pub(super) fn place_of_old(&self, id: &str) -> Result<Place, StoreError> {
+    pub fn place_of_old(&self, id: &str) -> Result<Place, StoreError> {
         let first = self.receipt(id)?.and_then(|(_, receipt)| receipt.outputs.first().copied());
         let posted = first.map(|it| self.sequence_of(Direction::Out, &it.key)).transpose()?;
         let decided = self.store.load(DECIDED_AFTER, id.as_bytes())?;

@@ -1,38 +1,27 @@
 //! What releases up to 0.6.0 logged of payouts: which rows are bound to which ids, and which of those may pay.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_store::{StoreError, StoreExt, Table};
+use thistle_payout_rules::Digest;
+use thistle_store::{StoreError, StoreExt};
 
-use super::rows::{Booking, Digest, Name};
-use crate::books::{Books, IdState};
+use super::rows::{Booking, Name};
+use crate::books::Books;
+use crate::fold::logged::IdState;
+use crate::fold::payout::record::Record;
+use crate::fold::tables::{
+    BOOKED_IDS, BOOKINGS, CANCELLED_AFTER, KNOWLEDGE, OLD_NAMES, REGISTER_VERSION, TAKEN_OVER,
+    UNBOOKED,
+};
 use crate::order::Refusal;
 use crate::payment::{Line, Order};
-use crate::payout::Record;
 use crate::{StopsHeard, WalletError};
 
-/// One value: how many changes a booking must have seen.
-const VERSION: Table = Table(80);
-/// [`Date`] to [`Booking`].
-const BOOKINGS: Table = Table(81);
-/// A booked id to where it is [`Filed`].
-const BATCHES: Table = Table(82);
-/// An `--id`, or any id that was cancelled by name, to its [`Standing`].
-const NAMES: Table = Table(83);
-/// The ids that a takeover has closed.
-const CLOSED: Table = Table(84);
-/// A batch's id to [`Unbooked`], if it paid with no booking.
-const UNBOOKED: Table = Table(85);
-/// A paid id to [`Knowledge`]. This copy writes it ahead of the log, so no entry's count depends on it.
-const KNOWLEDGE: Table = Table(86);
-/// A stopped name to the length of this copy's history when it was cancelled. Earlier releases kept none.
-const CANCELLED_AFTER: Table = Table(158);
-
 /// The place of what the log itself has booked: after every page of an earlier release.
-pub(super) const IN_THE_LOG: u64 = u64::MAX;
+pub(crate) const IN_THE_LOG: u64 = u64::MAX;
 
 /// It counts whole or not at all.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Book {
+pub struct Book {
     /// The register's version, and the payout's count of cancels, as its writer saw them.
     pub seen: (u64, u64),
     pub payout: Name,
@@ -43,20 +32,20 @@ pub(crate) struct Book {
 
 /// A page of the register that releases 0.3.0 and 0.4.0 kept.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum OldPage {
+pub enum OldPage {
     Bookings(Vec<Booking>),
     /// Ids that a takeover has closed for good, each with whether it had paid first.
     TakenOver(Vec<(String, bool)>),
 }
 
 /// The place of an earlier release's page, or [`IN_THE_LOG`], and then the order of folding.
-pub(super) type Date = (u64, u64);
+pub type Date = (u64, u64);
 
 /// A batch's payout, and the place of its booking.
 type Filed = (Name, u64);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Standing {
+pub struct Standing {
     /// Each with the place of its booking.
     pub batches: Vec<(String, u64)>,
     pub cancels: u64,
@@ -67,14 +56,14 @@ pub(super) struct Standing {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Unbooked {
+pub struct Unbooked {
     pub date: Date,
     pub lines: Vec<Line>,
 }
 
 /// Whether a batch's user knows that it is paid. A later variant overrides an earlier one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) enum Knowledge {
+pub enum Knowledge {
     /// An earlier release archived the payment, which is all that it recorded of a run's end.
     Archived,
     /// One of its takeovers found it paid.
@@ -83,7 +72,7 @@ pub(super) enum Knowledge {
 }
 
 impl Books {
-    pub fn fold_old_payout(&mut self, record: Record) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_old_payout(&mut self, record: Record) -> Result<(), StoreError> {
         match record {
             Record::Book(book) => self.fold_book(book),
             Record::ReportedBatches(ids) => {
@@ -105,12 +94,12 @@ impl Books {
             }
         }
         self.count_change()?;
-        book.closes.iter().for_each(|id| self.store.save(CLOSED, id.as_bytes(), &()));
+        book.closes.iter().for_each(|id| self.store.save(TAKEN_OVER, id.as_bytes(), &()));
         self.add_bookings(IN_THE_LOG, book.bookings)?;
         self.change_standing(&book.payout, |it| it.is_stopped = false)
     }
 
-    pub fn fold_old_cancel(&mut self, name: &str) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_old_cancel(&mut self, name: &str) -> Result<(), StoreError> {
         let heard = self.hear_stop()?;
         if !self.standing(&Name::Given(name.to_owned()))?.is_stopped {
             self.store.save(CANCELLED_AFTER, name.as_bytes(), &self.totals.last_sequence);
@@ -121,7 +110,11 @@ impl Books {
     }
 
     /// Takes in a page of the register that an earlier release wrote at this place of its archive.
-    pub fn fold_old_register(&mut self, place: u64, page: &[u8]) -> Result<(), WalletError> {
+    pub(in crate::fold) fn fold_old_register(
+        &mut self,
+        place: u64,
+        page: &[u8],
+    ) -> Result<(), WalletError> {
         self.count_change()?;
         match borsh::from_slice(page).map_err(|_| WalletError::NewerFormat)? {
             OldPage::Bookings(bookings) => self.add_bookings(place, bookings)?,
@@ -129,7 +122,7 @@ impl Books {
                 for (id, is_paid) in fates {
                     match is_paid {
                         true => self.raise_knowledge(&id, Knowledge::Found)?,
-                        false => self.store.save(CLOSED, id.as_bytes(), &()),
+                        false => self.store.save(TAKEN_OVER, id.as_bytes(), &()),
                     }
                 }
             }
@@ -138,7 +131,10 @@ impl Books {
     }
 
     /// Takes in the bookings that a run has made for a file of release 0.2.0.
-    pub fn fold_late_bookings(&mut self, bookings: Vec<Booking>) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_late_bookings(
+        &mut self,
+        bookings: Vec<Booking>,
+    ) -> Result<(), StoreError> {
         for booking in &bookings {
             if let IdState::Taken { transaction, .. } = self.id_state(&booking.id)? {
                 self.explain(&transaction)?;
@@ -148,7 +144,7 @@ impl Books {
     }
 
     /// Takes in whom an earlier release has paid under an id: all its lines, or one more.
-    pub fn fold_old_rows(
+    pub(in crate::fold) fn fold_old_rows(
         &mut self,
         place: u64,
         id: &str,
@@ -163,7 +159,7 @@ impl Books {
 
     /// Takes in an order of one of the log's own intents. With no booking its id only looks like a batch's,
     /// unless a gap hides that. It voids a booking all the same, as in every copy that has folded it before.
-    pub fn fold_logged_order(&mut self, order: &Order) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_logged_order(&mut self, order: &Order) -> Result<(), StoreError> {
         let Some(id) = order.id.as_ref().filter(|id| Digest::in_id(id).is_some()) else {
             return Ok(());
         };
@@ -181,7 +177,7 @@ impl Books {
     }
 
     /// Takes in an order of an earlier release's intent that counts.
-    pub fn fold_paid_order(&mut self, order: &Order) -> Result<(), StoreError> {
+    pub(in crate::fold) fn fold_paid_order(&mut self, order: &Order) -> Result<(), StoreError> {
         order.id.iter().try_for_each(|id| self.fold_paid_rows(IN_THE_LOG, id, &order.lines, true))
     }
 
@@ -218,7 +214,7 @@ impl Books {
             }
             let date = (place, self.count_change()?);
             self.store.save(BOOKINGS, &[date.0, date.1].map(u64::to_be_bytes).concat(), &booking);
-            self.store.save(BATCHES, booking.id.as_bytes(), &(&booking.payout, place));
+            self.store.save(BOOKED_IDS, booking.id.as_bytes(), &(&booking.payout, place));
             self.change_standing(&booking.payout, |it| {
                 it.batches.push((booking.id.clone(), place))
             })?;
@@ -238,26 +234,26 @@ impl Books {
         Ok(self.standing(&payout)?.is_stopped.then_some(Refusal::Withdrawn))
     }
 
-    pub(super) fn version(&self) -> Result<u64, StoreError> {
-        Ok(self.store.load(VERSION, &[])?.unwrap_or(0))
+    pub fn version(&self) -> Result<u64, StoreError> {
+        Ok(self.store.load(REGISTER_VERSION, &[])?.unwrap_or(0))
     }
 
     fn count_change(&mut self) -> Result<u64, StoreError> {
         let version = self.version()? + 1;
-        self.store.save(VERSION, &[], &version);
+        self.store.save(REGISTER_VERSION, &[], &version);
         Ok(version)
     }
 
-    pub(super) fn seen_by(&self, payout: &Name) -> Result<(u64, u64), StoreError> {
+    pub(crate) fn seen_by(&self, payout: &Name) -> Result<(u64, u64), StoreError> {
         Ok((self.version()?, self.standing(payout)?.cancels))
     }
 
-    pub(super) fn standing(&self, payout: &Name) -> Result<Standing, StoreError> {
+    pub fn standing(&self, payout: &Name) -> Result<Standing, StoreError> {
         let Some(name) = payout.given() else { return Ok(Standing::default()) };
-        Ok(self.store.load(NAMES, name.as_bytes())?.unwrap_or_default())
+        Ok(self.store.load(OLD_NAMES, name.as_bytes())?.unwrap_or_default())
     }
 
-    pub(super) fn change_standing(
+    fn change_standing(
         &mut self,
         payout: &Name,
         change: impl FnOnce(&mut Standing),
@@ -265,66 +261,66 @@ impl Books {
         let Some(name) = payout.given() else { return Ok(()) };
         let mut standing = self.standing(payout)?;
         change(&mut standing);
-        self.store.save(NAMES, name.as_bytes(), &standing);
+        self.store.save(OLD_NAMES, name.as_bytes(), &standing);
         Ok(())
     }
 
-    pub(super) fn is_taken_over(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(self.store.get(CLOSED, id.as_bytes())?.is_some())
+    pub(crate) fn is_taken_over(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(TAKEN_OVER, id.as_bytes())?.is_some())
     }
 
     pub fn payout_of(&self, id: &str) -> Result<Option<Name>, StoreError> {
-        Ok(self.store.load::<Filed>(BATCHES, id.as_bytes())?.map(|(payout, _)| payout))
+        Ok(self.store.load::<Filed>(BOOKED_IDS, id.as_bytes())?.map(|(payout, _)| payout))
     }
 
     /// The booked ids of this file, each with its payout and the place of its booking.
     fn batches_of_file(&self, file: Digest) -> Result<Vec<(Vec<u8>, Filed)>, StoreError> {
         let first = file.batch_id(0);
-        self.rows_from(BATCHES, first.as_bytes(), first.len() - "0".len())
+        self.rows_from(BOOKED_IDS, first.as_bytes(), first.len() - "0".len())
     }
 
     /// The payout that has booked some batch of this file, under its own name if any booking has that.
-    pub(super) fn payout_of_file(&self, file: Digest) -> Result<Option<Name>, StoreError> {
+    pub fn payout_of_file(&self, file: Digest) -> Result<Option<Name>, StoreError> {
         let names = self.batches_of_file(file)?.into_iter().map(|(_, (payout, _))| payout);
         Ok(names.min_by_key(|it| matches!(it, Name::Forgotten(_))))
     }
 
     /// Whether a release that books rows before it pays them has run this file.
-    pub(super) fn has_own_booking(&self, file: Digest) -> Result<bool, StoreError> {
+    pub fn has_own_booking(&self, file: Digest) -> Result<bool, StoreError> {
         let is_own = |it: &Booking| Digest::in_id(&it.id) == Some(file) && !it.is_copied();
         Ok(!self.batches_of_file(file)?.is_empty()
             && self.bookings()?.iter().any(|it| is_own(&it.1)))
     }
 
     /// The names that were ever cancelled.
-    pub(super) fn cancelled_names(&self) -> Result<Vec<(String, Standing)>, StoreError> {
-        let all = self.range::<Standing>(NAMES, &[], usize::MAX)?.into_iter();
+    pub(crate) fn cancelled_names(&self) -> Result<Vec<(String, Standing)>, StoreError> {
+        let all = self.range::<Standing>(OLD_NAMES, &[], usize::MAX)?.into_iter();
         Ok(all.filter(|(_, it)| it.cancels > 0).map(with_text_key).collect())
     }
 
     /// Where the name's cancel stands in this copy's history, if that is known.
-    pub(super) fn place_of_old_cancel(&self, name: &str) -> Result<Option<u64>, StoreError> {
+    pub(crate) fn place_of_old_cancel(&self, name: &str) -> Result<Option<u64>, StoreError> {
         self.store.load(CANCELLED_AFTER, name.as_bytes())
     }
 
     /// When the batch paid, if it had no booking then.
-    pub(super) fn unbooked_date(&self, id: &str) -> Result<Option<Date>, StoreError> {
+    pub(crate) fn unbooked_date(&self, id: &str) -> Result<Option<Date>, StoreError> {
         Ok(self.store.load::<(Unbooked, bool)>(UNBOOKED, id.as_bytes())?.map(|(it, _)| it.date))
     }
 
     /// Whether an order with this id is a batch that an earlier release left waiting. Only a run pays its rows.
-    pub(crate) fn is_waiting_batch(&self, id: &str) -> Result<bool, StoreError> {
+    pub fn is_waiting_batch(&self, id: &str) -> Result<bool, StoreError> {
         Ok(Digest::in_id(id).is_some()
             && !self.is_taken(id)?
             && (self.payout_of(id)?.is_some() || self.may_lack_bookings()?))
     }
 
-    pub(super) fn booked_ids(&self) -> Result<Vec<(String, Filed)>, StoreError> {
-        Ok(self.range(BATCHES, &[], usize::MAX)?.into_iter().map(with_text_key).collect())
+    pub(crate) fn booked_ids(&self) -> Result<Vec<(String, Filed)>, StoreError> {
+        Ok(self.range(BOOKED_IDS, &[], usize::MAX)?.into_iter().map(with_text_key).collect())
     }
 
     /// Oldest first.
-    pub(super) fn bookings(&self) -> Result<Vec<(Date, Booking)>, StoreError> {
+    pub(crate) fn bookings(&self) -> Result<Vec<(Date, Booking)>, StoreError> {
         let half = |bytes: Option<&[u8; 8]>| bytes.map_or(0, |it| u64::from_be_bytes(*it));
         let dated =
             |(key, it): (Vec<u8>, _)| ((half(key.first_chunk()), half(key.last_chunk())), it);
@@ -332,7 +328,7 @@ impl Books {
     }
 
     /// Also those that were booked after they had paid.
-    pub(super) fn unbooked(&self) -> Result<Vec<(String, Unbooked)>, StoreError> {
+    pub(crate) fn unbooked(&self) -> Result<Vec<(String, Unbooked)>, StoreError> {
         let found = self.range::<(Unbooked, bool)>(UNBOOKED, &[], usize::MAX)?.into_iter();
         // Release 0.5.0 also filed the log's own payments here, and a new seed has no others.
         let found =
@@ -353,15 +349,11 @@ impl Books {
         }
     }
 
-    pub(super) fn knowledge_of(&self, id: &str) -> Result<Option<Knowledge>, StoreError> {
+    pub fn knowledge_of(&self, id: &str) -> Result<Option<Knowledge>, StoreError> {
         self.store.load(KNOWLEDGE, id.as_bytes())
     }
 
-    pub(super) fn raise_knowledge(
-        &mut self,
-        id: &str,
-        knowledge: Knowledge,
-    ) -> Result<(), StoreError> {
+    fn raise_knowledge(&mut self, id: &str, knowledge: Knowledge) -> Result<(), StoreError> {
         if self.knowledge_of(id)? < Some(knowledge) {
             self.store.save(KNOWLEDGE, id.as_bytes(), &knowledge);
         }
@@ -369,6 +361,6 @@ impl Books {
     }
 }
 
-pub(super) fn with_text_key<T>((key, value): (Vec<u8>, T)) -> (String, T) {
+pub(crate) fn with_text_key<T>((key, value): (Vec<u8>, T)) -> (String, T) {
     (String::from_utf8_lossy(&key).into_owned(), value)
 }

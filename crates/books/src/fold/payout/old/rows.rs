@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Amount, WalletAddress};
-pub use thistle_payout_rules::{Digest, Mark};
+use thistle_payout_rules::{Digest, Mark};
 
 /// A row's address, amount and memo.
 pub type Contents<'a> = (WalletAddress, Amount, &'a str);

@@ -2,17 +2,18 @@
 
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, NetworkId, TxId, WalletKeys};
+use thistle_payout_rules::{Digest, Mark};
 use thistle_store::MemoryStore;
 
 use super::register::{Book, OldPage};
-use super::rows::{Booking, Digest, Mark, Name};
-use crate::books::{Books, IdState};
+use super::rows::{Booking, Name};
+use crate::books::Books;
+use crate::fold::logged::IdState;
+use crate::fold::payout::items::{Standing, State};
+use crate::fold::payout::record::{Cancel, Record};
 use crate::keyring::Keyring;
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Destination, Line, Order};
-use crate::payout::Record;
-use crate::payout::items::{Standing, State};
-use crate::payout::record::Cancel;
 use crate::{Seed, address_of};
 
 const NETWORK: NetworkId = NetworkId(Hash([1; 32]));

@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, HashMap};
 
 use thistle_money::NetworkId;
+use thistle_payout_rules::{Digest, Mark};
 use thistle_store::StoreError;
 
 use super::register::{Date, IN_THE_LOG, Unbooked};
-use super::rows::{Booking, Contents, Digest, Mark, Name};
+use super::rows::{Booking, Contents, Name};
 use crate::books::Books;
+use crate::fold::payout::batch::ROWS_PER_BATCH;
 use crate::payment::{Destination, Line, Order};
 
 /// The batches of one file that paid with no booking.
@@ -33,7 +35,7 @@ impl OldFile {
 fn is_whole_file<'a>(file: Digest, batches: impl Iterator<Item = (&'a String, usize)>) -> bool {
     let (ids, sizes): (std::collections::HashSet<_>, Vec<_>) = batches.unzip();
     (0..ids.len()).all(|number| ids.contains(&file.batch_id(number)))
-        && sizes.iter().any(|rows| *rows < crate::payout::ROWS_PER_BATCH)
+        && sizes.iter().any(|rows| *rows < ROWS_PER_BATCH)
 }
 
 fn contents(lines: &[Line], network: NetworkId) -> impl Iterator<Item = Contents<'_>> {
@@ -46,7 +48,7 @@ fn contents(lines: &[Line], network: NetworkId) -> impl Iterator<Item = Contents
 impl Books {
     /// Each has its name if that is one of the `guesses`, or if a later release has booked a part of it.
     /// The `waiting` orders count as parts of theirs.
-    pub(super) fn old_files(
+    pub fn old_files(
         &self,
         network: NetworkId,
         guesses: &[String],

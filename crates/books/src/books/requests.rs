@@ -1,0 +1,133 @@
+//! A payment request is paid once under its own id, even if another id has paid it.
+//!
+//! The log does not say that a payment was meant for a request, so any with its terms counts, but for those that the
+//! request names as [`Counted`]. The proposer checks that, and not the fold, where it would change what old logs mean.
+
+use thistle_money::{Amount, Counted, NetworkId, PaymentUri, WalletAddress};
+use thistle_store::{StoreError, StoreExt};
+
+use super::Books;
+use crate::fold::tables::{COUNTED, HEAD, PAID_REQUESTS};
+use crate::history::{Cause, Posting};
+use crate::payment::{Destination, Line, Order};
+use crate::{Payee, Recipient};
+
+const INDEXED: &[u8] = b"requests-indexed";
+
+/// The requests that a payment may be for. A payer may add a memo to a request that has none.
+pub(crate) fn requests_for(
+    address: WalletAddress,
+    amount: Amount,
+    memo: &str,
+) -> impl Iterator<Item = String> {
+    [memo.to_owned(), String::new()].into_iter().filter_map(move |memo| {
+        PaymentUri { address, amount: Some(amount), memo, expires: None }.payment_id()
+    })
+}
+
+/// Whether `id` is that of a request for this payment.
+pub(crate) fn is_of_request(id: &str, recipients: &[Recipient]) -> bool {
+    matches!(recipients, [Recipient { payee: Payee::Address(address), amount, memo }]
+        if requests_for(*address, *amount, memo).any(|it| it == id))
+}
+
+/// A payment under one request's id is for no other.
+pub fn names_its_request(id: Option<&str>) -> bool {
+    id.is_some_and(PaymentUri::is_payment_id)
+}
+
+/// The requests that a line of the order with this `id` may be for.
+pub(crate) fn requests_met(id: Option<&str>, line: &Line, network: NetworkId) -> Vec<String> {
+    let Destination::Wallet(keys) = line.to else { return Vec::new() };
+    let met = requests_for(keys.address(network), line.amount, &line.memo);
+    met.filter(|it| !names_its_request(id) || id == Some(it)).collect()
+}
+
+/// An order under the id of its request.
+pub struct Request<'a> {
+    pub id: &'a str,
+    amount: Amount,
+    network: NetworkId,
+}
+
+impl<'a> Request<'a> {
+    pub fn of(order: &'a Order, network: NetworkId) -> Option<Self> {
+        let id = order.id.as_deref().filter(|id| PaymentUri::is_payment_id(id))?;
+        let [line] = &order.lines[..] else { return None };
+        Some(Self { id, amount: line.amount, network }).filter(|it| it.is_met_by(line))
+    }
+
+    fn is_met_by(&self, Line { to, amount, memo }: &Line) -> bool {
+        matches!(to, Destination::Wallet(keys) if *amount == self.amount
+            && requests_for(keys.address(self.network), *amount, memo).any(|it| it == self.id))
+    }
+
+    pub fn is_also_in(&self, order: &Order) -> bool {
+        !names_its_request(order.id.as_deref()) && order.lines.iter().any(|it| self.is_met_by(it))
+    }
+}
+
+/// The requests that another id may have paid by this posting.
+fn requests_paid_by(posting: &Posting, network: NetworkId) -> Vec<String> {
+    match &posting.cause {
+        Cause::Sent { to: Some((keys, _)), id, .. } if !names_its_request(id.as_deref()) => {
+            requests_for(keys.address(network), posting.output.amount, &posting.memo).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Books {
+    pub fn counted(&self, id: &str) -> Result<Counted, StoreError> {
+        let stored = names_its_request(Some(id)).then(|| self.store.load(COUNTED, id.as_bytes()));
+        Ok(stored.transpose()?.flatten().unwrap_or_default())
+    }
+
+    pub fn set_counted(&mut self, id: &str, counted: &Counted) {
+        if names_its_request(Some(id)) {
+            match counted.is_empty() {
+                true => self.store.delete(COUNTED, id.as_bytes()),
+                false => self.store.save(COUNTED, id.as_bytes(), counted),
+            }
+        }
+    }
+
+    /// The index has no keys, so this reads the whole history. Few requests name any payment.
+    pub fn has_paid_but_for(
+        &mut self,
+        request: &Request,
+        counted: &Counted,
+    ) -> Result<bool, StoreError> {
+        let has_paid = self.has_paid(request)?;
+        if !has_paid || counted.is_empty() {
+            return Ok(has_paid);
+        }
+        let mut has_other = false;
+        self.visit_postings(self.totals.last_sequence, |_, it| {
+            has_other |= it.output.amount == request.amount
+                && !counted.has(&it.output.key)
+                && requests_paid_by(&it, request.network).iter().any(|id| id == request.id);
+            Ok(())
+        })?;
+        Ok(has_other)
+    }
+
+    /// Only a wallet that pays requests keeps the index.
+    fn has_paid(&mut self, request: &Request) -> Result<bool, StoreError> {
+        let mut indexed = self.store.load(HEAD, INDEXED)?.unwrap_or(0);
+        while let postings @ [.., (last, _)] = &self.postings(indexed, Self::POSTINGS_PER_READ)?[..]
+        {
+            for id in postings.iter().flat_map(|(_, it)| requests_paid_by(it, request.network)) {
+                self.store.save(PAID_REQUESTS, id.as_bytes(), &());
+            }
+            indexed = *last;
+            self.store.save(HEAD, INDEXED, &indexed);
+        }
+        Ok(self.store.get(PAID_REQUESTS, request.id.as_bytes())?.is_some())
+    }
+
+    /// A posting of an earlier release may learn late whom it paid.
+    pub(crate) fn index_requests_anew(&mut self) {
+        self.store.delete(HEAD, INDEXED);
+    }
+}

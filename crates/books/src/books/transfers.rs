@@ -1,0 +1,177 @@
+//! The transactions that are decided, and have not ended.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+
+use thistle_client::Stalls;
+use thistle_money::{Address, Coin, OneTimeKey, TxId};
+use thistle_store::{StoreError, StoreExt};
+
+use super::Books;
+use super::postings::Fate;
+use crate::WalletError;
+use crate::event::Event;
+use crate::fold::tables::{OPEN, TOLD};
+use crate::plan::{Built, Plan, bare_coin};
+
+/// Who drafted a transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Author {
+    ThisRun,
+    Another,
+    /// Its change may have been spent by such a release too.
+    EarlierRelease,
+}
+/// Only the books move it on.
+pub struct Open {
+    pub built: Rc<Built>,
+    pub author: Author,
+    /// Where its inputs and their parents lie.
+    places: Vec<Address>,
+    is_saved: Cell<bool>,
+    /// For each order, whether it has its receipt.
+    is_done: RefCell<Vec<bool>>,
+}
+
+impl Open {
+    pub fn is_saved(&self) -> bool {
+        self.is_saved.get()
+    }
+
+    pub fn is_of_this_run(&self) -> bool {
+        self.author == Author::ThisRun
+    }
+
+    /// The change that is still to come. Earlier releases spent some before it was saved.
+    pub fn change_to_come(&self, books: &Books) -> u64 {
+        let is_old = self.author == Author::EarlierRelease;
+        let is_to_come = |it: &&Coin| !is_old || books.knows_coin(&it.input.key) == Ok(false);
+        self.built.change.iter().filter(is_to_come).map(|coin| coin.input.amount.0).sum()
+    }
+
+    /// Whether a stalled cell keeps it from being final.
+    pub fn is_stuck(&self, stalls: &Stalls) -> bool {
+        !stalls.is_empty() && !self.is_saved() && self.places.iter().any(|it| stalls.contains(it))
+    }
+
+    /// For each order, whether it has its receipt.
+    pub fn done(&self) -> Ref<'_, Vec<bool>> {
+        self.is_done.borrow()
+    }
+}
+
+impl Books {
+    /// Has every later run finish the transaction. It `is_old` if an earlier release made it.
+    pub(crate) fn keep_open(&mut self, built: &Built, is_old: bool) {
+        self.store.save(OPEN, &built.id().0.0, &(&built.plan, is_old));
+    }
+
+    pub(crate) fn load_transfers(&mut self) -> Result<(), WalletError> {
+        for (_, (plan, is_old)) in self.range(OPEN, &[], usize::MAX)? {
+            let author = if is_old { Author::EarlierRelease } else { Author::Another };
+            self.track(self.build(plan)?, author)?;
+        }
+        Ok(())
+    }
+
+    /// The coins that the books have only add hints for walks to genesis.
+    pub fn build(&self, plan: Plan) -> Result<Rc<Built>, WalletError> {
+        let mut coins = Vec::new();
+        for input in &plan.inputs {
+            coins.push(self.coin(&input.key)?.unwrap_or_else(|| bare_coin(*input)));
+        }
+        Built::new(plan, &coins, &self.keys).map(Rc::new)
+    }
+
+    pub fn is_open(&self, transaction: &TxId) -> bool {
+        self.open.contains_key(transaction)
+    }
+
+    /// Whether it is open, or has ended.
+    pub fn has_transfer(&self, id: &TxId) -> Result<bool, StoreError> {
+        Ok(self.is_open(id) || matches!(self.fate(id)?, Some(Fate::Paid | Fate::Burnt)))
+    }
+
+    /// Enters a decided transaction, once.
+    pub fn open_transfer(&mut self, built: Rc<Built>, author: Author) -> Result<(), StoreError> {
+        if self.has_transfer(&built.id())? {
+            return Ok(());
+        }
+        for input in &built.plan.inputs {
+            if self.coin(&input.key)?.is_none() {
+                // Change is spent only once it is final.
+                let is_parent = |it: &&Rc<Open>| {
+                    !it.is_saved() && it.built.change.iter().any(|it| it.input.key == input.key)
+                };
+                if let Some(parent) = self.open.values().find(is_parent).cloned() {
+                    self.mark_saved(&parent)?;
+                }
+            }
+            self.bind_coin(&input.key)?;
+            self.events.push(Event::Bound(input.key));
+        }
+        self.keep_open(&built, author == Author::EarlierRelease);
+        self.track(built, author)
+    }
+
+    fn track(&mut self, built: Rc<Built>, author: Author) -> Result<(), StoreError> {
+        let (id, mut places, mut is_done) = (built.id(), Vec::new(), Vec::new());
+        for input in &built.plan.inputs {
+            let coin = self.coin(&input.key)?;
+            let keys = coin.iter().flat_map(parents_of).chain([&input.key]);
+            places.extend(keys.map(OneTimeKey::address));
+        }
+        let is_saved = self.fate(&id)? == Some(Fate::Paid);
+        for order in &built.plan.orders {
+            is_done.push(is_saved && self.receipt_for(order)?.is_some());
+        }
+        let (is_saved, is_done) = (is_saved.into(), is_done.into());
+        let open = Rc::new(Open { built, author, places, is_saved, is_done });
+        self.open.insert(id, Rc::clone(&open));
+        self.events.push(Event::Decided(open));
+        Ok(())
+    }
+
+    pub fn mark_saved(&mut self, open: &Open) -> Result<(), StoreError> {
+        if !open.is_saved.replace(true) {
+            self.record_sent(&open.built, open.author == Author::EarlierRelease)?;
+            self.events.push(Event::Saved(open.built.id()));
+        }
+        Ok(())
+    }
+
+    /// Gives the order at this position its receipt.
+    pub fn conclude_order(&mut self, open: &Open, position: usize) {
+        if !std::mem::replace(&mut open.is_done.borrow_mut()[position], true) {
+            self.save_receipt(&open.built.plan.orders[position], || open.built.receipt(position));
+            self.events.push(Event::Told(open.built.id()));
+        }
+    }
+
+    /// Ends a transaction, if it is open.
+    pub fn close_transfer(&mut self, id: &TxId, is_burnt: bool) -> Result<(), StoreError> {
+        let Some(open) = self.open.remove(id) else { return Ok(()) };
+        [OPEN, TOLD].into_iter().for_each(|it| self.store.delete(it, &id.0.0));
+        // A burn does not undo what this copy saw saved before it.
+        if is_burnt && !open.is_saved() {
+            self.record_burnt(&open.built)?;
+        } else {
+            self.mark_saved(&open)?;
+            (0..open.built.plan.orders.len()).for_each(|it| self.conclude_order(&open, it));
+        }
+        self.events.push(Event::Ended(*id));
+        Ok(())
+    }
+
+    pub fn told_lines(&self, id: &TxId) -> Result<Option<Vec<Vec<bool>>>, StoreError> {
+        self.store.load(TOLD, &id.0.0)
+    }
+
+    pub fn set_told_lines(&mut self, id: &TxId, told: &[Vec<bool>]) {
+        self.store.save(TOLD, &id.0.0, &told);
+    }
+}
+
+fn parents_of(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
+    coin.origin.summary.iter().flat_map(|summary| &summary.keys)
+}

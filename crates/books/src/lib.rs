@@ -1,0 +1,42 @@
+//! A wallet's books: its store, the records of its log, and the fold that decides which of those count. Nothing here
+//! sends, waits or reads a clock. A change leaves [events](Event), from which the wallet learns what to do next.
+//!
+//! ```text
+//! payment, order, plan, claim, history   what is stored
+//! log     the records
+//! fold    what each does. Only this module can write the logged tables
+//! books   this copy's own tables, which may be ahead of the log
+//! ```
+
+#![expect(missing_docs, reason = "only `thistle-wallet` uses it, and has the manual")]
+
+mod books;
+mod claim;
+mod error;
+mod event;
+mod fold;
+mod history;
+mod keyring;
+pub mod log;
+mod order;
+mod payment;
+mod plan;
+
+pub use books::{
+    Attachment, Author, Bookmark, Books, COMPLETED_PREFIX, Completion, End, Fate, INVOICE_PREFIX,
+    Kept, MAX_ADDRESSES, MAX_REFUSED_ORDERS, NameCancel, Open, Past, Placed, Request, StopsHeard,
+    Terms, Trade, Unpaid, completion_by, missing, names_its_request,
+};
+pub use claim::{Claim, Finding};
+pub use error::{InvalidPayment, SendError, WalletError};
+pub use event::Event;
+pub use fold::{IdState, Stage};
+pub use history::{Cause, Direction, Entry, Kind, Posting};
+pub use keyring::{Keyring, Seed, address_of};
+pub use order::{Life, Refusal, Remark, Stop, cancel_of, is_derived, is_lookalike};
+pub use payment::{
+    Destination, Line, MAX_ID_BYTES, MAX_RECIPIENTS, Order, Payee, Payment, Receipt, Recipient,
+};
+pub use plan::{Built, Plan};
+
+pub use fold::{old, payout};

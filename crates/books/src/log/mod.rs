@@ -1,0 +1,11 @@
+//! What the entries of a wallet's log can say. `income` and `tight` have their parts.
+
+mod chores;
+mod income;
+mod record;
+mod tight;
+
+pub use chores::Chore;
+pub use income::{Arrival, Income};
+pub use record::{Intent, Record};
+pub use tight::{TightArrival, TightCoin, TightPlan};
