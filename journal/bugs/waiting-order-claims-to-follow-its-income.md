@@ -6,11 +6,9 @@
 
 **Cause.** The intent's flag rested on a listing from when the order was made, however long ago.
 
-**Fix.** An intent has the flag only if it is drafted within 2 s of that listing. Without it, readers list again.
+**Fix.** Release 0.6.0 gave an intent the flag only within 2 s of that listing, so a reader could still lack the income of those 2 s.
+Now no intent has the flag, and a payer [tells of a moment afterwards](../income-afterwards.md).
 
 **Test.** `an_order_that_has_waited_since_its_listing_leaves_readers_to_list_again`, in `crates/wallet/tests/wallet/busy_copies.rs`.
 
-**Cost.** While a server's orders queue for longer and it is paid without a pause, its copies are [seldom complete](ceaseless-commands-keep-a-copy-incomplete.md).
-
-**What remains.** A flagged payment counts as of its listing. So a reader can have it without income that came in the next 2 s, or while the log was deciding it. The payer's own `spendable` lacks it from the draft on.
-No flag can cover that time, since an intent cannot change once it is proposed. Without the flag, a busy server is never complete.
+**What remains.** Readers still go by the flags of a server that runs 0.6.0, or they would seldom be complete beside it.

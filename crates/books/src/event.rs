@@ -26,6 +26,8 @@ pub enum Event {
     Dropped(Hash, Option<Claim>),
     /// A payment counts that the log may have ahead of earlier income.
     Unordered,
+    /// An intent has told what the wallet had at one moment.
+    Sum(crate::log::Sum),
     /// A transaction has taken this coin.
     Bound(OneTimeKey),
     /// A transaction is decided, or an earlier run has left it open.

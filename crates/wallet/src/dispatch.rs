@@ -29,19 +29,6 @@ pub(crate) const MAX_READY_COINS: usize = 128;
 /// merges its coins first.
 const MAX_LINES_OF_SEVERAL_COINS: usize = 64;
 
-/// How long an order waits for [the income before it](crate::moments). Junk or a silent inbox must stop no payment.
-/// An order that then waits as long again no longer follows its income, since more may have come.
-const INCOME_PATIENCE: Duration = Duration::from_secs(2);
-
-/// What an order knows of the income before it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Income {
-    Unknown,
-    Sought,
-    /// A look that ended then has credited it all.
-    Credited(Time),
-}
-
 /// The transaction that counts, and the order's position in it. `Ok(None)` if there is none, and the id
 /// must be looked at again.
 type Outcome = Result<Option<(Rc<Built>, usize)>, Refusal>;
@@ -51,7 +38,6 @@ struct Request {
     units: u64,
     life: Life,
     waiting: Rc<Cell<Waiting>>,
-    income: Rc<Cell<Income>>,
     reply: oneshot::Sender<Outcome>,
 }
 
@@ -100,18 +86,7 @@ impl Wallet {
         waiting: Rc<Cell<Waiting>>,
     ) -> Outcome {
         let (reply, outcome) = oneshot::channel();
-        let income = Rc::new(Cell::new(Income::Unknown));
-        if self.count_turn() {
-            let answer = Rc::clone(&income);
-            answer.set(Income::Sought);
-            self.spawn(async move |wallet| {
-                let has_all = wallet.has_all_receipts(INCOME_PATIENCE).await;
-                answer.set(if has_all { Income::Credited(wallet.now()) } else { Income::Unknown });
-                wallet.coins_changed();
-                Ok(())
-            });
-        }
-        let request = Request { units: order.total(), order, life, waiting, income, reply };
+        let request = Request { units: order.total(), order, life, waiting, reply };
         self.0.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
         outcome.await.unwrap_or(Ok(None))
@@ -292,8 +267,6 @@ impl Wallet {
             } else if request.order.id.as_ref().is_some_and(|id| unchecked.contains(id)) {
                 request.waiting.set(Waiting::Network);
                 overtaken.push(request);
-            } else if request.income.get() == Income::Sought {
-                overtaken.push(request);
             } else if request.units <= budget - batch.units {
                 if self.can_reach_recipients(&request.order) {
                     batch.add(request);
@@ -352,18 +325,16 @@ impl Wallet {
         }
         let change = choose::change(left, pieces, typical, || client.random_u64());
         batch.requests.iter().for_each(|request| request.waiting.set(Waiting::Saving));
-        let follows_income = batch.requests.iter().all(
-            |it| matches!(it.income.get(), Income::Credited(at) if self.since(at) < INCOME_PATIENCE),
-        );
         let (orders, replies): (Vec<_>, Vec<_>) = (batch.requests.into_iter())
             .map(|request| ((request.order, request.life), request.reply))
             .unzip();
-        let Some(proposed) = self.propose(coins, orders, change, follows_income)? else {
+        let Some(proposed) = self.propose(coins, orders, change)? else {
             replies.into_iter().for_each(|reply| drop(reply.send(Err(Refusal::Stalled))));
             return Ok(());
         };
         let pay = async move |wallet: Wallet| {
             let built = wallet.conduct(proposed).await?;
+            wallet.count_turn();
             for (position, reply) in replies.into_iter().enumerate() {
                 let _ = reply.send(Ok(built.clone().map(|built| (built, position))));
             }

@@ -78,6 +78,8 @@ enum Scope {
     Coins,
     /// The coins' own keys, with which other software may have signed. It follows a look for coins.
     Keys,
+    /// Income and spending of one [moment](crate::moments).
+    Moment,
 }
 
 impl Scope {
@@ -204,23 +206,24 @@ impl Wallet {
     }
 
     async fn check_balance(&self, least_patience: Duration) -> Balance {
-        let (patience, start) = (least_patience.saturating_mul(MAX_PATIENCES), self.moment());
+        let (patience, start) = (least_patience.saturating_mul(MAX_PATIENCES), self.progress());
         let (deadline, asked_at) = (self.now() + patience, self.entries_made());
         let mut outlook = self.confirm(&Scope::Coins, patience).await;
         if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
             outlook = Outlook::Behind;
         }
         let mut balance = self.balance();
-        if outlook == Outlook::Complete && self.is_online() && self.entries_made() > asked_at {
+        let has_only_income = self.entries_made() > asked_at && !self.has_spent_since(start);
+        if outlook == Outlook::Complete && self.is_online() && has_only_income {
             match self.client().timeout(deadline - self.now(), self.balance_by_log()).await {
                 Some(Ok(read)) => balance = read,
                 _ => outlook = Outlook::Behind,
             }
         }
         if outlook == Outlook::Complete {
-            let look = self.look_up_to_spending(start, patience, balance);
+            let look = self.look_up_to_spending(start, deadline, balance);
             match self.client().timeout(deadline - self.now(), look).await {
-                Some(Ok(read)) => balance = read,
+                Some(Some(read)) => balance = read,
                 _ => outlook = Outlook::Behind,
             }
         }
@@ -293,6 +296,10 @@ impl Wallet {
         self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
     }
 
+    pub(crate) async fn look_for_moment(&self, deadline: Time) -> bool {
+        self.look_by(&Scope::Moment, deadline).await
+    }
+
     /// Waits for the end of a look that begins after this call. False if some coin had no answer.
     async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
         let looks =
@@ -351,6 +358,7 @@ impl Wallet {
                 let notes = search.find_receipts(Interest::Money).await?;
                 search.check_spending().await.map(|()| notes as u64)?
             }
+            Scope::Moment => self.renew_moment().await.map(|()| 0)?,
             Scope::Keys => {
                 let checked =
                     self.client().timeout(deadline - self.now(), self.check_coins()).await;

@@ -23,7 +23,6 @@ impl Wallet {
         coins: &[Candidate],
         orders: Vec<(Order, Life)>,
         change: Vec<Amount>,
-        follows_income: bool,
     ) -> Result<Option<Proposed>, WalletError> {
         let coins: Vec<_> = self.read(|books| {
             let coin = |(_, key): &Candidate| books.unspent(key)?.ok_or_else(|| missing("coins"));
@@ -46,7 +45,7 @@ impl Wallet {
         let remarks: Vec<_> =
             self.read(|books| built.plan.ids().map(|id| books.remark(id)).collect())?;
         let intent = Intent::new(&built, lives.clone()).with_remarks(&remarks);
-        let intent = if follows_income { intent.after_income() } else { intent };
+        let intent = intent.with_sum(self.0.moments.take_untold());
         let appending = self.append(&Record::Intent(intent))?;
         let proposed = Proposed(Rc::clone(&built), appending.clone());
         self.0.pool.borrow_mut().propose(Proposal { built, lives, appending });

@@ -11,6 +11,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use futures_util::future::{join, join_all, join3, try_join_all};
 use thistle_books::Claim;
 use thistle_crypto::Hash;
@@ -19,6 +20,7 @@ use thistle_money::{Note, Receiver};
 use crate::claim::{Collector, Cue};
 use crate::freshness::Outlook;
 use crate::log::Interest;
+use crate::moments::News;
 use crate::{Wallet, WalletError};
 
 /// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
@@ -42,17 +44,16 @@ pub(crate) struct Search<'a> {
     unanswered: RefCell<BTreeSet<Hash>>,
 }
 
-async fn take_listed(
+/// The attempt begins at once, and goes on if the result is dropped.
+fn take_listed(
     wallet: &Wallet,
     receiver: Arc<Receiver>,
     claim: Claim,
-) -> Result<(), WalletError> {
-    wallet
-        .run(async move |wallet| {
-            let _permit = Collector(&wallet).permit().await;
-            Collector(&wallet).take(&receiver, claim, Cue::Listing).await
-        })
-        .await
+) -> impl Future<Output = Result<(), WalletError>> {
+    wallet.start(async move |wallet| {
+        let _permit = Collector(&wallet).permit().await;
+        Collector(&wallet).take(&receiver, claim, Cue::Listing).await
+    })
 }
 
 impl<'a> Search<'a> {
@@ -179,9 +180,19 @@ impl<'a> Search<'a> {
 
     /// Gives an attempt to each note that this run has not met.
     pub async fn take_new_notes(&self) -> Result<(), WalletError> {
+        self.begin_new_notes().await?.await
+    }
+
+    /// The same, but it returns once they are listed, with the end of their attempts.
+    pub async fn begin_new_notes(
+        &self,
+    ) -> Result<impl Future<Output = Result<(), WalletError>>, WalletError> {
         let listed = self.list_new_notes(&Vec::from_iter(self.wallet.address_numbers()?)).await?;
-        let take = |(receiver, claim)| take_listed(self.wallet, receiver, claim);
-        try_join_all(listed.into_iter().map(take)).await.map(drop)
+        let take = |(receiver, claim): (_, Claim)| {
+            self.wallet.0.moments.hear(News::Note { claim: claim.id(), is_pushed: false });
+            take_listed(self.wallet, receiver, claim)
+        };
+        Ok(try_join_all(listed.into_iter().map(take)).map_ok(drop))
     }
 
     async fn list_new_notes(

@@ -38,7 +38,7 @@ impl Wallet {
         self.run(async |wallet| {
             wallet.check_unrescued()?;
             wallet.wake();
-            let start = wallet.moment();
+            let start = wallet.progress();
             let mut report = wallet.sync_now(LogCheck::Confirm).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if wallet.count_cancels()? > 0 {

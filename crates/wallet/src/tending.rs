@@ -123,8 +123,7 @@ impl Wallet {
             }
         }
         let change = vec![Amount(total(&fit))];
-        let proposal =
-            if fit.len() > 1 { self.propose(&fit, Vec::new(), change, false)? } else { None };
+        let proposal = if fit.len() > 1 { self.propose(&fit, Vec::new(), change)? } else { None };
         let Some(proposal) = proposal else {
             // The same coins would be tried again at once.
             client.sleep(SILENT_AFTER).await;

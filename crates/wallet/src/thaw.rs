@@ -154,9 +154,7 @@ impl Wallet {
         if self.read(|books| books.movable(&key))?.is_none() || self.0.pool.borrow().is_held(&key) {
             return Ok(true);
         }
-        let Some(proposal) =
-            self.propose(&[(units, key)], Vec::new(), vec![Amount(units)], false)?
-        else {
+        let Some(proposal) = self.propose(&[(units, key)], Vec::new(), vec![Amount(units)])? else {
             return Ok(false);
         };
         let moved = self.run(async |wallet| {

@@ -404,12 +404,20 @@ impl Wallet {
         &self,
         work: impl AsyncFnOnce(Wallet) -> Result<T, E> + 'static,
     ) -> Result<T, E> {
+        self.start(work).await
+    }
+
+    /// The same, but the task begins with this call.
+    pub(crate) fn start<T: 'static, E: From<WalletError> + 'static>(
+        &self,
+        work: impl AsyncFnOnce(Wallet) -> Result<T, E> + 'static,
+    ) -> impl Future<Output = Result<T, E>> {
         let (sender, result) = oneshot::channel();
         self.spawn(async move |wallet| {
             let _ = sender.send(work(wallet).await);
             Ok(())
         });
-        result.await.unwrap_or_else(|_| Err(self.cause_of_stop().into()))
+        async { result.await.unwrap_or_else(|_| Err(self.cause_of_stop().into())) }
     }
 
     /// Waits until the wallet is closed or its store fails, and gives the cause.

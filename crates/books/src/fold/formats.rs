@@ -119,10 +119,28 @@ fn remarks_follow_the_lives_in_their_list() {
         assert_eq!(intent.lives(&built.plan), [Life::new(9)]);
         assert_eq!(intent.remarks(&built.plan), [remark]);
         assert!(!intent.follows_income(&built.plan) && !bare.follows_income(&built.plan));
-        let flagged = intent.after_income();
-        assert!(bytes(&flagged).ends_with(&[3, 9, list[2], 1]));
+        // As release 0.6.0 writes it.
+        let flagged = [bytes(&bare).strip_suffix(&[1, 9]).unwrap(), &[3, 9, list[2], 1]].concat();
+        let flagged: Intent = borsh::from_slice(&flagged).unwrap();
         assert!(flagged.follows_income(&built.plan) && flagged.remarks(&built.plan) == [remark]);
+        assert_eq!([&intent, &flagged].map(|it| it.sum(&built.plan)), [None; 2]);
     }
+}
+
+#[test]
+fn a_sum_follows_the_flags_and_has_one_size() {
+    let built = build(plan(&[40]));
+    let bare = Intent::new(&built, [Life::new(9)]).with_remarks(&[None]);
+    let lists =
+        [[0; 4], [1, 2, 3 << 22, 4 << 44], [u64::MAX; 4]].map(|[log_length, units @ ..]| {
+            let sum = Some(crate::log::Sum { log_length, amounts: units.map(Amount) });
+            let intent = bare.clone().with_sum(sum);
+            assert_eq!(intent.sum(&built.plan), sum);
+            assert!(!intent.follows_income(&built.plan) && intent.remarks(&built.plan) == [None]);
+            bytes(&intent).split_off(bytes(&bare).len() - 3)
+        });
+    assert_eq!(lists.each_ref().map(Vec::len), [52; 3]);
+    assert_eq!(lists[1][..12], [15, 9, 0, 2, 129, 128, 128, 2, 128, 128, 128, 2]);
 }
 
 #[test]

@@ -79,6 +79,7 @@ impl Books {
 
     fn fold_intent(&mut self, intent: &Intent, own: Option<Rc<Built>>) -> Result<(), WalletError> {
         let plan = self.plan_of(intent)?;
+        self.events.extend(intent.sum(&plan).map(Event::Sum));
         if !self.admits(&plan, &intent.lives(&plan))? {
             return Ok(());
         }

@@ -7,5 +7,5 @@ mod tight;
 
 pub use chores::Chore;
 pub use income::{Arrival, Income};
-pub use record::{Intent, Record};
+pub use record::{Intent, Record, Sum};
 pub use tight::{TightArrival, TightCoin, TightPlan};

@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
-use thistle_money::{Input, Note, TxId};
+use thistle_money::{Amount, Input, Note, TxId};
 use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
@@ -88,8 +88,21 @@ impl Record {
 // The flags of a remark.
 const IS_GIVEN: u32 = 1;
 const IS_ALL: u32 = 2;
-/// A flag of the whole intent.
+// The flags of the whole intent.
 const FOLLOWS_INCOME: u32 = 1;
+const HAS_SUM: u32 = 2;
+/// Each number of a sum is written in parts of so many bits, behind a 1, so that no size shows an amount.
+const PART_BITS: u32 = 22;
+const PARTS: u32 = u64::BITS.div_ceil(PART_BITS);
+
+/// What the wallet had at one moment, by a copy that was up to date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sum {
+    /// So many entries were decided before it.
+    pub log_length: u64,
+    /// What was spendable, pending and frozen.
+    pub amounts: [Amount; 3],
+}
 
 /// A transaction that a copy wants to make.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -97,8 +110,8 @@ pub struct Intent {
     plan: TightPlan,
     /// A copy that builds another transaction from the plan must not sign.
     pub transaction: TxId,
-    /// The life of each order that has an id. Their remarks may follow, and then the intent's flags, where
-    /// release 0.5.0 does not look.
+    /// The life of each order that has an id. Their remarks may follow, then the intent's flags, where
+    /// release 0.5.0 does not look, and then a sum, where 0.6.0 does not.
     numbers: List<Number<u32>>,
 }
 
@@ -130,15 +143,38 @@ impl Intent {
         self
     }
 
-    /// Goes after the remarks, and says that [the intent follows its income](Self::follows_income).
-    pub fn after_income(mut self) -> Self {
-        self.numbers.0.push(Number(FOLLOWS_INCOME));
+    /// Goes after the remarks.
+    pub fn with_sum(mut self, sum: Option<Sum>) -> Self {
+        if let Some(Sum { log_length, amounts }) = sum {
+            self.numbers.0.push(Number(HAS_SUM));
+            for number in std::iter::once(log_length).chain(amounts.map(|it| it.0)) {
+                let part = |at| (number >> (at * PART_BITS)) as u32 % (1 << PART_BITS);
+                self.numbers.0.extend((0..PARTS).map(|at| Number(1 << PART_BITS | part(at))));
+            }
+        }
         self
     }
 
-    /// Whether earlier entries have all the income that was final when its orders were made.
+    /// What follows the flags, if they have this one.
+    fn after_flag(&self, plan: &Plan, flag: u32) -> Option<&[Number<u32>]> {
+        let (Number(flags), rest) = self.numbers.0.get(2 * plan.ids().count()..)?.split_first()?;
+        (flags & flag != 0).then_some(rest)
+    }
+
+    pub fn sum(&self, plan: &Plan) -> Option<Sum> {
+        let add =
+            |sum, Number(part): &Number<u32>| sum << PART_BITS | u64::from(part % (1 << PART_BITS));
+        let parts = self.after_flag(plan, HAS_SUM)?.chunks_exact(PARTS as usize);
+        let mut numbers = parts.map(|parts| parts.iter().rfold(0, add));
+        let log_length = numbers.next()?;
+        let amounts = [numbers.next()?, numbers.next()?, numbers.next()?].map(Amount);
+        Some(Sum { log_length, amounts })
+    }
+
+    /// Whether earlier entries have all the income that was final when its orders were made. Only release 0.6.0
+    /// has orders wait for that.
     pub fn follows_income(&self, plan: &Plan) -> bool {
-        self.numbers.0.get(2 * plan.ids().count()).is_some_and(|it| it.0 & FOLLOWS_INCOME != 0)
+        self.after_flag(plan, FOLLOWS_INCOME).is_some()
     }
 
     /// Those of the ids in its `plan`.

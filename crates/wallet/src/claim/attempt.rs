@@ -8,6 +8,7 @@ use super::Cue;
 use super::dates::Place;
 use super::inquiry::Inquiry;
 use crate::freshness::Outlook;
+use crate::moments::News;
 use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
@@ -119,6 +120,7 @@ pub(super) async fn attempt(
         wallet.keep_note(paid.input.key, claim)?;
         let credit = |books: &mut Books| books.credit(received, coin, unix_ms, wallet.view_keys());
         wallet.write(|books| old_slot.credit(books, credit))?;
+        wallet.0.moments.hear(News::Credited(paid.input.key));
         wallet.0.pool.borrow_mut().last_payment_at = Some(wallet.now());
         wallet.coins_changed();
         return Ok(finding);

@@ -29,6 +29,7 @@ use thistle_protocol::{Recent, Time};
 pub use handover::treasury_delivery;
 
 use crate::freshness::Outlook;
+use crate::moments::News;
 use crate::{Wallet, WalletError};
 use dates::Line;
 use memos::Memos;
@@ -199,7 +200,9 @@ impl Collector<'_> {
         cue: Cue,
     ) -> Result<(), WalletError> {
         self.claims().meet(&claim);
-        self.step(claim.id(), Some((receiver, claim)), cue).await
+        let id = claim.id();
+        self.0.0.moments.hear(News::Note { claim: id, is_pushed: cue == Cue::Push });
+        self.step(id, Some((receiver, claim)), cue).await
     }
 
     /// Gives each of these parked claims one attempt.
@@ -275,6 +278,7 @@ impl Collector<'_> {
 
     /// Takes in a note that the log has.
     pub fn adopt(self, id: Hash) {
+        self.0.0.moments.hear(News::Parked(id));
         self.claims().unanswered.borrow_mut().insert(id, self.0.now());
         self.set_alarm(id, Duration::ZERO);
     }
@@ -285,6 +289,7 @@ impl Collector<'_> {
         if let Some(claim) = parked
             && let Ok(received) = self.opening(&claim, None)()
         {
+            self.0.0.moments.hear(News::Ended { claim: *id, key: received.coin.input.key });
             claims.overflow.borrow_mut().follow(*id, &received, Finding::Dead, false);
             let (output, payer) = (received.coin.input.output(), received.parents.map(|it| it.0));
             self.0.write(|books| books.set_unsettled(&output, payer, false))?;
@@ -373,6 +378,9 @@ impl Collector<'_> {
         let mut finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue, place)).await?;
         if received.is_some_and(|it| claims.overflow.borrow().is_twin(&claim, it, finding)) {
             finding = Finding::Dead;
+        }
+        if let (Finding::Credited, Some(received)) = (finding, received) {
+            wallet.0.moments.hear(News::Ended { claim: id, key: received.coin.input.key });
         }
         let age = self.advance(claim, received, finding, cue)?;
         let silent_since = claims.unanswered.borrow_mut().remove(&id).unwrap_or(wallet.now());

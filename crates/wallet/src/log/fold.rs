@@ -7,6 +7,7 @@ use thistle_client::sync::Notify;
 use thistle_log::Cursor;
 
 use crate::claim::Collector;
+use crate::moments::News;
 use crate::{Wallet, WalletError};
 
 impl Wallet {
@@ -24,6 +25,9 @@ impl Wallet {
                 Record::Intent(intent) => self.0.pool.borrow_mut().conclude(&intent.transaction),
                 _ => None,
             };
+            if matches!(record, Record::Lost { .. }) {
+                self.0.moments.see_loss(cursor.entries());
+            }
             let now_unix_ms = self.unix_ms();
             self.enter(|books| books.fold(record, own.map(|it| it.built), now_unix_ms))?;
         }
@@ -58,14 +62,20 @@ impl Wallet {
             Event::Parked(id) => Collector(self).adopt(id),
             Event::Dropped(id, parked) => Collector(self).abandon(&id, parked)?,
             Event::Unordered => self.0.moments.count_unordered(),
+            Event::Sum(sum) => self.0.moments.hear_of(sum.into()),
             Event::Bound(key) => self.0.pool.borrow_mut().forget(&key),
             Event::Decided(open) => {
+                if !open.built.plan.orders.is_empty() {
+                    let own = open.is_of_this_run().then(|| News::Decided(open.built.id()));
+                    self.0.moments.hear(own.unwrap_or(News::Spent));
+                }
                 if !open.is_of_this_run() || open.built.plan.ids().any(is_batch) {
                     self.give_way_to(&open.built.plan.orders)?;
                 }
                 self.on_decided(open);
             }
             Event::Saved(id) => {
+                self.0.moments.hear(News::Final(id));
                 self.on_saved(&id);
                 self.coins_changed();
             }

@@ -110,10 +110,12 @@ impl Wallet {
         let mut end = u64::MAX;
         let (mut doubts, mut is_ahead) = (Vec::new(), false);
         for _ in 0..MAX_READINGS {
+            let began = self.now();
             let open;
             Reading { open, is_ahead } = self.0.log.read().await?;
             let first = folded()?;
             end = end.min(first + open.len() as u64);
+            self.0.moments.see_log(began, first + open.len() as u64);
             doubts.clear();
             for (_, entry) in (first..end).zip(&open) {
                 let record = Record::decode(entry)?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use thistle_money::Amount;
 use thistle_protocol::{Message, Reply, Request};
 use thistle_wallet::Balance;
 use thistle_world::{Links, Verdict};
@@ -9,6 +10,7 @@ use thistle_world::{Links, Verdict};
 use crate::completeness::look;
 use crate::ending_notes::fresh_address;
 use crate::freshness::drop_requests;
+use crate::moments::spend_the_first_coin;
 use crate::restoring::watch_only;
 use crate::town::{Holder, ROUND_TRIP, Town, plain, request, settled};
 
@@ -128,7 +130,7 @@ fn so_it_has_while_a_servers_trade_never_pauses() {
     expect_right(ROUND_TRIP * 4, true, 20);
 }
 
-/// Such a payer never sees its income, so nothing puts that in order.
+/// Such a payer never sees its income, so the reader must find a gap between two payments.
 #[test]
 fn or_it_is_incomplete_beside_a_ceaseless_payer_that_is_offline() {
     expect_right(ROUND_TRIP * 4, false, 0);
@@ -136,8 +138,82 @@ fn or_it_is_incomplete_beside_a_ceaseless_payer_that_is_offline() {
 
 #[test]
 #[should_panic(expected = "it is seldom complete")] // Known bug: ceaseless-commands-keep-a-copy-incomplete
-fn a_copy_is_often_complete_beside_such_a_payer() {
-    expect_right(ROUND_TRIP * 4, false, 20);
+fn a_sync_is_often_complete_beside_such_a_payer() {
+    let shown = shown(ROUND_TRIP * 4, false, |it| watch_only(it, 1), true);
+    assert!(shown.len() >= 20, "it is seldom complete: {shown:?}");
+}
+
+/// Eight chains of trade leave no gap. Each has the shop paid 100, and only then pay it back.
+fn trade_without_gaps(town: &mut Town, shop: &Holder, bank: &Holder) {
+    for _ in 0..8 {
+        let payers = [bank, shop].map(|it| it.wallet.clone());
+        let payments = [plain(shop, 100), plain(bank, 100)];
+        drop(town.world.spawn(shop.id, async move {
+            for (payer, payment) in payers.iter().zip(&payments).cycle() {
+                payer.send(payment.clone()).await.unwrap();
+            }
+        }));
+        town.world.run_for(ROUND_TRIP * 3 / 4);
+    }
+}
+
+#[track_caller]
+fn expect_between(balance: Balance, least: u64, most: u64) {
+    assert!(balance.complete, "it is not complete");
+    let total = balance.spendable.0 + balance.pending.0;
+    assert!((least..=most).contains(&total), "it never had {balance:?}");
+}
+
+#[test]
+fn every_copy_is_complete_and_right_while_a_servers_trade_has_no_gap() {
+    let mut town = Town::new(1, 7, &[(1, 10_000), (2, 10_000)]);
+    let (shop, bank) = (town.create(1), town.create(2));
+    let (standby, watcher, laptop) = (town.restore(1), watch_only(&mut town, 1), town.restore(1));
+    town.sync(&watcher);
+    [&shop, &bank, &standby, &watcher].into_iter().for_each(|it| town.go_online(it));
+    town.move_away(&watcher, 4);
+    trade_without_gaps(&mut town, &shop, &bank);
+    let mut given = 0;
+    for _ in 0..3 {
+        // No answer may be older than this.
+        town.send(&bank, plain(&shop, 1000)).unwrap();
+        given += 1000;
+        for copy in [&watcher, &standby, &shop] {
+            expect_between(look(&mut town, copy), 10_000 + given, 10_800 + given);
+        }
+        expect_between(town.try_sync(&laptop).unwrap().balance, 10_000 + given, 10_800 + given);
+    }
+}
+
+#[test]
+fn so_is_a_server_whose_listing_takes_longer_than_its_payments() {
+    let mut town = Town::new(1, 7, &[(1, 10_000), (2, 10_000)]);
+    let (shop, bank) = (town.create(1), town.create(2));
+    [&shop, &bank].into_iter().for_each(|it| town.go_online(it));
+    let id = shop.id;
+    town.world.filter(move |it| match request(it) {
+        Some(Request::List { watch: false, .. }) if it.from == id => {
+            Verdict::Delay(ROUND_TRIP * 10)
+        }
+        _ => Verdict::Pass,
+    });
+    trade_without_gaps(&mut town, &shop, &bank);
+    (0..4).for_each(|_| expect_between(look(&mut town, &shop), 10_000, 10_800));
+}
+
+#[test]
+fn a_view_key_takes_no_servers_word_for_a_coin_that_it_knows_to_be_spent() {
+    let mut town = Town::new(1, 7, &[(1, 1_000_000), (1, 10_000), (2, 10_000)]);
+    let (shop, bank, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 1));
+    [&shop, &bank, &watcher].into_iter().for_each(|it| town.go_online(it));
+    // Small coins keep the shop from touching the large one.
+    town.send(&shop, plain(&bank, 100)).unwrap();
+    spend_the_first_coin(&mut town);
+    trade_without_gaps(&mut town, &shop, &bank);
+    for _ in 0..2 {
+        let balance = look(&mut town, &watcher);
+        assert!(!balance.complete || balance.spendable < Amount(20_000), "a spent coin counts");
+    }
 }
 
 /// How long the shop takes to pay back what it has just been paid.
@@ -155,19 +231,13 @@ fn trips_under_trade(town: &mut Town, shop: &Holder, bank: &Holder) -> [u128; 6]
 }
 
 #[test]
-fn only_ceaseless_trade_waits_for_the_inboxes_and_a_silent_one_stops_no_payment() {
+fn no_order_waits_for_the_inboxes_however_silent_or_many() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
     let (shop, bank) = (town.create(1), town.create(2));
-    assert_eq!(trips_under_trade(&mut town, &shop, &bank), [3, 3, 3, 5, 5, 5]);
-    drop_requests(&mut town, &shop, |it| matches!(it, Request::List { .. }));
-    assert!(pay_back(&mut town, &shop, &bank) < Duration::from_secs(3));
-}
-
-#[test]
-#[should_panic(expected = "it lists them all")] // Known bug: many-addresses-slow-every-payment
-fn it_waits_no_longer_with_many_addresses() {
-    let mut town = Town::new(1, 7, &[(1, 1000), (2, 1000)]);
-    let (shop, bank) = (town.create(1), town.create(2));
+    assert_eq!(trips_under_trade(&mut town, &shop, &bank), [3; 6]);
+    let silence = drop_requests(&mut town, &shop, |it| matches!(it, Request::List { .. }));
+    assert_eq!(trips_under_trade(&mut town, &shop, &bank), [3; 6]);
+    town.world.lift(silence);
     for _ in 0..300 {
         fresh_address(&mut town, &shop);
     }

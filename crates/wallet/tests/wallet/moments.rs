@@ -163,7 +163,7 @@ fn spend_a_coin_by_hand() -> (Town, Holder) {
     (town, alice)
 }
 
-fn spend_the_first_coin(town: &mut Town) {
+pub fn spend_the_first_coin(town: &mut Town) {
     let shop = town.create(2);
     let keys = WalletKeys::from_seed(&seed(1).0);
     let (input, origin) = town.world.genesis().output(0).unwrap();

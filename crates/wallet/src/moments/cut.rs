@@ -1,0 +1,139 @@
+//! Which income belongs with the spending of one instant.
+//!
+//! ```text
+//! read the log ─► the instant ─► list the inboxes ─► read the log
+//! ```
+//!
+//! The listing has all income that came before the spending. It may also have some that came after later
+//! spending, which would make the sum too high. A [`Cut`] tells from the order of the news whether that can be so.
+
+use std::collections::BTreeSet;
+
+use thistle_crypto::Hash;
+use thistle_money::{OneTimeKey, TxId};
+
+/// What a copy learns while it looks for a moment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum News {
+    /// An inbox has shown the note of this claim.
+    Note {
+        claim: Hash,
+        is_pushed: bool,
+    },
+    /// The log has the note of this claim.
+    Parked(Hash),
+    /// A claim for this key has ended, and has not been found to be junk here.
+    Ended {
+        claim: Hash,
+        key: OneTimeKey,
+    },
+    /// The payment to this key is credited by its note, and not by the log.
+    Credited(OneTimeKey),
+    /// A payment of this run is decided, and then final.
+    Decided(TxId),
+    Final(TxId),
+    /// Somebody else has spent, at a time that this copy cannot know.
+    Spent,
+}
+
+/// The news of one round.
+pub(super) struct Round<'a> {
+    /// From before the first reading, and from that. `None` if nobody was listening.
+    pub before: Option<(&'a [News], &'a [News])>,
+    pub listing: &'a [News],
+    pub after: &'a [News],
+    /// Whether the log has brought a payment since the instant.
+    pub has_logged_income: bool,
+}
+
+/// The claims that belong to the instant, besides those that were open then.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Cut {
+    pub claims: BTreeSet<Hash>,
+    /// Those that may have come after later spending. The cut holds only if none brings money.
+    pub doubtful: BTreeSet<Hash>,
+}
+
+impl Round<'_> {
+    /// `None` if income and spending have both changed, in an order that nothing shows.
+    pub fn cut(&self) -> Option<Cut> {
+        let (mut cut, mut later, mut is_overtaken) = (Cut::default(), BTreeSet::new(), false);
+        let listing = self.listing.iter().map(|news| (news, true));
+        let mut has_others_spent = false;
+        for (news, is_listing) in listing.chain(self.after.iter().map(|news| (news, false))) {
+            let claim = match *news {
+                News::Decided(transaction) => {
+                    later.insert(transaction);
+                    continue;
+                }
+                News::Final(transaction) => {
+                    is_overtaken |= later.contains(&transaction);
+                    continue;
+                }
+                News::Spent => {
+                    has_others_spent = true;
+                    continue;
+                }
+                // Members push a note as they take it, and this copy has made a whole payment since the instant.
+                News::Note { is_pushed: true, .. } if is_overtaken => continue,
+                News::Note { claim, .. } if is_listing => claim,
+                News::Parked(claim) => claim,
+                News::Note { .. } | News::Ended { .. } | News::Credited(_) => continue,
+            };
+            if cut.claims.insert(claim) && is_overtaken {
+                cut.doubtful.insert(claim);
+            }
+        }
+        if has_others_spent {
+            let note = |news: &News| match news {
+                News::Note { claim, .. } => Some(*claim),
+                _ => None,
+            };
+            let (earlier, reading) = self.before?;
+            let old = BTreeSet::from_iter(earlier.iter().filter_map(note));
+            let claims = reading.iter().filter_map(note).chain(cut.claims.iter().copied());
+            cut.doubtful.extend(claims.filter(|claim| !old.contains(claim)));
+        }
+        (!self.has_logged_income || !(has_others_spent || is_overtaken)).then_some(cut)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOTE: Hash = Hash([1; 32]);
+    const OWN: TxId = TxId(Hash([2; 32]));
+    const PUSHED: News = News::Note { claim: NOTE, is_pushed: true };
+    const LISTED: News = News::Note { claim: NOTE, is_pushed: false };
+
+    /// Whether the note belongs to the instant, and whether it is doubtful.
+    fn judge(before: &[News], listing: &[News], after: &[News]) -> (bool, bool) {
+        let round = Round { before: Some((&[], before)), listing, after, has_logged_income: false };
+        let cut = round.cut().unwrap();
+        (cut.claims.contains(&NOTE), cut.doubtful.contains(&NOTE))
+    }
+
+    #[test]
+    fn a_note_counts_until_a_later_payment_of_this_run_is_final() {
+        let (decided, done) = (News::Decided(OWN), News::Final(OWN));
+        assert_eq!(judge(&[], &[decided, PUSHED, done, LISTED], &[]), (true, false));
+        assert_eq!(judge(&[decided], &[done, LISTED], &[]), (true, false));
+        assert_eq!(judge(&[], &[decided, done, PUSHED], &[]), (false, false));
+        assert_eq!(judge(&[], &[decided, done, LISTED], &[]), (true, true));
+        assert_eq!(judge(&[], &[], &[PUSHED]), (false, false));
+    }
+
+    #[test]
+    fn the_spending_of_others_puts_all_income_since_the_first_reading_began_in_doubt() {
+        assert_eq!(judge(&[], &[PUSHED], &[News::Spent]), (true, true));
+        assert_eq!(judge(&[PUSHED], &[], &[News::Spent]), (false, true));
+        assert_eq!(judge(&[], &[], &[PUSHED, News::Spent]), (false, false));
+        assert_eq!(judge(&[PUSHED, News::Spent], &[], &[]), (false, false));
+        let cut = |before, has_logged_income| {
+            Round { before, listing: &[], after: &[News::Spent], has_logged_income }.cut()
+        };
+        assert_eq!([cut(None, false), cut(Some((&[], &[])), true)], [None, None]);
+        assert_eq!(cut(Some((&[LISTED], &[LISTED])), false), Some(Cut::default()));
+    }
+}
