@@ -113,6 +113,11 @@ impl Exchange {
         Self::start_with(client, request, client.quorum().majority()).await
     }
 
+    /// The same, but it asks one member first.
+    pub async fn start_with_one(client: &Client, request: Request) -> Result<Self, Error> {
+        Self::start_with(client, request, 1).await
+    }
+
     /// The same, for what members answer even in a stalled cell. There too it ends after a [`PROBE`].
     pub async fn start_despite_stall(client: &Client, request: Request) -> Result<Self, Error> {
         Self::start_unless(false, client, request, usize::MAX).await

@@ -16,6 +16,7 @@ use crate::listing::InboxSizes;
 use crate::mailbox::Delivery;
 use crate::path::Path;
 use crate::queues::Queues;
+use crate::register::AwaitedWrites;
 use crate::signatures::Signatures;
 use crate::toll::Prices;
 use crate::{Client, Report};
@@ -37,6 +38,7 @@ pub(crate) struct Shared {
     pub queues: RefCell<Queues>,
     pub path: RefCell<Path>,
     pub watches: Cell<u32>,
+    pub awaited_writes: RefCell<AwaitedWrites>,
     pub outdated: Cell<Option<Level>>,
     pub observers: RefCell<Vec<Observer>>,
 }
@@ -79,6 +81,7 @@ impl Host {
             queues: RefCell::default(),
             path: RefCell::default(),
             watches: Cell::new(0),
+            awaited_writes: RefCell::default(),
             outdated: Cell::new(None),
             observers: RefCell::default(),
         };

@@ -85,7 +85,25 @@ impl Client {
         inbox: Access<'_>,
         is_known: impl Fn(NoteId) -> bool,
     ) -> Result<Vec<Note>, Error> {
-        let mut unknown = listing::Unknown { notes: std::collections::BTreeMap::new(), is_known };
+        self.list_unknown(inbox, is_known, false).await
+    }
+
+    /// The same, for two more messages, in one round trip if the inbox has only a few notes.
+    pub async fn list_quickly(
+        &self,
+        inbox: Access<'_>,
+        is_known: impl Fn(NoteId) -> bool,
+    ) -> Result<Vec<Note>, Error> {
+        self.list_unknown(inbox, is_known, true).await
+    }
+
+    async fn list_unknown(
+        &self,
+        inbox: Access<'_>,
+        is_known: impl Fn(NoteId) -> bool,
+        is_hurried: bool,
+    ) -> Result<Vec<Note>, Error> {
+        let mut unknown = listing::Unknown { notes: Default::default(), is_known, is_hurried };
         listing::run(self, self.pass(inbox), &mut unknown).await?;
         Ok(unknown.notes.into_values().collect())
     }

@@ -7,13 +7,14 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{Either, Fuse, FutureExt, select, try_join_all};
 use thistle_crypto::PublicKey;
 use thistle_money::Note;
 use thistle_protocol::inbox::{NoteId, Pass};
-use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_NOTES_TAKEN};
+use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS, MAX_NOTES_TAKEN};
 use thistle_protocol::{Recent, Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
@@ -32,12 +33,18 @@ pub(crate) trait Sink {
     /// Whether a listed note is still to be fetched.
     fn wants(&mut self, id: NoteId) -> bool;
     fn put(&mut self, id: NoteId, note: Note);
+
+    /// Whether one member is asked for the first notes at once. That saves a small inbox a round trip.
+    fn is_hurried(&self) -> bool {
+        false
+    }
 }
 
 /// Gathers the notes that are not known.
 pub(crate) struct Unknown<F> {
     pub notes: BTreeMap<NoteId, Note>,
     pub is_known: F,
+    pub is_hurried: bool,
 }
 
 impl<F: Fn(NoteId) -> bool> Sink for Unknown<F> {
@@ -47,6 +54,10 @@ impl<F: Fn(NoteId) -> bool> Sink for Unknown<F> {
 
     fn put(&mut self, id: NoteId, note: Note) {
         self.notes.insert(id, note);
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.is_hurried
     }
 }
 
@@ -120,8 +131,16 @@ async fn run_part(
     let mut group = Rc::clone(exchange.group());
     let (cursors, claims) = Default::default();
     let mut listing = Listing { exchange, pass, last, sink, cursors, claims };
+    let is_hurried = after.is_none() && sink.borrow().is_hurried();
+    let mut first = match is_hurried {
+        true => Box::pin(take_first(client, pass, sink)).fuse(),
+        false => Fuse::terminated(),
+    };
     loop {
-        let answer = listing.exchange.next().await?;
+        let answer = match select(&mut first, pin!(listing.exchange.next())).await {
+            Either::Left(_) => None,
+            Either::Right((answer, _)) => answer?,
+        };
         if !Rc::ptr_eq(&group, listing.exchange.group()) {
             // Pages from two groups do not add up to one listing.
             group = Rc::clone(listing.exchange.group());
@@ -148,6 +167,25 @@ async fn run_part(
             listing.exchange.extend();
         }
     }
+}
+
+/// Nothing rests on this, and members of release 0.6.0 give none.
+async fn take_first(
+    client: &Client,
+    pass: Pass,
+    sink: &RefCell<&mut impl Sink>,
+) -> Result<(), Error> {
+    let mut exchange =
+        Exchange::start_with_one(client, Request::Take { pass, ids: Vec::new() }).await?;
+    if let Some(Answer { reply: Reply::Notes(notes), .. }) = exchange.next().await? {
+        for note in notes.into_iter().take(FIRST_NOTES) {
+            let (id, mut sink) = (NoteId::of(&note), sink.borrow_mut());
+            if sink.wants(id) {
+                sink.put(id, note);
+            }
+        }
+    }
+    Ok(())
 }
 
 impl<S: Sink> Listing<'_, '_, S> {

@@ -3,6 +3,8 @@
 //! Unlike those of [`crate::slot`], these operations give no meaning to a ballot's fields, and leave
 //! retries to the caller. The owner's key never spends, so a member that says so is lying.
 
+use futures_channel::oneshot;
+use futures_util::FutureExt;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::Address;
 use thistle_protocol::pace::straggler_due;
@@ -45,7 +47,19 @@ fn vote(slot: &Slot) -> Option<Ballot> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outbid(pub Ballot);
 
+/// Who waits for a write to which register. Dropping the sender tells them.
+pub(crate) type AwaitedWrites = Vec<(Address, oneshot::Sender<()>)>;
+
 impl Client {
+    /// Ends once the next write to the register at `address` is on its way to the members.
+    pub fn next_write(&self, address: Address) -> impl Future<Output = ()> + use<> {
+        let (sender, sent) = oneshot::channel();
+        let mut awaited = self.shared.awaited_writes.borrow_mut();
+        awaited.retain(|(_, sender)| !sender.is_canceled());
+        awaited.push((address, sender));
+        sent.map(drop)
+    }
+
     /// Gets a majority's promise for `ballot`, and the highest proposal that they hold.
     pub async fn claim_register(
         &self,
@@ -90,6 +104,7 @@ impl Client {
         let request = |nonce| Request::Accept { owner, proposal: proposal.clone(), nonce };
         let subject = toll_subject(&owner, ballot);
         let mut tolled = Tolled::start(self, Address::of(&owner), subject, work, request).await?;
+        self.shared.awaited_writes.borrow_mut().retain(|(it, _)| *it != Address::of(&owner));
         let mut progress = Progress::new();
         loop {
             let mut answer = tolled.next().await?;

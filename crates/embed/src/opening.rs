@@ -150,7 +150,7 @@ fn host(mut session: Session, reply: oneshot::Sender<Result<Handle, Error>>) {
 fn serve(session: &mut Session, desk: &mut Desk) -> anyhow::Result<()> {
     let (wallet, client) = (session.wallet.clone(), session.client());
     session.block_on(async {
-        wallet.go_online();
+        wallet.serve();
         let (served, reading) =
             (pin!(desk.serve(&wallet, &client)), pin!(keep_reading(&wallet, &client)));
         match select(served, reading).await {

@@ -141,6 +141,18 @@ pub(crate) fn list(
     Ok(Reply::NoteIds { notes: notes(shared, pass, &ids[..first])?, ids, more })
 }
 
+/// No ids stand for the first few.
+pub(crate) fn take(shared: &Shared, pass: &Pass, ids: &[NoteId]) -> Result<Vec<Note>> {
+    if !ids.is_empty() {
+        return notes(shared, pass, ids);
+    }
+    let mut first = Vec::new();
+    for inbox in pass.addresses() {
+        first.extend(shared.records.note_ids(&inbox, None, FIRST_NOTES - first.len())?);
+    }
+    notes(shared, pass, &first)
+}
+
 pub(crate) fn notes(shared: &Shared, pass: &Pass, ids: &[NoteId]) -> Result<Vec<Note>> {
     let (mut notes, [kept, plain]) = (Vec::new(), pass.addresses());
     for id in ids {

@@ -350,7 +350,7 @@ fn serve_sealed(
             let is_new_watch = watch && inboxes.watch(shared.now, &pass, asker);
             inboxes::list(shared, &pass, after, is_new_watch)?
         }
-        (Request::Take { pass, ids }, _) => Reply::Notes(inboxes::notes(shared, &pass, &ids)?),
+        (Request::Take { pass, ids }, _) => Reply::Notes(inboxes::take(shared, &pass, &ids)?),
         (Request::Clear(plain, keeper), _) => inboxes::clear(shared, *plain, keeper.as_deref())?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),
     };

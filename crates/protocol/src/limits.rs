@@ -13,7 +13,7 @@ pub const MAX_NOTE_IDS: usize = 256;
 /// The most notes that one request may take.
 pub const MAX_NOTES_TAKEN: usize = 16;
 
-/// Notes that come with the listing that starts a watch.
+/// Notes that come with the listing that starts a watch, or for a `Take` that names none.
 pub const FIRST_NOTES: usize = 4;
 
 /// The most seats in a zone that a client accepts. Random placement stays far below it.

@@ -149,7 +149,7 @@ pub enum Request {
     Take {
         /// Shows that the sender owns the inbox.
         pass: Pass,
-        /// The notes wanted.
+        /// The notes wanted. None stands for the first few, or in release 0.6.0 for none.
         ids: Vec<NoteId>,
     },
     /// Clears the plain inbox, and the keeper's if it has signed. Gets [`Reply::Done`].

@@ -176,7 +176,7 @@ impl Server {
         wallet.hold_orders(
             CANCEL_GRACE.max(REBOOT_GRACE.saturating_sub(thistle_runtime::uptime_at_start())),
         );
-        wallet.go_online();
+        wallet.serve();
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),

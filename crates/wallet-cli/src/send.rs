@@ -182,7 +182,7 @@ fn pay(
         }
         Ok(receipt) => {
             print(request, &this.id, &receipt, was_under_way, format)?;
-            session.try_to_archive()?;
+            session.try_to_leave()?;
             // This payment is made, so nothing that follows may fail the command.
             match pass_on() {
                 Ok(()) => this.release(session),

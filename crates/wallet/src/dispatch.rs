@@ -94,7 +94,9 @@ impl Wallet {
 
     /// Begins the round trips that a payment of `units` would otherwise make one after the other.
     pub(crate) fn get_ready_to_pay(&self, units: u64) -> Result<(), WalletError> {
-        if !self.is_online() && self.0.queue.borrow().requests.is_empty() {
+        if !(self.is_online() && self.0.log.is_leading())
+            && self.0.queue.borrow().requests.is_empty()
+        {
             self.are_fit(&keys_of(&self.choose_inputs(units)?))?;
         }
         let mut queue = self.0.queue.borrow_mut();

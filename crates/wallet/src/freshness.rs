@@ -17,6 +17,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::try_join;
 use thistle_books::Books;
 use thistle_client::sync::Notify;
 use thistle_protocol::Time;
@@ -42,6 +43,8 @@ pub(crate) struct Freshness {
     doubts: Cell<u64>,
     /// The doubts when the last whole search began.
     searched: Cell<Option<u64>>,
+    /// This run has had a head decided, or no other has gone before it.
+    has_confirmed: Cell<bool>,
     /// A sync is running for orders that the balance does not cover.
     pub is_sought: Cell<bool>,
     /// The kinds of look that are under way, or whose pause is.
@@ -108,6 +111,7 @@ impl Freshness {
             is_newborn: Cell::new(books.is_new && !books.totals.restoring),
             doubts: Cell::new(0),
             searched: Cell::new(None),
+            has_confirmed: Cell::new(books.is_new && !books.totals.restoring),
             is_sought: Cell::new(false),
             looks: RefCell::default(),
             open_memos: RefCell::default(),
@@ -166,6 +170,15 @@ impl Wallet {
         self.0.claims.has_undecided(None)
             && self.knows(&Scope::Coins, self.0.freshness.knows_the_past())
             && !self.hides_records()
+    }
+
+    /// Has a head decided, after which no intent of an earlier run can come back.
+    pub(crate) async fn confirm_log(&self) -> Result<(), WalletError> {
+        self.hurry_archive();
+        self.0.log.confirm().await?;
+        self.0.freshness.has_confirmed.set(true);
+        self.finish_transfers();
+        Ok(())
     }
 
     fn is_hidden(&self, scope: &Scope) -> bool {
@@ -355,13 +368,17 @@ impl Wallet {
             Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
             Scope::Receipts => search.find_receipts(Interest::Receipts).await? as u64,
             Scope::Coins => {
-                let notes = search.find_receipts(Interest::Money).await?;
+                let confirm = async {
+                    let is_needless = self.0.freshness.has_confirmed.get() || self.is_watch_only();
+                    if is_needless { Ok(()) } else { self.confirm_log().await }
+                };
+                let (notes, ()) = try_join(search.find_receipts(Interest::Money), confirm).await?;
                 search.check_spending().await.map(|()| notes as u64)?
             }
             Scope::Moment => self.renew_moment().await.map(|()| 0)?,
             Scope::Keys => {
                 let checked =
-                    self.client().timeout(deadline - self.now(), self.check_coins()).await;
+                    self.client().timeout(deadline - self.now(), self.check_coins(None)).await;
                 checked.filter(|it| *it == Ok(0)).ok_or(WalletError::Unavailable)??;
                 self.read(|books| Ok(books.totals.unspent_coins))?
             }

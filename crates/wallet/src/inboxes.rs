@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{Either, join, join_all};
 use thistle_client::{Access, Inbox, Keeper, NoteId, spare_inbox};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, Note};
@@ -76,9 +76,10 @@ impl Wallet {
         &self,
         address_number: u32,
         is_known: impl Fn(NoteId) -> bool,
+        is_hurried: bool,
     ) -> (Vec<Note>, Result<(), WalletError>) {
         let inboxes = self.inboxes(address_number);
-        let first = self.list_inbox(inboxes.first(), inboxes.places[0], &is_known);
+        let first = self.list_inbox(inboxes.first(), inboxes.places[0], &is_known, is_hurried);
         let (first, spare) = join(first, self.list_spare(address_number, &is_known)).await;
         let first = first.map(Option::unwrap_or_default);
         let result = first.as_ref().and(spare.as_ref()).map(drop).map_err(Clone::clone);
@@ -91,7 +92,7 @@ impl Wallet {
         address_number: u32,
     ) -> Result<(Vec<Note>, bool), WalletError> {
         let inboxes = self.inboxes(address_number);
-        let list = |inbox, at: usize| self.list_inbox(inbox, inboxes.places[at], |_| false);
+        let list = |inbox, at: usize| self.list_inbox(inbox, inboxes.places[at], |_| false, false);
         let (first, spare) = join(list(inboxes.first(), 0), list(inboxes.spare(), 1)).await;
         let lists = [first?, spare?];
         let is_whole = lists.iter().all(Option::is_some);
@@ -104,7 +105,7 @@ impl Wallet {
         is_known: impl Fn(NoteId) -> bool,
     ) -> Result<Vec<Note>, WalletError> {
         let inboxes = self.inboxes(address_number);
-        let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], is_known).await?;
+        let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], is_known, false).await?;
         let notes = notes.unwrap_or_default();
         notes.iter().for_each(|note| self.0.spare_notes.add(address_number, note));
         Ok(notes)
@@ -116,9 +117,14 @@ impl Wallet {
         inbox: Access<'_>,
         place: Address,
         is_known: impl Fn(NoteId) -> bool,
+        is_hurried: bool,
     ) -> Result<Option<Vec<Note>>, WalletError> {
         let client = self.client();
-        match self.unless_stalled(|| place, client.list_except(inbox, is_known)).await {
+        let listing = match is_hurried {
+            true => Either::Left(client.list_quickly(inbox, is_known)),
+            false => Either::Right(client.list_except(inbox, is_known)),
+        };
+        match self.unless_stalled(|| place, listing).await {
             Some(listed) if !self.is_stalled(&place) => Ok(Some(listed?)),
             // The books must know of the stall, or its end would raise no doubt.
             _ => self.heed_stalls().map(|()| None),

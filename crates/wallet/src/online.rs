@@ -1,11 +1,13 @@
-//! Running continuously, with a watch on both inboxes of each address.
+//! Running continuously, with a watch on the inboxes of each address.
+//!
+//! Most wallets are opened for one payment. So what pays off only later waits until a wallet *stays*.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join4};
+use futures_util::future::{try_join, try_join5};
 use thistle_books::Claim;
 use thistle_client::Watch;
 use thistle_money::Note;
@@ -21,6 +23,8 @@ use crate::{Wallet, WalletError};
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(600);
 /// A wallet that is online for no longer than this would never use the zones that it learnt.
 const LEARN_ZONES_AFTER: Duration = Duration::from_secs(1);
+/// One that has been online for this long stays.
+const STAYS_AFTER: Duration = Duration::from_secs(10);
 /// While looking does not help, the pause is a sixteenth of the time since it began, within these bounds.
 const MIN_LOOK_GAP: Duration = Duration::from_millis(100);
 const MAX_LOOK_GAP: Duration = Duration::from_secs(30);
@@ -31,6 +35,8 @@ pub(crate) struct Online {
     /// One task for each address, and how many of their watches stand.
     watchers: RefCell<BTreeMap<u32, u64>>,
     standing: Cell<usize>,
+    is_server: Cell<bool>,
+    has_stayed: Cell<bool>,
     /// When the wallet last caught up, or was made. Going online again is no reason to do it sooner.
     caught_up_at: Cell<Time>,
 }
@@ -41,6 +47,8 @@ impl Online {
             rounds: Cell::new(None),
             watchers: RefCell::default(),
             standing: Cell::new(0),
+            is_server: Cell::new(false),
+            has_stayed: Cell::new(false),
             caught_up_at: Cell::new(now),
         }
     }
@@ -56,20 +64,47 @@ impl Wallet {
         self.wake();
         self.0.online.rounds.set(Some(self.spawn(async |wallet| {
             let (stalls, notes) = (wallet.follow_stalls(), wallet.keep_notes_posted());
-            try_join4(wallet.stay_up_to_date(), stalls, wallet.learn_zones(), notes).await.map(drop)
+            let (zones, staying) = (wallet.learn_zones(), wallet.await_staying());
+            try_join5(wallet.stay_up_to_date(), stalls, zones, notes, staying).await.map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();
         self.archive_soon();
     }
 
+    /// [Goes online](Self::go_online) as a server, which others wait for. It is ready for anything from the start, and
+    /// logs the end of each payment at once. That takes more messages.
+    pub fn serve(&self) {
+        self.0.online.is_server.set(true);
+        self.0.progress.notify_all();
+        self.go_online();
+    }
+
+    pub(crate) fn is_server(&self) -> bool {
+        self.0.online.is_server.get()
+    }
+
+    /// Whether it watches its spares, and takes the turn at the log as soon as it has money.
+    pub(crate) fn stays(&self) -> bool {
+        self.is_server() || self.0.online.has_stayed.get()
+    }
+
+    async fn await_staying(&self) -> Result<(), WalletError> {
+        self.client().sleep(STAYS_AFTER).await;
+        self.0.online.has_stayed.set(true);
+        self.coins_changed();
+        Ok(())
+    }
+
     fn begin_online(&self) -> Result<(), WalletError> {
         self.watch_inboxes()?;
+        self.expect_to_pay()?;
         Collector(self).resume()?;
         self.tend_coins()
     }
 
-    /// Stops watching. Claims and payments that have begun are finished.
+    /// Stops watching. Claims and payments that have begun are finished. What is left to log waits for the
+    /// next record, or for [`Wallet::archive`].
     pub fn go_offline(&self) {
         let online = &self.0.online;
         online
@@ -79,6 +114,8 @@ impl Wallet {
             .chain(online.rounds.take())
             .for_each(|task| self.abort(task));
         online.standing.set(0);
+        online.has_stayed.set(false);
+        self.put_off_archive();
     }
 
     /// Waits until an online wallet can pay and be paid with no preparation left to do.
@@ -86,7 +123,7 @@ impl Wallet {
         let online = &self.0.online;
         let is_ready = || {
             Ok(online.standing.get() == online.watchers.borrow().len()
-                && self.0.pool.borrow().bid != Bid::Asked)
+                && matches!(self.0.pool.borrow().bid, Bid::NotYet | Bid::Won))
         };
         // A wallet that has stopped will never be more ready than this.
         let _ = self.until(is_ready).await;
@@ -130,7 +167,9 @@ impl Wallet {
         let (online, search) = (&self.0.online, Search::new(self));
         online.caught_up_at.set(self.now());
         if !self.0.freshness.knows_the_past() || self.is_watch_only() {
-            return search.run(LogCheck::Confirm).await;
+            let is_thorough = self.is_server() || self.is_watch_only() || self.is_restoring();
+            search.run(if is_thorough { LogCheck::Confirm } else { LogCheck::Later }).await?;
+            return self.expect_to_pay();
         }
         // A note that is cleared before the watch stands is in the log by then.
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
@@ -157,6 +196,7 @@ impl Wallet {
         let (watch, address) = (self.client().watch(inboxes.first()), inboxes.places[0]);
         // A payer may take the first for stalled while this wallet does not.
         let spare = async {
+            self.unless_stalled(|| address, self.until(|| Ok(self.stays()))).await.transpose()?;
             let watch = self.client().watch(inboxes.spare());
             self.claim_pushes(number, watch, |note| self.0.spare_notes.add(number, note)).await
         };

@@ -32,6 +32,8 @@ enum Probe {
 pub(crate) enum Bid {
     #[default]
     NotYet,
+    /// It will ask as it reads the log, which the same messages then serve.
+    WithReading,
     Asked,
     Won,
 }

@@ -11,12 +11,21 @@ use thistle_books::{Books, Built, Fate};
 use thistle_client::Client;
 use thistle_money::{Coin, Lock, OneTimeKey};
 
+use crate::choose::Candidate;
 use crate::finality::{Finality, finality};
 use crate::log::Interest;
 use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};
 
 const CHECKS_IN_FLIGHT: usize = 256;
+const FEW_COINS: u64 = 64;
+
+/// What the groups of some coins have said.
+pub(crate) struct CoinSurvey {
+    coins: Vec<Candidate>,
+    spent: Vec<OneTimeKey>,
+    unanswered: u64,
+}
 
 impl Wallet {
     /// Whether these coins may go into one transaction now. If not, their groups are being asked.
@@ -65,9 +74,15 @@ impl Wallet {
     }
 
     /// Asks after every coin outside stalled cells, since other software tells the log nothing. Returns how
-    /// many had no answer.
-    pub(crate) async fn check_coins(&self) -> Result<u64, WalletError> {
-        let (spent, unanswered) = self.find_spent_coins().await?;
+    /// many had no answer. An `earlier` survey serves if it is of the same coins.
+    pub(crate) async fn check_coins(
+        &self,
+        earlier: Option<CoinSurvey>,
+    ) -> Result<u64, WalletError> {
+        let CoinSurvey { spent, unanswered, .. } = match earlier {
+            Some(survey) if survey.coins == self.read(Books::all_coins)? => survey,
+            _ => self.survey_coins().await?,
+        };
         if !spent.is_empty() {
             self.account_for(&spent).await?;
         }
@@ -76,7 +91,7 @@ impl Wallet {
 
     /// Whether that would have every answer, and lose no coin. It never writes.
     pub(crate) async fn glance_at_coins(&self) -> Result<bool, WalletError> {
-        let (spent, unanswered) = self.find_spent_coins().await?;
+        let CoinSurvey { spent, unanswered, .. } = self.survey_coins().await?;
         if !spent.is_empty() {
             // A copy may have paid with them meanwhile.
             self.glance_at_log(Interest::Money).await?;
@@ -85,13 +100,22 @@ impl Wallet {
         Ok(unanswered == 0 && spent.iter().all(is_gone))
     }
 
-    async fn find_spent_coins(&self) -> Result<(Vec<OneTimeKey>, u64), WalletError> {
+    /// `None` if the coins may well change, or are so many that other requests would wait behind theirs.
+    pub(crate) async fn survey_few_coins(&self) -> Option<CoinSurvey> {
+        let coins = self.read(|books| Ok(books.totals.unspent_coins)).ok()?;
+        let is_still =
+            !self.is_online() && self.transfers_in_flight() == 0 && self.count_orders() == 0;
+        if is_still && coins <= FEW_COINS { self.survey_coins().await.ok() } else { None }
+    }
+
+    async fn survey_coins(&self) -> Result<CoinSurvey, WalletError> {
         let (client, coins) = (self.client(), self.read(Books::all_coins)?);
         let ask = async |(_, key): (u64, OneTimeKey)| {
             (key, self.unless_stalled(|| key.address(), finality(&client, key)).await)
         };
         let (mut unheard, mut spent, mut silent) = (coins.len(), Vec::new(), Vec::new());
-        let mut answers = stream::iter(coins).map(ask).buffer_unordered(CHECKS_IN_FLIGHT);
+        let mut answers =
+            stream::iter(coins.iter().copied()).map(ask).buffer_unordered(CHECKS_IN_FLIGHT);
         // In an outage, each further lot would wait out its own time-out.
         while silent.len() < CHECKS_IN_FLIGHT
             && let Some((key, answer)) = answers.next().await
@@ -109,7 +133,7 @@ impl Wallet {
         silent.retain(|key| !self.is_stalled(&key.address()));
         // This copy may have paid with some meanwhile.
         spent.retain(|key| self.read(|books| Ok(books.unspent(key)?.is_some())) != Ok(false));
-        Ok((spent, (unheard + silent.len()) as u64))
+        Ok(CoinSurvey { coins, spent, unanswered: (unheard + silent.len()) as u64 })
     }
 
     /// Takes coins out of the balance whose keys have been seen to be spent.

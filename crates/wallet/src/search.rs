@@ -21,6 +21,7 @@ use crate::claim::{Collector, Cue};
 use crate::freshness::Outlook;
 use crate::log::Interest;
 use crate::moments::News;
+use crate::pool::Bid;
 use crate::{Wallet, WalletError};
 
 /// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
@@ -36,6 +37,8 @@ pub(crate) enum LogCheck {
     Confirm,
     /// It only reads, for an order, whose intent or refusal will take a head.
     Read,
+    /// It does neither, for a wallet that has just been opened. The first question about its balance does both.
+    Later,
 }
 
 pub(crate) struct Search<'a> {
@@ -73,7 +76,7 @@ impl<'a> Search<'a> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.begin_finishing();
         let (start, start_unix_ms) = (freshness.start(), wallet.unix_ms());
-        let found = self.collect().await;
+        let found = self.collect_for(log_check).await;
         self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
         wallet.heed_stalls()?;
         found.inspect_err(|_| freshness.doubt())?;
@@ -81,9 +84,8 @@ impl<'a> Search<'a> {
             // The log comes after the credits, so that no spending is missing that came before one.
             if wallet.is_watch_only() || log_check == LogCheck::Read {
                 wallet.catch_up(Interest::Money).await?;
-            } else {
-                wallet.0.log.confirm().await?;
-                wallet.finish_transfers();
+            } else if log_check == LogCheck::Confirm {
+                wallet.confirm_log().await?;
             }
             if !wallet.is_online() && !wallet.is_watch_only() {
                 wallet.await_transfers(|| wallet.moving_transfers()).await?;
@@ -107,7 +109,9 @@ impl<'a> Search<'a> {
             }
             Ok::<_, WalletError>(())
         };
-        wallet.hurry_archive();
+        if log_check == LogCheck::Read {
+            wallet.hurry_archive();
+        }
         check.await.inspect_err(|_| freshness.doubt())
     }
 
@@ -202,7 +206,7 @@ impl<'a> Search<'a> {
         let wallet = self.wallet;
         let list = async |&number| {
             let has_met = |note| wallet.0.claims.has_met(number, note);
-            let (notes, listed) = wallet.list_notes(number, has_met).await;
+            let (notes, listed) = wallet.list_notes(number, has_met, false).await;
             listed.map(|()| (number, notes))
         };
         let listings = try_join_all(numbers.iter().map(list)).await?.into_iter();
@@ -217,7 +221,7 @@ impl<'a> Search<'a> {
     pub async fn glance(&self) -> Result<Outlook, WalletError> {
         let (wallet, mut done, mut listed) = (self.wallet, BTreeSet::new(), Vec::new());
         // The log comes second, since another copy may be moving a note there. It may tell of more addresses.
-        while let listings @ [_, ..] = &mut self.list(&done).await?[..] {
+        while let listings @ [_, ..] = &mut self.list(&done, false).await?[..] {
             for (number, _, (notes, result)) in listings {
                 result.clone()?;
                 done.insert(*number);
@@ -231,23 +235,37 @@ impl<'a> Search<'a> {
         spending.and(claims).map(|claims| claims.max(past))
     }
 
-    /// Lists the inboxes of the addresses whose numbers are not in `done`.
-    async fn list(&self, done: &BTreeSet<u32>) -> Result<Vec<Listing>, WalletError> {
+    /// Lists the inboxes of the addresses whose numbers are not in `done`. Most payments go to the main address, so only
+    /// that is worth more messages to a caller who `is_hurried`.
+    async fn list(
+        &self,
+        done: &BTreeSet<u32>,
+        is_hurried: bool,
+    ) -> Result<Vec<Listing>, WalletError> {
         let keys = &self.wallet.0.keys;
         let list = async |number| {
             let receiver = Arc::new(keys.view.receiver(number));
-            (number, receiver, self.wallet.list_notes(number, |_| false).await)
+            (
+                number,
+                receiver,
+                self.wallet.list_notes(number, |_| false, is_hurried && number == 0).await,
+            )
         };
         Ok(join_all(self.wallet.address_numbers()?.filter(|it| !done.contains(it)).map(list)).await)
     }
 
     /// Gives every note an attempt, whether it is in an inbox, in the log or parked.
     pub async fn collect(&self) -> Result<(), WalletError> {
+        self.collect_for(LogCheck::Read).await
+    }
+
+    async fn collect_for(&self, log_check: LogCheck) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
-        let (mut listing, mut place) = (pin!(self.list(&none)), Some(wallet.head_the_line()));
+        let (mut listing, mut place) =
+            (pin!(self.list(&none, !wallet.is_online())), Some(wallet.head_the_line()));
         // The import takes a settled note for the work of an earlier release.
-        let is_far_behind = wallet.is_online() || wallet.is_restoring() || !wallet.is_imported()?;
+        let is_far_behind = wallet.is_server() || wallet.is_restoring() || !wallet.is_imported()?;
         let patience = if is_far_behind { Duration::ZERO } else { LISTING_PATIENCE };
         let (mut listings, mut read) = match wallet.client().timeout(patience, &mut listing).await {
             Some(listings) => (listings, Ok(())),
@@ -269,7 +287,8 @@ impl<'a> Search<'a> {
             }
             // A note is logged before it is cleared, so a reading that follows the listing finds
             // whatever another copy has taken out of the inbox.
-            if !claims.is_empty() && !wallet.is_online() {
+            let will_write = !claims.is_empty() || log_check == LogCheck::Confirm && !is_far_behind;
+            if will_write && !wallet.is_online() {
                 wallet.lead_soon();
             }
             let reading = async {
@@ -279,7 +298,7 @@ impl<'a> Search<'a> {
             let (reading, claimed) = join(reading, try_join_all(claims)).await;
             claimed?;
             read = read.and(reading);
-            listings = self.list(&done).await;
+            listings = self.list(&done, false).await;
         }
         drop(place);
         if read.is_ok() {
@@ -312,6 +331,9 @@ impl<'a> Search<'a> {
     async fn read_log(&self) -> Result<(), WalletError> {
         let (wallet, readings) = (self.wallet, &self.wallet.0.claims.log_readings);
         readings.update(|count| count + 1);
+        if wallet.0.pool.borrow().bid == Bid::WithReading {
+            wallet.lead_early();
+        }
         let read = wallet.catch_up(Interest::Watchers).await;
         readings.update(|count| count - 1);
         wallet.0.progress.notify_all();

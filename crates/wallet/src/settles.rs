@@ -196,7 +196,9 @@ impl Wallet {
                 if let Some(address) = opened
                     && let Some(_fetching) = certificates.begin(address, Some(wallet.now()))
                 {
-                    wallet.lead_early();
+                    if wallet.stays() {
+                        wallet.lead_early();
+                    }
                     let written = wallet.client().await_settle(address).await?;
                     certificates.keep(wallet.now(), &written);
                 }

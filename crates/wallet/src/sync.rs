@@ -3,8 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join;
 use thistle_protocol::Time;
 
+use crate::probe::CoinSurvey;
 use crate::search::{LogCheck, Search};
 use crate::tending::MAX_MERGES;
 use crate::transfer::Transfer;
@@ -39,7 +41,8 @@ impl Wallet {
             wallet.check_unrescued()?;
             wallet.wake();
             let start = wallet.progress();
-            let mut report = wallet.sync_now(LogCheck::Confirm).await?;
+            let mut survey = None;
+            let mut report = wallet.sync_now(LogCheck::Confirm, Some(&mut survey)).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if wallet.count_cancels()? > 0 {
                 wallet.wait_while_progressing(|| wallet.count_cancels()).await?;
@@ -49,11 +52,11 @@ impl Wallet {
                 wallet.wait_while_progressing(|| Ok(wallet.count_orders())).await?;
                 report = SyncReport {
                     received: report.received,
-                    ..wallet.sync_now(LogCheck::Confirm).await?
+                    ..wallet.sync_now(LogCheck::Confirm, None).await?
                 };
                 report.unfinished += wallet.count_orders();
             }
-            let unchecked = wallet.check_coins().await;
+            let unchecked = wallet.check_coins(survey).await;
             if unchecked != Ok(0) {
                 wallet.0.freshness.doubt();
             }
@@ -75,10 +78,15 @@ impl Wallet {
     /// A [sync](Wallet::sync) that wakes no order and waits for none, for a request that may yet be refused.
     /// It finishes only the payments that the log has decided, and checks no balance.
     pub async fn refresh(&self) -> Result<SyncReport, WalletError> {
-        self.run(async |wallet| wallet.sync_now(LogCheck::Confirm).await).await
+        self.run(async |wallet| wallet.sync_now(LogCheck::Confirm, None).await).await
     }
 
-    async fn sync_now(&self, log_check: LogCheck) -> Result<SyncReport, WalletError> {
+    /// A caller that will ask after the coins may get a `survey` of them, which costs no time beside the last writes.
+    async fn sync_now(
+        &self,
+        log_check: LogCheck,
+        survey: Option<&mut Option<CoinSurvey>>,
+    ) -> Result<SyncReport, WalletError> {
         let first_sequence = self.read(|books| Ok(books.totals.last_sequence))?;
         let (mut search, start) = (Search::new(self), self.0.freshness.start());
         let mut result = search.run(log_check).await;
@@ -92,7 +100,12 @@ impl Wallet {
             let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
             self.thaw().await?;
             self.merge_some_dust(merges).await?;
-            result = self.archive().await;
+            let surveying = async {
+                if let Some(survey) = survey {
+                    *survey = self.survey_few_coins().await;
+                }
+            };
+            result = join(self.archive(), surveying).await.0;
         }
         if result.is_ok() && search.has_left_notes() {
             result = Search::new(self).run(log_check).await.and(self.archive().await);
@@ -134,7 +147,7 @@ impl Wallet {
         if freshness.is_sought.replace(true) {
             return self.until(|| Ok(!freshness.is_sought.get())).await;
         }
-        let synced = self.sync_now(LogCheck::Read).await;
+        let synced = self.sync_now(LogCheck::Read, None).await;
         if !freshness.has_searched() {
             // What it did find may be enough, so the payment is tried again before the next sync.
             self.client().backoff().wait().await;

@@ -28,7 +28,7 @@ impl Wallet {
         self.heed_stalls()?;
         self.check_old_coins_soon()?;
         let coins = self.read(|books| Ok(books.usable_coins()))?;
-        if coins > 0 {
+        if coins > 0 && self.stays() && self.0.pool.borrow().bid == Bid::NotYet {
             self.lead_early();
         }
         let last_payment_at = self.0.pool.borrow().last_payment_at;
@@ -40,9 +40,23 @@ impl Wallet {
         Ok(())
     }
 
+    /// A wallet that is opened with money may be about to pay.
+    pub(crate) fn expect_to_pay(&self) -> Result<(), WalletError> {
+        if self.is_watch_only() || self.read(|books| Ok(books.usable_coins()))? == 0 {
+            return Ok(());
+        }
+        if self.0.freshness.knows_the_past() {
+            self.lead_early();
+        } else if let bid @ Bid::NotYet = &mut self.0.pool.borrow_mut().bid {
+            *bid = Bid::WithReading;
+        }
+        Ok(())
+    }
+
     /// Takes the turn at the log, once, for a wallet that has money or is about to.
     pub(crate) fn lead_early(&self) {
-        if self.0.pool.borrow().bid == Bid::NotYet && !self.is_watch_only() {
+        let is_first = matches!(self.0.pool.borrow().bid, Bid::NotYet | Bid::WithReading);
+        if is_first && !self.is_watch_only() {
             self.0.pool.borrow_mut().bid = Bid::Asked;
             self.spawn(async |wallet| {
                 wallet.await_import().await?;

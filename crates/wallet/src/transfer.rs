@@ -7,7 +7,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use thistle_books::log::Record;
@@ -21,10 +20,6 @@ use crate::finality::has_moved_on;
 use crate::settles::Unsettled;
 use crate::telling::Telling;
 use crate::{Waiting, Wallet, WalletError};
-
-/// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
-/// It comes before an idle leader says that it rests, which would otherwise have to say so twice.
-const ENDED_WITHIN: Duration = Duration::from_millis(100);
 
 /// A spend that is saved, and the vouches for its settle if that is still to be written.
 struct Saved(Option<ShortCertificate>);
@@ -180,7 +175,7 @@ impl Wallet {
                 transfer.task.set(None);
                 if wallet.close_transfer(&transaction, is_burnt)? {
                     wallet.change(|it| it.log_later(Record::Ended { transaction, is_burnt }))?;
-                    wallet.archive_within(ENDED_WITHIN);
+                    wallet.archive_end(is_burnt);
                 }
                 Ok(())
             }

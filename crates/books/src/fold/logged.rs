@@ -45,7 +45,7 @@ impl Books {
         self.store.save(IDS, id.as_bytes(), &state);
     }
 
-    pub(crate) fn is_coin_used(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
+    pub fn is_coin_used(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
         Ok(self.store.get(USED_COINS, &key.0.0)?.is_some())
     }
 

@@ -6,10 +6,12 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::future::Future;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::join;
-use thistle_books::log::Chore;
+use futures_util::future::{Either, join, select};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use thistle_books::log::{Chore, Record};
 use thistle_client::NoteId;
 use thistle_log::Log;
 use thistle_protocol::Time;
@@ -23,6 +25,8 @@ const MAX_BATCH_CHORES: u64 = 512;
 const BATCH_WAIT: Duration = Duration::from_secs(60);
 /// Up to this much is taken off each wait, or wallets that one payout paid would all write at once.
 const BATCH_SPREAD_MS: u64 = 20_000;
+/// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
+const ENDED_WITHIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Chores {
@@ -31,6 +35,9 @@ pub(crate) struct Chores {
     /// Batches whose notes are not cleared yet.
     batches: Cell<u64>,
     due_at: Cell<Option<Time>>,
+    /// This run has cleared a note, or begun to.
+    has_cleared: Cell<bool>,
+    has_left: Cell<bool>,
 }
 
 impl Wallet {
@@ -57,7 +64,33 @@ impl Wallet {
     /// What a program that is about to exit has left to do, if it has the turn at the log. In a few round trips at
     /// most, it shows readers that its entries are decided, and other copies that they need not wait for it.
     pub fn end_turn(&self) -> Option<impl Future<Output = ()>> {
-        self.0.log.has_turn().then(|| self.0.log.finish())
+        (self.0.log.has_turn() && !self.0.chores.has_left.get()).then(|| self.0.log.finish())
+    }
+
+    /// [Archives](Wallet::archive), for a program that exits next. If only the ends of its payments are left, it waits
+    /// until they are sent, and for no answer. The next run sends them again, and any copy with the seed can find them out.
+    pub async fn leave(&self) -> Result<(), WalletError> {
+        let chores = &self.0.chores;
+        let only_ends = self.read(|books| {
+            for serial in books.totals.first_chore..books.totals.next_chore {
+                let chore = books.chore(serial)?;
+                if !matches!(chore, Chore::Log(Record::Ended { is_burnt: false, .. })) {
+                    return Ok(false);
+                }
+            }
+            Ok(books.totals.first_chore < books.totals.next_chore)
+        })?;
+        if !only_ends || chores.has_cleared.get() || !self.0.log.is_leading() {
+            return self.archive().await;
+        }
+        let writes = self.0.keys.log_keys().homes().map(|home| self.client().next_write(home));
+        // Readers ask two homes of the three.
+        let sent = FuturesUnordered::from_iter(writes).take(2).count();
+        match select(sent, pin!(self.archive())).await {
+            Either::Left(_) => chores.has_left.set(true),
+            Either::Right((archived, _)) => archived?,
+        }
+        Ok(())
     }
 
     /// Waits until what has happened so far would outlive this disk, however long that takes.
@@ -82,7 +115,21 @@ impl Wallet {
         }
     }
 
-    pub(crate) fn archive_within(&self, wait: Duration) {
+    /// Sees that the end of a transaction is logged. That of a person's payment waits for company.
+    pub(crate) fn archive_end(&self, is_burnt: bool) {
+        match self.is_online() && !self.is_server() && !is_burnt {
+            true => self.archive_soon(),
+            false => self.archive_within(ENDED_WITHIN),
+        }
+    }
+
+    /// Leaves the chores that only waited for company to the next record.
+    pub(crate) fn put_off_archive(&self) {
+        let soon = self.now() + ENDED_WITHIN;
+        self.0.chores.due_at.update(|due| due.filter(|due| *due <= soon));
+    }
+
+    fn archive_within(&self, wait: Duration) {
         let (due_at, time) = (&self.0.chores.due_at, self.now() + wait);
         if self.unsent_chores().is_empty() || due_at.get().is_some_and(|due| due <= time) {
             return;
@@ -128,6 +175,7 @@ impl Wallet {
             }
         }
         chores.sent.set(end);
+        chores.has_cleared.update(|it| it || !notes.is_empty());
         chores.batches.update(|count| count + 1);
         self.spawn(async move |wallet| {
             // The last says nothing of the others, since it may equal another copy's entry.

@@ -19,7 +19,7 @@ mod tests;
 
 use thistle_books::log::Record;
 use thistle_client::Client;
-use thistle_log::{Appending, Cursor, Halted};
+use thistle_log::{Appending, Cursor, Halted, Log};
 
 pub(crate) use chores::Chores;
 pub(crate) use reading::Interest;
@@ -90,7 +90,10 @@ impl Wallet {
     /// that has [awaited the import](Self::await_import).
     pub(crate) fn append(&self, record: &Record) -> Result<Appending, WalletError> {
         self.send_chores()?;
-        Ok(self.0.log.append(record.encode())?)
+        // A reader that finds an intent open goes by its spends.
+        let is_intent = matches!(record, Record::Intent(_));
+        let append = if is_intent { Log::append_traceable } else { Log::append };
+        Ok(append(&self.0.log, record.encode())?)
     }
 
     /// Returns once the fold has had the record, which may not have counted.

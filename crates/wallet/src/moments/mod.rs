@@ -300,7 +300,7 @@ impl Wallet {
     }
 
     fn instant(&self) -> Result<Instant, WalletError> {
-        let log_length = self.read(|books| Ok(books.cursor.entries()))?;
+        let log_length = self.read(|books| Ok(books.cursor().entries()))?;
         Ok(Instant {
             moment: Moment { log_length, balance: self.balance() },
             entries: self.entries_made(),

@@ -288,8 +288,8 @@ fn a_coin_costs_a_complete_balance_and_an_idle_sync_one_question() {
         town.sync(&shop);
         let (start, _) = (town.world.now(), requests.take());
         town.sync(&shop);
-        // Two inboxes, a reading and a head for two homes, and the coins. A client asks 128 at once.
-        assert_eq!(requests.take(), 7 * (2 + 2 * 2 + held), "with {coins} coins");
+        // Two inboxes, a reading and a head for two homes, the coins, and the first notes. A client asks 128 at once.
+        assert_eq!(requests.take(), 7 * (2 + 2 * 2 + held) + 1, "with {coins} coins");
         let took = town.world.now() - start;
         assert!(took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2, "{took:?} for {held} coins");
         town.send(&payer, plain(&shop, 1)).unwrap();

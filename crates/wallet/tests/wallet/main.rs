@@ -30,6 +30,7 @@ mod narrow_links;
 mod old_ids;
 mod old_wallets;
 mod open_records;
+mod opening;
 mod orders;
 mod other_spenders;
 mod outages;

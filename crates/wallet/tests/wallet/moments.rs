@@ -144,15 +144,19 @@ fn an_earlier_orders_check_does_not_serve_a_later_one() {
 fn a_server_that_has_seen_no_stall_is_told_of_a_note_in_its_spare() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
-    town.go_online(&shop);
+    town.serve(&shop);
     town.world.run_for(5 * SECOND);
-    let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
-    assert!(pay(&mut town, spend));
+    pay_into_the_spare(&mut town, &payer, &shop);
+    town.world.run_for(SECOND);
+    assert_eq!(shop.balance(), settled(100), "it is not credited");
+}
+
+pub fn pay_into_the_spare(town: &mut Town, payer: &Holder, shop: &Holder) {
+    let (spend, note) = loosen(town, payer, 100).promise(town, shop, 0);
+    assert!(pay(town, spend));
     let (client, first) = (town.world.client(payer.id), Inbox::of(&shop.wallet.address()));
     let spare = Inbox { key: spare_inbox(&first.key).1, ..first };
     town.world.block_on(payer.id, async move { client.post(spare, &note).await }).unwrap();
-    town.world.run_for(SECOND);
-    assert_eq!(shop.balance(), settled(100), "it is not credited");
 }
 
 /// Alice has coins of 900 and 100, and other software has spent the first.

@@ -1,8 +1,8 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
-use thistle_money::{Address, Amount, OneTimeKey};
+use thistle_money::{Address, Amount, OneTimeKey, Source};
 use thistle_protocol::Request;
-use thistle_wallet::{Payment, RescueError, RescueReport, SendError, WalletError};
+use thistle_wallet::{Payment, Receipt, RescueError, RescueReport, SendError, WalletError};
 use thistle_world::{Id, Verdict};
 
 use crate::completeness::{look, records};
@@ -50,9 +50,31 @@ impl Scene {
         Scene { homes: town.homes(name), town, owner, bank, heir }
     }
 
-    fn freeze(&mut self) -> Vec<Id> {
+    /// The first in which no payment that `play` makes has spent a coin that will freeze. Change falls at random,
+    /// and a frozen cell hides what its coins have paid.
+    fn played<T>(play: impl Fn(&mut Scene) -> (Vec<Receipt>, T)) -> (Scene, Vec<Receipt>, T) {
+        let attempt = |first| {
+            let mut scene = Scene::from(first);
+            let (receipts, result) = play(&mut scene);
+            let lost = scene.victims();
+            let works = |key: &OneTimeKey| {
+                let group = scene.town.world.group(key.address());
+                group.iter().filter(|id| lost.contains(id)).count() < 3
+            };
+            let is_spared =
+                |it: &Receipt| matches!(&it.outputs[0].source, Source::Lead(key) if works(key));
+            receipts.iter().all(is_spared).then_some((scene, receipts, result))
+        };
+        (0..10_000).step_by(1000).find_map(attempt).unwrap()
+    }
+
+    fn victims(&self) -> Vec<Id> {
         let groups = self.homes[..2].iter().map(|home| self.town.world.group(*home));
-        let lost = Vec::from_iter(groups.flat_map(|group| group[..3].to_vec()));
+        groups.flat_map(|group| group[..3].to_vec()).collect()
+    }
+
+    fn freeze(&mut self) -> Vec<Id> {
+        let lost = self.victims();
         lost.iter().for_each(|node| self.town.world.crash(*node));
         self.town.world.run_for(120 * SECOND);
         lost
@@ -244,11 +266,11 @@ fn a_running_server_is_rescued_with_its_payments_under_way() {
 #[test]
 fn a_folder_that_is_ahead_of_the_last_home_is_rescued_and_so_are_the_words() {
     for is_from_words in [false, true] {
-        let mut scene = Scene::new();
-        silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
-        for units in [5500, 100, 200] {
-            scene.town.send(&scene.owner, plain(&scene.bank, units)).unwrap();
-        }
+        let (mut scene, ..) = Scene::played(|scene| {
+            silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+            let pay = |units| scene.town.send(&scene.owner, plain(&scene.bank, units)).unwrap();
+            ([5500, 100, 200].map(pay).into(), ())
+        });
         scene.freeze();
         let copy =
             if is_from_words { scene.town.seed_only(scene.owner.name) } else { scene.reopened() };
@@ -305,18 +327,20 @@ fn the_words_find_what_a_sync_or_a_server_has_only_collected() {
 
 #[test]
 fn an_old_backup_moves_thousands_of_coins_that_came_after_it() {
-    let mut scene = Scene::new();
-    scene.owner.wallet.flush().unwrap();
-    let backup = scene.owner.disk.snapshot();
-    scene.town.send(&scene.owner, plain(&scene.bank, 1500)).unwrap();
-    scene.town.sync(&scene.owner);
-    scene.town.crash(&scene.owner);
-    let recipients = vec![recipient(scene.owner.wallet.address(), 1, ""); 1000];
-    let payment = Payment { id: None, recipients };
-    let paid = [(); 2].map(|()| scene.town.send(&scene.bank, payment.clone()).unwrap().outputs);
+    let (mut scene, paid, backup) = Scene::played(|scene| {
+        scene.owner.wallet.flush().unwrap();
+        let backup = scene.owner.disk.snapshot();
+        scene.town.send(&scene.owner, plain(&scene.bank, 1500)).unwrap();
+        scene.town.sync(&scene.owner);
+        scene.town.crash(&scene.owner);
+        let recipients = vec![recipient(scene.owner.wallet.address(), 1, ""); 1000];
+        let payment = Payment { id: None, recipients };
+        ([(); 2].map(|()| scene.town.send(&scene.bank, payment.clone()).unwrap()).into(), backup)
+    });
     scene.freeze();
     let stalls = scene.town.world.honest_nodes().next().unwrap().1.stalls().clone();
-    let spared = paid.iter().flatten().filter(|it| !stalls.contains(&it.key.address())).count();
+    let outputs = paid.iter().flat_map(|it| &it.outputs);
+    let spared = outputs.filter(|it| !stalls.contains(&it.key.address())).count();
     let (copy, to) = (scene.town.open(scene.owner.name, backup), scene.heir.wallet.address());
     let wallet = copy.wallet.clone();
     let killed = scene.town.world.spawn(copy.id, async move { wallet.rescue(to).await });

@@ -14,7 +14,7 @@ use crate::town::{Holder, ROUND_TRIP, Town, named, request, settled};
 
 const NODES: usize = 100;
 
-fn in_round_trips(time: Duration) -> f64 {
+pub fn in_round_trips(time: Duration) -> f64 {
     (time.div_duration_f64(ROUND_TRIP) * 2.0).round() / 2.0
 }
 
@@ -76,7 +76,7 @@ pub fn count_requests(town: &mut Town, from: Id) -> Rc<RefCell<BTreeMap<String, 
     counts
 }
 
-fn shown(counts: &RefCell<BTreeMap<String, u32>>) -> String {
+pub fn shown(counts: &RefCell<BTreeMap<String, u32>>) -> String {
     let counts = counts.take().into_iter().map(|(kind, count)| format!("{kind} {count}"));
     counts.collect::<Vec<_>>().join(", ")
 }
@@ -291,7 +291,7 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
 }
 
 #[test]
-fn a_sync_with_one_receipt_takes_six_round_trips() {
+fn a_sync_with_one_receipt_takes_four_round_trips() {
     let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
     for (coins, id) in (1..).zip(["a", "b", "c", "d", "e"]) {
@@ -299,7 +299,7 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         shop = next_command(&mut town, &shop, true);
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
-        assert_eq!(in_round_trips(town.world.now() - start), 6.0);
+        assert_eq!(in_round_trips(town.world.now() - start), 4.0);
         // One head, which the third home is shown too. These entries fill a page, which a second names.
         let checks = 7 * coins;
         let accepts = if id == "c" { 28 + 21 } else { 21 };

@@ -144,6 +144,13 @@ impl Town {
         });
     }
 
+    pub fn serve(&mut self, holder: &Holder) {
+        self.ask(holder, async |wallet| {
+            wallet.serve();
+            wallet.ready().await;
+        });
+    }
+
     pub fn try_sync(&mut self, holder: &Holder) -> Result<SyncReport, thistle_wallet::WalletError> {
         let wallet = holder.wallet.clone();
         self.world.block_on(holder.id, async move { wallet.sync().await })

@@ -117,6 +117,11 @@ fn a_watcher_follows_an_old_wallet_before_any_copy_with_the_seed_has_run() {
 #[test]
 fn a_watcher_shows_no_value_of_a_page_that_the_log_may_not_get() {
     let (mut town, alice, coins, _) = scene(1, 7);
+    // Or the four would soon copy the page to the others.
+    town.world.filter(|it| match it.message {
+        thistle_protocol::Message::Replication(_) => thistle_world::Verdict::Drop,
+        _ => thistle_world::Verdict::Pass,
+    });
     alice.page(&mut town, 0, &[granted(&coins[0], ""), attached("a", 1)], 4);
     let watcher = watch_only(&mut town, ALICE);
     let read = |town: &mut Town| town.ask(&watcher, async |it| it.read_archive().await);

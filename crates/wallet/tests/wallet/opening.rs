@@ -1,0 +1,114 @@
+//! What a wallet sends between its opening and its closing.
+
+use std::time::Duration;
+
+use thistle_wallet::{Clock, Config};
+
+use crate::completeness::look;
+use crate::moments::pay_into_the_spare;
+use crate::restoring::watch_only;
+use crate::round_trips::{count_requests, in_round_trips, pay, shown};
+use crate::town::{Holder, Town, named, settled};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A payer that has just been started from its folder, and a served shop.
+fn reopened() -> (Town, Holder, Holder) {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.serve(&shop);
+    payer.wallet.flush().unwrap();
+    town.crash(&payer);
+    let an_hour_later = Clock::Simulated { unix_ms_at_open: 3_600_000 };
+    let payer = town.open_with(1, payer.disk, Config { clock: an_hour_later, ..Config::default() });
+    (town, payer, shop)
+}
+
+fn has_receipt(town: &mut Town, watcher: &Holder, id: &str) -> bool {
+    town.sync(watcher);
+    watcher.wallet.receipt(id).unwrap().is_some()
+}
+
+#[test]
+fn an_opening_writes_no_head_and_the_first_payment_takes_three_round_trips_and_one_head() {
+    let (mut town, payer, shop) = reopened();
+    let requests = count_requests(&mut town, payer.id);
+    town.go_online(&payer);
+    town.world.run_for(SECOND / 2);
+    // Both inboxes, and a watch on the first. The bid is also the reading of the log.
+    requests.borrow_mut().remove("Locate");
+    assert_eq!(shown(&requests), "List 19, Prepare 14");
+    assert!(payer.wallet.was_up_to_date());
+    assert_eq!(pay(&mut town, &payer, &shop, "a"), 3.0);
+    assert_eq!(requests.borrow()["Accept"], 14);
+}
+
+#[test]
+fn the_first_question_about_the_balance_has_a_head_decided() {
+    let (mut town, payer, _) = reopened();
+    town.go_online(&payer);
+    let requests = count_requests(&mut town, payer.id);
+    for accepts in [Some(14), None] {
+        assert_eq!(look(&mut town, &payer), settled(1000));
+        assert_eq!(requests.take().get("Accept").copied(), accepts);
+    }
+}
+
+#[test]
+fn the_end_of_a_payment_goes_with_the_next_record_or_within_a_minute() {
+    let (mut town, payer, shop) = reopened();
+    let watcher = watch_only(&mut town, 1);
+    town.go_online(&payer);
+    for id in ["a", "b"] {
+        town.send(&payer, named(id, &shop, 1)).unwrap();
+        town.world.run_for(SECOND);
+    }
+    assert_eq!(["a", "b"].map(|id| has_receipt(&mut town, &watcher, id)), [true, false]);
+    town.world.run_for(60 * SECOND);
+    assert!(has_receipt(&mut town, &watcher, "b"));
+}
+
+#[test]
+fn a_server_logs_it_at_once_and_a_command_as_it_leaves_without_waiting() {
+    let (mut town, payer, shop) = reopened();
+    let watcher = watch_only(&mut town, 1);
+    town.send(&payer, named("a", &shop, 1)).unwrap();
+    let start = town.world.now();
+    town.ask(&payer, async |wallet| wallet.leave().await).unwrap();
+    assert!(payer.wallet.end_turn().is_none() && in_round_trips(town.world.now() - start) == 0.0);
+    let payer = town.run_again(&payer);
+    assert!(has_receipt(&mut town, &watcher, "a"));
+    town.serve(&payer);
+    town.send(&payer, named("b", &shop, 1)).unwrap();
+    town.world.run_for(SECOND / 4);
+    assert!(has_receipt(&mut town, &watcher, "b"));
+}
+
+#[test]
+fn a_wallet_that_is_opened_to_be_paid_leaves_the_log_to_its_next_payment() {
+    let (mut town, payer, shop) = reopened();
+    let person = town.open(3, thistle_store::MemoryStore::new());
+    let requests = count_requests(&mut town, person.id);
+    town.go_online(&person);
+    town.send(&payer, named("a", &person, 10)).unwrap();
+    town.world.run_for(SECOND);
+    person.wallet.go_offline();
+    town.world.run_for(120 * SECOND);
+    assert!(!requests.take().contains_key("Prepare"), "it has taken a turn");
+    assert_eq!(town.restore(3).balance(), settled(10));
+    town.go_online(&person);
+    town.send(&person, named("b", &shop, 10)).unwrap();
+}
+
+#[test]
+fn one_that_stays_watches_its_spare_and_takes_the_turn() {
+    let (mut town, payer, shop) = reopened();
+    let person = town.open(3, thistle_store::MemoryStore::new());
+    town.go_online(&person);
+    pay_into_the_spare(&mut town, &payer, &person);
+    town.world.run_for(SECOND);
+    assert_eq!(person.balance(), settled(0));
+    town.world.run_for(10 * SECOND);
+    assert_eq!(person.balance(), settled(100));
+    assert_eq!(pay(&mut town, &person, &shop, "a"), 3.0);
+}
