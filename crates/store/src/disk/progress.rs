@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use super::file_system::FileSystem;
 use super::head::Head;
@@ -22,6 +23,14 @@ pub struct Progress {
     store: PathBuf,
     /// `None` until there is such a file.
     synced: Option<u64>,
+    open: Arc<OnceLock<Open>>,
+}
+
+/// The file and its folder, where the file system [keeps order](FileSystem::keeps_order). Some others cannot
+/// rename a file that is open.
+struct Open {
+    file: File,
+    folder: File,
 }
 
 fn path(store: &Path, synced: u64) -> PathBuf {
@@ -76,7 +85,7 @@ pub fn ends_by(store: &Path, synced: u64) -> io::Result<bool> {
 pub fn catch_up(store: &Path, synced: u64) -> io::Result<()> {
     match numbers(store)?[..] {
         [number] if number < synced && is_own(store, number)? => {
-            Rename { store: store.into(), from: path(store, number), synced }.make()
+            Progress::at(store, Some(number)).advance(synced).make()
         }
         _ => Ok(()),
     }
@@ -114,6 +123,10 @@ pub fn forget_copying(store: &Path) -> io::Result<()> {
 }
 
 impl Progress {
+    fn at(store: &Path, synced: Option<u64>) -> Self {
+        Self { store: store.into(), synced, open: Arc::default() }
+    }
+
     /// That of a store with `synced` syncs, or `None` if its files were restored. A crash can leave the name
     /// behind the store, but never ahead of it.
     pub fn find(store: &Path, synced: u64, has_had_file: bool) -> io::Result<Option<Self>> {
@@ -123,13 +136,13 @@ impl Progress {
             [number] => number <= synced && is_own(store, number)?,
             _ => false,
         };
-        Ok(is_sound.then(|| Self { store: store.into(), synced: numbers.first().copied() }))
+        Ok(is_sound.then(|| Self::at(store, numbers.first().copied())))
     }
 
     /// That of a copy, from now on.
     pub fn start_anew(store: &Path, synced: u64) -> io::Result<Self> {
         numbers(store)?.into_iter().try_for_each(|number| fs::remove_file(path(store, number)))?;
-        let mut progress = Self { store: store.into(), synced: None };
+        let mut progress = Self::at(store, None);
         progress.begin(synced).map(|()| progress)
     }
 
@@ -141,13 +154,14 @@ impl Progress {
         let draft = self.store.join(DRAFT);
         name_itself(&self.store, &private::open_file(&draft)?)?;
         self.synced = Some(synced);
-        Rename { store: self.store.clone(), from: draft, synced }.make()
+        Rename { store: self.store.clone(), from: draft, synced, open: self.open.clone() }.make()
     }
 
     /// What is to be done as soon as the frame of sync number `synced` is durable.
     pub fn advance(&mut self, synced: u64) -> Rename {
         let before = self.synced.replace(synced).expect("it begins before the first frame");
-        Rename { store: self.store.clone(), from: path(&self.store, before), synced }
+        let from = path(&self.store, before);
+        Rename { store: self.store.clone(), from, synced, open: self.open.clone() }
     }
 }
 
@@ -156,20 +170,29 @@ pub struct Rename {
     store: PathBuf,
     from: PathBuf,
     synced: u64,
+    open: Arc<OnceLock<Open>>,
 }
 
 impl Rename {
     /// Durably, or a power cut could bring back the name that a backup has.
     pub fn make(self) -> io::Result<()> {
-        let file = File::options().read(true).write(true).open(&self.from)?;
-        Trace::renumber(&self.store, &file, self.synced)?;
-        let keeps_order = FileSystem::of(&file)?.keeps_order();
-        drop(file);
         let renamed = path(&self.store, self.synced);
-        fs::rename(self.from, &renamed)?;
-        if !keeps_order {
-            File::open(renamed)?.sync_all()?;
-        }
-        File::open(self.store)?.sync_all()
+        let open = match self.open.get() {
+            Some(open) => open,
+            None => {
+                let file = File::options().read(true).write(true).open(&self.from)?;
+                let folder = File::open(&self.store)?;
+                if !FileSystem::of(&file)?.keeps_order() {
+                    Trace::renumber(&self.store, &file, self.synced)?;
+                    drop(file);
+                    fs::rename(self.from, &renamed)?;
+                    return File::open(renamed)?.sync_all().and_then(|()| folder.sync_all());
+                }
+                self.open.get_or_init(|| Open { file, folder })
+            }
+        };
+        Trace::renumber(&self.store, &open.file, self.synced)?;
+        fs::rename(self.from, renamed)?;
+        open.folder.sync_all()
     }
 }
