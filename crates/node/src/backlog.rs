@@ -44,7 +44,7 @@ const TOLERATED_BLAME: u32 = 32 * BLAME_PER_JUNK;
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_BYTES: usize = 16 << 20;
-/// A request that may finish a payment counts as this much older than one that begins a payment.
+/// A request counts as this much older for each step of its payment that is behind it.
 const HEAD_START: Duration = Duration::from_secs(60);
 
 const _: () = assert!(SUBNET_TURN_COST < TURN_COST);
@@ -124,7 +124,7 @@ impl Backlog {
         let sender = Sender::of(&asker.peer);
         let has_company = self.company.meet(now, sender);
         let bytes = size_of::<Waiting>() + borsh::object_length(&request).unwrap_or(0);
-        let age = waited + if begins_work(&request) { Duration::ZERO } else { HEAD_START };
+        let age = waited + HEAD_START * steps_behind(&request);
         self.arrivals += 1;
         let rank = (now.0 as i64 - age.as_micros() as i64, self.arrivals);
         let waiting = Waiting { asker, request, arrived_at: now, bytes };
@@ -336,16 +336,18 @@ fn name(asker: &Asker) -> (PublicKey, u64) {
     (asker.peer.key, asker.id)
 }
 
-/// Whether nothing is lost by putting the request off: it opens a payment, or is upkeep.
-fn begins_work(request: &Request) -> bool {
-    matches!(
-        request,
+/// How much is lost by putting the request off. A settle is always younger than the writes beside it, so by age
+/// alone spends would pile up unsettled.
+fn steps_behind(request: &Request) -> u32 {
+    match request {
         Request::Prepare { .. }
-            | Request::Accept { .. }
-            | Request::Post { .. }
-            | Request::Clear(..)
-            | Request::List { watch: true, .. }
-    )
+        | Request::Accept { .. }
+        | Request::Post { .. }
+        | Request::Clear(..)
+        | Request::List { watch: true, .. } => 0,
+        Request::Settle { vouches: Some(_), .. } => 2,
+        _ => 1,
+    }
 }
 
 /// How many groups its check reads. The spend has not been inspected yet.
@@ -380,8 +382,9 @@ mod tests {
     use std::net::SocketAddr;
 
     use thistle_crypto::Hash;
-    use thistle_money::{Address, Note};
+    use thistle_money::{Address, Lock, Note};
     use thistle_overlay::{GroupId, Peer};
+    use thistle_protocol::ShortCertificate;
     use thistle_world::{Plan, World};
 
     use super::*;
@@ -450,6 +453,20 @@ mod tests {
         assert!(backlog.push(START, asker("10.0.0.1", 1), Duration::from_secs(10), post()));
         assert!(backlog.push(START, asker("10.0.0.2", 2), Duration::ZERO, write()));
         assert_eq!(turn(&mut backlog, START, false), (vec![2, 1], vec![]));
+    }
+
+    #[test]
+    fn a_settle_that_brings_its_vouches_goes_before_an_older_write() {
+        let (mut backlog, write) = (Backlog::default(), write());
+        let Request::Write { spend, .. } = &write else { panic!("{write:?}") };
+        let lock = Lock { key: spend.key, tx: spend.signed().unwrap().tx };
+        let vouches = Some(ShortCertificate { group: GroupId::NONE, signatures: Vec::new() });
+        let requests = [Request::Settle { lock, vouches: None }, Request::Settle { lock, vouches }];
+        assert!(backlog.push(START, asker("10.0.0.1", 1), Duration::from_secs(10), write));
+        for (id, request) in (2..).zip(requests) {
+            assert!(backlog.push(START, asker("10.0.0.1", id), Duration::ZERO, request));
+        }
+        assert_eq!(turn(&mut backlog, START, false), (vec![3, 1, 2], vec![]));
     }
 
     #[test]
