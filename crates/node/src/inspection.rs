@@ -14,6 +14,8 @@ use crate::shared::Shared;
 pub(crate) struct Inspection {
     /// Its sender's signature.
     claim: Option<Claim>,
+    /// A keeper's, on a clearance.
+    counterclaim: Option<Claim>,
     checked: Option<Checked>,
     parents: Vec<Shown<Vouched>>,
     vouches: Option<Shown<Vouches>>,
@@ -64,7 +66,15 @@ impl Inspection {
             Request::List { pass, .. } | Request::Take { pass, .. } => {
                 pass.batch_item(network, sender)
             }
-            Request::Clear(clearance, _) => clearance.batch_item(network),
+            Request::Clear(plain, keeper) => {
+                let counterclaim =
+                    keeper.as_ref().map(|it| it.clearance(plain).1.batch_item(network));
+                return Ok(Self {
+                    claim: Some(plain.batch_item(network)),
+                    counterclaim,
+                    ..Self::default()
+                });
+            }
             _ => return Ok(Self::default()),
         };
         Ok(Self { claim: Some(claim), ..Self::default() })
@@ -91,20 +101,24 @@ impl Inspection {
             claim: Some(checked.signed.batch_item(rules.0, &spend.key)),
             parents: locks.zip(certificates).filter_map(show).collect(),
             checked: Some(checked),
-            vouches: None,
+            ..Self::default()
         })
     }
 
     /// All the signatures that it rests on.
     pub fn claims(&self) -> impl Iterator<Item = &Claim> {
         let parents = self.parents.iter().flat_map(Shown::claims);
-        self.claim.iter().chain(parents).chain(self.vouches.iter().flat_map(Shown::claims))
+        self.claim
+            .iter()
+            .chain(&self.counterclaim)
+            .chain(parents)
+            .chain(self.vouches.iter().flat_map(Shown::claims))
     }
 
     /// A forged certificate counts as left out. Anyone can add one to a true spend, which may be half of a conflict.
     pub fn verified(self, is_good: impl Fn(&Claim) -> bool) -> Result<Verified, Refusal> {
-        let Self { claim, checked, parents, vouches } = self;
-        if !claim.iter().all(&is_good) {
+        let Self { claim, counterclaim, checked, parents, vouches } = self;
+        if !claim.iter().chain(&counterclaim).all(&is_good) {
             let forged = Refusal::Invalid(SpendError::BadSignature);
             return Err(checked.map_or(Refusal::BadSignature, |_| forged));
         }

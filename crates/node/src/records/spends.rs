@@ -90,7 +90,10 @@ impl Records {
             return Ok(());
         }
         if record.is_marked() && !known.is_some_and(|known| known.is_marked()) {
-            self.drop_slot(&key.address)?;
+            // A settle has no key, and so no slot.
+            if !record.held.is_settle() {
+                self.drop_slot(&key.address)?;
+            }
             self.backing.count(&mut *self.store, 1);
         }
         self.note_ticket(&key.address, &record);
