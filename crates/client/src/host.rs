@@ -143,12 +143,11 @@ impl Machine for Host {
             self.client.links().receive(self.client.now(), &from.key, delivery);
         } else if let Message::Stalls(stalls::Message::Hint { id, stalls }) = message {
             self.client.hear_stalls(from.key, id, stalls);
-        } else if let Message::Stream(packet) = message {
+        } else if let Message::Stream(packet) = message
+            && let Some(refusal) = packet.refusal()
+        {
             // Its driver has no streams.
-            self.client
-                .links()
-                .outbox
-                .extend(packet.refusal().map(|it| (from, Message::Stream(it))));
+            self.client.links().pass_on(from, Message::Stream(refusal));
         }
     }
 

@@ -2,11 +2,12 @@
 //!
 //! Every step costs a lookup in a table, never a pass over the calls.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
@@ -78,6 +79,30 @@ impl Call {
     }
 }
 
+/// A message that is about to leave.
+enum Outgoing {
+    Whole(Message),
+    /// Its body is copied only as it leaves. Hundreds of copies at once would overflow the allocator's quick lists.
+    Call {
+        id: u64,
+        group: GroupId,
+        waited_ms: u32,
+        stalls: Option<u32>,
+        body: Rc<Request>,
+    },
+}
+
+impl From<Outgoing> for Message {
+    fn from(outgoing: Outgoing) -> Self {
+        match outgoing {
+            Outgoing::Whole(message) => message,
+            Outgoing::Call { id, group, waited_ms, stalls, body } => {
+                Self::Request { id, group, waited_ms, stalls, body: Rc::unwrap_or_clone(body) }
+            }
+        }
+    }
+}
+
 pub(crate) struct Links {
     pub belief: Belief,
     calls: HashMap<u64, Call>,
@@ -86,7 +111,7 @@ pub(crate) struct Links {
     by_lane: [RoundTrip; Lane::COUNT],
     /// Large calls that were repeated and then answered, each with the time since its first send.
     echoes: HashMap<(u64, PublicKey), (Lane, Duration)>,
-    pub outbox: VecDeque<(Peer, Message)>,
+    outbox: VecDeque<(Peer, Outgoing)>,
     /// The calls that wait for room, by class.
     held: [VecDeque<u64>; Class::ALL.len()],
     pub window: Window,
@@ -176,8 +201,13 @@ impl Links {
     /// Sends a request once, and expects no reply.
     pub fn tell(&mut self, peer: Peer, request: Request) {
         let message = Message::request(self.random.random(), GroupId::NONE, request);
-        self.outbox.push_back((peer, message));
+        self.pass_on(peer, message);
         self.stats.requests += 1;
+    }
+
+    /// Sends a message that belongs to no call.
+    pub fn pass_on(&mut self, peer: Peer, message: Message) {
+        self.outbox.push_back((peer, Outgoing::Whole(message)));
     }
 
     pub fn close(&mut self, id: u64) {
@@ -293,7 +323,7 @@ impl Links {
             open.filter_map(|call| Some((call.unserved_since(self.moved_at)?, call))),
         );
         waits.sort_unstable_by_key(|(since, _)| *since);
-        let mut groups = HashMap::<GroupId, BTreeSet<PublicKey>>::new();
+        let mut groups = HashMap::<GroupId, BTreeSet<PublicKey>>::default();
         waits.into_iter().find_map(|(since, call)| {
             let members = groups.entry(call.group).or_default();
             members.insert(call.peer.key);
@@ -449,7 +479,8 @@ impl Links {
             let id = self.held[class as usize].pop_front()?;
             self.release(now, id, class);
         }
-        let (peer, message) = self.outbox.pop_front()?;
+        let (peer, outgoing) = self.outbox.pop_front()?;
+        let message = Message::from(outgoing);
         let bytes = || borsh::object_length(&message).unwrap_or(0);
         self.room_bytes = self.room_bytes.map(|room| room.saturating_sub(bytes()));
         self.moved_at = now;
@@ -537,11 +568,11 @@ impl Links {
 
     fn emit(&mut self, now: Time, id: u64, class: Class) {
         let call = &self.calls[&id];
-        let (group, body) = (call.group, Request::clone(&call.request));
+        let (group, body) = (call.group, Rc::clone(&call.request));
         let waited_ms = call.flight.map_or(0, |(_, waited_ms)| waited_ms);
         // Only a member of a known group is worth hearing on this.
         let stalls = (group != GroupId::NONE).then_some(self.belief.digest());
-        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, stalls, body }));
+        self.outbox.push_back((call.peer, Outgoing::Call { id, group, waited_ms, stalls, body }));
         self.stats.requests += 1;
         self.call(id).counted = Some(self.window.send(now, class, self.load(call), call.counted));
     }

@@ -6,11 +6,12 @@
 //! payments waits before its first step, where it costs nothing.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures_util::future::select;
 use thistle_overlay::GroupId;
 use thistle_protocol::Time;

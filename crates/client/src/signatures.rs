@@ -1,9 +1,9 @@
 //! Remembers good signatures, since one of a busy node's covers many acknowledgements, and every
 //! member of a group shows the same signature of an owner.
 
-use std::collections::HashMap;
 use std::rc::Rc;
 
+use foldhash::HashMap;
 use futures_util::FutureExt;
 use futures_util::future::Shared;
 use thistle_crypto::{Claim, verify_batch};
@@ -26,7 +26,7 @@ pub(crate) struct Signatures {
 
 impl Default for Signatures {
     fn default() -> Self {
-        Self { good: Recent::new(GENERATION_SIGNATURES), under_way: HashMap::new(), next: None }
+        Self { good: Recent::new(GENERATION_SIGNATURES), under_way: HashMap::default(), next: None }
     }
 }
 
