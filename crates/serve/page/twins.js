@@ -21,7 +21,7 @@ let storageKey = "";
  */
 let seen = null;
 /**
- * The payments that this form has last called paid.
+ * The last payments that the person was told are paid.
  * @type {string[]}
  */
 let toldIds = [];
@@ -34,7 +34,12 @@ let past = null;
  * The orders that have waited since, by id. A backup or another copy lists none of them, and they may still be paid.
  * @type {Map<string, Terms>}
  */
-const waited = new Map();
+let waited = new Map();
+/**
+ * The orders that were last seen waiting.
+ * @type {import("./api.js").Order[]}
+ */
+let waiting = [];
 let releaseTurn = () => {};
 
 /**
@@ -64,7 +69,7 @@ export const startFollowingHistory = async () => seen ?? followHistory({ run: "n
 
 /** @param {import("./api.js").Answers["payments"]} lists */
 export function followWaiting({ orders, refused }) {
-  if (!past) waited.clear();
+  waiting = orders.filter(({ sent }) => !sent);
   for (const { id } of refused) waited.delete(id);
   for (const order of orders) waited.set(order.id, order);
   for (const id of [...waited.keys()].slice(0, -MOST_WAITED)) waited.delete(id);
@@ -73,11 +78,12 @@ export function followWaiting({ orders, refused }) {
 /** @param {string} id It has ended unpaid. */
 export const dismissTwin = (id) => void waited.delete(id);
 
-/** @param {string} id The form has said that it is paid, perhaps before the history has it. */
-export const noteTold = (id) => void (toldIds = [...toldIds, id].slice(-MOST_TOLD));
+/** @param {string} id The form has said that it is paid, perhaps before the history has it or while the wallet lists it. */
+export const noteTold = (id) => void (toldIds = [...new Set([...toldIds, id])].slice(-MOST_TOLD));
 
 /** @param {Past | null} next Null for an empty form. A reload empties it too, but who fills it in again means the same payment. */
 export function setPast(next) {
+  if (!past) waited = new Map(waiting.map((it) => [it.id, it]));
   past = next && { since: next.since, besideIds: next.besideIds };
   if (past) host.memory.setItem(storageKey, JSON.stringify(past));
   else host.memory.removeItem(storageKey);
@@ -142,6 +148,7 @@ export async function findTwins(terms) {
   // The balance looks for other copies' payments, and the status waits until the history has them.
   const isComplete = (await get("balance")).complete && (await get("status")).complete;
   const sentIds = await findSent(terms, since);
+  sentIds.filter((id) => besideIds?.includes(id)).forEach(noteTold);
   const lists = await get("payments", { limit: 1000 });
   followWaiting(lists);
   const waitedIds = [...waited].filter(([, it]) => areTwins(it, terms)).map(([id]) => id);

@@ -40,6 +40,21 @@ fn leave_eight_waiting(market: &Market, browser: &Browser) {
     browser.await_text("#orders", "Waiting −8");
 }
 
+/// Touches the form as soon as it has been paid, before the page can take another look at the wallet.
+fn touch_when_paid(browser: &Browser) {
+    browser.evaluate(
+        "new MutationObserver((_, observer) => {
+            if (!document.getElementById('send-result').textContent.includes('Sent ')) return;
+            observer.disconnect();
+            window.isTouched = memo.dispatchEvent(new InputEvent('input', { bubbles: true }));
+        }).observe(document.getElementById('send-result'), { childList: true })",
+    );
+}
+
+fn await_touch(browser: &Browser, market: &Market) {
+    market.wait_until("it is paid", || browser.evaluate("window.isTouched") == true);
+}
+
 fn pay_elsewhere(api: &Api, market: &Market, id: &str) {
     let payment = json!({ "id": id, "to": address(&market.customer), "amount": 8_000_000 });
     api.post("/v1/payments", &payment).unwrap();
@@ -90,13 +105,33 @@ fn a_form_that_was_filled_in_while_its_twin_waited_asks_once_that_is_paid() {
     browser.await_text("#history", "Sent −8");
     browser.fill("#amount", "8.0");
     assert_asks(&browser, &market, "#pay");
+    touch_when_paid(&browser);
     browser.click("#twice");
-    browser.await_text("#send-result", "Sent 8 tokens");
+    await_touch(&browser, &market);
 
     // Whoever fills it in now has seen both.
     send(&browser, &market.customer, "8");
     browser.await_text("#send-result", "Sent 8 tokens");
     market.await_balance(&market.shop, 26_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn an_order_that_was_paid_in_sight_of_one_form_is_no_twin_of_the_next() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    leave_eight_waiting(&market, &browser);
+    second_tab(&market, &browser, &proxy);
+    fill(&browser, &market, "3");
+    browser.await_text("#orders", "Waiting −8");
+    market.strike_three(FaultKind::Resume);
+    browser.await_text("#history", "Sent −8");
+    touch_when_paid(&browser);
+    browser.click("#pay");
+    await_touch(&browser, &market);
+    send(&browser, &market.customer, "8");
+    browser.await_text("#send-result", "Sent 8 tokens");
+    market.await_balance(&market.shop, 31_000_000);
 }
 
 #[test]
