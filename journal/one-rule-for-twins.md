@@ -33,7 +33,19 @@ Ask if an equal payment waited or was sent at any time since the form was filled
 
 The button is then a third of the row wide, and changes sides if a tap falls above or below it.
 
+## Who looks
+
+At first only the page did, so [two Sends that met](bugs/two-tabs-send-at-once.md) passed each other.
+
+| Option | Result |
+|---|---|
+| Tabs take turns by a Web Lock | Built first. It binds one browser, and none on plain HTTP |
+| Ids that follow from the terms and the last payment | Not built: a cancelled id of that kind must be asked for again, as only a request's can |
+| The wallet checks, and the page no longer looks first | Not built: the page must also ask about orders that only its last server had, and while the wallet is behind |
+| **The wallet checks as it stores the order, and the page asks the same code first** | Chosen (`order/twins.rs`). The locks and the page's own search of the history are gone |
+
+**Cost.** A Send reads the history since its form was touched twice, on the wallet's thread. If the copy does not have that event, it reads all of it. That was not timed.
+
 ## What is left
 
-The page asks only about what its wallet can know. An order that waits at another copy is in no log, unless this tab saw it there. And two Sends that reach the wallet together, or a request that
-is still in a proxy, pass each other. The tabs of one browser [take turns](bugs/two-tabs-send-at-once.md), except on plain HTTP. Ids that follow from the terms and the last payment would close both. That was not built: a cancelled id of that kind must be asked for again, as only a request's can.
+The page asks only about what its wallet can know. An order that waits at another copy is in no log, unless this tab saw it there.

@@ -6,10 +6,10 @@
 
 **Cause.** Each tab looks for equal payments and then posts its own. The gap is a few milliseconds, which no person was thought to hit. But anything that holds both tabs up lets them go on in step.
 
-**Fix.** A tab holds a Web Lock, named after the payment's terms, from before its look until its Send ends. The other tab then finds the order or the payment.
+**Fix.** The wallet looks for [twins](../one-rule-for-twins.md#who-looks) itself, in the step in which it takes the order (`unless_twin`). The second Send gets a 409, and its form asks.
 
-**Test.** `page_twins::a_form_asks_about_the_payment_that_another_tab_has_on_its_way`.
+**Tests.** `page_twins::of_two_browsers_whose_sends_meet_one_pays_and_the_other_asks`, and `twins::of_equal_payments_that_meet_one_is_taken_and_the_others_keep_their_ids`.
 
-**Cost.** An equal Send in another tab says "Please wait…" until the first has ended. Other payments do not wait.
+**A first fix** had each tab hold a Web Lock, named after the terms. That left out two browsers, and pages on plain HTTP.
 
-**Not covered.** Two browsers, and a page on plain HTTP at an address other than loopback, which has no locks. Only the wallet could close those, by checking and taking the order in one step. That needs a new field in the API.
+**Not covered.** Sends that reach two copies of the wallet together, since an order that waits is in no log.

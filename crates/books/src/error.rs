@@ -186,6 +186,9 @@ pub enum SendError {
          Nothing was paid; send that request or run that payout again, or use a new id"
     )]
     IdDerived,
+    /// The payments with these ids are [twins](crate::Twins) of the request. Its id is as it was.
+    #[error("an equal payment is waiting or was made meanwhile. This request paid nothing")]
+    Twins(Vec<String>),
     /// Too many payments are waiting.
     #[error(
         "too many payments are in progress to take this request. An earlier one with its id may \
@@ -217,6 +220,7 @@ impl SendError {
             self,
             Self::Invalid(_)
                 | Self::Outdated
+                | Self::Twins(_)
                 | Self::Busy
                 | Self::IdStalled
                 | Self::IdInUse

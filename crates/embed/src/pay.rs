@@ -9,7 +9,7 @@ use thistle_sheets::Line;
 use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
     Asking, Cancelled, Counted, InvalidPayment, MAX_ID_BYTES, MAX_RECIPIENTS, OrderState, Payee,
-    Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
+    Payment, PaymentUri, Receipt, Recipient, Seen, SendError, Wallet, WalletError,
 };
 
 use crate::clock::unix_ms;
@@ -25,6 +25,7 @@ pub struct Pay {
     id: String,
     lines: Vec<Line>,
     after_refusal: Option<String>,
+    unless_twin: Option<Seen>,
 }
 
 impl Pay {
@@ -34,7 +35,8 @@ impl Pay {
     /// `to` is an address or a `thistle:` payment request. A request must ask for `amount` or for none,
     /// so that a stranger cannot choose it.
     pub fn new(id: impl Into<String>, to: impl ToString, amount: Amount) -> Pay {
-        Pay { id: id.into(), lines: Vec::new(), after_refusal: None }.and(to, amount)
+        Pay { id: id.into(), lines: Vec::new(), after_refusal: None, unless_twin: None }
+            .and(to, amount)
     }
 
     /// Adds a recipient, of up to 1,000. One transaction pays all of them, or none.
@@ -56,6 +58,12 @@ impl Pay {
     #[must_use]
     pub fn after_refusal(self, name: impl Into<Option<String>>) -> Pay {
         Pay { after_refusal: name.into(), ..self }
+    }
+
+    /// Fails with [`SendError::Twins`] beside an equal payment that is not `seen`.
+    #[must_use]
+    pub fn unless_twin(self, seen: impl Into<Option<Seen>>) -> Pay {
+        Pay { unless_twin: seen.into(), ..self }
     }
 
     /// The payment, and whether its request has expired.
@@ -92,12 +100,11 @@ impl Handle {
     /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
     /// Calls that overlap share transactions, so start many at once to pay many.
     pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
-        let refusal = pay.after_refusal.clone();
+        let (refusal, unless_twin) = (pay.after_refusal.clone(), pay.unless_twin.clone());
         let counted = Counted::in_request(&pay.lines[0].to);
         match pay.check(self.network()) {
-            Ok((payment, has_expired)) => {
-                self.send_as(payment, Asking { has_expired, counted, ..refusal.into() })
-            }
+            Ok((payment, has_expired)) => self
+                .send_as(payment, Asking { has_expired, counted, unless_twin, ..refusal.into() }),
             Err(error) => Reply::new(async { Err(error) }),
         }
     }

@@ -18,13 +18,14 @@
  *   address: { address: string, uri: string, qr_svg: string },
  *   request: PaymentRequest,
  *   payments: { orders: Order[], count: number, refused: RefusedOrder[] },
+ *   twins: { waiting: string[], sent: string[] },
  *   events: unknown,
  *   history: { events: WalletEvent[], next: number | null },
  * }} Answers
  */
 
 /** @typedef {{ id: string, after_refusal?: string }} Follower A request, and the refusal that it follows. */
-/** @typedef {Error & { code?: string, refusal?: string }} Failure It has a code only if the wallet itself answered. */
+/** @typedef {Error & { code?: string, refusal?: string, twins?: string[] }} Failure It has a code only if the wallet itself answered. */
 
 /**
  * @typedef {{ isOk: boolean, json: string }} Answer
@@ -110,7 +111,7 @@ export async function call(path, body, request = new AbortController()) {
   if (answer?.isOk && result) return result;
   // A request that went astray says nothing about money.
   if (typeof result?.code !== "string" || !result.message || result.code === "no_such_path") throw new Error("The wallet cannot be reached.");
-  throw Object.assign(new Error(sentence(result.message)), { code: result.code, refusal: result.refusal });
+  throw Object.assign(new Error(sentence(result.message)), { code: result.code, refusal: result.refusal, twins: result.twins });
 }
 
 /**
@@ -130,13 +131,13 @@ export function get(path, query = {}) {
 }
 
 /**
- * @param {{ id: string, to: string, memo: string, after_refusal?: string }} fields
+ * @param {{ id: string, to: string, memo: string, after_refusal?: string } & import("./twins.js").Past} fields
  * @param {bigint} units
  * @param {AbortController} request
  * @returns {Promise<Receipt>}
  */
-export const pay = ({ id, to, memo, after_refusal }, units, request) =>
-  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`, request);
+export const pay = ({ id, to, memo, after_refusal, since, besideIds: beside }, units, request) =>
+  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal, unless_twin: { since, beside } }).slice(1)}`, request);
 
 /** @type {(id: string) => Promise<Receipt>} */
 export const findPayment = (id) => call(`payment?${encode({ id })}`);

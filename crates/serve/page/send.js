@@ -9,7 +9,7 @@ import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
 import { followOrder, isUntold } from "./orders.js";
 import { offerAnswer, withdrawAnswer } from "./question.js";
-import { answerFor, dismissTwin, endTurn, findTwins, followWaiting, noteTold, pastOfForm, recallPast, setPast } from "./twins.js";
+import { answerFor, dismissTwin, findTwins, followWaiting, noteTold, pastOfForm, recallPast, setPast } from "./twins.js";
 
 /**
  * @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string } & Past} Attempt
@@ -151,7 +151,6 @@ async function whileBusy(work) {
   } catch (error) {
     say("send-result", failure(error).message);
   }
-  endTurn();
   isBusy = false;
   showControls();
 }
@@ -180,7 +179,7 @@ function forgetLastPayment() {
   for (const answer of ANSWERS) answer.style.minHeight = "";
 }
 
-/** @type {(request: import("./api.js").PaymentRequest, amount: bigint, memo: string) => import("./twins.js").Terms} */
+/** @type {(request: import("./api.js").PaymentRequest, amount: bigint, memo: string) => Parameters<typeof findTwins>[0]} */
 const termsOf = (request, amount, memo) => ({ to: request.address, amount, memo: memo || request.memo });
 
 /**
@@ -275,9 +274,14 @@ async function send(isAnswer) {
     // A browser resends by itself if a connection breaks, so even a first click may be answered as a repeat.
     concludePaid({ ...current, isRequest: repeated && current.isRequest }, amount);
   } catch (error) {
-    const { code, message, refusal } = failure(error);
+    const { code, message, refusal, twins } = failure(error);
     if (refusal) lastRefused = { id: current.id, refusal };
-    if (code === "conflict" && current.isRequest) {
+    if (twins) {
+      // An earlier request of the attempt may still be on its way.
+      if (isFirst) remember(null);
+      twinIds = twins;
+      askAboutTwin(await get("payments", { limit: 1000 }));
+    } else if (code === "conflict" && current.isRequest) {
       conclude(PAID_OTHERWISE, "error");
       paidId = current.id;
       offerAnswer();

@@ -52,6 +52,7 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/history", get(events::history))
         .route("/v1/history.csv", get(events::export))
         .route("/v1/invoices", get(invoices::list))
+        .route("/v1/twins", get(payments::twins))
         .route("/v1/payments", get(payments::under_way));
     page::routes()
         .route("/health", get(monitoring::health))

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use thistle_embed::{Line, Pay};
 pub(crate) use thistle_teller::limits::PATIENCE;
-use thistle_teller::payments::{self, NewPayment, check_id};
+use thistle_teller::payments::{self, NewPayment, TwinsQuery, check_id};
 use thistle_wallet::{OrderState, Wallet};
 
 use crate::access::{Payer, Reader};
@@ -159,4 +159,12 @@ pub(crate) async fn under_way(
 ) -> Result<Json<Value>, Failure> {
     let ListQuery { limit, search } = query?.0;
     payments::under_way(&shop.wallet, limit, &search).await.map(Json)
+}
+
+pub(crate) async fn twins(
+    _: Reader,
+    State(shop): State<Shop>,
+    query: Result<Query<TwinsQuery>, QueryRejection>,
+) -> Result<Json<Value>, Failure> {
+    payments::twins(&shop.wallet, query?.0).await.map(Json)
 }

@@ -22,6 +22,8 @@ pub enum Code {
     NoSuchPath,
     /// The name is in use, for something else.
     Conflict,
+    /// The request said `unless_twin`, and has one.
+    Twin,
     /// A payout is held, or some rows were refused. Others may be paid.
     PayoutStopped,
     /// The wallet cannot pay a payout's unpaid rows. Others may be paid.
@@ -59,13 +61,16 @@ pub struct Failure {
     /// The rows of a dry run.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     results: Vec<RowResult>,
+    /// The ids of the equal payments.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    twins: Vec<String>,
 }
 
 impl Code {
     /// A failure of this kind, with words for people.
     pub fn because(self, message: impl ToString) -> Failure {
-        let message = message.to_string();
-        Failure { code: self, message, refusal: None, reason_known: true, results: Vec::new() }
+        let (message, (results, twins)) = (message.to_string(), Default::default());
+        Failure { code: self, message, refusal: None, reason_known: true, results, twins }
     }
 }
 
@@ -113,6 +118,11 @@ impl Failure {
     /// Adds the rows of a payout that cannot go on.
     pub fn listing(self, results: Vec<RowResult>) -> Self {
         Self { results, ..self }
+    }
+
+    /// Adds the payments for whose sake this one was not taken.
+    pub fn naming_twins(self, twins: Vec<String>) -> Self {
+        Self { twins, ..self }
     }
 
     /// The wallet did not take the request.

@@ -15,7 +15,9 @@ impl Code {
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::Forbidden | Self::OverLimit => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::Conflict | Self::PayoutStopped | Self::PayoutUnfunded => StatusCode::CONFLICT,
+            Self::Conflict | Self::Twin | Self::PayoutStopped | Self::PayoutUnfunded => {
+                StatusCode::CONFLICT
+            }
             Self::InsufficientFunds
             | Self::Burnt
             | Self::Expired

@@ -3,10 +3,10 @@
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_embed::{Error, Handle, Outcome, Pay, Reply};
-use thistle_money::Amount;
+use thistle_money::{Amount, OneTimeKey, WalletAddress};
 use thistle_wallet::{
     InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, Recipient, RefusedOrder,
-    SendError, Wallet, WalletError,
+    Seen, SendError, Twins, Wallet, WalletError,
 };
 
 use crate::Search;
@@ -29,6 +29,26 @@ pub struct NewPayment {
     pub after_refusal: Option<String>,
     #[serde(default)]
     check_first: bool,
+    unless_twin: Option<Past>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Past {
+    since: Option<OneTimeKey>,
+    #[serde(default)]
+    beside: Vec<String>,
+}
+
+/// A payment whose twins are asked for.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TwinsQuery {
+    to: WalletAddress,
+    amount: Amount,
+    #[serde(default)]
+    memo: String,
+    since: Option<OneTimeKey>,
 }
 
 fn describe(id: &str, receipt: &Receipt) -> Value {
@@ -57,6 +77,7 @@ impl From<SendError> for Failure {
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
             SendError::WatchOnly => Code::Forbidden,
+            SendError::Twins(_) => Code::Twin,
             SendError::Busy => Code::Busy,
             SendError::Wallet(_)
             | SendError::Outdated
@@ -66,6 +87,7 @@ impl From<SendError> for Failure {
         let failure = code.because(reason_of(&error));
         match error {
             SendError::Withdrawn | SendError::IdDerived => failure.for_no_known_reason(),
+            SendError::Twins(ids) => failure.naming_twins(ids),
             _ => failure,
         }
     }
@@ -128,14 +150,23 @@ async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Failure 
 
 /// Pays, or repeats the answer for an id that has paid.
 pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure> {
-    let NewPayment { id, to, amount, memo, after_refusal, check_first } = payment;
+    let NewPayment { id, to, amount, memo, after_refusal, check_first, unless_twin } = payment;
     check_id(&id)?;
     if check_first {
         let id = id.clone();
         wallet.ask(move |wallet| wallet.check_before_paying(id)).await?;
     }
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
-    answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay)).await
+    let seen = unless_twin.map(|Past { since, beside }| Seen { since, beside });
+    answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay.unless_twin(seen))).await
+}
+
+/// The equal payments that wait, or were sent `since`, as far as this copy knows.
+pub async fn twins(wallet: &Handle, query: TwinsQuery) -> Result<Value, Failure> {
+    let TwinsQuery { to, amount, memo, since } = query;
+    let recipient = Recipient { payee: Payee::Address(to), amount, memo };
+    let Twins { waiting, sent } = wallet.ask(move |it| it.twins(&recipient, since)).await??;
+    Ok(json!({ "waiting": waiting, "sent": sent }))
 }
 
 /// Waits for the payment with this id, and words its outcome.

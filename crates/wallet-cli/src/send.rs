@@ -169,6 +169,7 @@ fn pay(
         is_command: true,
         is_all: this.is_all,
         counted: asked.counted.clone(),
+        unless_twin: None,
     };
     let mut answer = send(session, &this.payment(), &asking, patience)?;
     if answer == Err(SendError::IdReused) && this.is_all {

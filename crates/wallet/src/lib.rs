@@ -61,7 +61,9 @@ pub use balance::{Balance, LastBalance};
 pub use claim::treasury_delivery;
 pub use clock::Clock;
 pub use finality::{Finality, finality};
-pub use order::{Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Waiting};
+pub use order::{
+    Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Seen, Twins, Waiting,
+};
 pub use payout::Cancelled;
 pub use place::Place;
 pub use proof::{PaymentProof, ProofError};

@@ -81,6 +81,7 @@ impl Routes {
                 let payment = serde_json::from_str(body).map_err(|it| Code::Invalid.because(it))?;
                 payments::send(handle, payment).await
             }
+            "twins" => payments::twins(handle, parse(query)?).await,
             "payment" => payments::find(handle, id).await,
             "payment/cancel" => payments::cancel(handle, id).await,
             "history" => history::page(&self.wallet, (after, before), limit, &search),

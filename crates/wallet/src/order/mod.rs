@@ -6,6 +6,7 @@
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
 //! requests   paying a request once, whichever id has paid it
+//! twins      equal payments under other ids
 //! remarks    whether an order was for the whole balance
 //! used       what an id has paid, by looks that change nothing
 //! ids        ids that the wallet makes
@@ -20,6 +21,7 @@ mod remarks;
 mod requests;
 mod state;
 mod stops;
+mod twins;
 mod used;
 
 use std::cell::{Cell, RefCell};
@@ -33,6 +35,7 @@ use thistle_crypto::Hash;
 use thistle_money::{OneTimeKey, TxId};
 
 pub use state::{Asking, OpenOrder, OrderState, RefusedOrder, Waiting};
+pub use twins::{Seen, Twins};
 pub use used::{Fingerprint, IdPeek, IdUse};
 
 use crate::transfer::Transfer;
@@ -359,6 +362,7 @@ impl Wallet {
         if self.0.orders.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
             return Err(SendError::Busy);
         }
+        asking.unless_twin.iter().try_for_each(|seen| self.check_twins(&order, seen))?;
         let placed = Placed { order, unix_ms: self.unix_ms(), life };
         if let Some(id) = &placed.order.id {
             let remark = Remark { is_all: asking.is_all };

@@ -20,6 +20,8 @@ pub struct Asking {
     pub is_all: bool,
     /// The payments that its payment request [names](Counted::in_request) as not having paid it.
     pub counted: Counted,
+    /// It is not taken beside a [twin](SendError::Twins) that its author had not seen.
+    pub unless_twin: Option<crate::Seen>,
 }
 
 impl From<Option<String>> for Asking {

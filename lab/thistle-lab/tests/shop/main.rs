@@ -30,4 +30,5 @@ mod refused_requests;
 mod stalls;
 mod storm;
 mod treasury;
+mod twins;
 mod webhooks;

@@ -260,32 +260,27 @@ fn no_run_of_taps_at_one_spot_answers_a_question_however_the_page_moves() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-fn a_form_asks_about_the_payment_that_another_tab_has_on_its_way() {
+fn of_two_browsers_whose_sends_meet_one_pays_and_the_other_asks() {
     let market = Market::open(None);
-    let (browser, proxy) = till(&market);
-    let [first, second] = second_tab(&market, &browser, &proxy);
-    fill(&browser, &market, "8.0");
-    browser.turn_to(&first);
-    browser.evaluate(
-        "void (window.fetch = ((real) => async (url, options) => {
-            if (url === 'v1/payments') await new Promise((resolve) => (window.letGo = resolve));
-            return real(url, options);
-        })(window.fetch.bind(window)))",
-    );
-    send(&browser, &market.customer, "8");
-    browser.await_text("#send-result", "Sending");
-    browser.turn_to(&second);
-    browser.click("#pay");
-    market.wait_until("it waits for its turn", || {
-        assert_eq!(proxy.sends(), 0, "it pays twice unasked");
-        browser.evaluate("navigator.locks.query().then(({ pending }) => pending.length)") == 1
-    });
-    browser.turn_to(&first);
-    browser.evaluate("letGo()");
-    browser.await_text("#send-result", "Sent 8 tokens");
-    browser.turn_to(&second);
-    browser.await_text("#twice", "second time");
-    assert_eq!(proxy.sends(), 1);
-    browser.click("#twice");
+    let tills = [till(&market), till(&market)];
+    for ((browser, _), amount) in tills.iter().zip(["8", "8.0"]) {
+        browser.evaluate(
+            "void (window.fetch = ((real) => async (url, options) => {
+                if (url === 'v1/payments' && !window.letGo) await new Promise((go) => (window.letGo = go));
+                return real(url, options);
+            })(window.fetch.bind(window)))",
+        );
+        send(browser, &market.customer, amount);
+        market.wait_until("it has found no twin", || browser.evaluate("!!window.letGo") == true);
+    }
+    tills.iter().for_each(|(browser, _)| drop(browser.evaluate("letGo()")));
+    let has_paid = |browser: &Browser| browser.text("#send-result").contains("Sent 8 tokens");
+    let asks = |browser: &Browser| browser.text("#twice").contains("second time");
+    market
+        .wait_until("both have an answer", || tills.iter().all(|(it, _)| has_paid(it) || asks(it)));
+    assert_eq!(tills.iter().filter(|(it, _)| has_paid(it)).count(), 1);
+    market.await_balance(&market.shop, 42_000_000);
+    let (second, _) = tills.iter().find(|(it, _)| !has_paid(it)).unwrap();
+    second.click("#twice");
     market.await_balance(&market.shop, 34_000_000);
 }
