@@ -13,6 +13,8 @@ An independent tester (a model) tried [repeated settles](stalled-cells-repeat-se
 
 - **Real processes:** 20 nodes, 2 liars, and a quarter of the space stalled. Four wallets had 3,300 coins, and each synced and paid from two folders at once. Frozen coins fell from 2,425 to 814. Each id paid once, both folders and a restore agreed in the end, and the audit was sound. The first syncs, just before the evictions, freed nothing, and one sync beside its busy copy had to be repeated.
 - **The checks** `dead-cell`, `savers`, `savers-liars`, `savers-stalls-liars` and `copies-one-home` had no violation. `town-stall` broke no rule but its coverage: its served payouts paid no row, on an overloaded machine.
+  That follows from its load, which kills servers without waiting for them. Three runs on a part of one core broke no rule, and served 180, 96 and 72 rows. In the last two, 80 of 105 served payouts met a server that was down or killed,
+  8 met a cancel, and 17 paid. None failed in another way. The slower the machine, the fewer end between two kills.
 - **A half-marked settle:** three members were cut off for 90 s, and the payer spent its output and burnt the key. When they returned beside two liars, the settle read as saved.
 - **A clean stop** stores a lone witness. It now has a test.
 
