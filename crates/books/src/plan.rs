@@ -82,7 +82,7 @@ pub struct Built {
 }
 
 impl Built {
-    /// The `coins` are the plan's inputs, and may be [bare](bare_coin).
+    /// The `coins` are the plan's inputs, and may be bare.
     pub fn new(plan: Plan, coins: &[Coin], keys: &Keyring) -> Result<Built, WalletError> {
         // What we built once builds again, unless a later release changed the rules.
         Self::try_new(plan, coins, keys).ok_or(WalletError::NewerFormat)

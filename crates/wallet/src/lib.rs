@@ -5,70 +5,40 @@
 //! money safe is in the wallet's one log, so a crash, an old backup, a second copy and a restore from the
 //! seed are all one case: a wallet that has yet to read on.
 //!
-//! A payment goes through these modules:
+//! Each part owns its state, and calls only those below it. News goes up as an event, through `wallet`.
 //!
 //! ```text
-//! order      looks its id up, and queues the payment or has it refused
-//! dispatch   puts queued payments and coins (choose, probe) into an intent
-//! proposing  gives that to the log, while the notes are posted (telling)
-//! log        decides whether it counts
-//! transfer   signs, writes the spends, and waits for the notes
-//! claim      at the recipient: opens the note, settles it, and logs that
+//! wallet      the handle
+//! rescue      moves the coins out of a wallet whose log is lost
+//! payout      runs of payouts
+//! watching    searches, syncs, and being online
+//! orders      looks an id up, and queues the payment or has it refused
+//! dispatcher  puts queued payments and coins into intents
+//! receiving   opens a note, settles it, and credits it
+//! old         imports what releases up to 0.4.0 left
+//! transfers   signs a decided intent, writes its spends, and posts its notes
+//! context     the keys, the client, the log, the books and the tasks
 //! ```
-//!
-//! `finality` says what is final, `freshness` what is up to date, and `search` gets a copy there.
 
-mod addresses;
-mod attachments;
-mod balance;
-mod choose;
-mod claim;
-mod clock;
-mod dispatch;
-mod finality;
-mod flushing;
-mod freshness;
-mod inboxes;
-mod live;
-mod log;
-mod migrate;
-mod moments;
-mod online;
-mod order;
-mod pace;
-mod payees;
+mod context;
+mod dispatcher;
+mod old;
+mod orders;
 pub mod payout;
-mod place;
-mod pool;
-mod probe;
-mod proof;
-mod proposing;
+mod receiving;
 mod rescue;
-mod search;
-mod settles;
-mod stalls;
-mod sync;
-mod telling;
-mod tending;
-mod terms;
-mod thaw;
-mod trade;
-mod transfer;
+mod transfers;
 mod wallet;
+mod watching;
 
-pub use attachments::MAX_ATTACHMENT_BYTES;
-pub use balance::{Balance, LastBalance};
-pub use claim::treasury_delivery;
-pub use clock::Clock;
-pub use finality::{Finality, finality};
-pub use order::{
-    Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Seen, Twins, Waiting,
+pub use context::{Clock, Config, Finality, finality};
+pub use dispatcher::{Balance, LastBalance};
+pub use orders::{
+    Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Seen, Twins,
 };
 pub use payout::Cancelled;
-pub use place::Place;
-pub use proof::{PaymentProof, ProofError};
+pub use receiving::treasury_delivery;
 pub use rescue::{RescueError, RescueReport};
-pub use sync::SyncReport;
 pub use thistle_books::old::OldLine;
 pub use thistle_books::{
     Attachment, Bookmark, COMPLETED_PREFIX, Completion, Entry, INVOICE_PREFIX, InvalidPayment,
@@ -76,4 +46,6 @@ pub use thistle_books::{
     Receipt, Recipient, Seed, SendError, StopsHeard, Terms, Trade, WalletError, address_of,
 };
 pub use thistle_money::{Counted, PaymentUri, UriError};
-pub use wallet::{Config, Wallet};
+pub use transfers::{PaymentProof, ProofError, Waiting};
+pub use wallet::{MAX_ATTACHMENT_BYTES, Place, Wallet};
+pub use watching::SyncReport;

@@ -99,7 +99,7 @@ pub struct Books {
     pub network: NetworkId,
     /// The fold has had the fence.
     pub(crate) is_fenced: bool,
-    /// How many rows [`UNCHECKED`] has outside stalled cells.
+    /// How many rows `UNCHECKED` has outside stalled cells.
     pub doubted_coins: u64,
     /// The highest number of an address that this run has seen in an open record.
     pub expected_addresses: u32,

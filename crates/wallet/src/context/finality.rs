@@ -8,6 +8,8 @@ use thistle_client::{Client, Error, Standing};
 use thistle_money::{Assembled, OneTimeKey, TxId};
 use thistle_protocol::ShortId;
 
+use super::Result;
+
 /// Whether an output has moved on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finality {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use thistle_client::sync::Notify;
 use thistle_protocol::Time;
 
-use crate::{Wallet, WalletError};
+use super::{Context, Result};
 
 /// A busy wallet begins no more than one sync in this time.
 const FLUSH_GAP: Duration = Duration::from_millis(10);
@@ -29,20 +29,18 @@ impl Flushes {
     }
 }
 
-impl Wallet {
-    /// Makes everything so far durable. The wallet also does this by itself, soon after each change.
-    pub fn flush(&self) -> Result<(), WalletError> {
+impl Context {
+    pub fn flush(&self) -> Result<()> {
         self.check_running()?;
-        let synced = self.0.books.borrow_mut().sync();
+        let synced = self.books.borrow_mut().sync();
         self.stop_on_error(synced)?;
-        self.0.flushes.begun_at.set(self.now());
-        self.end_flush(self.0.flushes.made.get());
+        self.flushes.begun_at.set(self.now());
+        self.end_flush(self.flushes.made.get());
         Ok(())
     }
 
-    /// Waits until the changes so far are on disk.
-    pub async fn durable(&self) -> Result<(), WalletError> {
-        let flushes = &self.0.flushes;
+    pub async fn durable(&self) -> Result<()> {
+        let flushes = &self.flushes;
         let made = flushes.made.get();
         while flushes.durable.get() < made {
             self.check_running()?;
@@ -52,38 +50,38 @@ impl Wallet {
     }
 
     /// Must follow each change.
-    pub(crate) fn flush_soon(&self) {
-        self.0.flushes.made.update(|count| count + 1);
-        if self.0.flushes.has_task.replace(true) {
+    pub(super) fn flush_soon(&self) {
+        self.flushes.made.update(|count| count + 1);
+        if self.flushes.has_task.replace(true) {
             return;
         }
-        self.spawn(async |wallet| {
-            let flushes = &wallet.0.flushes;
+        self.spawn(async |this| {
+            let flushes = &this.flushes;
             while flushes.durable.get() < flushes.made.get() {
                 // Never in this turn: the messages that it has made go out first.
-                let wait = FLUSH_GAP.saturating_sub(wallet.since(flushes.begun_at.get()));
-                wallet.client().sleep(wait.max(Duration::from_micros(1))).await;
-                wallet.flush_in_background().await?;
+                let wait = FLUSH_GAP.saturating_sub(this.since(flushes.begun_at.get()));
+                this.client().sleep(wait.max(Duration::from_micros(1))).await;
+                this.flush_in_background().await?;
             }
             flushes.has_task.set(false);
             Ok(())
         });
     }
 
-    async fn flush_in_background(&self) -> Result<(), WalletError> {
+    async fn flush_in_background(&self) -> Result<()> {
         self.check_running()?;
-        let made = self.0.flushes.made.get();
-        self.0.flushes.begun_at.set(self.now());
-        let started = self.0.books.borrow_mut().start_sync();
+        let made = self.flushes.made.get();
+        self.flushes.begun_at.set(self.now());
+        let started = self.books.borrow_mut().start_sync();
         self.stop_on_error(started)?;
-        let synced = poll_fn(|context| self.0.books.borrow_mut().poll_sync(context.waker())).await;
+        let synced = poll_fn(|context| self.books.borrow_mut().poll_sync(context.waker())).await;
         self.stop_on_error(synced)?;
         self.end_flush(made);
         Ok(())
     }
 
     fn end_flush(&self, made: u64) {
-        self.0.flushes.durable.update(|durable| durable.max(made));
-        self.0.flushes.ended.notify_all();
+        self.flushes.durable.update(|durable| durable.max(made));
+        self.flushes.ended.notify_all();
     }
 }

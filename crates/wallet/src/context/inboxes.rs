@@ -1,27 +1,22 @@
 //! Each address has an inbox, and a spare that payers use while the first is in a stalled cell.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_set};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all};
+use thistle_books::Books;
 use thistle_client::{Access, Inbox, Keeper, NoteId, spare_inbox};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, Note};
 use thistle_protocol::Time;
 
-use crate::{Wallet, WalletError};
+use super::{Context, Result};
 
 /// The notes that this run has found in spares, and has yet to clear, with their addresses' numbers.
 #[derive(Default)]
 pub(crate) struct SpareNotes(RefCell<BTreeSet<(u32, NoteId)>>);
-
-impl SpareNotes {
-    pub fn add(&self, address_number: u32, note: &Note) {
-        self.0.borrow_mut().insert((address_number, NoteId::of(note)));
-    }
-}
 
 /// Each member checks two signatures for a clearance, and keeps it for good.
 const CLEARING_GAP: Duration = Duration::from_millis(40);
@@ -56,9 +51,9 @@ impl Inboxes {
 #[derive(Default)]
 pub(crate) struct InboxKeys(RefCell<BTreeMap<u32, Rc<Inboxes>>>);
 
-impl Wallet {
-    pub(crate) fn inboxes(&self, address_number: u32) -> Rc<Inboxes> {
-        let keys = &self.0.keys;
+impl Context {
+    pub fn inboxes(&self, address_number: u32) -> Rc<Inboxes> {
+        let keys = &self.keys;
         let derive = || {
             let receiver = keys.view.receiver(address_number);
             let first = receiver.inbox_secret(keys.network);
@@ -67,17 +62,17 @@ impl Wallet {
             let places = [&first, &spare].map(|key| Address::of(&key.public()));
             Rc::new(Inboxes { first, spare, keeper, places })
         };
-        Rc::clone(self.0.inbox_keys.0.borrow_mut().entry(address_number).or_insert_with(derive))
+        Rc::clone(self.inbox_keys.0.borrow_mut().entry(address_number).or_insert_with(derive))
     }
 
     /// The notes in both of an address's inboxes, but for one in a stalled cell, and for the known notes.
     /// The error says that some other inbox did not answer.
-    pub(crate) async fn list_notes(
+    pub async fn list_notes(
         &self,
         address_number: u32,
         is_known: impl Fn(NoteId) -> bool,
         is_hurried: bool,
-    ) -> (Vec<Note>, Result<(), WalletError>) {
+    ) -> (Vec<Note>, Result<()>) {
         let inboxes = self.inboxes(address_number);
         let first = self.list_inbox(inboxes.first(), inboxes.places[0], &is_known, is_hurried);
         let (first, spare) = join(first, self.list_spare(address_number, &is_known)).await;
@@ -87,10 +82,7 @@ impl Wallet {
     }
 
     /// All notes that can be listed, and whether that is so of both inboxes. It is for a caller that clears none.
-    pub(crate) async fn list_all_notes(
-        &self,
-        address_number: u32,
-    ) -> Result<(Vec<Note>, bool), WalletError> {
+    pub async fn list_all_notes(&self, address_number: u32) -> Result<(Vec<Note>, bool)> {
         let inboxes = self.inboxes(address_number);
         let list = |inbox, at: usize| self.list_inbox(inbox, inboxes.places[at], |_| false, false);
         let (first, spare) = join(list(inboxes.first(), 0), list(inboxes.spare(), 1)).await;
@@ -103,11 +95,11 @@ impl Wallet {
         &self,
         address_number: u32,
         is_known: impl Fn(NoteId) -> bool,
-    ) -> Result<Vec<Note>, WalletError> {
+    ) -> Result<Vec<Note>> {
         let inboxes = self.inboxes(address_number);
         let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], is_known, false).await?;
         let notes = notes.unwrap_or_default();
-        notes.iter().for_each(|note| self.0.spare_notes.add(address_number, note));
+        notes.iter().for_each(|note| self.see_spare_note(address_number, note));
         Ok(notes)
     }
 
@@ -118,7 +110,7 @@ impl Wallet {
         place: Address,
         is_known: impl Fn(NoteId) -> bool,
         is_hurried: bool,
-    ) -> Result<Option<Vec<Note>>, WalletError> {
+    ) -> Result<Option<Vec<Note>>> {
         let client = self.client();
         let listing = match is_hurried {
             true => Either::Left(client.list_quickly(inbox, is_known)),
@@ -132,8 +124,8 @@ impl Wallet {
     }
 
     /// Clears notes, by their addresses' numbers, or leaves them to a caller that is waiting to.
-    pub(crate) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
-        let Clearing { gathered, due_at } = &self.0.clearing;
+    pub(super) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
+        let Clearing { gathered, due_at } = &self.clearing;
         let is_first = gathered.borrow().is_empty() && !notes.is_empty();
         for (number, notes) in notes {
             gathered.borrow_mut().entry(number).or_default().extend(notes);
@@ -145,14 +137,22 @@ impl Wallet {
         }
     }
 
-    pub(crate) async fn clear_notes(&self, address_number: u32, notes: &[NoteId]) {
-        let (client, keys, inboxes) = (self.client(), &self.0.keys, self.inboxes(address_number));
+    async fn clear_notes(&self, address_number: u32, notes: &[NoteId]) {
+        let (client, keys, inboxes) = (self.client(), &self.keys, self.inboxes(address_number));
         let Ok(spending) = keys.spending() else { return };
         let keeper = spending.clearing_secret(address_number, keys.network);
-        let is_spare =
-            |id: &NoteId| self.0.spare_notes.0.borrow_mut().remove(&(address_number, *id));
+        let is_spare = |id: &NoteId| self.spare_notes.0.borrow_mut().remove(&(address_number, *id));
         let (spare, first): (Vec<NoteId>, Vec<NoteId>) = notes.iter().copied().partition(is_spare);
         let clear = |inbox, notes| client.clear_as(Some(&keeper), inbox, notes);
         let _ = join(clear(&inboxes.first, &first), clear(&inboxes.spare, &spare)).await;
+    }
+
+    /// Every address that a payer may have, in ascending order.
+    pub fn address_numbers(&self) -> Result<btree_set::IntoIter<u32>> {
+        self.read(Books::possible_addresses).map(BTreeSet::into_iter)
+    }
+
+    pub fn see_spare_note(&self, address_number: u32, note: &Note) {
+        self.spare_notes.0.borrow_mut().insert((address_number, NoteId::of(note)));
     }
 }

@@ -1,37 +1,53 @@
-//! The wallet's handle: opening, its tasks, its store, and what can be read without the network.
+//! What every part works with: the keys, the client, the log, the books and the tasks.
+
+mod above;
+mod chores;
+mod clock;
+mod fence;
+mod finality;
+mod flushing;
+mod ids;
+mod inboxes;
+mod log;
+mod part;
+mod presence;
+mod reading;
+mod settles;
+mod stalls;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures_channel::oneshot;
 use futures_util::future::select;
-use thistle_books::{Books, Direction, Keyring};
-use thistle_client::sync::{Notify, Semaphore};
+use thistle_books::{Books, Direction, Entry, Keyring, Stage, WalletError};
+use thistle_client::sync::Notify;
 use thistle_client::{Client, Task};
 use thistle_log::Log;
-use thistle_money::{Input, Lock, OneTimeKey, ViewKeys, WalletAddress, WalletKeys};
+use thistle_money::{Input, Lock, OneTimeKey, ViewKeys, WalletAddress};
 use thistle_protocol::Time;
-use thistle_store::{Store, StoreError};
+use thistle_store::StoreError;
 
-use crate::claim::Claims;
-use crate::dispatch::Queue;
-use crate::flushing::Flushes;
-use crate::freshness::Freshness;
-use crate::inboxes::{Clearing, InboxKeys, SpareNotes};
-use crate::log::Chores;
-use crate::migrate::Importer;
-use crate::moments::Moments;
-use crate::online::Online;
-use crate::order::Orders;
-use crate::payees::Payees;
-use crate::pool::Pool;
-use crate::rescue::Rescue;
-use crate::settles::Certificates;
-use crate::telling::Posts;
-use crate::transfer::Transfers;
-use crate::{Clock, Entry, Seed, StopsHeard, WalletError};
+pub(crate) use above::{Above, News, Notice};
+pub use clock::Clock;
+pub(crate) use finality::has_moved_on;
+pub use finality::{Finality, finality};
+pub(crate) use part::{Base, part};
+pub(crate) use reading::Interest;
+pub(crate) use settles::Unsettled;
+pub(crate) use stalls::unless;
+
+use chores::Chores;
+use flushing::Flushes;
+use inboxes::{Clearing, InboxKeys, SpareNotes};
+use presence::Presence;
+use settles::Certificates;
+
+/// How long a sync waits for background work that shows no progress.
+pub(crate) const STALL: Duration = Duration::from_secs(10);
+
+pub(crate) type Result<T, E = WalletError> = std::result::Result<T, E>;
 
 /// How a wallet is opened.
 #[derive(Clone, Debug, Default)]
@@ -43,173 +59,91 @@ pub struct Config {
     pub wait_for_funds: bool,
     /// If the store is new, the seed is not: the balance is incomplete until a sync has finished.
     pub restoring: bool,
-    /// A release before 0.7.0 has made the seed, so only the owner may [upgrade](Wallet::upgrade) the wallet.
+    /// A release before 0.7.0 has made the seed, so only the owner may [upgrade](crate::Wallet::upgrade) the wallet.
     pub may_have_older_copies: bool,
 }
 
-/// A handle on an open wallet. Clones share it.
-#[derive(Clone)]
-pub struct Wallet(pub(crate) Rc<Shared>);
-
-type Observer = Box<dyn Fn(&Entry)>;
-type StopObserver = Box<dyn Fn(StopsHeard)>;
-
-pub(crate) struct Shared {
+pub(crate) struct Context {
     pub keys: Keyring,
     pub config: Config,
-    pub pool: RefCell<Pool>,
-    pub orders: Orders,
-    pub payouts: crate::payout::Payouts,
-    pub queue: RefCell<Queue>,
-    pub transfers: Transfers,
-    pub certificates: Certificates,
-    pub claims: Claims,
-    pub freshness: Freshness,
-    pub moments: Moments,
     pub log: Log,
-    pub chores: Chores,
-    pub rescue: Rescue,
-    pub posts: Posts,
-    pub payees: Payees,
-    pub importer: Importer,
-    /// Callers that asked for the same number would all but one have to ask again.
-    pub address_turn: Semaphore,
-    pub inbox_keys: InboxKeys,
-    pub spare_notes: SpareNotes,
-    pub clearing: Clearing,
-    pub online: Online,
-    /// Notified when background work ends, or the wallet stops.
-    pub progress: Notify,
-    client: RefCell<Client>,
+    /// Changes go through [`Context::write`], but for those that need no flush.
     pub books: RefCell<Books>,
+    pub progress: Notify,
+    me: Weak<Self>,
+    above: Weak<dyn Above>,
+    client: RefCell<Client>,
     opened_at: Time,
-    pub observer: RefCell<Option<Observer>>,
-    pub stop_observer: RefCell<Option<StopObserver>>,
-    /// Who waits for the log to give each name a value.
-    pub awaited_names: RefCell<BTreeMap<String, Notify>>,
+    presence: Presence,
+    stage: Cell<Stage>,
+    chores: Chores,
+    flushes: Flushes,
+    certificates: Certificates,
+    inbox_keys: InboxKeys,
+    spare_notes: SpareNotes,
+    clearing: Clearing,
     tasks: RefCell<BTreeMap<u64, Task<()>>>,
     tasks_started: Cell<u64>,
     failure: RefCell<Option<WalletError>>,
-    pub flushes: Flushes,
     stopped: Notify,
 }
 
-impl Wallet {
-    /// Opens the wallet of `seed`, which is made if `store` is empty. It starts offline, and sends
-    /// nothing until it is asked to pay, to sync or to go online.
-    pub fn open(
+impl Context {
+    pub fn new(
         client: Client,
-        store: Box<dyn Store>,
-        seed: &Seed,
+        keys: Keyring,
+        books: Books,
+        stage: Stage,
         config: Config,
-    ) -> Result<Wallet, WalletError> {
-        let spending = WalletKeys::from_seed(&seed.0);
-        Self::with_keys(
-            client,
-            store,
-            spending.view().clone(),
-            Some(spending),
-            seed.is_new(),
-            config,
-        )
-    }
-
-    /// Opens a wallet that follows the balance and the history, and can spend nothing.
-    /// `is_new_seed` is [`Seed::is_new`] of the seed behind `view`.
-    pub fn open_watch_only(
-        client: Client,
-        store: Box<dyn Store>,
-        view: ViewKeys,
-        is_new_seed: bool,
-        config: Config,
-    ) -> Result<Wallet, WalletError> {
-        Self::with_keys(client, store, view, None, is_new_seed, config)
-    }
-
-    fn with_keys(
-        client: Client,
-        store: Box<dyn Store>,
-        view: ViewKeys,
-        spending: Option<WalletKeys>,
-        is_new_seed: bool,
-        config: Config,
-    ) -> Result<Wallet, WalletError> {
-        let keys = Keyring { network: client.network().id(), view, spending, is_new_seed };
-        let books = Books::open(store, &keys, config.restoring)?;
-        let wallet = Wallet(Rc::new(Shared {
+        above: Weak<dyn Above>,
+    ) -> Rc<Self> {
+        Rc::new_cyclic(|me| Self {
             log: Log::new(keys.log_keys(), books.cursor().clone()),
             keys,
             config,
-            pool: RefCell::default(),
-            orders: Orders::default(),
-            payouts: Default::default(),
-            queue: RefCell::default(),
-            transfers: Transfers::default(),
-            certificates: Certificates::default(),
-            claims: Claims::new(),
-            moments: Moments::default(),
-            freshness: Freshness::new(&books),
+            books: RefCell::new(books),
+            progress: Notify::new(),
+            me: Weak::clone(me),
+            above,
+            opened_at: client.now(),
+            presence: Presence::default(),
+            stage: Cell::new(stage),
             chores: Chores::default(),
-            rescue: Rescue::load(&books)?,
-            posts: Posts::default(),
-            payees: Payees::default(),
-            importer: Importer::default(),
-            address_turn: Semaphore::new(1),
+            flushes: Flushes::new(client.now()),
+            client: RefCell::new(client),
+            certificates: Certificates::default(),
             inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),
             clearing: Clearing::default(),
-            online: Online::new(client.now()),
-            progress: Notify::new(),
-            opened_at: client.now(),
-            flushes: Flushes::new(client.now()),
-            client: RefCell::new(client),
-            books: RefCell::new(books),
-            observer: RefCell::default(),
-            stop_observer: RefCell::default(),
-            awaited_names: RefCell::default(),
             tasks: RefCell::default(),
             tasks_started: Cell::new(0),
             failure: RefCell::default(),
             stopped: Notify::new(),
-        }));
-        wallet.date_birth();
-        if wallet.is_rescued() {
-            wallet.0.log.abandon();
-        }
-        wallet.run_log();
-        wallet.deliver()?;
-        wallet.reload_orders()?;
-        Ok(wallet)
+        })
     }
 
-    /// Stops at once and lets go of the store, as a crash would. [`Wallet::flush`] first for a clean stop.
     pub fn close(&self) {
         self.stop(WalletError::Closed);
-        self.0.books.borrow_mut().close();
+        self.books.borrow_mut().close();
     }
 
-    /// Makes later requests through another client of the same host.
     pub fn set_client(&self, client: Client) {
-        self.0.client.replace(client);
+        self.client.replace(client);
     }
 
-    /// The main address.
     pub fn address(&self) -> WalletAddress {
-        self.0.keys.view.address(self.0.keys.network)
+        self.keys.view.address(self.keys.network)
     }
 
-    /// What a watch-only copy needs.
     pub fn view_keys(&self) -> &ViewKeys {
-        &self.0.keys.view
+        &self.keys.view
     }
 
-    /// Whether the wallet lacks the key that spends.
     pub fn is_watch_only(&self) -> bool {
-        self.0.keys.is_watch_only()
+        self.keys.is_watch_only()
     }
 
-    /// Every unspent coin, largest first. Unlike all else here, it takes time for each coin.
-    pub fn coins(&self) -> Result<Vec<Input>, WalletError> {
+    pub fn coins(&self) -> Result<Vec<Input>> {
         self.read(|books| {
             let keys = books.all_coins()?;
             let coins = keys.iter().filter_map(|(_, key)| books.unspent(key).transpose());
@@ -217,147 +151,114 @@ impl Wallet {
         })
     }
 
-    /// The locks of the transactions that paid [`Wallet::coins`].
-    pub fn payers(&self) -> Result<Vec<Lock>, WalletError> {
+    pub fn payers(&self) -> Result<Vec<Lock>> {
         self.read(|books| {
             let mut locks = Vec::new();
             for (_, key) in books.all_coins()? {
                 locks.extend(
-                    books.unspent(&key)?.iter().flat_map(|it| it.origin.locks(self.0.keys.network)),
+                    books.unspent(&key)?.iter().flat_map(|it| it.origin.locks(self.keys.network)),
                 );
             }
             Ok(locks)
         })
     }
 
-    /// Up to `limit` entries whose sequence numbers come after `after`. They are on disk, so a reader
-    /// that remembers the last number misses none and sees none twice, whatever crashes.
-    pub fn history(&self, after: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
+    pub fn history(&self, after: u64, limit: usize) -> Result<Vec<Entry>> {
         self.entries(after, self.last_sequence(), limit)
     }
 
-    /// The entry of the incoming payment to this key. It may not be [durable](Wallet::durable) yet.
-    pub fn received_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
+    pub fn received_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>> {
         self.read(|books| {
             let Some(sequence) = books.sequence_of(Direction::In, key)? else { return Ok(None) };
-            Ok(Some(books.posting(sequence)?.entry(sequence, self.0.keys.network)))
+            Ok(Some(books.posting(sequence)?.entry(sequence, self.keys.network)))
         })
     }
 
-    pub(crate) fn entries(
-        &self,
-        after: u64,
-        last: u64,
-        limit: usize,
-    ) -> Result<Vec<Entry>, WalletError> {
+    pub fn entries(&self, after: u64, last: u64, limit: usize) -> Result<Vec<Entry>> {
         let limit = limit.min(usize::try_from(last.saturating_sub(after)).unwrap_or(usize::MAX));
         let postings = self.read(|books| books.postings(after, limit))?;
-        let network = self.0.keys.network;
+        let network = self.keys.network;
         Ok(postings
             .into_iter()
             .map(|(sequence, posting)| posting.entry(sequence, network))
             .collect())
     }
 
-    /// Like [`Wallet::history`], but waits until there is an entry.
-    pub async fn next_entries(&self, after: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
+    pub async fn next_entries(&self, after: u64, limit: usize) -> Result<Vec<Entry>> {
         while self.last_sequence() <= after {
             self.check_running()?;
-            self.0.flushes.ended.notified().await;
+            self.flushes.ended.notified().await;
         }
         self.history(after, limit)
     }
 
-    /// The number of the last entry, on disk or not.
     pub fn entries_made(&self) -> u64 {
-        self.0.books.borrow().totals.last_sequence
+        self.books.borrow().totals.last_sequence
     }
 
-    /// The number of the last entry in [`Wallet::history`].
     pub fn last_sequence(&self) -> u64 {
-        self.0.books.borrow().durable_sequence
+        self.books.borrow().durable_sequence
     }
 
-    /// Has `observer` called the moment each entry is made. The event is certain by then, but a crash
-    /// may make it again, under another number. The observer must not call the wallet.
-    pub fn observe(&self, observer: impl Fn(&Entry) + 'static) {
-        self.0.observer.replace(Some(Box::new(observer)));
+    pub fn client(&self) -> Client {
+        self.client.borrow().clone()
     }
 
-    pub(crate) fn client(&self) -> Client {
-        self.0.client.borrow().clone()
+    pub fn now(&self) -> Time {
+        self.client.borrow().now()
     }
 
-    pub(crate) fn now(&self) -> Time {
-        self.0.client.borrow().now()
-    }
-
-    pub(crate) fn since(&self, time: Time) -> Duration {
+    pub fn since(&self, time: Time) -> Duration {
         Duration::from_micros(self.now().0.saturating_sub(time.0))
     }
 
-    pub(crate) fn unix_ms(&self) -> u64 {
-        match self.0.config.clock {
+    pub fn unix_ms(&self) -> u64 {
+        match self.config.clock {
             Clock::Wall(read) => read(),
             Clock::Simulated { unix_ms_at_open } => {
-                unix_ms_at_open + self.since(self.0.opened_at).as_millis() as u64
+                unix_ms_at_open + self.since(self.opened_at).as_millis() as u64
             }
         }
     }
 
-    pub(crate) fn read<T>(
-        &self,
-        look: impl FnOnce(&Books) -> Result<T, StoreError>,
-    ) -> Result<T, WalletError> {
+    pub fn read<T>(&self, look: impl FnOnce(&Books) -> Result<T, StoreError>) -> Result<T> {
         self.consult(|books| Ok(look(books)?))
     }
 
     /// A [read](Self::read) that may fail for other reasons than the store.
-    pub(crate) fn consult<T>(
-        &self,
-        look: impl FnOnce(&Books) -> Result<T, WalletError>,
-    ) -> Result<T, WalletError> {
+    pub fn consult<T>(&self, look: impl FnOnce(&Books) -> Result<T>) -> Result<T> {
         self.check_running()?;
-        let result = look(&self.0.books.borrow());
+        let result = look(&self.books.borrow());
         self.stop_on_error(result)
     }
 
     /// Makes a change that reaches the disk whole, or not at all.
-    pub(crate) fn write<T>(
-        &self,
-        change: impl FnOnce(&mut Books) -> Result<T, StoreError>,
-    ) -> Result<T, WalletError> {
+    pub fn write<T>(&self, change: impl FnOnce(&mut Books) -> Result<T, StoreError>) -> Result<T> {
         self.enter(|books| Ok(change(books)?))
     }
 
     /// A [write](Self::write) that may fail for other reasons than the store.
-    pub(crate) fn enter<T>(
-        &self,
-        change: impl FnOnce(&mut Books) -> Result<T, WalletError>,
-    ) -> Result<T, WalletError> {
+    pub fn enter<T>(&self, change: impl FnOnce(&mut Books) -> Result<T>) -> Result<T> {
         self.check_running()?;
-        let result = change(&mut self.0.books.borrow_mut());
+        let result = change(&mut self.books.borrow_mut());
         let value = self.stop_on_error(result);
         self.flush_soon();
         self.deliver().and(value)
     }
 
     /// A [write](Self::write) that cannot fail.
-    pub(crate) fn change(&self, change: impl FnOnce(&mut Books)) -> Result<(), WalletError> {
+    pub fn change(&self, change: impl FnOnce(&mut Books)) -> Result<()> {
         self.write(|books| {
             change(books);
             Ok(())
         })
     }
 
-    pub(crate) fn check_running(&self) -> Result<(), WalletError> {
-        self.0.failure.borrow().clone().map_or(Ok(()), Err)
+    fn check_running(&self) -> Result<()> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
     }
 
-    pub(crate) fn stop_on_error<T>(
-        &self,
-        result: Result<T, impl Into<WalletError>>,
-    ) -> Result<T, WalletError> {
+    pub fn stop_on_error<T>(&self, result: Result<T, impl Into<WalletError>>) -> Result<T> {
         result.map_err(Into::into).inspect_err(|error| {
             if let WalletError::Store(_) = error {
                 self.stop(error.clone());
@@ -365,100 +266,81 @@ impl Wallet {
         })
     }
 
-    pub(crate) fn stop(&self, cause: WalletError) {
-        self.0.failure.borrow_mut().get_or_insert(cause);
-        self.0.tasks.take().values().for_each(Task::abort);
-        self.0.flushes.ended.notify_all();
-        self.0.stopped.notify_all();
-        self.0.progress.notify_all();
+    pub fn stop(&self, cause: WalletError) {
+        self.failure.borrow_mut().get_or_insert(cause);
+        self.tasks.take().values().for_each(Task::abort);
+        self.flushes.ended.notify_all();
+        self.stopped.notify_all();
+        self.progress.notify_all();
     }
 
     /// Starts a task that ends when the wallet stops, and returns its number.
     ///
     /// Its error is dropped: a store's error has stopped the wallet, and any other leaves the work in
     /// the books, where the next sync finds it.
-    pub(crate) fn spawn(
+    pub fn spawn(&self, work: impl AsyncFnOnce(Rc<Self>) -> Result<()> + 'static) -> u64 {
+        self.spawn_for(self.me(), work)
+    }
+
+    fn me(&self) -> Rc<Self> {
+        self.me.upgrade().expect("a context that is borrowed is alive")
+    }
+
+    fn spawn_for<P: 'static>(
         &self,
-        work: impl AsyncFnOnce(Wallet) -> Result<(), WalletError> + 'static,
+        part: Rc<P>,
+        work: impl AsyncFnOnce(Rc<P>) -> Result<()> + 'static,
     ) -> u64 {
-        let number = self.0.tasks_started.replace(self.0.tasks_started.get() + 1);
+        let number = self.tasks_started.replace(self.tasks_started.get() + 1);
         if self.check_running().is_ok() {
-            let wallet = self.clone();
+            let this = self.me();
             let task = self.client().spawn(async move {
-                let _ = work(wallet.clone()).await;
-                wallet.0.tasks.borrow_mut().remove(&number);
+                let _ = work(part).await;
+                this.tasks.borrow_mut().remove(&number);
             });
-            self.0.tasks.borrow_mut().insert(number, task);
+            self.tasks.borrow_mut().insert(number, task);
         }
         number
     }
 
-    pub(crate) fn abort(&self, task: u64) {
+    pub fn abort(&self, task: u64) {
         // Whatever the task drops may abort others.
-        let task = self.0.tasks.borrow_mut().remove(&task);
+        let task = self.tasks.borrow_mut().remove(&task);
         task.as_ref().map(Task::abort);
     }
 
-    /// Does `work` in a task of its own, so that a caller who gives up leaves nothing half done.
-    pub(crate) async fn run<T: 'static, E: From<WalletError> + 'static>(
-        &self,
-        work: impl AsyncFnOnce(Wallet) -> Result<T, E> + 'static,
-    ) -> Result<T, E> {
-        self.start(work).await
-    }
-
-    /// The same, but the task begins with this call.
-    pub(crate) fn start<T: 'static, E: From<WalletError> + 'static>(
-        &self,
-        work: impl AsyncFnOnce(Wallet) -> Result<T, E> + 'static,
-    ) -> impl Future<Output = Result<T, E>> {
-        let (sender, result) = oneshot::channel();
-        self.spawn(async move |wallet| {
-            let _ = sender.send(work(wallet).await);
-            Ok(())
-        });
-        async { result.await.unwrap_or_else(|_| Err(self.cause_of_stop().into())) }
-    }
-
-    /// Waits until the wallet is closed or its store fails, and gives the cause.
     pub async fn stopped(&self) -> WalletError {
         self.until_told(&Notify::new(), || Ok(false)).await.expect_err("only a stop ends this wait")
     }
 
-    pub(crate) fn cause_of_stop(&self) -> WalletError {
+    pub fn cause_of_stop(&self) -> WalletError {
         self.check_running().err().unwrap_or(WalletError::Closed)
     }
 
     /// Waits until `is_done`, which is asked again whenever background work ends.
-    pub(crate) async fn until(
-        &self,
-        is_done: impl Fn() -> Result<bool, WalletError>,
-    ) -> Result<(), WalletError> {
+    pub async fn until(&self, is_done: impl Fn() -> Result<bool>) -> Result<()> {
         while !is_done()? {
             self.check_running()?;
-            self.0.progress.notified().await;
+            self.progress.notified().await;
         }
         Ok(())
     }
 
     /// The same, for one of thousands of waiters: it is asked again only at `news`.
-    pub(crate) async fn until_told(
+    pub async fn until_told(
         &self,
         news: &Notify,
-        is_done: impl Fn() -> Result<bool, WalletError>,
-    ) -> Result<(), WalletError> {
+        is_done: impl Fn() -> Result<bool>,
+    ) -> Result<()> {
         while !is_done()? {
             self.check_running()?;
-            select(news.notified(), self.0.stopped.notified()).await;
+            select(news.notified(), self.stopped.notified()).await;
         }
         Ok(())
     }
 
     /// Repeats `attempt` for as long as the network is unavailable.
-    pub(crate) async fn persist<T>(
-        &self,
-        attempt: impl AsyncFn(Client) -> Result<T, WalletError>,
-    ) -> Result<T, WalletError> {
+    pub async fn persist<T>(&self, attempt: impl AsyncFn(Client) -> Result<T>) -> Result<T> {
         let (mut backoff, start) = (self.client().backoff(), self.now());
         loop {
             match attempt(self.client().wanted_since(start)).await {
@@ -466,5 +348,21 @@ impl Wallet {
                 result => return result,
             }
         }
+    }
+
+    /// Waits for `left` to reach zero, for as long as it keeps reaching new lows.
+    pub async fn wait_while_progressing(&self, left: impl Fn() -> Result<u64>) -> Result<()> {
+        while let lowest @ 1.. = left()? {
+            let progress = self.until(|| Ok(left()? < lowest));
+            // Work that shares a slow link all ends together.
+            if self.client().timeout_when_still(STALL, progress).await.transpose()?.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        self.books.borrow().totals.restoring
     }
 }

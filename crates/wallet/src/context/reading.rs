@@ -5,11 +5,13 @@
 
 use futures_util::future::join_all;
 use thistle_books::log::{Income, Record};
-use thistle_books::{Author, Refusal};
+use thistle_books::{Author, Event, Refusal, WalletError};
 use thistle_log::Reading;
+use thistle_money::TxId;
 
-use crate::finality::{Finality, finality};
-use crate::{Wallet, WalletError};
+use super::above::Notice;
+use super::finality::{Finality, finality};
+use super::{Context, Result};
 
 /// Readings that wait for another copy to close its open entries. A busy writer needs two.
 const MAX_READINGS: usize = 3;
@@ -54,10 +56,8 @@ impl Interest<'_> {
     }
 }
 
-impl Wallet {
-    /// Takes in what other copies, and earlier lives of this one, have logged. Only `Ok` says that this
-    /// is all: [`WalletError::UnreadPages`] and [`WalletError::Undecided`] come after taking in the rest.
-    pub async fn read_archive(&self) -> Result<(), WalletError> {
+impl Context {
+    pub async fn read_archive(&self) -> Result<()> {
         // A watch-only copy cannot close an open record, and asks after an id by itself.
         let interest = if self.is_watch_only() { Interest::Archive } else { Interest::Everything };
         self.catch_up(interest).await?;
@@ -66,13 +66,12 @@ impl Wallet {
         self.check_archive()
     }
 
-    /// Fails if a stalled cell hides records of an earlier release, so that what this copy lacks may yet exist.
-    pub fn check_archive(&self) -> Result<(), WalletError> {
+    pub fn check_archive(&self) -> Result<()> {
         if self.has_gaps() { Err(WalletError::UnreadPages) } else { Ok(()) }
     }
 
     /// Folds all of interest that was decided before this call. It takes the turn if it must, and can.
-    pub(crate) async fn catch_up(&self, interest: Interest<'_>) -> Result<(), WalletError> {
+    pub async fn catch_up(&self, interest: Interest<'_>) -> Result<()> {
         let is_for_watchers = matches!(interest, Interest::Watchers);
         if self.is_watch_only() {
             return self
@@ -81,30 +80,24 @@ impl Wallet {
         }
         let (open, is_ahead) = self.read_records(interest).await?;
         if !open.is_empty() || (is_ahead && is_for_watchers) {
-            self.0.log.confirm().await?;
+            self.log.confirm().await?;
         }
-        self.finish_transfers();
+        self.notice(Notice::CaughtUp);
         Ok(())
     }
 
     /// The same, but it never writes.
-    pub(crate) async fn glance_at_log(&self, interest: Interest<'_>) -> Result<(), WalletError> {
+    pub async fn glance_at_log(&self, interest: Interest<'_>) -> Result<()> {
         self.go_by_spends(self.read_log(interest).await?).await
     }
 
     /// Reads without writing, and returns the records of interest that are still open.
-    pub(crate) async fn read_log(
-        &self,
-        interest: Interest<'_>,
-    ) -> Result<Vec<Record>, WalletError> {
+    pub async fn read_log(&self, interest: Interest<'_>) -> Result<Vec<Record>> {
         self.read_records(interest).await.map(|(open, _)| open)
     }
 
     /// Also says whether this copy [is ahead](thistle_log::Reading::is_ahead).
-    async fn read_records(
-        &self,
-        interest: Interest<'_>,
-    ) -> Result<(Vec<Record>, bool), WalletError> {
+    async fn read_records(&self, interest: Interest<'_>) -> Result<(Vec<Record>, bool)> {
         let folded = || self.read(|books| Ok(books.cursor().entries()));
         // Entries beyond those of the first reading were not decided when the call began.
         let mut end = u64::MAX;
@@ -112,10 +105,10 @@ impl Wallet {
         for _ in 0..MAX_READINGS {
             let began = self.now();
             let open;
-            Reading { open, is_ahead } = self.0.log.read().await?;
+            Reading { open, is_ahead } = self.log.read().await?;
             let first = folded()?;
             end = end.min(first + open.len() as u64);
-            self.0.moments.see_log(began, first + open.len() as u64);
+            self.notice(Notice::Read(began, first + open.len() as u64));
             doubts.clear();
             for (_, entry) in (first..end).zip(&open) {
                 let record = Record::decode(entry)?;
@@ -127,12 +120,12 @@ impl Wallet {
                 break;
             }
         }
-        Box::pin(self.import_old()).await?;
+        self.above()?.import_old().await?;
         Ok((doubts, is_ahead))
     }
 
     /// Uses a record that does no harm if it is never decided. False if it is not of that kind.
-    pub(super) fn take_open(&self, record: &Record) -> Result<bool, WalletError> {
+    pub fn take_open(&self, record: &Record) -> Result<bool> {
         match record {
             // Only the log's order gives such a payment its memo.
             Record::Received(Income::Loose(_)) => return Ok(false),
@@ -156,8 +149,8 @@ impl Wallet {
                 self.write(|books| books.adopt_claim(*address_number, note, *since_unix_ms))?;
             }
             Record::Address { number, .. } => {
-                self.0.books.borrow_mut().expect_address(*number);
-                self.watch_inboxes()?;
+                self.books.borrow_mut().expect_address(*number);
+                self.above()?.hear(Event::Addresses)?;
             }
             // Its writer has seen the spend, and then a log without it.
             Record::Lost { coin, unix_ms } if self.is_watch_only() => {
@@ -172,7 +165,7 @@ impl Wallet {
 
     /// An open intent with a saved spend was decided, and any other has paid nobody yet. Only a sync
     /// with the seed would find out more.
-    async fn go_by_spends(&self, open: Vec<Record>) -> Result<(), WalletError> {
+    async fn go_by_spends(&self, open: Vec<Record>) -> Result<()> {
         let mut result = Ok(());
         for record in open {
             let Record::Intent(intent) = record else {
@@ -184,7 +177,7 @@ impl Wallet {
             let found = join_all(plan.inputs.iter().map(|it| finality(&client, it.key))).await;
             let is_unpaid = self.is_watch_only() && found.iter().all(|it| *it == Finality::NotYet);
             if found.contains(&Finality::Final(intent.transaction)) {
-                self.0.moments.count_unordered();
+                self.above()?.hear(Event::Unordered)?;
                 let built = self.consult(|books| books.rebuild(plan, intent.transaction))?;
                 if !self.read(|books| books.has_transfer(&intent.transaction))? {
                     self.write(|books| books.open_transfer(built, Author::Another))?;
@@ -194,5 +187,13 @@ impl Wallet {
             }
         }
         result
+    }
+
+    /// Ends a transaction. False if it was not open.
+    pub fn close_transfer(&self, id: &TxId, is_burnt: bool) -> Result<bool> {
+        if !self.read(|books| Ok(books.is_open(id)))? {
+            return Ok(false);
+        }
+        self.write(|books| books.close_transfer(id, is_burnt)).map(|()| true)
     }
 }

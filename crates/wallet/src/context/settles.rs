@@ -17,7 +17,8 @@ use thistle_protocol::limits::HOLD;
 use thistle_protocol::pace::straggler_due;
 use thistle_protocol::{Refusal, ShortCertificate, Statement, Time};
 
-use crate::Wallet;
+use super::above::Notice;
+use super::{Context, Result};
 
 /// At 3% churn an hour, one certificate in 120 has lost its group by then.
 const KEPT_FOR: Duration = Duration::from_secs(60);
@@ -90,17 +91,17 @@ impl Certificates {
     }
 }
 
-impl Wallet {
-    pub(crate) fn certificate(&self, lock: Lock) -> Option<ShortCertificate> {
-        self.0.certificates.forget_old(self.now());
-        let kept = self.0.certificates.kept.borrow();
+impl Context {
+    pub fn certificate(&self, lock: Lock) -> Option<ShortCertificate> {
+        self.certificates.forget_old(self.now());
+        let kept = self.certificates.kept.borrow();
         kept.get(&lock.address()).filter(|(tx, _)| *tx == lock.tx).map(|(_, it)| it.clone())
     }
 
     /// The certificate of `lock` if it is kept or about to come, and otherwise what `ask` shows.
     ///
     /// Only a certificate is shared between callers. A denial counts for the one that asked after its note came.
-    pub(crate) async fn certify(
+    pub async fn certify(
         &self,
         lock: Lock,
         ask: impl AsyncFnOnce() -> Result<Settled, Error>,
@@ -108,7 +109,7 @@ impl Wallet {
         if let Some(kept) = self.certificate(lock) {
             return Ok(kept);
         }
-        let (certificates, client) = (&self.0.certificates, self.client());
+        let (certificates, client) = (&self.certificates, self.client());
         let own = async {
             let _fetching = certificates.begin(lock.address(), None);
             Err(match Box::pin(ask()).await {
@@ -147,7 +148,7 @@ impl Wallet {
     }
 
     /// Writes the settle of `lock`, unless it is known to be saved.
-    pub(crate) async fn settle(
+    pub async fn settle(
         &self,
         client: &Client,
         lock: Lock,
@@ -158,7 +159,7 @@ impl Wallet {
 
     /// Each member would read the settles whose certificates name a former group. One fetch costs a seventh of that.
     fn forget_stale(&self, locks: &[Lock]) {
-        let mut kept = self.0.certificates.kept.borrow_mut();
+        let mut kept = self.certificates.kept.borrow_mut();
         for address in locks.iter().map(|lock| lock.address()) {
             let groups = kept
                 .get(&address)
@@ -170,37 +171,35 @@ impl Wallet {
     }
 
     /// Begins to fetch what the coin's spend will carry. A coin of an earlier release gets its settles this way.
-    pub(crate) fn fetch_parents(&self, coin: &Coin) {
-        let mut locks = coin.origin.locks(self.0.keys.network);
+    pub fn fetch_parents(&self, coin: &Coin) {
+        let mut locks = coin.origin.locks(self.keys.network);
         self.forget_stale(&locks);
         locks.retain(|lock| self.certificate(*lock).is_none());
         if !locks.is_empty() {
-            self.spawn(async move |wallet| {
-                let client = wallet.client();
-                join_all(locks.into_iter().map(|lock| wallet.settle(&client, lock, None))).await;
+            self.spawn(async move |this| {
+                let client = this.client();
+                join_all(locks.into_iter().map(|lock| this.settle(&client, lock, None))).await;
                 Ok(())
             });
         }
     }
 
     /// Waits at a settle's group for its certificate, which then comes with the note. Nothing is credited because of a hint.
-    pub(crate) fn take_hint(&self, open: impl FnOnce() -> Option<Address> + Send + 'static) {
-        let Certificates { fetches, unopened_hints, .. } = &self.0.certificates;
+    pub fn take_hint(&self, open: impl FnOnce() -> Option<Address> + Send + 'static) {
+        let Certificates { fetches, unopened_hints, .. } = &self.certificates;
         let has_room = fetches.borrow().len() + unopened_hints.get() < MAX_HINTED;
         if has_room && !self.client().is_network_busy() {
             unopened_hints.update(|count| count + 1);
-            self.spawn(async move |wallet| {
-                let certificates = &wallet.0.certificates;
-                let opened = wallet.client().compute(open).await;
+            self.spawn(async move |this| {
+                let certificates = &this.certificates;
+                let opened = this.client().compute(open).await;
                 certificates.unopened_hints.update(|count| count - 1);
                 if let Some(address) = opened
-                    && let Some(_fetching) = certificates.begin(address, Some(wallet.now()))
+                    && let Some(_fetching) = certificates.begin(address, Some(this.now()))
                 {
-                    if wallet.stays() {
-                        wallet.lead_early();
-                    }
-                    let written = wallet.client().await_settle(address).await?;
-                    certificates.keep(wallet.now(), &written);
+                    this.notice(Notice::Hinted);
+                    let written = this.client().await_settle(address).await?;
+                    certificates.keep(this.now(), &written);
                 }
                 Ok(())
             });
@@ -210,12 +209,12 @@ impl Wallet {
     /// Writes a spend with its parents' certificates and its settle, and gives the vouches.
     ///
     /// A silent parent holds it up only briefly, since another run may have got it saved already.
-    pub(crate) async fn write_spend(
+    pub async fn write_spend(
         &self,
         client: &Client,
         spend: &Spend,
     ) -> Result<ShortCertificate, Error> {
-        let locks = spend.origin.locks(self.0.keys.network);
+        let locks = spend.origin.locks(self.keys.network);
         self.forget_stale(&locks);
         let settles = join_all(locks.iter().map(|it| self.settle(client, *it, None))).shared();
         client.timeout(HOLD, settles.clone()).await;

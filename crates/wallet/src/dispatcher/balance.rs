@@ -3,10 +3,11 @@
 use thistle_books::{Cause, Plan};
 use thistle_money::Amount;
 
-use crate::pool::SILENT_AFTER;
-use crate::{Wallet, WalletError};
+use super::Dispatcher;
+use super::pool::SILENT_AFTER;
+use crate::context::Result;
 
-/// What a wallet has, by a sync or a [look](Wallet::checked_balance) that began after the question. Only final money is spendable.
+/// What a wallet has, by a sync or a [look](crate::Wallet::checked_balance) that began after the question. Only final money is spendable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
     /// Final money that no payment is using. Merging coins does not change it.
@@ -45,22 +46,20 @@ impl From<LastBalance> for Balance {
     }
 }
 
-impl Wallet {
-    /// The balance as of this copy's last look at the network, less what it has paid since.
-    /// [`Wallet::checked_balance`] looks again.
+impl Dispatcher {
     pub fn balance(&self) -> LastBalance {
         let Shares { at_hand, merging, returning, proposed, frozen } = self.shares();
-        let income = self.0.books.borrow().totals.unsettled_units;
+        let income = self.books.borrow().totals.unsettled_units;
         LastBalance {
             spendable: Amount(at_hand.saturating_add(merging)),
             pending: Amount(returning.saturating_add(proposed).saturating_add(income)),
             frozen: Amount(frozen),
-            has_stalled_records: self.hides_records(),
+            has_stalled_records: self.receiving.hides_records(),
         }
     }
 
     /// The same, without the payments that have come in since the entry `last`, and that the log lacks.
-    pub(crate) fn balance_without_news(&self, last: u64) -> Result<LastBalance, WalletError> {
+    pub fn balance_without_news(&self, last: u64) -> Result<LastBalance> {
         let mut balance = self.balance();
         self.read(|books| {
             for (_, posting) in books.postings(last, usize::MAX)? {
@@ -77,20 +76,17 @@ impl Wallet {
         })
     }
 
-    /// What is spendable, with the change that is on its way back. Pending income may never come.
     pub fn funds(&self) -> Amount {
         Amount(self.shares().funds())
     }
 
-    /// Returns what is spendable and in no merge, once that is `needed` or no more change comes back. A
-    /// stalled cell may hold it for good.
-    pub async fn await_change(&self, needed: Amount) -> Result<Amount, WalletError> {
+    pub async fn await_change(&self, needed: Amount) -> Result<Amount> {
         let lacking = || needed.min(self.funds()).0.saturating_sub(self.shares().at_hand);
         self.wait_while_progressing(|| Ok(lacking())).await.map(|()| Amount(self.shares().at_hand))
     }
 
-    pub(crate) fn shares(&self) -> Shares {
-        let (books, pool) = (self.0.books.borrow(), self.0.pool.borrow());
+    pub(super) fn shares(&self) -> Shares {
+        let (books, pool) = (self.books.borrow(), self.pool.borrow());
         let frozen = books.frost.coins.iter().filter(|(key, _)| !pool.is_held(key));
         let frozen = frozen.fold(0, |total: u64, (_, units)| total.saturating_add(*units));
         let at_hand = books.totals.unspent_units.saturating_sub(frozen);
@@ -102,7 +98,7 @@ impl Wallet {
             shares.expect(plan, plan.change_units());
             shares.proposed = shares.proposed.saturating_add(held - plan.change_units());
         }
-        for transfer in self.0.transfers.unsaved() {
+        for transfer in self.transfers.unsaved() {
             let change = transfer.change_to_come(&books);
             match transfer.is_stuck(&books.frost.stalls) {
                 true => shares.frozen += change,
@@ -113,9 +109,9 @@ impl Wallet {
     }
 
     /// How many coins of change are on their way back, and their units.
-    pub(crate) fn expected_change(&self) -> (usize, u64) {
-        let (pool, stalls) = (self.0.pool.borrow(), self.client().stalls());
-        let mut unsaved = self.0.transfers.unsaved();
+    pub(super) fn expected_change(&self) -> (usize, u64) {
+        let (pool, stalls) = (self.pool.borrow(), self.client().stalls());
+        let mut unsaved = self.transfers.unsaved();
         unsaved.retain(|it| !it.is_stuck(&stalls) && self.since(it.opened_at) < SILENT_AFTER);
         let all = pool.proposals().map(|it| &it.built).chain(unsaved.iter().map(|it| &it.built));
         all.fold((0, 0), |(coins, units), it| {

@@ -4,10 +4,11 @@
 //! wallet moves as little as it can: it pays from the smallest coin that suffices, and cuts a coin
 //! that is far too large into a rung of smaller ones.
 
-use thistle_books::End;
+use thistle_books::{End, MAX_RECIPIENTS};
 use thistle_money::{Amount, MAX_INPUTS, MAX_OUTPUTS, OneTimeKey};
 
-use crate::{MAX_RECIPIENTS, Wallet, WalletError};
+use super::Dispatcher;
+use crate::context::Result;
 
 /// The most change coins of one transaction.
 const MAX_CHANGE: usize = MAX_OUTPUTS - MAX_RECIPIENTS;
@@ -18,27 +19,22 @@ const RUNG_COINS: usize = 16;
 /// An amount in units, and the coin that holds it.
 pub(crate) type Candidate = (u64, OneTimeKey);
 
-impl Wallet {
+impl Dispatcher {
     /// Up to `limit` coins that could go into a transaction, from `end` and no smaller than `least`.
-    pub(crate) fn usable_coins(
-        &self,
-        end: End,
-        least: u64,
-        limit: usize,
-    ) -> Result<Vec<Candidate>, WalletError> {
-        let (pool, now) = (self.0.pool.borrow(), self.now());
+    pub fn usable_coins(&self, end: End, least: u64, limit: usize) -> Result<Vec<Candidate>> {
+        let (pool, now) = (self.pool.borrow(), self.now());
         self.read(|books| {
             books.usable_coins_from(end, least, limit, |key| pool.is_usable(key, now))
         })
     }
 
     /// The most that one transaction can pay now.
-    pub(crate) fn budget(&self) -> Result<u64, WalletError> {
+    pub(super) fn budget(&self) -> Result<u64> {
         Ok(total(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?))
     }
 
     /// Coins worth at least `units`, largest first, if that is within the [budget](Self::budget).
-    pub(crate) fn choose_inputs(&self, units: u64) -> Result<Vec<Candidate>, WalletError> {
+    pub(super) fn choose_inputs(&self, units: u64) -> Result<Vec<Candidate>> {
         let single = self.usable_coins(End::Smallest, units, 1)?;
         if !single.is_empty() {
             return Ok(single);

@@ -1,20 +1,35 @@
 //! Turning the queue of payments into transactions.
 
-use std::cell::Cell;
+mod balance;
+mod choose;
+mod pool;
+mod probe;
+mod proposing;
+mod tending;
+mod thaw;
+
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use thistle_books::{Built, End, Life, Order, Refusal};
+use thistle_books::log::Sum;
+use thistle_books::{Built, End, Life, MAX_RECIPIENTS, Order, Refusal, WalletError};
 use thistle_client::Place;
 use thistle_money::Amount;
 use thistle_protocol::Time;
 
-use crate::choose::Candidate;
-use crate::pool::SILENT_AFTER;
-use crate::sync::STALL;
-use crate::{MAX_RECIPIENTS, Waiting, Wallet, WalletError, choose};
+pub use balance::{Balance, LastBalance};
+pub(crate) use probe::CoinSurvey;
+pub(crate) use tending::MAX_MERGES;
+
+use crate::context::{Notice, Result, STALL, part};
+use crate::old::Old;
+use crate::receiving::Receiving;
+use crate::transfers::{Transfers, Waiting};
+use choose::Candidate;
+use pool::{Pool, SILENT_AFTER};
 
 /// Payments that come closer together than this share a transaction. The first never waits.
 const TRANSACTION_GAP: Duration = Duration::from_millis(4);
@@ -78,103 +93,102 @@ impl Batch {
     }
 }
 
-impl Wallet {
-    pub(crate) async fn enqueue(
-        &self,
-        order: Order,
-        life: Life,
-        waiting: Rc<Cell<Waiting>>,
-    ) -> Outcome {
+part! {
+    pub(crate) struct Dispatcher(context, transfers: Transfers, old: Old, receiving: Receiving) {
+        queue: RefCell<Queue>,
+        pool: RefCell<Pool>,
+        /// What the next intent tells other copies.
+        untold: Cell<Option<Sum>>,
+    }
+}
+
+impl Dispatcher {
+    pub async fn enqueue(&self, order: Order, life: Life, waiting: Rc<Cell<Waiting>>) -> Outcome {
         let (reply, outcome) = oneshot::channel();
         let request = Request { units: order.total(), order, life, waiting, reply };
-        self.0.queue.borrow_mut().requests.push_back(request);
+        self.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
         outcome.await.unwrap_or(Ok(None))
     }
 
     /// Begins the round trips that a payment of `units` would otherwise make one after the other.
-    pub(crate) fn get_ready_to_pay(&self, units: u64) -> Result<(), WalletError> {
-        if !(self.is_online() && self.0.log.is_leading())
-            && self.0.queue.borrow().requests.is_empty()
-        {
+    pub fn get_ready_to_pay(&self, units: u64) -> Result<()> {
+        if !(self.is_online() && self.log.is_leading()) && self.queue.borrow().requests.is_empty() {
             self.are_fit(&keys_of(&self.choose_inputs(units)?))?;
         }
-        let mut queue = self.0.queue.borrow_mut();
-        if !self.0.log.is_leading() && !std::mem::replace(&mut queue.is_bidding, true) {
-            self.spawn(async |wallet| {
-                wallet.lead().await?;
-                wallet.0.queue.borrow_mut().is_bidding = false;
+        let mut queue = self.queue.borrow_mut();
+        if !self.log.is_leading() && !std::mem::replace(&mut queue.is_bidding, true) {
+            self.spawn(async |this| {
+                this.lead().await?;
+                this.queue.borrow_mut().is_bidding = false;
                 Ok(())
             });
         }
         Ok(())
     }
 
-    /// Keeps the payment with this id from being proposed until the log has answered a reading that begins
-    /// now. If an outage has just begun, the payment can then still be cancelled.
     pub fn check_before_paying(&self, id: String) {
-        if self.0.queue.borrow_mut().unchecked.insert(id.clone()) {
-            self.spawn(async move |wallet| {
-                wallet.persist(async |_| Ok(wallet.0.log.read().await?)).await?;
-                wallet.0.queue.borrow_mut().unchecked.remove(&id);
-                wallet.coins_changed();
+        if self.queue.borrow_mut().unchecked.insert(id.clone()) {
+            self.spawn(async move |this| {
+                this.persist(async |_| Ok(this.log.read().await?)).await?;
+                this.queue.borrow_mut().unchecked.remove(&id);
+                this.coins_changed();
                 Ok(())
             });
         }
     }
 
     /// Sends queued orders back to look at their ids.
-    pub(crate) fn unqueue(&self, is_meant: impl Fn(&Order) -> bool) {
-        self.0.queue.borrow_mut().requests.retain(|request| !is_meant(&request.order));
+    fn unqueue(&self, is_meant: impl Fn(&Order) -> bool) {
+        self.queue.borrow_mut().requests.retain(|request| !is_meant(&request.order));
     }
 
-    /// Some coin came, went or became ready.
-    pub(crate) fn coins_changed(&self) {
-        self.0.progress.notify_all();
-        if self.is_online() || !self.0.queue.borrow().requests.is_empty() {
+    pub fn on_coins_changed(&self) {
+        self.progress.notify_all();
+        if self.is_online() || !self.queue.borrow().requests.is_empty() {
             self.dispatch_soon();
         }
     }
 
     /// The last coins are used sparingly, since payments that find none wait for change.
-    fn transaction_gap(&self) -> Result<Duration, WalletError> {
-        let held = self.0.pool.borrow().proposals().count() as u64;
+    fn transaction_gap(&self) -> Result<Duration> {
+        let held = self.pool.borrow().proposals().count() as u64;
         let left = self.read(|books| Ok(books.usable_coins()))?.saturating_sub(held);
         let stretch = (self.transfers_in_flight() as u64).checked_div(left).unwrap_or(1);
         Ok(TRANSACTION_GAP * stretch.clamp(1, MAX_GAP_STRETCH) as u32)
     }
 
     fn dispatch_soon(&self) {
-        let mut queue = self.0.queue.borrow_mut();
+        let mut queue = self.queue.borrow_mut();
         if std::mem::replace(&mut queue.dispatch_is_due, true) {
             return;
         }
         let since = queue.dispatched_at.map_or(Duration::MAX, |time| self.since(time));
-        self.spawn(async move |wallet| {
-            wallet.client().sleep(wallet.transaction_gap()?.saturating_sub(since)).await;
+        self.spawn(async move |this| {
+            this.client().sleep(this.transaction_gap()?.saturating_sub(since)).await;
             let mut place = None;
-            if !wallet.0.queue.borrow().requests.is_empty() {
-                place = Some(wallet.client().await_place().await);
-                wallet.lead().await?;
+            if !this.queue.borrow().requests.is_empty() {
+                place = Some(this.client().await_place().await);
+                this.lead().await?;
             }
-            wallet.0.queue.borrow_mut().dispatch_is_due = false;
-            place.map_or_else(|| wallet.tend_coins(), |place| wallet.dispatch(place))
+            this.queue.borrow_mut().dispatch_is_due = false;
+            place.map_or_else(|| this.tend_coins(), |place| this.dispatch(place))
         });
     }
 
     /// Nothing happens at the moment when a coin counts as silent or a lull begins, so it needs a timer.
-    pub(crate) fn recheck_later(&self) {
-        if !std::mem::replace(&mut self.0.queue.borrow_mut().recheck_is_due, true) {
-            self.spawn(async |wallet| {
-                wallet.client().sleep(SILENT_AFTER).await;
-                wallet.0.queue.borrow_mut().recheck_is_due = false;
-                wallet.coins_changed();
+    fn recheck_later(&self) {
+        if !std::mem::replace(&mut self.queue.borrow_mut().recheck_is_due, true) {
+            self.spawn(async |this| {
+                this.client().sleep(SILENT_AFTER).await;
+                this.queue.borrow_mut().recheck_is_due = false;
+                this.coins_changed();
                 Ok(())
             });
         }
     }
 
-    fn dispatch(&self, place: Place) -> Result<(), WalletError> {
+    fn dispatch(&self, place: Place) -> Result<()> {
         self.heed_stalls()?;
         let mut batch = self.take_batch(self.budget()?)?;
         let waiting = std::mem::take(&mut batch.waiting);
@@ -188,13 +202,13 @@ impl Wallet {
                 self.merge_largest()?;
             }
             if !needs_merge && self.are_fit(&keys_of(&coins))? {
-                self.0.queue.borrow_mut().dispatched_at = Some(self.now());
+                self.queue.borrow_mut().dispatched_at = Some(self.now());
                 // While a large payment waits for large coins, cutting them up would starve it.
                 let may_split = waiting.iter().all(|units| *units <= batch.units);
                 self.start_batch(batch, &coins, may_split, place)?;
                 self.coins_changed();
             } else {
-                let requests = &mut self.0.queue.borrow_mut().requests;
+                let requests = &mut self.queue.borrow_mut().requests;
                 for request in batch.requests.into_iter().rev() {
                     request.waiting.set(Waiting::Coins);
                     requests.push_front(request);
@@ -205,15 +219,15 @@ impl Wallet {
             self.check_old_coins_soon()?;
             self.gather(*units)?;
         }
-        if self.0.queue.borrow().requests.iter().any(|it| it.waiting.get() == Waiting::Coins) {
+        if self.queue.borrow().requests.iter().any(|it| it.waiting.get() == Waiting::Coins) {
             self.recheck_later();
         }
         Ok(())
     }
 
     /// Asks after the coins for a batch of `units` and those that will follow it, or each would wait in turn.
-    fn probe_ahead(&self, units: u64) -> Result<(), WalletError> {
-        let queue = self.0.queue.borrow();
+    fn probe_ahead(&self, units: u64) -> Result<()> {
+        let queue = self.queue.borrow();
         let queued = queue
             .requests
             .iter()
@@ -231,28 +245,28 @@ impl Wallet {
         Ok(())
     }
 
-    pub(crate) fn check_old_coins_soon(&self) -> Result<(), WalletError> {
+    fn check_old_coins_soon(&self) -> Result<()> {
         if self.read(|books| Ok(books.doubted_coins > 0))?
-            && !std::mem::replace(&mut self.0.pool.borrow_mut().is_checking_old_coins, true)
+            && !std::mem::replace(&mut self.pool.borrow_mut().is_checking_old_coins, true)
         {
-            self.spawn(async |wallet| {
+            self.spawn(async |this| {
                 let check = async |_| {
-                    wallet.check_old_coins().await?.then_some(()).ok_or(WalletError::Unavailable)
+                    this.old.check_old_coins().await?.then_some(()).ok_or(WalletError::Unavailable)
                 };
-                wallet.persist(check).await?;
-                wallet.0.pool.borrow_mut().is_checking_old_coins = false;
-                wallet.coins_changed();
+                this.persist(check).await?;
+                this.pool.borrow_mut().is_checking_old_coins = false;
+                this.coins_changed();
                 Ok(())
             });
         }
         Ok(())
     }
 
-    fn take_batch(&self, budget: u64) -> Result<Batch, WalletError> {
+    fn take_batch(&self, budget: u64) -> Result<Batch> {
         let shares = self.shares();
         let largest = choose::total(&self.usable_coins(End::Largest, 0, 1)?);
         let at_best = shares.funds().saturating_add(shares.proposed);
-        let Queue { requests, unchecked, .. } = &mut *self.0.queue.borrow_mut();
+        let Queue { requests, unchecked, .. } = &mut *self.queue.borrow_mut();
         let mut batch = Batch::default();
         let mut overtaken = Vec::new();
         while overtaken.len() < MAX_OVERTAKEN
@@ -279,7 +293,7 @@ impl Wallet {
                 request.waiting.set(Waiting::Coins);
                 batch.waiting.push(request.units);
                 overtaken.push(request);
-            } else if self.0.config.wait_for_funds || request.units <= at_best {
+            } else if self.config.wait_for_funds || request.units <= at_best {
                 let is_short = request.units > at_best;
                 request.waiting.set(if is_short { Waiting::Funds } else { Waiting::Coins });
                 overtaken.push(request);
@@ -296,10 +310,10 @@ impl Wallet {
     }
 
     /// How many more coins would let the payments that follow this batch go without waiting.
-    fn coins_wanted(&self, batch: &Batch, typical: u64) -> Result<usize, WalletError> {
-        let queued = self.0.queue.borrow().requests.len();
+    fn coins_wanted(&self, batch: &Batch, typical: u64) -> Result<usize> {
+        let queued = self.queue.borrow().requests.len();
         let at_rest = if self.is_online() { MIN_READY_COINS } else { 1 };
-        let in_flight = self.0.transfers.unsaved().len() + self.0.pool.borrow().proposals().count();
+        let in_flight = self.transfers.unsaved().len() + self.pool.borrow().proposals().count();
         let demand = in_flight + batch.requests.len() - 1 + queued;
         let wanted = (at_rest + 2 * demand).min(MAX_READY_COINS);
         let lacking = wanted.saturating_sub(self.expected_change().0);
@@ -315,7 +329,7 @@ impl Wallet {
         coins: &[Candidate],
         may_split: bool,
         place: Place,
-    ) -> Result<(), WalletError> {
+    ) -> Result<()> {
         let typical = batch.units / batch.requests.len() as u64;
         let (client, left) = (self.client(), choose::total(coins) - batch.units);
         let mut pieces = 1;
@@ -334,20 +348,24 @@ impl Wallet {
             replies.into_iter().for_each(|reply| drop(reply.send(Err(Refusal::Stalled))));
             return Ok(());
         };
-        let pay = async move |wallet: Wallet| {
-            let built = wallet.conduct(proposed).await?;
-            wallet.count_turn();
+        let pay = async move |this: Rc<Dispatcher>| {
+            let built = this.conduct(proposed).await?;
+            this.notice(Notice::Proposed);
             for (position, reply) in replies.into_iter().enumerate() {
                 let _ = reply.send(Ok(built.clone().map(|built| (built, position))));
             }
             if let Some(built) = built {
                 // One that is stuck must not keep its place for ever.
-                wallet.client().timeout(STALL, wallet.await_saved(&built.id())).await;
+                this.client().timeout(STALL, this.transfers.await_saved(&built.id())).await;
             }
             Ok(())
         };
-        self.spawn(async move |wallet| place.hold_for(pay(wallet)).await);
+        self.spawn(async move |this| place.hold_for(pay(this)).await);
         Ok(())
+    }
+
+    pub fn pool(&self) -> Ref<'_, Pool> {
+        self.pool.borrow()
     }
 }
 

@@ -19,6 +19,8 @@ pub(crate) struct Proposal {
     pub built: Rc<Built>,
     pub lives: Vec<Life>,
     pub appending: Appending,
+    /// Makes the notes of payouts give way.
+    pub _single: Option<Rc<()>>,
 }
 
 #[derive(Clone, Copy)]

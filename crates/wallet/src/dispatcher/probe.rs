@@ -7,18 +7,15 @@
 use futures_util::future::{join, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use thistle_books::log::Record;
-use thistle_books::{Books, Built, Fate};
+use thistle_books::{Books, Built, Fate, WalletError};
 use thistle_client::Client;
 use thistle_money::{Coin, Lock, OneTimeKey};
 
-use crate::choose::Candidate;
-use crate::finality::{Finality, finality};
-use crate::log::Interest;
-use crate::settles::Unsettled;
-use crate::{Wallet, WalletError};
+use super::Dispatcher;
+use super::choose::Candidate;
+use crate::context::{Finality, Interest, Notice, Result, Unsettled, finality};
 
 const CHECKS_IN_FLIGHT: usize = 256;
-const FEW_COINS: u64 = 64;
 
 /// What the groups of some coins have said.
 pub(crate) struct CoinSurvey {
@@ -27,9 +24,9 @@ pub(crate) struct CoinSurvey {
     unanswered: u64,
 }
 
-impl Wallet {
+impl Dispatcher {
     /// Whether these coins may go into one transaction now. If not, their groups are being asked.
-    pub(crate) fn are_fit(&self, keys: &[OneTimeKey]) -> Result<bool, WalletError> {
+    pub(super) fn are_fit(&self, keys: &[OneTimeKey]) -> Result<bool> {
         if keys.len() == 1 && self.is_online() {
             return Ok(true);
         }
@@ -38,35 +35,35 @@ impl Wallet {
             self.hurry_archive();
         }
         keys.iter().try_for_each(|key| self.probe(*key))?;
-        let (pool, now) = (self.0.pool.borrow(), self.now());
+        let (pool, now) = (self.pool.borrow(), self.now());
         Ok(keys.iter().all(|key| pool.has_answered(key, now)))
     }
 
     /// Asks after the coin that a merge will make. Its parents answer by making it final.
-    pub(crate) fn probe_change(&self, merge: &Built) {
+    pub(super) fn probe_change(&self, merge: &Built) {
         let (key, id) = (merge.change[0].input.key, merge.id());
-        self.spawn(async move |wallet| {
-            if matches!(finality(&wallet.client(), key).await, Finality::NotYet)
-                && wallet.read(|books| books.fate(&id))? != Some(Fate::Paid)
+        self.spawn(async move |this| {
+            if matches!(finality(&this.client(), key).await, Finality::NotYet)
+                && this.read(|books| books.fate(&id))? != Some(Fate::Paid)
             {
-                wallet.0.pool.borrow_mut().begin_probe(key, wallet.now());
-                wallet.0.pool.borrow_mut().end_probe(&key, wallet.now());
+                this.pool.borrow_mut().begin_probe(key, this.now());
+                this.pool.borrow_mut().end_probe(&key, this.now());
             }
             Ok(())
         });
     }
 
-    fn probe(&self, key: OneTimeKey) -> Result<(), WalletError> {
+    fn probe(&self, key: OneTimeKey) -> Result<()> {
         let Some(coin) = self.read(|books| books.unspent(&key))? else { return Ok(()) };
-        if self.0.pool.borrow_mut().begin_probe(key, self.now()) {
-            self.spawn(async move |wallet| {
-                let is_free = wallet.persist(async |client| wallet.ask_after(&client, &coin).await);
+        if self.pool.borrow_mut().begin_probe(key, self.now()) {
+            self.spawn(async move |this| {
+                let is_free = this.persist(async |client| this.ask_after(&client, &coin).await);
                 if is_free.await? {
-                    wallet.0.pool.borrow_mut().end_probe(&key, wallet.now());
+                    this.pool.borrow_mut().end_probe(&key, this.now());
                 } else {
-                    wallet.0.pool.borrow_mut().forget(&key);
+                    this.pool.borrow_mut().forget(&key);
                 }
-                wallet.coins_changed();
+                this.coins_changed();
                 Ok(())
             });
         }
@@ -75,10 +72,7 @@ impl Wallet {
 
     /// Asks after every coin outside stalled cells, since other software tells the log nothing. Returns how
     /// many had no answer. An `earlier` survey serves if it is of the same coins.
-    pub(crate) async fn check_coins(
-        &self,
-        earlier: Option<CoinSurvey>,
-    ) -> Result<u64, WalletError> {
+    pub async fn check_coins(&self, earlier: Option<CoinSurvey>) -> Result<u64> {
         let CoinSurvey { spent, unanswered, .. } = match earlier {
             Some(survey) if survey.coins == self.read(Books::all_coins)? => survey,
             _ => self.survey_coins().await?,
@@ -90,7 +84,7 @@ impl Wallet {
     }
 
     /// Whether that would have every answer, and lose no coin. It never writes.
-    pub(crate) async fn glance_at_coins(&self) -> Result<bool, WalletError> {
+    pub async fn glance_at_coins(&self) -> Result<bool> {
         let CoinSurvey { spent, unanswered, .. } = self.survey_coins().await?;
         if !spent.is_empty() {
             // A copy may have paid with them meanwhile.
@@ -100,15 +94,7 @@ impl Wallet {
         Ok(unanswered == 0 && spent.iter().all(is_gone))
     }
 
-    /// `None` if the coins may well change, or are so many that other requests would wait behind theirs.
-    pub(crate) async fn survey_few_coins(&self) -> Option<CoinSurvey> {
-        let coins = self.read(|books| Ok(books.totals.unspent_coins)).ok()?;
-        let is_still =
-            !self.is_online() && self.transfers_in_flight() == 0 && self.count_orders() == 0;
-        if is_still && coins <= FEW_COINS { self.survey_coins().await.ok() } else { None }
-    }
-
-    async fn survey_coins(&self) -> Result<CoinSurvey, WalletError> {
+    pub async fn survey_coins(&self) -> Result<CoinSurvey> {
         let (client, coins) = (self.client(), self.read(Books::all_coins)?);
         let ask = async |(_, key): (u64, OneTimeKey)| {
             (key, self.unless_stalled(|| key.address(), finality(&client, key)).await)
@@ -121,7 +107,7 @@ impl Wallet {
             && let Some((key, answer)) = answers.next().await
         {
             unheard -= 1;
-            self.0.freshness.count_answer();
+            self.notice(Notice::Answered);
             match answer {
                 Some(Finality::Final(_) | Finality::Forfeited) => spent.push(key),
                 Some(Finality::Unknown) => silent.push(key),
@@ -137,7 +123,7 @@ impl Wallet {
     }
 
     /// Takes coins out of the balance whose keys have been seen to be spent.
-    async fn account_for(&self, spent: &[OneTimeKey]) -> Result<(), WalletError> {
+    async fn account_for(&self, spent: &[OneTimeKey]) -> Result<()> {
         // A copy logs its intent before it signs, so what the log lacks is other software's.
         self.catch_up(Interest::Money).await?;
         let lose = async |key| {
@@ -160,13 +146,13 @@ impl Wallet {
     }
 
     /// False if the coin is frozen or gone.
-    async fn ask_after(&self, client: &Client, coin: &Coin) -> Result<bool, WalletError> {
+    async fn ask_after(&self, client: &Client, coin: &Coin) -> Result<bool> {
         let key = coin.input.key;
         let settle = async |lock: Lock| {
             self.unless_stalled(|| lock.address(), self.settle(client, lock, None)).await
         };
         let own = self.unless_stalled(|| key.address(), finality(client, key));
-        let parents = join_all(coin.origin.locks(self.0.keys.network).into_iter().map(settle));
+        let parents = join_all(coin.origin.locks(self.keys.network).into_iter().map(settle));
         let (own, parents) = join(own, parents).await;
         self.heed_stalls()?;
         let is_at_hand = || self.read(|it| Ok(it.unspent(&key)?.is_some() && !it.is_frozen(&key)));

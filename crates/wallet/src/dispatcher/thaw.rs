@@ -9,15 +9,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use thistle_books::WalletError;
 use thistle_money::{Amount, Lock, TxId};
 use thistle_overlay::Cell;
 use thistle_protocol::position_of;
 
-use crate::choose::Candidate;
-use crate::finality::{Finality, finality};
-use crate::tending::MAX_MERGES;
-use crate::transfer::Transfer;
-use crate::{Wallet, WalletError};
+use super::Dispatcher;
+use super::choose::Candidate;
+use super::tending::MAX_MERGES;
+use crate::context::{Finality, Result, finality};
+use crate::transfers::Transfer;
 
 /// How many transactions' coins one cell is asked about at once. If it frees none of them, the rest are left.
 const ASKED_AT_ONCE: usize = 16;
@@ -36,16 +37,16 @@ struct Brood {
     coins: Vec<Candidate>,
 }
 
-impl Wallet {
+impl Dispatcher {
     /// An online wallet's part. It sends nothing while no coin waits for a parent.
-    pub(crate) async fn keep_thawing(&self) -> Result<(), WalletError> {
+    pub async fn keep_thawing(&self) -> Result<()> {
         let (client, mut pause) = (self.client(), SHORTEST_PAUSE);
         loop {
             while client.stalls().is_empty() {
                 client.stalls_changed().await;
             }
             let changed = client.stalls_changed();
-            self.run(async |wallet| wallet.thaw().await).await?;
+            self.run(async |this| this.thaw().await).await?;
             client.sleep(SHORTEST_PAUSE).await;
             pause = match client.timeout(pause - SHORTEST_PAUSE, changed).await {
                 Some(()) => SHORTEST_PAUSE,
@@ -55,12 +56,12 @@ impl Wallet {
     }
 
     /// Moves the frozen coins that can be moved, and waits for the open transactions that can finish.
-    pub(crate) async fn thaw(&self) -> Result<(), WalletError> {
+    pub async fn thaw(&self) -> Result<()> {
         if self.is_watch_only() || self.client().stalls().is_empty() {
             return Ok(());
         }
         self.heed_stalls()?;
-        let mut stuck = self.0.transfers.unsaved();
+        let mut stuck = self.transfers.unsaved();
         stuck.retain(|it| it.is_stuck(&self.client().stalls()));
         for transfers in stuck.chunks(ASKED_AT_ONCE) {
             if !try_join_all(transfers.iter().map(|it| self.unstick(it))).await?.contains(&true) {
@@ -71,18 +72,18 @@ impl Wallet {
     }
 
     /// The coins that only their parents keep frozen, by a cell that has one. The most valuable come first.
-    fn broods(&self) -> Result<BTreeMap<Cell, Vec<Brood>>, WalletError> {
+    fn broods(&self) -> Result<BTreeMap<Cell, Vec<Brood>>> {
         let (stalls, mut broods) = (self.client().stalls(), BTreeMap::<TxId, Brood>::new());
         for key in self.read(|books| Ok(Vec::from_iter(books.frost.coins.keys().copied())))? {
             let Some(coin) = self.read(|books| books.movable(&key))? else { continue };
-            let parents = coin.origin.locks(self.0.keys.network);
+            let parents = coin.origin.locks(self.keys.network);
             if let Some(&Lock { tx, .. }) = parents.first() {
                 let brood = broods.entry(tx).or_insert(Brood { parents, coins: Vec::new() });
                 brood.coins.push((coin.input.amount.0, key));
             }
         }
         let mut broods = Vec::from_iter(broods.into_values());
-        broods.sort_by_cached_key(|it| std::cmp::Reverse(crate::choose::total(&it.coins)));
+        broods.sort_by_cached_key(|it| std::cmp::Reverse(super::choose::total(&it.coins)));
         let mut by_cell = BTreeMap::<_, Vec<_>>::new();
         for brood in broods {
             let has_parent = |cell: &&Cell| {
@@ -95,7 +96,7 @@ impl Wallet {
         Ok(by_cell)
     }
 
-    async fn thaw_cell(&self, broods: &[Brood]) -> Result<(), WalletError> {
+    async fn thaw_cell(&self, broods: &[Brood]) -> Result<()> {
         for broods in broods.chunks(ASKED_AT_ONCE) {
             let verdicts = join_all(broods.iter().map(|it| self.would_pass(&it.parents))).await;
             let passing = broods.iter().zip(verdicts).filter(|(_, would_pass)| *would_pass);
@@ -114,7 +115,7 @@ impl Wallet {
     }
 
     /// Whether members would find these parents good, as far as their groups tell a wallet.
-    pub(crate) async fn would_pass(&self, parents: &[Lock]) -> bool {
+    pub async fn would_pass(&self, parents: &[Lock]) -> bool {
         let client = self.client().with_patience(PATIENCE);
         let passes = async |lock: &Lock| match self.is_stalled(&lock.address()) {
             true => self.is_repeated(*lock).await,
@@ -129,7 +130,7 @@ impl Wallet {
         let (client, quorum) = (self.client(), self.client().network().quorum());
         loop {
             let count = client.count_repeaters(lock).await;
-            let listed_at = self.0.books.borrow().frost.listed_at;
+            let listed_at = self.books.borrow().frost.listed_at;
             let is_news = listed_at.is_some_and(|time| self.since(time) < EVICTED_WITHIN);
             if count >= quorum.majority() || count < quorum.witnesses() || !is_news {
                 return count >= quorum.majority();
@@ -139,7 +140,7 @@ impl Wallet {
     }
 
     /// Pays a coin alone to this wallet. False if that is held up.
-    async fn move_coin(&self, (units, key): Candidate) -> Result<bool, WalletError> {
+    async fn move_coin(&self, (units, key): Candidate) -> Result<bool> {
         let client = self.client().with_patience(PATIENCE);
         match finality(&client, key).await {
             Finality::NotYet => {}
@@ -151,15 +152,15 @@ impl Wallet {
             return Ok(false);
         }
         self.heed_stalls()?;
-        if self.read(|books| books.movable(&key))?.is_none() || self.0.pool.borrow().is_held(&key) {
+        if self.read(|books| books.movable(&key))?.is_none() || self.pool.borrow().is_held(&key) {
             return Ok(true);
         }
         let Some(proposal) = self.propose(&[(units, key)], Vec::new(), vec![Amount(units)])? else {
             return Ok(false);
         };
-        let moved = self.run(async |wallet| {
-            if let Some(built) = wallet.conduct(proposal).await? {
-                wallet.await_saved(&built.id()).await;
+        let moved = self.run(async |this| {
+            if let Some(built) = this.conduct(proposal).await? {
+                this.transfers.await_saved(&built.id()).await;
             }
             Ok::<_, WalletError>(())
         });
@@ -167,19 +168,23 @@ impl Wallet {
     }
 
     /// Waits for a transaction that only parents hold up, if they would pass. A command waits for it nowhere else.
-    async fn unstick(&self, transfer: &Rc<Transfer>) -> Result<bool, WalletError> {
+    async fn unstick(&self, transfer: &Rc<Transfer>) -> Result<bool> {
         let (id, mut parents) = (transfer.built.id(), Vec::new());
         for input in &transfer.built.plan.inputs {
             let coin = self.read(|books| books.coin(&input.key))?;
             let Some(coin) = coin.filter(|_| !self.is_stalled(&input.key.address())) else {
                 return Ok(false);
             };
-            parents.extend(coin.origin.locks(self.0.keys.network));
+            parents.extend(coin.origin.locks(self.keys.network));
         }
         if !self.would_pass(&parents).await {
             return Ok(false);
         }
-        self.finish_transfer(&id);
-        Ok(self.client().timeout_when_still(PATIENCE, self.await_saved(&id)).await.is_some())
+        self.transfers.finish_transfer(&id);
+        Ok(self
+            .client()
+            .timeout_when_still(PATIENCE, self.transfers.await_saved(&id))
+            .await
+            .is_some())
     }
 }

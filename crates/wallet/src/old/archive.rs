@@ -8,14 +8,14 @@ use std::mem;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
-use thistle_books::Books;
 use thistle_books::old::{Content, Item, Lasting, Record};
+use thistle_books::{Books, Event, WalletError};
 use thistle_client::Peeked;
 use thistle_money::Address;
 
+use super::Old;
 use super::slots::Unknown;
-use crate::sync::STALL;
-use crate::{Wallet, WalletError};
+use crate::context::{Result, STALL};
 
 /// A writer passed over no more places in a row.
 const MAX_SKIPPED: usize = 7;
@@ -31,14 +31,14 @@ struct Found {
     is_decided: bool,
 }
 
-impl Wallet {
+impl Old {
     /// One attempt at the import, and at its gaps.
-    pub(crate) async fn import_old(&self) -> Result<(), WalletError> {
+    pub async fn import_old(&self) -> Result<()> {
         if !self.is_imported()? {
-            let _turn = self.0.importer.turn.acquire().await;
+            let _turn = self.turn.acquire().await;
             if !self.is_imported()? {
                 self.read_old_archive().await?;
-                self.watch_inboxes()?;
+                self.above()?.hear(Event::Addresses)?;
             }
         }
         self.keep_hidden_facts().await?;
@@ -47,14 +47,14 @@ impl Wallet {
     }
 
     /// Where this copy's reading goes on.
-    fn next_place(&self) -> Result<u64, WalletError> {
+    fn next_place(&self) -> Result<u64> {
         self.read(|books| {
             let import = books.import();
             Ok(if books.is_watch_only { import.previewed.next } else { import.logged.next })
         })
     }
 
-    async fn read_old_archive(&self) -> Result<(), WalletError> {
+    async fn read_old_archive(&self) -> Result<()> {
         // Leading shows whether another copy has done the work.
         let lead = async { if self.is_watch_only() { Ok(()) } else { self.take_turn().await } };
         let mut place = self.next_place()?;
@@ -106,7 +106,7 @@ impl Wallet {
     }
 
     /// Enters the last places' `records`, and that there are no more.
-    async fn end_import(&self, mut records: Vec<Record>) -> Result<(), WalletError> {
+    async fn end_import(&self, mut records: Vec<Record>) -> Result<()> {
         if records.iter().any(Record::may_bill) {
             self.enter_old(mem::take(&mut records)).await?;
         }
@@ -144,12 +144,12 @@ impl Wallet {
         records
     }
 
-    async fn read_place(&self, place: u64) -> Result<Found, WalletError> {
-        let owner = self.0.keys.owner(&Lasting::Page(place));
+    async fn read_place(&self, place: u64) -> Result<Found> {
+        let owner = self.keys.owner(&Lasting::Page(place));
         let grace = if self.is_watch_only() { VOTE_PATIENCE } else { Duration::ZERO };
         let (content, is_decided) = match self.peek(owner, grace).await {
             Ok(Peeked::Value { value, decided, .. }) => {
-                (Content::Page(self.0.keys.unseal(&owner, &value)?), decided)
+                (Content::Page(self.keys.unseal(&owner, &value)?), decided)
             }
             Ok(_) => (Content::Empty, false),
             Err(Unknown::Stalled) => (Content::Hidden, false),
@@ -159,8 +159,8 @@ impl Wallet {
     }
 
     /// The highest place that a flag names. `None` if one is in a stalled cell.
-    async fn read_flags(&self) -> Result<Option<u64>, WalletError> {
-        let flag = |number| self.0.keys.owner(&Lasting::Flag(number));
+    async fn read_flags(&self) -> Result<Option<u64>> {
+        let flag = |number| self.keys.owner(&Lasting::Flag(number));
         let half = |owner: &_| Address::of(owner).0.0[0] >> 7;
         let first = flag(0);
         let second = (1..).map(flag).find(|it| half(it) != half(&first));
@@ -177,7 +177,7 @@ impl Wallet {
     }
 
     /// A place that does not answer stays hidden.
-    async fn read_reopened_places(&self) -> Result<(), WalletError> {
+    async fn read_reopened_places(&self) -> Result<()> {
         let mut places: Vec<u64> = self.read(|books| {
             let import = books.import();
             Ok(match books.is_watch_only {
@@ -185,7 +185,7 @@ impl Wallet {
                 false => import.logged.hidden.iter().copied().collect(),
             })
         })?;
-        places.retain(|it| !self.is_stalled(&Address::of(&self.0.keys.owner(&Lasting::Page(*it)))));
+        places.retain(|it| !self.is_stalled(&Address::of(&self.keys.owner(&Lasting::Page(*it)))));
         for places in places.chunks(MAX_READ_AHEAD as usize) {
             let mut records = Vec::new();
             for (place, found) in
@@ -202,7 +202,7 @@ impl Wallet {
     }
 
     /// Once the import is done, has the log get what this store knows of hidden places. It does so once.
-    pub(super) async fn keep_hidden_facts(&self) -> Result<(), WalletError> {
+    pub(super) async fn keep_hidden_facts(&self) -> Result<()> {
         let is_due = |it: &Books| Ok(it.import().read.is_due && it.import().logged.is_done);
         if self.is_watch_only() || !self.read(is_due)? {
             return Ok(());

@@ -9,14 +9,15 @@ use std::rc::Rc;
 
 use futures_util::future::try_join_all;
 use thistle_books::old::{Certainty, Record};
-use thistle_books::{Books, log};
+use thistle_books::{Books, WalletError, log};
 use thistle_client::{Peeked, Reading};
 use thistle_money::{OneTimeKey, TxId};
 use thistle_store::StoreError;
 
+use super::Old;
 use super::intents::Trace;
 use super::slots::{Shown, Unknown};
-use crate::{Wallet, WalletError};
+use crate::context::Result;
 
 /// One pass over the coins in doubt.
 #[derive(Default)]
@@ -50,18 +51,14 @@ impl EarlyLook {
     }
 }
 
-impl Wallet {
+impl Old {
     /// Begins the look beside the settle, if it `is_wanted`. A busy shop would otherwise always have a coin in doubt.
-    pub(crate) fn look_early(
-        &self,
-        key: OneTimeKey,
-        is_wanted: bool,
-    ) -> Result<EarlyLook, WalletError> {
+    pub fn look_early(&self, key: OneTimeKey, is_wanted: bool) -> Result<EarlyLook> {
         let is_free = Rc::new(Cell::new(false));
         if is_wanted && self.read(|books| books.may_have_old_slot(&key))? {
             let is_free = Rc::clone(&is_free);
-            self.spawn(async move |wallet| {
-                is_free.set(matches!(wallet.client().peek(key.0).await?, Peeked::Empty { .. }));
+            self.spawn(async move |this| {
+                is_free.set(matches!(this.client().peek(key.0).await?, Peeked::Empty { .. }));
                 Ok(())
             });
         }
@@ -70,7 +67,7 @@ impl Wallet {
 
     /// One attempt to end the doubt about each coin, and to finish what earlier releases left. False if some
     /// coin that has had its look is still in doubt.
-    pub(crate) async fn check_old_coins(&self) -> Result<bool, WalletError> {
+    pub async fn check_old_coins(&self) -> Result<bool> {
         if self.read(|books| Ok(books.import().is_needless))? {
             return Ok(true);
         }
@@ -82,7 +79,7 @@ impl Wallet {
         while self.look_at_next(&mut survey).await? {
             self.finish_old_transfers().await?;
         }
-        if self.is_finishing() {
+        if self.transfers.is_finishing() {
             self.post_letters().await?;
         }
         let mut stuck = survey.stuck.take();
@@ -99,20 +96,20 @@ impl Wallet {
     }
 
     /// Their change needs a look too, which an online wallet gives it unasked.
-    async fn finish_old_transfers(&self) -> Result<(), WalletError> {
-        if self.moving_old_transfers() == 0 {
+    async fn finish_old_transfers(&self) -> Result<()> {
+        if self.transfers.moving_old_transfers() == 0 {
             return Ok(());
         }
-        self.finish_transfers();
-        if self.is_finishing() && !self.is_online() && !self.is_watch_only() {
-            self.wait_while_progressing(|| Ok(self.moving_old_transfers())).await
+        self.transfers.finish_transfers();
+        if self.transfers.is_finishing() && !self.is_online() && !self.is_watch_only() {
+            self.wait_while_progressing(|| Ok(self.transfers.moving_old_transfers())).await
         } else {
-            self.check_transfers().await
+            self.transfers.check_transfers().await
         }
     }
 
     /// False if no coin was left to look at, or no group has answered.
-    async fn look_at_next(&self, survey: &mut Survey) -> Result<bool, WalletError> {
+    async fn look_at_next(&self, survey: &mut Survey) -> Result<bool> {
         let keys = self.read(|books| books.next_doubted(&survey.seen))?;
         survey.seen.extend(&keys);
         survey.answers.set(0);
@@ -153,7 +150,7 @@ impl Wallet {
                 self.enter_old(vec![intent.record(certainty)]).await?
             }
             Trace::Signed(pointer) => {
-                let lead = self.0.keys.lead_of(&pointer);
+                let lead = self.keys.lead_of(&pointer);
                 match self.read_transaction(lead, pointer.transaction).await? {
                     Some(assembled) => return self.end_signed(&assembled).await,
                     None => return Ok(self.lose(key).await?),
@@ -182,7 +179,7 @@ impl Wallet {
             Reading::Valid(it) | Reading::Unsaved(it) | Reading::Undecided(it) => it.transaction(),
         };
         let Some(assembled) =
-            transaction.and_then(|it| it.clone().assemble(self.0.keys.network).ok())
+            transaction.and_then(|it| it.clone().assemble(self.keys.network).ok())
         else {
             // Its first coin is the wallet's too. But a liar can make that look like any other, so the
             // doubt stays until the transaction is known.
@@ -204,7 +201,7 @@ impl Wallet {
     }
 
     /// The record does not count if a logged intent has the coin.
-    async fn lose(&self, key: OneTimeKey) -> Result<(), WalletError> {
+    async fn lose(&self, key: OneTimeKey) -> Result<()> {
         let unix_ms = self.unix_ms();
         match self.read(|books| books.coin(&key))?.map(|coin| coin.input) {
             Some(coin) if self.is_watch_only() => self.write(|it| it.record_lost(coin, unix_ms)),

@@ -8,39 +8,16 @@ use std::collections::BTreeSet;
 
 use thistle_books::old::{Certainty, Intent};
 use thistle_books::payout::is_batch;
-use thistle_books::{Books, Order};
+use thistle_books::{Books, WalletError};
 use thistle_money::OneTimeKey;
 
+use super::Old;
 use super::slots::Unknown;
-use crate::{OpenOrder, Waiting, Wallet, WalletError};
+use crate::context::Result;
 
-impl Wallet {
-    /// The orders that are under way as a draft alone.
-    pub(crate) fn drafted_orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
-        let mut found = Vec::new();
-        for Intent { plan, .. } in self.read(Books::drafts)? {
-            if !self.read(|books| books.stands_alone(&plan))? {
-                continue;
-            }
-            for Order { id, lines } in plan.orders {
-                let id = id.unwrap_or_default();
-                let waiting =
-                    if self.is_being_cancelled(&id)? { Waiting::Refusal } else { Waiting::Network };
-                let recipients = lines.iter().map(|it| it.recipient(self.0.keys.network)).collect();
-                found.push(OpenOrder {
-                    id,
-                    unix_ms: plan.unix_ms,
-                    recipients,
-                    waiting,
-                    is_sent: false,
-                });
-            }
-        }
-        Ok(found)
-    }
-
+impl Old {
     /// Returns the coins of the drafts that remain, which must not be logged as free yet.
-    pub(crate) async fn settle_drafts(&self) -> Result<BTreeSet<OneTimeKey>, WalletError> {
+    pub async fn settle_drafts(&self) -> Result<BTreeSet<OneTimeKey>> {
         let mut held = BTreeSet::new();
         for draft in self.read(Books::drafts)? {
             match self.settle_draft(&draft).await {
@@ -68,7 +45,7 @@ impl Wallet {
                 ids.try_fold(false, |any, id| self.is_being_cancelled(id).map(|it| any || it))?;
             // The fence has made a batch void, so to offer it pays nothing.
             let is_void = self.is_upgraded()? && draft.plan.ids().any(is_batch);
-            if !is_void && (is_cancelled || !self.is_awake()) {
+            if !is_void && (is_cancelled || !self.transfers.is_awake()) {
                 return Ok(false);
             }
         }

@@ -1,18 +1,19 @@
 //! Looking again for sales that a stalled cell has hidden from the import.
 
 use thistle_books::old::{FIRST_LATE_RANK, Hidden, Record};
+use thistle_books::{INVOICE_PREFIX, WalletError};
 use thistle_money::Received;
 
-use crate::{INVOICE_PREFIX, Wallet, WalletError};
+use super::Old;
+use crate::context::Result;
 
-impl Wallet {
-    /// How much stalled cells hide of the invoices that 0.3.0 completed. It falls as they reopen, down to 0.
-    pub fn hidden_sales(&self) -> Result<usize, WalletError> {
+impl Old {
+    pub fn hidden_sales(&self) -> Result<usize> {
         self.read(|books| Ok(books.hidden_sales()))
     }
 
     /// One attempt to see that a payment which nobody has collected yet will not pass for a sale.
-    pub(crate) async fn mark_unsold(&self, received: &Received) -> Result<(), WalletError> {
+    pub async fn mark_unsold(&self, received: &Received) -> Result<()> {
         let (key, memo) = (received.coin.input.key, &received.memo);
         if memo.starts_with(INVOICE_PREFIX) {
             self.ensure_imported().await?;
@@ -24,7 +25,7 @@ impl Wallet {
     }
 
     /// What does not answer stays hidden. A watch-only copy leaves the log's doubts to those that collect.
-    pub(super) async fn find_reopened_sales(&self) -> Result<(), WalletError> {
+    pub(super) async fn find_reopened_sales(&self) -> Result<()> {
         if self.read(|books| Ok(books.is_watch_only && books.import().logged.is_done))? {
             return Ok(());
         }
@@ -37,7 +38,7 @@ impl Wallet {
         Ok(())
     }
 
-    async fn search_again(&self, address_number: u32, before: Hidden) -> Result<(), WalletError> {
+    async fn search_again(&self, address_number: u32, before: Hidden) -> Result<()> {
         let is_stalled = match &before {
             Hidden::Notes => self.has_stalled_inbox(address_number),
             Hidden::Keys(keys) => keys.keys().all(|key| self.is_stalled(&key.address())),

@@ -5,14 +5,15 @@
 use std::collections::{HashSet, VecDeque};
 
 use thistle_books::old::{Certainty, Lasting, Record, Value, life_of};
-use thistle_books::{Life, Stop, log};
+use thistle_books::{Life, Stop, WalletError, log};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Address, Amount};
 use thistle_payout_rules::Digest;
 
+use super::Old;
 use super::intents::Trace;
 use super::slots::{Shown, Unknown};
-use crate::{Wallet, WalletError};
+use crate::context::{Result, unless};
 
 const MAX_UNUSED_IDS: usize = 65_536;
 
@@ -37,23 +38,21 @@ impl UnusedIds {
     }
 }
 
-impl Wallet {
-    fn needs_a_look(&self, id: &str) -> Result<bool, WalletError> {
+impl Old {
+    fn needs_a_look(&self, id: &str) -> Result<bool> {
         Ok(!self.read(|books| Ok(books.import().is_needless || books.has_logged_id(id)?))?
-            && !self.0.importer.unused_ids.borrow().has(id)
+            && !self.unused_ids.borrow().has(id)
             && !self.is_marked(id))
     }
 
-    /// Whether a payment under `id` has to wait for a cell that is known to be stalled, since an earlier
-    /// release may have recorded the id there.
     pub fn is_id_stalled(&self, id: &str) -> bool {
         !self.client().stalls().is_empty()
             && self.needs_a_look(id) == Ok(true)
-            && self.is_stalled(&Address::of(&self.0.keys.owner(&Lasting::Id(id))))
+            && self.is_stalled(&Address::of(&self.keys.owner(&Lasting::Id(id))))
     }
 
     /// One attempt. After `Ok`, `Books::id_state` takes in whatever the id's old slot says.
-    pub(crate) async fn consult_old_id(&self, id: &str) -> Result<(), WalletError> {
+    pub async fn consult_old_id(&self, id: &str) -> Result<()> {
         if !self.needs_a_look(id)? {
             return Ok(());
         }
@@ -62,7 +61,7 @@ impl Wallet {
 
     async fn look_at_old_id(&self, id: &str) -> Result<(), Unknown> {
         let Shown::Slot { generation, value, is_decided } =
-            self.look_at(self.0.keys.owner(&Lasting::Id(id))).await?
+            self.look_at(self.keys.owner(&Lasting::Id(id))).await?
         else {
             return Err(WalletError::NewerFormat.into());
         };
@@ -92,8 +91,7 @@ impl Wallet {
             Trace::Intent(intent, certainty) => intent.record(certainty),
             Trace::Signed(pointer) => {
                 let (order, _) = pointer.order.clone().ok_or(WalletError::NewerFormat)?;
-                let found =
-                    self.read_transaction(self.0.keys.lead_of(&pointer), pointer.transaction);
+                let found = self.read_transaction(self.keys.lead_of(&pointer), pointer.transaction);
                 let outputs = found.await?.map_or(Vec::new(), |it| pointer.outputs(&it));
                 let total = Amount(outputs.iter().map(|output| output.amount.0).sum());
                 Record::Paid { id: id.to_owned(), transaction: pointer.transaction, order, total }
@@ -104,7 +102,7 @@ impl Wallet {
         Ok(true)
     }
 
-    async fn enter_unpaid(&self, id: &str, life: Life) -> Result<(), WalletError> {
+    async fn enter_unpaid(&self, id: &str, life: Life) -> Result<()> {
         let record = Record::Unpaid { id: id.to_owned(), life };
         if self.read(|books| books.has_logged_id(id))? {
             return Ok(());
@@ -121,7 +119,22 @@ impl Wallet {
             self.ensure_imported().await?;
             self.append(&log::Record::Old(record))?;
         }
-        self.0.importer.unused_ids.borrow_mut().add(id);
+        self.unused_ids.borrow_mut().add(id);
         Ok(())
+    }
+
+    pub async fn unless_id_stalled<T>(&self, id: &str, work: impl Future<Output = T>) -> Option<T> {
+        let stalled = async {
+            loop {
+                while !self.is_id_stalled(id) {
+                    self.client().stalls_changed().await;
+                }
+                self.learn_stalls().await;
+                if self.is_id_stalled(id) {
+                    break;
+                }
+            }
+        };
+        unless(stalled, work).await
     }
 }

@@ -11,8 +11,9 @@ use thistle_books::old::{Certainty, Intent, Lasting, Pointer, Value};
 use thistle_crypto::PublicKey;
 use thistle_money::TxId;
 
+use super::Old;
 use super::slots::{Shown, Unknown};
-use crate::{Wallet, WalletError};
+use crate::context::Result;
 
 /// What a slot's value leads to.
 pub(super) enum Trace {
@@ -24,9 +25,9 @@ pub(super) enum Trace {
     Signed(Pointer),
 }
 
-impl Wallet {
-    pub(super) fn transaction_of(&self, intent: &Intent) -> Result<TxId, WalletError> {
-        Ok(Built::new(intent.plan.clone(), &intent.coins, &self.0.keys)?.id())
+impl Old {
+    pub(super) fn transaction_of(&self, intent: &Intent) -> Result<TxId> {
+        Ok(Built::new(intent.plan.clone(), &intent.coins, &self.keys)?.id())
     }
 
     /// Looks at all its slots. `None` if one has gone to something else.
@@ -57,7 +58,7 @@ impl Wallet {
 
     async fn look_at_slots(&self, intent: &Intent) -> Vec<Result<Shown, Unknown>> {
         let coins = intent.coins.iter().map(|coin| coin.input.key.0);
-        let ids = intent.plan.ids().map(|id| self.0.keys.owner(&Lasting::Id(id)));
+        let ids = intent.plan.ids().map(|id| self.keys.owner(&Lasting::Id(id)));
         join_all(coins.chain(ids).map(|owner: PublicKey| self.look_at(owner))).await
     }
 
@@ -66,7 +67,7 @@ impl Wallet {
             Value::Void | Value::Refused { .. } | Value::Closed => return Ok(Trace::Dead),
             Value::Intent(intent) => intent,
             Value::Pointer(pointer) => {
-                let lead = self.0.keys.lead_of(&pointer);
+                let lead = self.keys.lead_of(&pointer);
                 match self.look_at(lead.0).await? {
                     Shown::Slot { value: Some(Value::Intent(intent)), .. }
                         if intent.plan.entropy == pointer.entropy =>

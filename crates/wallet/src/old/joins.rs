@@ -3,16 +3,17 @@
 //! No wallet buys a ticket with a coin that was paid to its address. So a payment whose outputs have all
 //! become tickets was no payout. Each copy finds that out by itself.
 
-use thistle_books::{Books, Cause};
+use thistle_books::{Books, Cause, WalletError};
 use thistle_client::Reading;
 use thistle_money::{Effect, OneTimeKey};
 
+use super::Old;
 use super::slots::Unknown;
-use crate::{Wallet, WalletError};
+use crate::context::Result;
 
-impl Wallet {
+impl Old {
     /// Ends the doubt about each lost plan that was a join's. One whose outputs cannot be read stays in doubt.
-    pub(crate) async fn explain_old_joins(&self) -> Result<(), WalletError> {
+    pub async fn explain_old_joins(&self) -> Result<()> {
         let lost = self.read(Books::lost_plans)?;
         if lost.is_empty() {
             return Ok(());
@@ -36,7 +37,7 @@ impl Wallet {
         Ok(())
     }
 
-    async fn are_tickets(&self, keys: &[OneTimeKey]) -> Result<bool, WalletError> {
+    async fn are_tickets(&self, keys: &[OneTimeKey]) -> Result<bool> {
         for key in keys {
             match self.read_key(*key).await {
                 Ok(Reading::Valid(spend))

@@ -4,31 +4,32 @@
 use thistle_books::old::Record;
 use thistle_books::{Books, log};
 
-use crate::{Wallet, WalletError};
+use super::Old;
+use crate::context::Result;
 
-impl Wallet {
+impl Old {
     /// How many recipients an earlier release has paid and may not have told, among those being tried.
-    pub(crate) fn count_letters(&self) -> u64 {
-        self.0.importer.posting.borrow().len() as u64
+    pub fn count_letters(&self) -> u64 {
+        self.posting.borrow().len() as u64
     }
 
     /// Starts to post the letters. A wallet that is not online waits while they arrive.
-    pub(super) async fn post_letters(&self) -> Result<(), WalletError> {
+    pub(super) async fn post_letters(&self) -> Result<()> {
         let before = self.count_letters();
         for letter in self.read(Books::letters)? {
             let id = letter.note.id();
-            if !self.0.importer.posting.borrow_mut().insert(id) {
+            if !self.posting.borrow_mut().insert(id) {
                 continue;
             }
-            self.spawn(async move |wallet| {
-                wallet.post_note(letter.inbox, &letter.note).await?;
-                wallet.change(|books| {
+            self.spawn(async move |this| {
+                this.transfers.post_note(letter.inbox, &letter.note).await?;
+                this.change(|books| {
                     books.log_posted(&id);
                     books.log_later(log::Record::Old(Record::Posted(id)));
                 })?;
-                wallet.0.importer.posting.borrow_mut().remove(&id);
-                wallet.0.progress.notify_all();
-                wallet.archive_soon();
+                this.posting.borrow_mut().remove(&id);
+                this.progress.notify_all();
+                this.archive_soon();
                 Ok(())
             });
         }

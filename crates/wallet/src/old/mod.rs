@@ -39,37 +39,29 @@ mod unsettled;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use thistle_books::log;
 use thistle_books::old::Record;
+use thistle_books::{WalletError, log};
 use thistle_client::sync::Semaphore;
 use thistle_crypto::Hash;
 use thistle_log::Appending;
 
-use crate::sync::STALL;
-use crate::{Wallet, WalletError};
+use crate::context::{Result, STALL, part};
+use crate::transfers::Transfers;
 
-/// What one run remembers of its looks at old slots.
-pub(crate) struct Importer {
-    /// Readings of the archive take turns.
-    turn: Semaphore,
-    unused_ids: RefCell<ids::UnusedIds>,
-    /// The letters that a task is posting.
-    posting: RefCell<BTreeSet<Hash>>,
-}
-
-impl Default for Importer {
-    fn default() -> Self {
-        Self {
-            turn: Semaphore::new(1),
-            unused_ids: RefCell::default(),
-            posting: RefCell::default(),
-        }
+part! {
+    /// What one run remembers of its looks at old slots.
+    pub(crate) struct Old(context, transfers: Transfers) {
+        /// Readings of the archive take turns.
+        turn: Semaphore = Semaphore::new(1),
+        unused_ids: RefCell<ids::UnusedIds>,
+        /// The letters that a task is posting.
+        posting: RefCell<BTreeSet<Hash>>,
     }
 }
 
-impl Wallet {
+impl Old {
     /// One attempt to have the records folded. A watch-only copy takes them in by itself.
-    async fn enter_old(&self, records: Vec<Record>) -> Result<(), WalletError> {
+    async fn enter_old(&self, records: Vec<Record>) -> Result<()> {
         if self.is_watch_only() {
             records.into_iter().try_for_each(|record| self.preview_old(record))?;
             self.coins_changed();
@@ -82,7 +74,7 @@ impl Wallet {
         let append = |record| match self.is_imported()? {
             true => self.append(&log::Record::Old(record)),
             // The chores must not come before the pages.
-            false => Ok(self.0.log.append(log::Record::Old(record).encode())?),
+            false => Ok(self.log.append(log::Record::Old(record).encode())?),
         };
         for appending in records.into_iter().map(append).collect::<Result<Vec<Appending>, _>>()? {
             self.client()
@@ -94,20 +86,20 @@ impl Wallet {
     }
 
     /// Entries stay queued through an outage, so attempts must not add to them meanwhile.
-    async fn take_turn(&self) -> Result<(), WalletError> {
+    async fn take_turn(&self) -> Result<()> {
         Ok(self
             .client()
-            .timeout(STALL, self.0.log.lead())
+            .timeout(STALL, self.log.lead())
             .await
             .ok_or(WalletError::Unavailable)??)
     }
 
     /// One attempt, unless the import is done.
-    async fn ensure_imported(&self) -> Result<(), WalletError> {
+    async fn ensure_imported(&self) -> Result<()> {
         if self.is_imported()? { Ok(()) } else { self.import_old().await }
     }
 
-    fn preview_old(&self, record: Record) -> Result<(), WalletError> {
+    fn preview_old(&self, record: Record) -> Result<()> {
         let now_unix_ms = self.unix_ms();
         self.enter(|books| books.preview_old(record, now_unix_ms))
     }

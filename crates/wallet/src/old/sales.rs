@@ -9,14 +9,15 @@ use std::collections::BTreeMap;
 use futures_util::future::{join_all, try_join_all};
 use thistle_books::log::Arrival;
 use thistle_books::old::{Hidden, Record};
-use thistle_books::{Books, Posting};
+use thistle_books::{Books, Posting, WalletError};
 use thistle_money::{NoteVersion, OneTimeKey};
 
-use crate::{Finality, Wallet, WalletError, finality};
+use super::Old;
+use crate::context::{Finality, Result, finality};
 
-impl Wallet {
+impl Old {
     /// The books must have every page by now.
-    pub(super) async fn unpaged_sales(&self) -> Result<Vec<Record>, WalletError> {
+    pub(super) async fn unpaged_sales(&self) -> Result<Vec<Record>> {
         let mut sales = Vec::new();
         self.write(|books| {
             books.visit_postings(books.import().read.last_sequence, |books, posting| {
@@ -43,11 +44,11 @@ impl Wallet {
     pub(super) async fn settled_sales(
         &self,
         address_number: u32,
-    ) -> Result<(Vec<Posting>, Hidden), WalletError> {
+    ) -> Result<(Vec<Posting>, Hidden)> {
         let (client, receiver) = (self.client(), self.view_keys().receiver(address_number));
         let (mut notes, is_whole) = self.list_all_notes(address_number).await?;
         // Another copy may have moved a note from the inbox to the log.
-        self.0.log.read().await?;
+        self.log.read().await?;
         let parked = self.read(Books::parked_claims)?;
         let parked = parked.into_iter().filter(|it| it.address_number == address_number);
         notes.extend(parked.map(|claim| *claim.note));

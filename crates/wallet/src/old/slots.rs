@@ -1,14 +1,15 @@
 //! Peeking at old slots.
 
-use std::future::Future;
 use std::time::Duration;
 
+use thistle_books::WalletError;
 use thistle_books::old::Value;
 use thistle_client::Peeked;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 
-use crate::{Wallet, WalletError};
+use super::Old;
+use crate::context::Result;
 
 /// What a peek shows. A decided value always shows, until the slot's next generation or its key's signature.
 pub(super) enum Shown {
@@ -40,7 +41,7 @@ impl Unknown {
     }
 }
 
-impl Wallet {
+impl Old {
     /// The result of a request to the key's group, unless its cell is listed by then.
     pub(super) async fn ask_about<T>(
         &self,
@@ -69,7 +70,7 @@ impl Wallet {
                 Shown::Slot { generation, value: None, is_decided: false }
             }
             Peeked::Value { generation, value, decided } => {
-                let value = Some(self.0.keys.unseal(&owner, &value)?);
+                let value = Some(self.keys.unseal(&owner, &value)?);
                 Shown::Slot { generation, value, is_decided: decided }
             }
             Peeked::Spent(signed) => Shown::Signature(signed.tx),

@@ -7,16 +7,18 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use thistle_books::old::{Intent, Item, Lasting, Pointer, Record, Value};
-use thistle_books::{Books, Cause, Destination, Fate, IdState, Line, Placed, Posting, log};
+use thistle_books::{
+    Books, Cause, Destination, Fate, IdState, Line, Placed, Posting, Receipt, WalletError, log,
+};
 use thistle_client::{Error, Reading};
 use thistle_money::{Assembled, Delivery, Input, Lock, OneTimeKey, TxId};
 use thistle_protocol::{Reply, Request, ShortId};
 
+use super::Old;
 use super::slots::{Shown, Unknown};
-use crate::finality::has_moved_on;
-use crate::{Receipt, Wallet, WalletError};
+use crate::context::{Result, has_moved_on};
 
-impl Wallet {
+impl Old {
     /// The intent behind a signature of `lead`, if this store has it, or members that lack the spend do.
     pub(super) async fn find_plan(
         &self,
@@ -39,7 +41,7 @@ impl Wallet {
         });
         self.ask_about(lead.0, asked).await?;
         for value in values {
-            if let Ok(Value::Intent(intent)) = self.0.keys.unseal(&lead.0, &value)
+            if let Ok(Value::Intent(intent)) = self.keys.unseal(&lead.0, &value)
                 && self.transaction_of(&intent)? == transaction
             {
                 return Ok(Some(intent));
@@ -69,7 +71,7 @@ impl Wallet {
             }
         };
         let assembled =
-            spend.transaction().and_then(|it| it.clone().assemble(self.0.keys.network).ok());
+            spend.transaction().and_then(|it| it.clone().assemble(self.keys.network).ok());
         Ok(Some(assembled.filter(|it| it.id() == id).ok_or(WalletError::Unavailable)?))
     }
 
@@ -90,7 +92,7 @@ impl Wallet {
         assembled: &Assembled,
         key: OneTimeKey,
     ) -> Result<bool, Unknown> {
-        let (client, keys, id) = (self.client(), &self.0.keys, assembled.id());
+        let (client, keys, id) = (self.client(), &self.keys, assembled.id());
         match self.read_key(key).await? {
             Reading::Valid(spend) => return Ok(spend.signed(keys.network).tx == id),
             Reading::Burnt { saved: Some(spend), .. } => {
@@ -114,7 +116,7 @@ impl Wallet {
         if !is_bound && !self.is_watch_only() {
             return Err(Unknown::Foreign);
         }
-        let coin = self.read(|books| books.coin(&key))?.filter(|_| self.is_finishing());
+        let coin = self.read(|books| books.coin(&key))?.filter(|_| self.transfers.is_finishing());
         let (Some(coin), Some(spending)) = (coin, &keys.spending) else {
             return Err(WalletError::Unavailable.into());
         };
@@ -133,14 +135,12 @@ impl Wallet {
         self.ask_about(key.0, write).await
     }
 
-    /// The receipt of an id that an earlier release has paid with a plan that is lost, if the network shows
-    /// all its spends saved. It has no origins, and does not say who was paid.
-    pub async fn find_receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError> {
+    pub async fn find_receipt(&self, id: &str) -> Result<Option<Receipt>> {
         let find = async {
             let Some((pointer, Some(assembled))) = self.read_old_payment(id).await? else {
                 return Ok(None);
             };
-            let (transaction, network) = (assembled.id(), self.0.keys.network);
+            let (transaction, network) = (assembled.id(), self.keys.network);
             let reads = assembled.transaction().inputs.iter().map(|input| self.read_key(input.key));
             let is_saved = |it: &Reading| matches!(it, Reading::Valid(it) if it.signed(network).tx == transaction);
             let are_saved = try_join_all(reads).await?.iter().all(is_saved);
@@ -163,17 +163,17 @@ impl Wallet {
         let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? else {
             return Ok(None);
         };
-        if self.0.transfers.get(&transaction).is_some()
+        if self.transfers.get(&transaction).is_some()
             || self.read(|it| Ok(it.import().is_needless))?
         {
             return Ok(None);
         }
-        match self.look_at(self.0.keys.owner(&Lasting::Id(id))).await? {
+        match self.look_at(self.keys.owner(&Lasting::Id(id))).await? {
             Shown::Slot { value: Some(Value::Pointer(pointer)), .. }
                 if pointer.transaction == transaction =>
             {
                 let assembled =
-                    self.read_transaction(self.0.keys.lead_of(&pointer), transaction).await?;
+                    self.read_transaction(self.keys.lead_of(&pointer), transaction).await?;
                 Ok(Some((pointer, assembled)))
             }
             _ => Ok(None),
@@ -182,7 +182,7 @@ impl Wallet {
 
     /// An id is taken for this order's terms by a transaction whose plan is lost. The id's slot and the order
     /// together have all that its receipt, history and proof need. One attempt to enter those, or its burn.
-    pub(crate) async fn recall_old_payment(&self, placed: &Placed) -> Result<(), WalletError> {
+    pub async fn recall_old_payment(&self, placed: &Placed) -> Result<()> {
         self.recall(placed).await.map_err(Unknown::error)
     }
 
@@ -197,7 +197,7 @@ impl Wallet {
         let fate = || self.read(|books| books.fate(&transaction));
         if fate()?.is_none() {
             // One of its coins may still be in an inbox.
-            self.learn_balance().await?;
+            self.above()?.look_for_funds(false).await?;
         }
         if fate()?.is_none() {
             self.end_signed(&assembled).await?;

@@ -1,16 +1,15 @@
 //! Making final what an earlier release has paid. It wrote no settles, and left that to the recipient.
 
 use futures_util::future::join_all;
-use thistle_money::{Input, Lock, Source, TxId};
+use thistle_books::{Cause, Posting, Receipt, SendError, WalletError};
+use thistle_money::{Input, Lock, OneTimeKey, Source, TxId};
 use thistle_payout_rules::Digest;
 
+use super::Old;
 use super::slots::Unknown;
-use crate::finality::has_moved_on;
-use crate::settles::Unsettled;
-use crate::{Finality, Receipt, SendError, Wallet, WalletError, finality};
+use crate::context::{Finality, Result, Unsettled, finality, has_moved_on};
 
-impl Wallet {
-    /// Returns once the payment of this id's receipt is final, as all but an earlier release's are at once.
+impl Old {
     pub async fn make_final(&self, id: &str, receipt: &Receipt) -> Result<(), SendError> {
         // Whoever is given a bare key's origin settles it.
         let (Some(output), []) = (receipt.outputs.first(), &receipt.origins[..]) else {
@@ -32,11 +31,11 @@ impl Wallet {
     }
 
     /// One attempt for the transaction that paid `output`. False if one of its keys was burnt first.
-    pub(crate) async fn settle_old(&self, id: TxId, output: &Input) -> Result<bool, WalletError> {
+    async fn settle_old(&self, id: TxId, output: &Input) -> Result<bool> {
         let Source::Lead(lead) = output.source else { return Ok(true) };
-        if self.0.keys.is_new_seed
+        if self.keys.is_new_seed
             || self.read(|books| books.is_seen_final(&id))?
-            || self.prove(&output.key)?.is_some_and(|proof| !proof.needs_collection())
+            || self.transfers.prove(&output.key)?.is_some_and(|proof| !proof.needs_collection())
         {
             return Ok(true);
         }
@@ -52,5 +51,14 @@ impl Wallet {
             return Err(WalletError::Unavailable);
         }
         self.change(|books| books.see_final(&id)).map(|()| true)
+    }
+
+    pub async fn settle_proven(&self, key: &OneTimeKey) -> Result<()> {
+        if let Some(Posting { output, cause: Cause::Sent { transaction, .. }, .. }) =
+            self.transfers.sent_to(key)?
+        {
+            self.settle_old(transaction, &output).await?;
+        }
+        Ok(())
     }
 }

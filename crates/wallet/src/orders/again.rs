@@ -4,36 +4,23 @@
 //! names the refusal that it follows, which it can do only if it was made after it. The name holds the
 //! life that the refusal began, and a check that only this wallet's refusal of this id can have.
 
-use thistle_books::Life;
+use thistle_books::{InvalidPayment, Life, StopsHeard};
 
-use crate::{InvalidPayment, StopsHeard, Wallet, WalletError};
+use super::Orders;
+use crate::context::Result;
 
-impl Wallet {
-    /// The name of the id's last refusal that this copy knows of, for [`Wallet::send_after`]. `None` if
-    /// there is none, or if the id can never be paid.
-    pub fn last_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
+impl Orders {
+    pub fn last_refusal(&self, id: &str) -> Result<Option<String>> {
         let next = self.read(|books| books.known_life(id))?;
         Ok((next > Life::FIRST && !next.is_closed()).then(|| self.name_refusal(id, next.number())))
     }
 
-    /// The same, unless it was recorded after the moment `began`. It is for a command, which may have waited for
-    /// its passphrase or for the store while another command on this machine had the id refused.
-    pub fn last_refusal_before(
-        &self,
-        id: &str,
-        began: StopsHeard,
-    ) -> Result<Option<String>, WalletError> {
+    pub fn last_refusal_before(&self, id: &str, began: StopsHeard) -> Result<Option<String>> {
         let is_later = self.read(|books| books.refused_at(id))? > Some(began);
         Ok(self.last_refusal(id)?.filter(|_| !is_later))
     }
 
-    /// Like [`Wallet::is_paid`], for a caller that follows `refusal` and may ask for the id again. That
-    /// moves on to the caller's own refusal, unless somebody else's has come between.
-    pub async fn is_paid_after(
-        &self,
-        id: &str,
-        refusal: &mut Option<String>,
-    ) -> Result<bool, WalletError> {
+    pub async fn is_paid_after(&self, id: &str, refusal: &mut Option<String>) -> Result<bool> {
         let followed = refusal.as_ref().and_then(|name| self.life_after(id, name).ok());
         let own = self.name_refusal(id, followed.map_or(0, Life::number) + 1);
         let is_paid = self.is_paid(id.to_owned()).await?;
@@ -44,7 +31,7 @@ impl Wallet {
     }
 
     fn name_refusal(&self, id: &str, life: u32) -> String {
-        let keys = &self.0.keys;
+        let keys = &self.keys;
         let check = keys.view.derive("thistle/refusal-name", &(keys.network, id, life));
         format!("{life}-{}", hex::encode(&check.0[..12]))
     }

@@ -9,11 +9,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use thistle_books::log::Record;
-use thistle_books::{Fate, IdState, Life, Refusal, Stop, cancel_of, is_lookalike};
+use thistle_books::{
+    Books, Fate, IdState, Life, MAX_ID_BYTES, Payment, Receipt, Refusal, SendError, Stop,
+    cancel_of, is_lookalike,
+};
 use thistle_store::short::{List, Text};
 
+use super::Orders;
 use super::state::Asking;
-use crate::{MAX_ID_BYTES, Payment, Receipt, SendError, Wallet, WalletError};
+use crate::context::Result;
 
 /// How long a cancel that came too late waits for the payment, so that a command does not leave it half done.
 const FINISH_PATIENCE: Duration = Duration::from_secs(5);
@@ -21,18 +25,12 @@ const FINISH_PATIENCE: Duration = Duration::from_secs(5);
 /// The ids whose cancels a task is deciding.
 pub(super) type Cancels = RefCell<BTreeSet<String>>;
 
-impl Wallet {
-    /// Stops the payment with this id on every copy, and says whether it had paid. The id is
-    /// [closed](Wallet::close_id), unless it is derived from a payment request, a payout or a ticket:
-    /// such an id is [refused](Wallet::is_paid).
-    pub async fn cancel(&self, id: String) -> Result<bool, WalletError> {
+impl Orders {
+    pub async fn cancel(&self, id: String) -> Result<bool> {
         let stop = cancel_of(&id);
         self.stop_id(id, stop).await
     }
 
-    /// Like [`Wallet::send_after`], for an id that a user has chosen. If that only looks like a derived
-    /// one, a cancel has left it open and passes for any other refusal. So it follows none. It does not
-    /// close the id either, which a request or a payout may need.
     pub async fn send_chosen(
         &self,
         payment: Payment,
@@ -48,47 +46,39 @@ impl Wallet {
         }
     }
 
-    /// The [last refusal](Wallet::last_refusal), unless [`Wallet::send_chosen`] would not follow it for
-    /// the order that it ended.
-    pub fn refusal_to_follow(&self, id: &str) -> Result<Option<String>, WalletError> {
+    pub fn refusal_to_follow(&self, id: &str) -> Result<Option<String>> {
         let is_last_word = self.read(|books| books.unpaid(id))?.is_some_and(|unpaid| {
-            let first = unpaid.first_line.recipient(self.0.keys.network);
+            let first = unpaid.first_line.recipient(self.keys.network);
             is_lookalike(id, (unpaid.line_count == 1).then_some(first).as_slice())
         });
         Ok(self.last_refusal(id)?.filter(|_| !is_last_word))
     }
 
-    /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on
-    /// every copy, and only a request that follows it can pay the id.
-    ///
-    /// It waits for as long as the network is unavailable, and goes on after a restart.
-    pub async fn is_paid(&self, id: String) -> Result<bool, WalletError> {
+    pub async fn is_paid(&self, id: String) -> Result<bool> {
         self.stop_id(id, Stop::Refuse).await
     }
 
-    /// Like [`Wallet::is_paid`], but after a "no" the id never pays, whoever asks for it.
-    pub async fn close_id(&self, id: String) -> Result<bool, WalletError> {
+    pub async fn close_id(&self, id: String) -> Result<bool> {
         self.stop_id(id, Stop::Close).await
     }
 
-    /// Stores the refusal of [`Wallet::is_paid`], and leaves it to be decided. A request for the id waits for that.
-    pub fn begin_refusal(&self, id: String) -> Result<(), WalletError> {
-        self.0.keys.spending()?;
+    pub fn begin_refusal(&self, id: String) -> Result<()> {
+        self.keys.spending()?;
         self.store_cancel(&id, Stop::Refuse)?;
-        self.spawn(async move |wallet| wallet.decide_cancel(&id, None).await.map(drop));
+        self.spawn(async move |this| this.decide_cancel(&id, None).await.map(drop));
         Ok(())
     }
 
-    async fn stop_id(&self, id: String, stop: Stop) -> Result<bool, WalletError> {
-        self.0.keys.spending()?;
+    async fn stop_id(&self, id: String, stop: Stop) -> Result<bool> {
+        self.keys.spending()?;
         if !(1..=MAX_ID_BYTES).contains(&id.len()) {
             return Ok(false);
         }
         self.store_cancel(&id, stop)?;
-        self.run(async move |wallet| {
-            let is_late = wallet.decide_cancel(&id, Some(stop)).await?;
-            let is_paid = is_late && wallet.goes_through(&id).await?;
-            wallet.durable().await?;
+        self.run(async move |this| {
+            let is_late = this.decide_cancel(&id, Some(stop)).await?;
+            let is_paid = is_late && this.goes_through(&id).await?;
+            this.durable().await?;
             Ok(is_paid)
         })
         .await
@@ -96,21 +86,20 @@ impl Wallet {
 
     /// Waits, however long, for the spends of a payment that a cancel came too late for. Until then it has
     /// not paid, and in a stalled cell it may never. False if they are burnt.
-    pub(crate) async fn goes_through(&self, id: &str) -> Result<bool, WalletError> {
+    pub async fn goes_through(&self, id: &str) -> Result<bool> {
         let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? else {
             return Ok(true);
         };
         self.finish_payment(id).await?;
-        self.await_saved(&transaction).await;
+        self.transfers.await_saved(&transaction).await;
         Ok(self.read(|books| books.fate(&transaction))? != Some(Fate::Burnt))
     }
 
-    /// Gives a payment that the log has under this id, from any copy, some time to end.
-    pub async fn finish_payment(&self, id: &str) -> Result<(), WalletError> {
+    pub async fn finish_payment(&self, id: &str) -> Result<()> {
         if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
             let finished = async {
-                self.await_id(&transaction, id).await;
-                self.until(|| Ok(self.0.orders.find(id).is_none())).await
+                self.transfers.await_id(&transaction, id).await;
+                self.until(|| Ok(self.find(id).is_none())).await
             };
             self.client().timeout(FINISH_PATIENCE, finished).await.transpose()?;
         }
@@ -118,25 +107,25 @@ impl Wallet {
     }
 
     /// Returns the strongest stop that the id waits for.
-    pub(crate) fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
+    pub fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop> {
         let stop = self.write(|books| books.add_cancel(id, stop))?;
         self.halt_order(id);
         Ok(stop)
     }
 
     /// Has this copy's order of the id refused, unless an intent of it is decided first.
-    pub(crate) fn halt_order(&self, id: &str) {
-        if let Some(handle) = self.0.orders.find(id) {
+    fn halt_order(&self, id: &str) {
+        if let Some(handle) = self.find(id) {
             handle.withdraw();
-            self.take_back(id);
-            self.0.progress.notify_all();
+            self.dispatcher.take_back(id);
+            self.progress.notify_all();
         }
     }
 
     /// Decides the id's stored cancel, and says whether it had paid. An earlier cancel of the id may end
     /// meanwhile and take the record with it, so a caller that needs an answer gives its `stop` again.
-    async fn decide_cancel(&self, id: &str, stop: Option<Stop>) -> Result<bool, WalletError> {
-        let deciding = &self.0.orders.cancels;
+    async fn decide_cancel(&self, id: &str, stop: Option<Stop>) -> Result<bool> {
+        let deciding = &self.cancels;
         self.until(|| Ok(deciding.borrow_mut().insert(id.to_owned()))).await?;
         let decide = async {
             let stop = match stop {
@@ -150,22 +139,17 @@ impl Wallet {
         };
         let is_paid = decide.await;
         deciding.borrow_mut().remove(id);
-        self.0.progress.notify_all();
+        self.progress.notify_all();
         is_paid
     }
 
     /// Ends a stored cancel, and the id's order. `next` is the id's new life, unless it has paid.
-    pub(crate) fn end_cancel(
-        &self,
-        id: &str,
-        stop: Stop,
-        next: Option<Life>,
-    ) -> Result<(), WalletError> {
+    fn end_cancel(&self, id: &str, stop: Stop, next: Option<Life>) -> Result<()> {
         self.write(|books| books.end_cancel(id, stop, next))?;
-        if let (Some(handle), Some(next)) = (self.0.orders.find(id), next) {
+        if let (Some(handle), Some(next)) = (self.find(id), next) {
             handle.cancelled.set(Some(next));
         }
-        self.0.progress.notify_all();
+        self.progress.notify_all();
         Ok(())
     }
 
@@ -175,13 +159,13 @@ impl Wallet {
         id: &str,
         stop: Stop,
         reason: &Refusal,
-    ) -> Result<Option<Life>, WalletError> {
+    ) -> Result<Option<Life>> {
         if self.receipt(id)?.is_some() {
             return Ok(None);
         }
         let state = || self.read(|books| books.id_state(id));
         if matches!(state()?, IdState::Open(life) if !life.is_closed()) {
-            self.persist(async |_| self.consult_old_id(id).await).await?;
+            self.persist(async |_| self.old.consult_old_id(id).await).await?;
             let ordered = self.read(|books| books.placed(id))?.map(|placed| placed.life);
             let life = self.read(|books| books.known_life(id))?.max(ordered.unwrap_or(Life::FIRST));
             let (id, nonce) = (Text(id.to_owned()), self.client().random_bytes());
@@ -199,30 +183,34 @@ impl Wallet {
     }
 
     /// Picks up the cancels that an earlier run left without a verdict.
-    pub(super) fn reload_cancels(&self) -> Result<(), WalletError> {
+    pub(super) fn reload_cancels(&self) -> Result<()> {
         self.read(|books| books.cancelled_ids())?.into_iter().for_each(|id| self.resume_cancel(id));
         Ok(())
     }
 
-    pub(crate) fn resume_cancel(&self, id: String) {
-        self.spawn(async move |wallet| {
-            wallet.awake().await?;
-            wallet.decide_cancel(&id, None).await.map(drop)
+    pub fn resume_cancel(&self, id: String) {
+        self.spawn(async move |this| {
+            this.transfers.awake().await?;
+            this.decide_cancel(&id, None).await.map(drop)
         });
     }
 
     /// How many cancels have yet to end, but for those that wait for a stalled cell.
-    pub(crate) fn count_cancels(&self) -> Result<u64, WalletError> {
+    pub fn count_cancels(&self) -> Result<u64> {
         let ids = self.read(|books| books.cancelled_ids())?;
-        Ok(ids.iter().filter(|id| !self.is_id_stalled(id)).count() as u64
+        Ok(ids.iter().filter(|id| !self.old.is_id_stalled(id)).count() as u64
             + self.count_name_cancels()?)
     }
 
-    pub(crate) fn is_being_cancelled(&self, id: &str) -> Result<bool, WalletError> {
-        self.read(|books| Ok(books.cancel(id)?.is_some() || books.is_payout_being_cancelled(id)?))
+    pub async fn await_cancel(&self, id: &str) -> Result<()> {
+        self.until(|| Ok(!self.is_being_cancelled(id)?)).await
     }
 
-    pub(crate) async fn await_cancel(&self, id: &str) -> Result<(), WalletError> {
-        self.until(|| Ok(!self.is_being_cancelled(id)?)).await
+    /// How many of those have yet to end, but for those that wait for a stalled cell. A sync waits for them.
+    fn count_name_cancels(&self) -> Result<u64> {
+        let mut stored = self.read(Books::name_cancels)?;
+        let unlogged = self.read(Books::unlogged_cancels)?;
+        stored.retain(|it| unlogged.contains(it) || !self.old.is_id_stalled(&it.name));
+        Ok(stored.len() as u64)
     }
 }

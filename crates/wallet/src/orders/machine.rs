@@ -16,24 +16,22 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::{select, try_join};
 use thistle_books::{
-    Fate, IdState, Life, Order, Placed, Refusal, Stop, is_derived, names_its_request,
+    Fate, IdState, Life, Order, Placed, Receipt, Refusal, SendError, Stop, WalletError, is_derived,
+    names_its_request,
 };
 use thistle_client::sync::Notify;
 use thistle_client::{Backoff, Stalls};
 use thistle_crypto::Hash;
 use thistle_money::TxId;
 
-use super::state::{Asking, Waiting};
-use crate::log::Interest;
-use crate::{Receipt, SendError, Wallet, WalletError};
-
-/// An online wallet whose look takes longer than this syncs instead.
-const LOOK_PATIENCE: Duration = Duration::from_secs(5);
+use super::Orders;
+use super::state::Asking;
+use crate::context::{Interest, Result};
+use crate::transfers::Waiting;
 
 type Answer = Result<Receipt, SendError>;
 
@@ -65,7 +63,7 @@ pub(super) struct Handle {
     /// The id's new life, once a cancel at this copy has ended the order.
     pub cancelled: Cell<Option<Life>>,
     pub waiting: Rc<Cell<Waiting>>,
-    /// It has yet to begin, and [waits](Wallet::hold_orders) in case a cancel comes.
+    /// It has yet to begin, and [waits](crate::Wallet::hold_orders) in case a cancel comes.
     pub is_held: Cell<bool>,
     doomed: Notify,
     pub ended: Notify,
@@ -109,7 +107,7 @@ impl Handle {
 }
 
 pub(super) struct Machine {
-    wallet: Wallet,
+    orders: Rc<Orders>,
     placed: Placed,
     handle: Rc<Handle>,
     backoff: Backoff,
@@ -123,8 +121,8 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    pub fn start(wallet: &Wallet, placed: Placed) -> Result<Rc<Handle>, WalletError> {
-        let (orders, order) = (&wallet.0.orders, &placed.order);
+    pub fn start(orders: &Orders, placed: Placed) -> Result<Rc<Handle>> {
+        let (orders, order) = (&orders, &placed.order);
         let handle = Rc::new(Handle {
             digest: order.id.as_ref().map(|_| order.digest()),
             life: placed.life,
@@ -141,9 +139,9 @@ impl Machine {
             let rival = orders.by_id.borrow_mut().insert(id.clone(), Rc::clone(&handle));
             assert!(rival.is_none(), "an id has one order under way");
         }
-        let backoff = wallet.client().backoff();
+        let backoff = orders.client().backoff();
         let mut machine = Self {
-            wallet: wallet.clone(),
+            orders: orders.me(),
             placed,
             handle: handle.clone(),
             backoff,
@@ -153,7 +151,7 @@ impl Machine {
             earlier_reason: None,
             is_outdated: false,
         };
-        wallet.spawn(async move |_| {
+        orders.spawn(async move |_| {
             let answer = machine.run().await;
             machine.answer(&answer);
             Ok(())
@@ -163,8 +161,8 @@ impl Machine {
 
     async fn run(&mut self) -> Answer {
         // An order that is cancelled can only end, so it need not wait for the others.
-        self.wallet.until(|| Ok(self.handle.is_doomed() || self.is_due()?)).await?;
-        self.wallet.look_up_inboxes(&self.placed.order);
+        self.orders.until(|| Ok(self.handle.is_doomed() || self.is_due()?)).await?;
+        self.orders.transfers.look_up_inboxes(&self.placed.order);
         // The rare stages are boxed, or each of thousands of orders would carry room for them.
         let mut stage = Stage::Opening;
         let ending = loop {
@@ -179,20 +177,20 @@ impl Machine {
         let ending = ending.map_err(|refusal| self.placed.life.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
             let refusal = self.reason_for(refusal);
-            self.wallet.write(|books| books.record_refused(id, refusal, self.placed.life))?;
+            self.orders.write(|books| books.record_refused(id, refusal, self.placed.life))?;
         }
-        self.wallet.durable().await?;
+        self.orders.durable().await?;
         if self.is_outdated { Err(SendError::Outdated) } else { Ok(ending?) }
     }
 
     /// An order is held for a cancel only while the log leaves its id open.
-    fn is_due(&self) -> Result<bool, WalletError> {
+    fn is_due(&self) -> Result<bool> {
         let Placed { order, life, .. } = &self.placed;
         let is_held = match order.id.as_ref().filter(|_| self.handle.is_held.get()) {
-            Some(id) => self.wallet.read(|books| books.admits_order(id, *life))?,
+            Some(id) => self.orders.read(|books| books.admits_order(id, *life))?,
             None => false,
         };
-        Ok(self.wallet.is_awake() && !is_held)
+        Ok(self.orders.transfers.is_awake() && !is_held)
     }
 
     fn reason_for<'a>(&'a self, refusal: &'a Refusal) -> &'a Refusal {
@@ -209,34 +207,34 @@ impl Machine {
         }
     }
 
-    async fn open(&mut self) -> Result<Stage, WalletError> {
-        let (wallet, order) = (&self.wallet, &self.placed.order);
+    async fn open(&mut self) -> Result<Stage> {
+        let (orders, order) = (&self.orders, &self.placed.order);
         let Some(id) = &order.id else { return Ok(Stage::Paying) };
-        wallet.await_cancel(id).await?;
+        orders.await_cancel(id).await?;
         if let Some(next) = self.handle.cancelled.get() {
             self.placed.life = next;
             return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
         }
         self.handle.waiting.set(Waiting::Network);
-        if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
+        if let Some(ending) = orders.read(|books| books.receipt_for(order))? {
             return Ok(Stage::Ended(ending));
         }
         if !self.handle.is_doomed() {
-            wallet.get_ready_to_pay(order.total())?;
+            orders.dispatcher.get_ready_to_pay(order.total())?;
         }
         // The order reaches the disk before it can be paid.
-        let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
-        try_join(consulted, wallet.durable()).await?;
-        let counted = wallet.read(|books| books.counted(id))?;
+        let consulted = orders.persist(async |_| orders.old.consult_old_id(id).await);
+        try_join(consulted, orders.durable()).await?;
+        let counted = orders.read(|books| books.counted(id))?;
         let is_request_paid =
-            Box::pin(wallet.is_request_paid(order, &counted, || self.handle.is_doomed())).await?;
+            Box::pin(orders.is_request_paid(order, &counted, || self.handle.is_doomed())).await?;
         if is_request_paid {
             self.handle.doom(Refusal::RequestPaid);
         }
-        if wallet.is_being_cancelled(id)? || self.handle.cancelled.get().is_some() {
+        if orders.is_being_cancelled(id)? || self.handle.cancelled.get().is_some() {
             return Ok(Stage::Opening);
         }
-        let life = match wallet.read(|books| books.id_state(id))? {
+        let life = match orders.read(|books| books.id_state(id))? {
             IdState::Open(life) => life,
             IdState::Taken { transaction, order: digest, .. } if digest == order.digest() => {
                 return Ok(Stage::Finishing(transaction));
@@ -244,13 +242,13 @@ impl Machine {
             IdState::Taken { .. } => return Ok(Stage::Ended(Err(Refusal::IdReused))),
         };
         // The id is a batch's of an earlier release, and needs no refusal of its own.
-        if let Some(refusal) = wallet.read(|books| books.payout_bar(id))? {
+        if let Some(refusal) = orders.read(|books| books.payout_bar(id))? {
             self.handle.withdraw();
             return Ok(Stage::Ended(Err(refusal)));
         }
-        if !wallet.read(|books| books.admits_order(id, self.placed.life))? {
+        if !orders.read(|books| books.admits_order(id, self.placed.life))? {
             self.handle.withdraw();
-            self.earlier_reason = wallet.read(|books| books.last_reason(id))?;
+            self.earlier_reason = orders.read(|books| books.last_reason(id))?;
             // The id may have been asked for again elsewhere. Only an answer has to rule that out.
             if life > self.placed.life
                 && !self.handle.has_caller(|it| !it.is_command || is_request_paid)
@@ -262,15 +260,16 @@ impl Machine {
         Ok(self.handle.refusal.borrow().clone().map_or(Stage::Paying, Stage::Refusing))
     }
 
-    async fn pay(&mut self) -> Result<Stage, WalletError> {
-        let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
+    async fn pay(&mut self) -> Result<Stage> {
+        let (orders, Placed { order, life, .. }) = (&self.orders, &self.placed);
         assert!(!self.handle.is_doomed(), "a refused order is never queued");
-        let stalls = wallet.client().stalls();
-        let outcome = wallet.enqueue(order.clone(), *life, self.handle.waiting.clone()).await;
+        let stalls = orders.client().stalls();
+        let outcome =
+            orders.dispatcher.enqueue(order.clone(), *life, self.handle.waiting.clone()).await;
         Ok(match outcome {
             Ok(Some((built, position))) => {
-                wallet.await_order(&built.id(), position).await;
-                Stage::Ended(match wallet.read(|books| books.fate(&built.id()))? {
+                orders.transfers.await_order(&built.id(), position).await;
+                Stage::Ended(match orders.read(|books| books.fate(&built.id()))? {
                     Some(Fate::Burnt) => Err(Refusal::Burnt),
                     _ => Ok(built.receipt(position)),
                 })
@@ -279,21 +278,21 @@ impl Machine {
             // Another copy may have been paid, or have made change, since this one last looked.
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. }) if !self.has_looked => {
                 self.has_looked = true;
-                Box::pin(self.look_afresh()).await?
+                self.look_for_funds(true).await?
             }
             // Another copy may have dropped the row, or paid it.
             Err(Refusal::Reserved) if !std::mem::replace(&mut self.has_read_payouts, true) => {
-                wallet.persist(async |_| wallet.catch_up(Interest::Everything).await).await?;
+                orders.persist(async |_| orders.catch_up(Interest::Everything).await).await?;
                 Stage::Opening
             }
-            Err(Refusal::Stalled) if wallet.0.config.wait_for_funds => {
+            Err(Refusal::Stalled) if orders.config.wait_for_funds => {
                 self.backoff.wait().await;
                 Stage::Opening
             }
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })
-                if !wallet.0.freshness.has_searched() =>
+                if !orders.above()?.has_searched() =>
             {
-                Box::pin(self.look_for_funds()).await?
+                self.look_for_funds(false).await?
             }
             Err(refusal) if self.may_end_with_a_stall(&refusal) && order.id.is_some() => {
                 Box::pin(self.meet_stall(refusal, &stalls)).await?
@@ -305,18 +304,16 @@ impl Machine {
     fn may_end_with_a_stall(&self, refusal: &Refusal) -> bool {
         let is_short = matches!(refusal, Refusal::Insufficient { .. } | Refusal::Frozen { .. });
         refusal.ends_with_a_stall()
-            || is_short && !self.wallet.client().stalls().is_empty() && self.wallet.hides_records()
+            || is_short
+                && !self.orders.client().stalls().is_empty()
+                && self.orders.receiving.hides_records()
     }
 
     /// The list of stalled cells outlasts an outage, so an order waits for it to change from `stalls`. It is refused only
     /// if it lacks money even with the frozen coins, or is a step of a payout or a join, which go on from a refusal. And
     /// then only while the first caller waits, and the log can take it: anyone else has been told that the order goes on.
-    async fn meet_stall(
-        &mut self,
-        refusal: Refusal,
-        stalls: &Stalls,
-    ) -> Result<Stage, WalletError> {
-        let (wallet, id) = (&self.wallet, self.placed.order.id.as_deref());
+    async fn meet_stall(&mut self, refusal: Refusal, stalls: &Stalls) -> Result<Stage> {
+        let (orders, id) = (&self.orders, self.placed.order.id.as_deref());
         let is_a_step = id.is_some_and(is_derived) && !names_its_request(id);
         let may_be_refused = is_a_step || !refusal.ends_with_a_stall();
         if !(may_be_refused && self.handle.has_caller(|it| !it.is_repeat)) {
@@ -325,28 +322,28 @@ impl Machine {
         } else if std::mem::replace(&mut self.has_reached_log, true) {
             return Ok(Stage::Refusing(self.handle.doom(refusal)));
         } else {
-            wallet.persist(async |_| Ok(wallet.0.log.read().await?)).await?;
+            orders.persist(async |_| Ok(orders.log.read().await?)).await?;
         }
         Ok(Stage::Opening)
     }
 
     /// Each attempt takes the turn from other copies, so there is none until it might end otherwise.
-    async fn await_change(&mut self, stalls: &Stalls) -> Result<(), WalletError> {
-        let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
+    async fn await_change(&mut self, stalls: &Stalls) -> Result<()> {
+        let (orders, Placed { order, life, .. }) = (&self.orders, &self.placed);
         let id = order.id.as_deref().expect("only an order that can be cancelled waits");
-        let funds = wallet.funds();
+        let funds = orders.dispatcher.funds();
         let is_unchanged = || {
-            let is_live = wallet.read(|it| it.admits_order(id, *life))? && !self.handle.is_doomed();
-            let has_stalls = *wallet.client().stalls() == *stalls;
-            Ok::<_, WalletError>(is_live && has_stalls && wallet.funds() <= funds)
+            let is_live = orders.read(|it| it.admits_order(id, *life))? && !self.handle.is_doomed();
+            let has_stalls = *orders.client().stalls() == *stalls;
+            Ok::<_, WalletError>(is_live && has_stalls && orders.dispatcher.funds() <= funds)
         };
         self.handle.waiting.set(Waiting::Stalled);
-        wallet.0.progress.notify_all();
+        orders.progress.notify_all();
         // A pause even if the list has changed already, so that no order spins.
         loop {
             select(pin!(self.backoff.wait()), self.handle.doomed.notified()).await;
             if is_unchanged()? {
-                wallet.learn_stalls().await;
+                orders.learn_stalls().await;
             }
             if !is_unchanged()? {
                 return Ok(());
@@ -354,30 +351,17 @@ impl Machine {
         }
     }
 
-    /// Only a look that begins now will do.
-    async fn look_afresh(&self) -> Result<Stage, WalletError> {
-        let wallet = &self.wallet;
+    async fn look_for_funds(&self, is_afresh: bool) -> Result<Stage> {
         self.handle.waiting.set(Waiting::Funds);
-        if wallet.is_online() && wallet.has_caught_up(LOOK_PATIENCE).await {
-            return Ok(Stage::Opening);
-        }
-        if wallet.0.freshness.is_sought.get() {
-            wallet.learn_balance().await?;
-        }
-        self.look_for_funds().await
-    }
-
-    async fn look_for_funds(&self) -> Result<Stage, WalletError> {
-        self.handle.waiting.set(Waiting::Funds);
-        self.wallet.learn_balance().await?;
+        self.orders.above()?.look_for_funds(is_afresh).await?;
         Ok(Stage::Opening)
     }
 
-    async fn refuse(&mut self, refusal: Refusal) -> Result<Stage, WalletError> {
+    async fn refuse(&mut self, refusal: Refusal) -> Result<Stage> {
         assert!(self.handle.is_doomed(), "a refusal takes no more callers");
         self.handle.waiting.set(Waiting::Refusal);
         if let Some(id) = &self.placed.order.id {
-            match self.wallet.stop_in_log(id, Stop::Refuse, self.reason_for(&refusal)).await? {
+            match self.orders.stop_in_log(id, Stop::Refuse, self.reason_for(&refusal)).await? {
                 Some(next) => self.placed.life = next,
                 None => return Ok(Stage::Opening),
             }
@@ -385,17 +369,20 @@ impl Machine {
         Ok(Stage::Ended(Err(refusal)))
     }
 
-    async fn finish(&mut self, transaction: TxId) -> Result<Stage, WalletError> {
-        let (wallet, order) = (&self.wallet, &self.placed.order);
+    async fn finish(&mut self, transaction: TxId) -> Result<Stage> {
+        let (orders, order) = (&self.orders, &self.placed.order);
         self.handle.waiting.set(Waiting::Saving);
-        wallet.await_id(&transaction, order.id.as_deref().expect("only an id is taken")).await;
-        if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
+        orders
+            .transfers
+            .await_id(&transaction, order.id.as_deref().expect("only an id is taken"))
+            .await;
+        if let Some(ending) = orders.read(|books| books.receipt_for(order))? {
             return Ok(Stage::Ended(ending));
         }
-        if wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt) {
+        if orders.read(|books| books.fate(&transaction))? == Some(Fate::Burnt) {
             return Ok(Stage::Ended(Err(Refusal::Burnt)));
         }
-        wallet.persist(async |_| wallet.recall_old_payment(&self.placed).await).await?;
+        orders.persist(async |_| orders.old.recall_old_payment(&self.placed).await).await?;
         Ok(Stage::Finishing(transaction))
     }
 }
@@ -403,11 +390,11 @@ impl Machine {
 /// Also when the wallet stops, so that nobody waits for an order that has no task.
 impl Drop for Machine {
     fn drop(&mut self) {
-        let (orders, order) = (&self.wallet.0.orders, &self.placed.order);
+        let (orders, order) = (&self.orders, &self.placed.order);
         orders.recipients.update(|count| count - order.lines.len());
         if let Some(id) = &order.id {
             orders.by_id.borrow_mut().remove(id);
-            self.wallet.0.progress.notify_all();
+            self.orders.progress.notify_all();
         }
         self.handle.callers.take();
         self.handle.ended.notify_all();

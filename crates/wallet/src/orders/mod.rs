@@ -9,18 +9,15 @@
 //! twins      equal payments under other ids
 //! remarks    whether an order was for the whole balance
 //! used       what an id has paid, by looks that change nothing
-//! ids        ids that the wallet makes
 //! state      what callers are told about an order
 //! ```
 
 mod again;
 mod cancel;
-mod ids;
 mod machine;
 mod remarks;
 mod requests;
 mod state;
-mod stops;
 mod twins;
 mod used;
 
@@ -29,17 +26,24 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_books::old::Intent;
 use thistle_books::payout::Batch;
-use thistle_books::{Fate, IdState, Life, Order, Placed, Refusal, Remark, Unpaid};
+use thistle_books::{
+    Books, Fate, IdState, InvalidPayment, Life, Order, Payment, Placed, Receipt, Refusal, Remark,
+    SendError, Unpaid,
+};
 use thistle_crypto::Hash;
-use thistle_money::{OneTimeKey, TxId};
+use thistle_money::OneTimeKey;
 
-pub use state::{Asking, OpenOrder, OrderState, RefusedOrder, Waiting};
+pub use state::{Asking, OpenOrder, OrderState, RefusedOrder};
 pub use twins::{Seen, Twins};
 pub use used::{Fingerprint, IdPeek, IdUse};
 
-use crate::transfer::Transfer;
-use crate::{InvalidPayment, Payment, Receipt, SendError, Wallet, WalletError};
+use crate::context::{Result, part};
+use crate::dispatcher::Dispatcher;
+use crate::old::Old;
+use crate::receiving::Receiving;
+use crate::transfers::{Transfer, Transfers, Waiting};
 use machine::{Handle, Machine};
 
 /// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
@@ -47,48 +51,42 @@ const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
 
 type SavedOrder = (Hash, Vec<Option<OneTimeKey>>);
 
-/// The orders that this run is working on.
-#[derive(Default)]
-pub(crate) struct Orders {
-    recipients: Cell<usize>,
-    cancels: cancel::Cancels,
-    by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
+part! {
+    /// The orders that this run is working on.
+    pub(crate) struct Orders(
+        context, transfers: Transfers, old: Old, receiving: Receiving, dispatcher: Dispatcher
+    ) {
+        recipients: Cell<usize>,
+        cancels: cancel::Cancels,
+        by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
+    }
 }
 
 impl Orders {
     fn find(&self, id: &str) -> Option<Rc<Handle>> {
         self.by_id.borrow().get(id).cloned()
     }
-}
 
-impl Wallet {
     /// How many orders with ids are under way, but for those that wait for a stalled cell.
-    pub(crate) fn count_orders(&self) -> u64 {
-        let orders = self.0.orders.by_id.borrow();
+    pub fn count_orders(&self) -> u64 {
+        let orders = self.by_id.borrow();
         let is_moving = |id: &&String| {
-            let waiting = self.transfer_of(id).ok().flatten().map(|it| self.waiting_of(&it));
-            !self.is_id_stalled(id) && waiting != Some(Waiting::Stalled)
+            let waiting = self
+                .transfers
+                .transfer_of(id)
+                .ok()
+                .flatten()
+                .map(|it| self.transfers.waiting_of(&it));
+            !self.old.is_id_stalled(id) && waiting != Some(Waiting::Stalled)
         };
         orders.keys().filter(is_moving).count() as u64
     }
 
-    /// Pays, and returns once the spends are saved and the recipients told. Any number of calls may run at once.
-    ///
-    /// It keeps trying for as long as the network is unavailable, and dropping the future does not
-    /// cancel the payment. An order with an id is on disk before it can be paid, goes on after a
-    /// restart, and is joined by a repeat. See [`SendError::is_refusal`] for what an error promises.
-    /// A call that finds its id in use by another order or a cancel waits for that to end, and until then
-    /// nothing of it [goes on](Wallet::goes_on_with) without its caller.
-    ///
-    /// The call follows the id's refusals that this copy has recorded by now. A request that may have
-    /// been on its way for some time belongs in [`Wallet::send_after`].
     pub async fn send(&self, payment: Payment) -> Result<Receipt, SendError> {
         let refusal = payment.id.as_ref().map(|id| self.last_refusal(id)).transpose()?;
         self.send_after(payment, refusal.flatten()).await
     }
 
-    /// Like [`Wallet::send`], for a request that follows the [named](Wallet::last_refusal) refusal of its
-    /// id, or none. If the id has had a later one, the request is [withdrawn](SendError::Withdrawn).
     pub async fn send_after(
         &self,
         payment: Payment,
@@ -97,14 +95,10 @@ impl Wallet {
         self.send_as(payment, &refusal.into()).await
     }
 
-    pub(crate) async fn send_as(
-        &self,
-        payment: Payment,
-        asking: &Asking,
-    ) -> Result<Receipt, SendError> {
+    async fn send_as(&self, payment: Payment, asking: &Asking) -> Result<Receipt, SendError> {
         let refusal = asking.refusal.as_deref();
-        let order = Order::new(&payment, self.0.keys.network).map_err(SendError::Invalid)?;
-        if self.0.keys.is_watch_only() {
+        let order = Order::new(&payment, self.keys.network).map_err(SendError::Invalid)?;
+        if self.keys.is_watch_only() {
             return Err(SendError::WatchOnly);
         }
         self.check_unrescued()?;
@@ -120,14 +114,14 @@ impl Wallet {
         let request = async {
             let receipt = self.request(order, life, asking).await?;
             if receipt.repeated {
-                Box::pin(self.make_final(&id, &receipt)).await?;
+                Box::pin(self.old.make_final(&id, &receipt)).await?;
             }
             Ok(receipt)
         };
-        if is_paid || self.0.config.wait_for_funds {
+        if is_paid || self.config.wait_for_funds {
             return request.await;
         }
-        let answer = self.unless_id_stalled(&id, request).await;
+        let answer = self.old.unless_id_stalled(&id, request).await;
         let Some(answer) = answer else {
             self.durable().await?;
             let goes_on = self.goes_on_with(&payment, refusal)?;
@@ -136,14 +130,12 @@ impl Wallet {
         answer
     }
 
-    /// Whether this copy has stored the request that [`Wallet::send_after`] was given, or has paid it.
-    /// A caller that stops waiting may say that its payment goes on only if so.
     pub fn goes_on_with(
         &self,
         payment: &Payment,
         refusal: Option<&str>,
     ) -> Result<bool, SendError> {
-        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        let order = Order::new(payment, self.keys.network).map_err(SendError::Invalid)?;
         let Some(id) = &order.id else { return Ok(false) };
         let life = self.life_of_request(id, refusal)?;
         let is_this = |it: Placed| it.order.digest() == order.digest() && life <= it.life;
@@ -164,7 +156,7 @@ impl Wallet {
         life: Life,
         asking: &Asking,
     ) -> Result<Receipt, SendError> {
-        self.wake();
+        self.transfers.wake();
         let mut is_late = asking.has_expired;
         let answer = loop {
             let Some(id) = &order.id else {
@@ -178,7 +170,7 @@ impl Wallet {
                 self.durable().await?;
                 return Ok(paid?);
             }
-            let ended = match self.0.orders.find(id) {
+            let ended = match self.find(id) {
                 None if std::mem::take(&mut is_late) => {
                     Box::pin(self.refuse_expired(id, &order, &asking.counted)).await?;
                     continue;
@@ -195,14 +187,12 @@ impl Wallet {
         answer.await.unwrap_or_else(|_| Err(self.cause_of_stop().into()))
     }
 
-    /// The receipt of the payment with this id, if this copy knows that it was paid.
-    pub fn receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError> {
+    pub fn receipt(&self, id: &str) -> Result<Option<Receipt>> {
         let known = self.read(|books| books.receipt(id))?;
         Ok(known.map(|(_, receipt)| Receipt { repeated: true, ..receipt }))
     }
 
-    /// What this copy knows of an id, without asking the network.
-    pub fn order(&self, id: &str) -> Result<OrderState, WalletError> {
+    pub fn order(&self, id: &str) -> Result<OrderState> {
         if let Some(receipt) = self.receipt(id)? {
             return Ok(OrderState::Paid(receipt));
         }
@@ -210,7 +200,7 @@ impl Wallet {
             return Ok(OrderState::UnderWay(self.describe(placed)?));
         }
         if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
-            let transfer = self.0.transfers.get(&transaction);
+            let transfer = self.transfers.get(&transaction);
             let mut orders = transfer.iter().flat_map(|transfer| self.orders_in(transfer));
             if let Some(order) = orders.find(|order| order.id == id) {
                 return Ok(OrderState::UnderWay(order));
@@ -230,9 +220,7 @@ impl Wallet {
         Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
     }
 
-    /// The orders that have an id and that this copy is to finish, oldest first. Those include any that it
-    /// has found unfinished in the log.
-    pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
+    pub fn orders(&self) -> Result<Vec<OpenOrder>> {
         let (placed, mut orders) = (self.read(|books| books.placed_orders())?, Vec::new());
         for order in self.logged_orders().into_iter().chain(self.drafted_orders()?) {
             let id = &order.id;
@@ -249,46 +237,37 @@ impl Wallet {
         Ok(orders)
     }
 
-    /// The payments under way that have no id. Their ids are empty.
-    pub fn unnamed_orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
+    pub fn unnamed_orders(&self) -> Result<Vec<OpenOrder>> {
         let orders = self.logged_orders().into_iter().chain(self.drafted_orders()?);
         Ok(orders.filter(|order| order.id.is_empty()).collect())
     }
 
     fn logged_orders(&self) -> Vec<OpenOrder> {
-        let transfers = if self.is_watch_only() { Vec::new() } else { self.0.transfers.all() };
+        let transfers = if self.is_watch_only() { Vec::new() } else { self.transfers.all() };
         transfers.iter().flat_map(|transfer| self.orders_in(transfer)).collect()
     }
 
     fn orders_in(&self, transfer: &Transfer) -> Vec<OpenOrder> {
-        let (plan, waiting) = (&transfer.built.plan, self.waiting_of(transfer));
+        let (plan, waiting) = (&transfer.built.plan, self.transfers.waiting_of(transfer));
         let describe = |order: &Order| OpenOrder {
             id: order.id.clone().unwrap_or_default(),
             unix_ms: plan.unix_ms,
-            recipients: order.lines.iter().map(|it| it.recipient(self.0.keys.network)).collect(),
+            recipients: order.lines.iter().map(|it| it.recipient(self.keys.network)).collect(),
             waiting,
             is_sent: transfer.is_saved(),
         };
         plan.orders.iter().map(describe).collect()
     }
 
-    /// The open transaction that has taken the id.
-    pub(crate) fn transfer_of(&self, id: &str) -> Result<Option<Rc<Transfer>>, WalletError> {
-        Ok(match self.read(|books| books.id_state(id))? {
-            IdState::Taken { transaction, .. } => self.0.transfers.get(&transaction),
-            IdState::Open(_) => None,
-        })
-    }
-
     /// If the id's spends are saved: its order's digest, and the key of each recipient who has been told.
-    pub(crate) fn saved_order(&self, id: &str) -> Result<Option<SavedOrder>, WalletError> {
+    pub fn saved_order(&self, id: &str) -> Result<Option<SavedOrder>> {
         if let Some((digest, receipt)) = self.read(|books| books.receipt(id))? {
             return Ok(Some((digest, receipt.outputs.iter().map(|it| Some(it.key)).collect())));
         }
-        let Some(transfer) = self.transfer_of(id)?.filter(|it| it.is_saved()) else {
+        let Some(transfer) = self.transfers.transfer_of(id)?.filter(|it| it.is_saved()) else {
             return Ok(None);
         };
-        let (orders, told) = (&transfer.built.plan.orders, self.told_lines(&transfer)?);
+        let (orders, told) = (&transfer.built.plan.orders, self.transfers.told_lines(&transfer)?);
         Ok(orders.iter().position(|it| it.id.as_deref() == Some(id)).map(|position| {
             let outputs = transfer.built.receipt(position).outputs.into_iter();
             let keys = outputs.zip(&told[position]).map(|(it, is_told)| is_told.then_some(it.key));
@@ -296,37 +275,23 @@ impl Wallet {
         }))
     }
 
-    /// Finishes the transaction, if it is open, as far as the order with this id.
-    pub(crate) async fn await_id(&self, transaction: &TxId, id: &str) {
-        let Some(transfer) = self.0.transfers.get(transaction) else { return };
-        let position =
-            transfer.built.plan.orders.iter().position(|it| it.id.as_deref() == Some(id));
-        if let Some(position) = position {
-            self.await_order(transaction, position).await;
-        }
-    }
-
-    /// This copy's last refused orders, newest first, but for ids that have been ordered or paid since.
-    pub fn refused_orders(&self) -> Result<Vec<RefusedOrder>, WalletError> {
+    pub fn refused_orders(&self) -> Result<Vec<RefusedOrder>> {
         let describe = |unpaid: Unpaid| RefusedOrder {
             id: unpaid.id,
             unix_ms: unpaid.unix_ms,
             total: unpaid.total,
             recipient_count: unpaid.line_count as usize,
-            first_recipient: unpaid.first_line.recipient(self.0.keys.network),
+            first_recipient: unpaid.first_line.recipient(self.keys.network),
             reason: unpaid.refusal.into(),
         };
         Ok(self.read(|books| books.unpaid_orders())?.into_iter().map(describe).collect())
     }
 
-    /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released. It is
-    /// empty for such a payment with [no id](Wallet::unnamed_orders) that was under way when the store opened.
     pub fn minted_id(&self, payment: &Payment) -> Result<Option<String>, SendError> {
         let terms = self.terms_of(payment)?;
         Ok(self.read(|books| books.minted_id(&terms))?)
     }
 
-    /// Forgets the [`Wallet::minted_id`], whose caller now knows the outcome.
     pub fn release_id(&self, payment: &Payment) -> Result<(), SendError> {
         let terms = self.terms_of(payment)?;
         self.write(|books| {
@@ -337,29 +302,29 @@ impl Wallet {
     }
 
     fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {
-        Ok(Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?.terms())
+        Ok(Order::new(payment, self.keys.network).map_err(SendError::Invalid)?.terms())
     }
 
-    fn describe(&self, placed: Placed) -> Result<OpenOrder, WalletError> {
+    fn describe(&self, placed: Placed) -> Result<OpenOrder> {
         let id = placed.order.id.expect("only orders with ids are stored");
-        let transfer = self.transfer_of(&id)?;
+        let transfer = self.transfers.transfer_of(&id)?;
         let is_sent = transfer.as_ref().is_some_and(|it| it.is_saved());
         let waiting = if let Some(transfer) = transfer {
-            self.waiting_of(&transfer)
+            self.transfers.waiting_of(&transfer)
         } else if self.is_being_cancelled(&id)? {
             Waiting::Refusal
-        } else if self.is_id_stalled(&id) {
+        } else if self.old.is_id_stalled(&id) {
             Waiting::Stalled
         } else {
-            self.0.orders.find(&id).map_or(Waiting::Network, |it| it.waiting.get())
+            self.find(&id).map_or(Waiting::Network, |it| it.waiting.get())
         };
         let lines = placed.order.lines.iter();
-        let recipients = lines.map(|line| line.recipient(self.0.keys.network)).collect();
+        let recipients = lines.map(|line| line.recipient(self.keys.network)).collect();
         Ok(OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting, is_sent })
     }
 
     fn place(&self, order: Order, life: Life, asking: &Asking) -> Result<Rc<Handle>, SendError> {
-        if self.0.orders.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
+        if self.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
             return Err(SendError::Busy);
         }
         asking.unless_twin.iter().try_for_each(|seen| self.check_twins(&order, seen))?;
@@ -373,27 +338,24 @@ impl Wallet {
         Ok(Machine::start(self, placed)?)
     }
 
-    /// Has the orders that an earlier run left wait for `pause`, so that a cancel can still come first. One
-    /// that is asked for again goes on at once. Call this before the wallet pays, syncs or goes online.
     pub fn hold_orders(&self, pause: Duration) {
-        let held = Vec::from_iter(self.0.orders.by_id.borrow().values().cloned());
+        let held = Vec::from_iter(self.by_id.borrow().values().cloned());
         held.iter().for_each(|handle| handle.is_held.set(true));
-        self.spawn(async move |wallet| {
-            wallet.client().sleep(pause).await;
-            held.iter().for_each(|handle| wallet.release(handle));
+        self.spawn(async move |this| {
+            this.client().sleep(pause).await;
+            held.iter().for_each(|handle| this.release(handle));
             Ok(())
         });
     }
 
     fn release(&self, handle: &Handle) {
         if handle.is_held.take() {
-            self.0.progress.notify_all();
+            self.progress.notify_all();
         }
     }
 
     /// Picks up the orders that an earlier run left under way.
-    pub(crate) fn reload_orders(&self) -> Result<(), WalletError> {
-        self.hear_uncounted_stops()?;
+    pub fn reload_orders(&self) -> Result<()> {
         for placed in self.read(|books| books.placed_orders())? {
             let id = placed.order.id.as_deref().expect("only orders with ids are stored");
             if self.read(|books| books.is_waiting_batch(id))? {
@@ -406,7 +368,30 @@ impl Wallet {
                 handle.withdraw();
             }
         }
-        self.reload_cancels()?;
-        self.reload_name_cancels()
+        self.reload_cancels()
+    }
+
+    /// The orders that are under way as a draft alone.
+    pub fn drafted_orders(&self) -> Result<Vec<OpenOrder>> {
+        let mut found = Vec::new();
+        for Intent { plan, .. } in self.read(Books::drafts)? {
+            if !self.read(|books| books.stands_alone(&plan))? {
+                continue;
+            }
+            for Order { id, lines } in plan.orders {
+                let id = id.unwrap_or_default();
+                let waiting =
+                    if self.is_being_cancelled(&id)? { Waiting::Refusal } else { Waiting::Network };
+                let recipients = lines.iter().map(|it| it.recipient(self.keys.network)).collect();
+                found.push(OpenOrder {
+                    id,
+                    unix_ms: plan.unix_ms,
+                    recipients,
+                    waiting,
+                    is_sent: false,
+                });
+            }
+        }
+        Ok(found)
     }
 }

@@ -3,20 +3,18 @@
 use thistle_books::IdState;
 use thistle_money::Amount;
 
-use crate::{Wallet, WalletError};
+use super::Orders;
+use crate::context::Result;
 
-impl Wallet {
-    /// What the log has the id pay, if that [was the whole balance](Wallet::was_whole_balance).
-    pub fn swept_by(&self, id: &str) -> Result<Option<Amount>, WalletError> {
+impl Orders {
+    pub fn swept_by(&self, id: &str) -> Result<Option<Amount>> {
         Ok(match self.read(|books| books.id_state(id))? {
             IdState::Taken { total, .. } if self.was_whole_balance(id, total)? => Some(total),
             _ => None,
         })
     }
 
-    /// Whether this amount, which the id pays or has paid, counts as all. It does unless it is known to have
-    /// been given: the history cannot tell what a sweep saw.
-    pub fn was_whole_balance(&self, id: &str, amount: Amount) -> Result<bool, WalletError> {
+    pub fn was_whole_balance(&self, id: &str, amount: Amount) -> Result<bool> {
         self.read(|books| {
             // Release 0.5.0 noted it in its store, and builds after it in attachments.
             let has_note = |kind| books.is_attachment_logged(&format!("{kind}:{}:{id}", amount.0));

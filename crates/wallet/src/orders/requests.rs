@@ -1,11 +1,12 @@
 //! Keeping a payment request from being paid beside a payment under another id.
 
-use thistle_books::{IdState, Order, Request, names_its_request};
+use thistle_books::{IdState, Order, Request, SendError, WalletError, names_its_request};
 use thistle_money::Counted;
 
-use crate::{SendError, Wallet, WalletError};
+use super::Orders;
+use crate::context::Result;
 
-impl Wallet {
+impl Orders {
     /// Refuses an order whose request has expired, unless its id has paid.
     pub(super) async fn refuse_expired(
         &self,
@@ -27,24 +28,23 @@ impl Wallet {
         order: &Order,
         counted: &Counted,
         is_over: impl Fn() -> bool,
-    ) -> Result<bool, WalletError> {
-        let Some(request) = Request::of(order, self.0.keys.network) else { return Ok(false) };
+    ) -> Result<bool> {
+        let Some(request) = Request::of(order, self.keys.network) else { return Ok(false) };
         self.await_import().await?;
         let is_moot = || Ok::<_, WalletError>(is_over() || self.is_id_taken(request.id)?);
         self.until(|| Ok(is_moot()? || !self.is_under_way_otherwise(&request)?)).await?;
         Ok(!is_moot()? && self.write(|books| books.has_paid_but_for(&request, counted))?)
     }
 
-    fn is_under_way_otherwise(&self, request: &Request) -> Result<bool, WalletError> {
-        for transfer in self.0.transfers.unsaved() {
+    fn is_under_way_otherwise(&self, request: &Request) -> Result<bool> {
+        for transfer in self.transfers.unsaved() {
             if transfer.built.plan.orders.iter().any(|order| request.is_also_in(order)) {
-                self.finish_transfer(&transfer.built.id());
+                self.transfers.finish_transfer(&transfer.built.id());
                 return Ok(true);
             }
         }
         self.read(|books| {
-            for id in self.0.orders.by_id.borrow().keys().filter(|id| !names_its_request(Some(id)))
-            {
+            for id in self.by_id.borrow().keys().filter(|id| !names_its_request(Some(id))) {
                 if books.placed(id)?.is_some_and(|it| request.is_also_in(&it.order))
                     && matches!(books.id_state(id)?, IdState::Open(_))
                 {
@@ -56,14 +56,14 @@ impl Wallet {
     }
 
     /// Has this copy's orders for requests look again, if these `orders` of another copy pay those.
-    pub(crate) fn give_way_to(&self, orders: &[Order]) -> Result<(), WalletError> {
-        let ids = self.0.orders.by_id.borrow();
+    pub fn give_way_to(&self, orders: &[Order]) -> Result<()> {
+        let ids = self.by_id.borrow();
         for id in ids.keys().filter(|id| names_its_request(Some(id))) {
             if let Some(placed) = self.read(|books| books.placed(id))?
-                && let Some(request) = Request::of(&placed.order, self.0.keys.network)
+                && let Some(request) = Request::of(&placed.order, self.keys.network)
                 && orders.iter().any(|order| request.is_also_in(order))
             {
-                self.take_back(id);
+                self.dispatcher.take_back(id);
             }
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! Twins: payments with one payee, amount and memo. Either may be the other, entered again under a new id.
 
-use thistle_books::{Books, Direction, Order};
+use thistle_books::{Books, Direction, Entry, Kind, Order, Payee, Recipient, SendError};
 use thistle_money::OneTimeKey;
 
-use crate::{Entry, Kind, Payee, Recipient, SendError, Wallet, WalletError};
+use super::Orders;
+use crate::context::Result;
 
 /// What the author of a payment knew of the wallet's other payments.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,7 +18,7 @@ pub struct Seen {
 /// The ids of a payment's twins. The key that was paid stands for a missing id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Twins {
-    /// Among the [orders](Wallet::orders).
+    /// Among the [orders](crate::Wallet::orders).
     pub waiting: Vec<String>,
     /// In the history.
     pub sent: Vec<String>,
@@ -31,13 +32,8 @@ fn twin_in(entry: Entry, recipient: &Recipient) -> Option<String> {
     is_twin.then(|| id.unwrap_or_else(|| entry.key.to_string()))
 }
 
-impl Wallet {
-    /// The twins that wait at this copy, and those that were sent after the entry with the key [`since`](Seen::since).
-    pub fn twins(
-        &self,
-        recipient: &Recipient,
-        since: Option<OneTimeKey>,
-    ) -> Result<Twins, WalletError> {
+impl Orders {
+    pub fn twins(&self, recipient: &Recipient, since: Option<OneTimeKey>) -> Result<Twins> {
         let waiting = self.orders()?.into_iter().filter(|it| it.recipients.contains(recipient));
         let mut twins = Twins { waiting: waiting.map(|it| it.id).collect(), sent: Vec::new() };
         let first = self.read(|books| {
@@ -55,7 +51,7 @@ impl Wallet {
     pub(super) fn check_twins(&self, order: &Order, seen: &Seen) -> Result<(), SendError> {
         let mut ids = Vec::new();
         for line in &order.lines {
-            let twins = self.twins(&line.recipient(self.0.keys.network), seen.since)?;
+            let twins = self.twins(&line.recipient(self.keys.network), seen.since)?;
             ids.extend(twins.waiting.into_iter().chain(twins.sent));
         }
         if order.id.as_ref().is_some_and(|id| ids.contains(id)) {

@@ -3,14 +3,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join;
 use thistle_books::log::Record;
-use thistle_books::{IdState, Life, Order, Stop, payout};
+use thistle_books::{
+    IdState, InvalidPayment, Life, MAX_ID_BYTES, Order, Payment, SendError, Stop, WalletError,
+    payout,
+};
 use thistle_crypto::Hash;
 use thistle_money::Amount;
 
-use crate::log::Interest;
-use crate::{Payment, SendError, Wallet, WalletError};
+use super::Orders;
+use crate::context::{Interest, Result};
 
-/// What the log said of an id when [`Wallet::peek_id`] was called.
+/// What the log said of an id when [`Wallet::peek_id`](crate::Wallet::peek_id) was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IdPeek {
     /// No payment.
@@ -21,7 +24,7 @@ pub enum IdPeek {
     MayBePaid,
 }
 
-/// What all copies of the wallet had done with an id when [`Wallet::id_use`] was called.
+/// What all copies of the wallet had done with an id when [`Wallet::id_use`](crate::Wallet::id_use) was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IdUse {
     /// It has not paid. An order that waits at some copy may yet pay it.
@@ -41,38 +44,32 @@ pub struct Fingerprint {
     life: Life,
 }
 
-impl Wallet {
-    /// That of the request which [`Wallet::send_after`] would make.
+impl Orders {
     pub fn fingerprint(
         &self,
         payment: &Payment,
         refusal: Option<&str>,
     ) -> Result<Fingerprint, SendError> {
-        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        let order = Order::new(payment, self.keys.network).map_err(SendError::Invalid)?;
         let life = self.life_of_request(order.id.as_deref().unwrap_or_default(), refusal)?;
         Ok(Fingerprint { digest: order.digest(), life })
     }
 
-    /// Whether the log shows that this request for the id has not paid, and never can. That holds however
-    /// old the store is.
-    pub fn is_ruled_out(&self, id: &str, request: Fingerprint) -> Result<bool, WalletError> {
+    pub fn is_ruled_out(&self, id: &str, request: Fingerprint) -> Result<bool> {
         Ok(match self.read(|books| books.id_state(id))? {
             IdState::Open(life) => life > request.life,
             IdState::Taken { order, .. } => order != request.digest,
         })
     }
 
-    /// Whether the log has the id paid by a transaction that this store does not know to be its own.
-    pub fn is_taken_elsewhere(&self, id: &str) -> Result<bool, WalletError> {
+    pub fn is_taken_elsewhere(&self, id: &str) -> Result<bool> {
         self.read(|books| match books.id_state(id)? {
             IdState::Taken { transaction, .. } => Ok(!books.is_own_intent(&transaction)?),
             IdState::Open(_) => Ok(false),
         })
     }
 
-    /// One look at the log, which a watch-only wallet can take too. Unlike [`Wallet::is_paid`], it
-    /// does not keep a copy from paying the id later. [`Wallet::order`] then knows what it has found.
-    pub async fn peek_id(&self, id: &str) -> Result<IdPeek, WalletError> {
+    pub async fn peek_id(&self, id: &str) -> Result<IdPeek> {
         Ok(match self.look_at_id(id).await? {
             IdUse::Unpaid => IdPeek::Unpaid,
             IdUse::Closed => IdPeek::Closed,
@@ -80,18 +77,15 @@ impl Wallet {
         })
     }
 
-    /// False means that no copy had paid the id when the call began.
-    pub async fn may_be_paid(&self, id: &str) -> Result<bool, WalletError> {
+    pub async fn may_be_paid(&self, id: &str) -> Result<bool> {
         Ok(self.peek_id(id).await? == IdPeek::MayBePaid)
     }
 
-    /// What the id has paid, from any copy. It stops nothing and wakes nothing, and waits for as long
-    /// as the network is unavailable.
-    pub async fn id_use(&self, id: &str) -> Result<IdUse, WalletError> {
+    pub async fn id_use(&self, id: &str) -> Result<IdUse> {
         self.persist(async |_| self.look_at_id(id).await).await
     }
 
-    async fn look_at_id(&self, id: &str) -> Result<IdUse, WalletError> {
+    async fn look_at_id(&self, id: &str) -> Result<IdUse> {
         if let Some(receipt) = self.receipt(id)? {
             let total = Amount::checked_sum(receipt.outputs.iter().map(|output| output.amount));
             return total.map(IdUse::Paid).ok_or(WalletError::NewerFormat);
@@ -118,17 +112,33 @@ impl Wallet {
     }
 
     /// The id's state, and the open records that might change it.
-    async fn read_id(&self, id: &str) -> Result<(IdState, Vec<Record>), WalletError> {
+    async fn read_id(&self, id: &str) -> Result<(IdState, Vec<Record>)> {
         let (mut open, ()) =
-            try_join(self.read_log(Interest::Id(id)), self.consult_old_id(id)).await?;
+            try_join(self.read_log(Interest::Id(id)), self.old.consult_old_id(id)).await?;
         // Its writer may have been told that the cancel holds.
         if open.iter().any(|record| closes(record, id)) {
-            self.0.keys.spending().map_err(|_| WalletError::Undecided)?;
-            self.0.log.confirm().await?;
+            self.keys.spending().map_err(|_| WalletError::Undecided)?;
+            self.log.confirm().await?;
             open.clear();
         }
-        self.finish_transfers();
+        self.transfers.finish_transfers();
         Ok((self.read(|books| books.id_state(id))?, open))
+    }
+
+    pub async fn prepare_id(&self, id: &str) -> Result<bool, SendError> {
+        if !(1..=MAX_ID_BYTES).contains(&id.len()) {
+            return Err(SendError::Invalid(InvalidPayment::Id));
+        }
+        self.keys.spending().map_err(|_| SendError::WatchOnly)?;
+        let is_idle = || {
+            let state = self.read(|books| books.id_state(id))?;
+            let is_open = matches!(state, IdState::Open(life) if !life.is_closed());
+            Ok::<_, WalletError>(is_open && self.find(id).is_none())
+        };
+        if is_idle()? {
+            futures_util::future::try_join(self.lead(), self.old.consult_old_id(id)).await?;
+        }
+        Ok(is_idle()?)
     }
 }
 

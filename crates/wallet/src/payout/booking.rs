@@ -3,15 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_books::log;
 use thistle_books::payout::{Batch, Change, Part, Record, Standing, State, Terms, key_of};
+use thistle_books::{InvalidPayment, Payee, Recipient, StopsHeard, WalletError, log};
 use thistle_money::Amount;
 use thistle_payout_rules::{self as rules, Ask, File, Name, Objection, Plan, Refusal, Row};
 
+use super::Payouts;
 use super::old::Looks;
 use super::past::Known;
-use crate::log::Interest;
-use crate::{InvalidPayment, Payee, Recipient, StopsHeard, Wallet, WalletError};
+use crate::context::{Interest, Result};
 
 const REFUSAL_BYTES: usize = 6;
 
@@ -46,9 +46,9 @@ pub enum Aim {
     Amend,
 }
 
-/// One run of a payout: a [refresh](Wallet::refresh), [`book`](Payout::book) and [`pay`](Payout::pay).
+/// One run of a payout: a [refresh](crate::Wallet::refresh), [`book`](Payout::book) and [`pay`](Payout::pay).
 pub struct Payout<'a> {
-    pub(super) wallet: Wallet,
+    pub(super) payouts: Rc<Payouts>,
     pub(super) name: Name,
     pub(super) file: Option<File<'a>>,
     pub(super) old: Looks,
@@ -98,10 +98,8 @@ pub struct Dropped {
 }
 
 impl<'a> Payout<'a> {
-    /// With no `rows` it is the payout as the log has it. The run opens only a payout that this copy knew to
-    /// be held at `began`.
-    pub fn new(
-        wallet: &Wallet,
+    pub(crate) fn of(
+        payouts: &Rc<Payouts>,
         rows: Option<&'a [Row]>,
         id: Option<&str>,
         began: StopsHeard,
@@ -111,8 +109,8 @@ impl<'a> Payout<'a> {
             Some(file) => file.name(id)?,
             None => Name::new(id.unwrap_or_default())?,
         };
-        let (wallet, old) = (wallet.clone(), Looks::new(id));
-        let mut payout = Payout { wallet, name, file, old, again: false, began, followed: None };
+        let (payouts, old) = (Rc::clone(payouts), Looks::new(id));
+        let mut payout = Payout { payouts, name, file, old, again: false, began, followed: None };
         Ok(payout.find_old_name().map(|()| payout)?)
     }
 
@@ -136,15 +134,15 @@ impl<'a> Payout<'a> {
 
     /// The name of the version at which the payout is held, as far as this copy knows. `None` if it is open.
     pub fn last_refusal(&self) -> Result<Option<String>, WalletError> {
-        Ok(self.wallet.name_hold(&self.wallet.standing(&self.name)?))
+        Ok(self.payouts.name_hold(&self.payouts.standing(&self.name)?))
     }
 
     /// Folds all that any copy has booked and paid, under any release. It wakes no order, and waits while
     /// the network is unavailable.
     pub async fn learn(&mut self) -> Result<(), WalletError> {
-        let wallet = self.wallet.clone();
-        let read = wallet.persist(async |_| wallet.catch_up(Interest::Everything).await).await;
-        wallet.log_cancel_of(self.name.as_str()).await?;
+        let payouts = self.payouts.me();
+        let read = payouts.persist(async |_| payouts.catch_up(Interest::Everything).await).await;
+        payouts.log_cancel_of(self.name.as_str()).await?;
         self.ask_earlier_releases().await.and(read)
     }
 
@@ -166,34 +164,34 @@ impl<'a> Payout<'a> {
         patience: impl Fn() -> Duration,
         mut admit: impl AsyncFnMut(Vec<(String, Amount)>) -> Result<(), E>,
     ) -> Result<Booked, E> {
-        let (wallet, refuse) = (self.wallet.clone(), |it| E::from(PayoutError::Refused(it)));
-        wallet.0.keys.spending()?;
-        wallet.in_time(patience(), wallet.await_import()).await??;
-        wallet.in_time(patience(), self.learn()).await??;
-        if !wallet.may_upgrade()? {
+        let (payouts, refuse) = (self.payouts.me(), |it| E::from(PayoutError::Refused(it)));
+        payouts.keys.spending()?;
+        payouts.in_time(patience(), payouts.await_import()).await??;
+        payouts.in_time(patience(), self.learn()).await??;
+        if !payouts.may_upgrade()? {
             return Err(refuse(Objection::NeedsUpgrade));
         }
         // This copy may know of a report or a burn that its fold has yet to have.
-        wallet.in_time(patience(), wallet.await_archive()).await??;
+        payouts.in_time(patience(), payouts.await_archive()).await??;
         let (mut edits, mut dues) = (Edits::default(), Rc::default());
         loop {
-            wallet.in_time(patience(), self.ask_earlier_releases()).await??;
-            if wallet.in_time(patience(), self.book_old_file()).await?? {
+            payouts.in_time(patience(), self.ask_earlier_releases()).await??;
+            if payouts.in_time(patience(), self.book_old_file()).await?? {
                 continue;
             }
-            let (payout, plan) = (wallet.standing(&self.name)?, self.check(aim)?);
+            let (payout, plan) = (payouts.standing(&self.name)?, self.check(aim)?);
             let change = self.change_for(aim, &payout, &plan)?;
             let planned = self.edits(&payout, &plan)?;
             if aim == Aim::Pay {
-                dues = wallet.0.payouts.dues.add(self.dues(&payout, &plan)?);
-                let needed = wallet.needed_for(&dues);
-                if let Some(lack) = wallet.lack_for(key_of(&self.name), needed)? {
+                dues = payouts.dues.add(self.dues(&payout, &plan)?);
+                let needed = payouts.needed_for(&dues);
+                if let Some(lack) = payouts.lack_for(key_of(&self.name), needed)? {
                     return Err(refuse(lack));
                 }
-                let at_hand = wallet.await_change(needed).await?;
+                let at_hand = payouts.dispatcher.await_change(needed).await?;
                 if needed > at_hand {
                     // Another copy may have paid some of these very rows meanwhile.
-                    if wallet.standing(&self.name)?.unpaid < payout.unpaid {
+                    if payouts.standing(&self.name)?.unpaid < payout.unpaid {
                         continue;
                     }
                     return Err(refuse(Objection::ChangeIsOut { needed, at_hand }));
@@ -205,15 +203,15 @@ impl<'a> Payout<'a> {
                 let (is_held, version) = (payout.held_since.is_some(), payout.version);
                 return Ok(Booked { edits, is_held, version, lines, unpaid, _dues: dues });
             };
-            let lacking = wallet.read(|books| books.unlogged(parts))?;
-            if !wallet.is_upgraded()? {
-                wallet.in_time(patience(), wallet.upgrade()).await??;
+            let lacking = payouts.read(|books| books.unlogged(parts))?;
+            if !payouts.is_upgraded()? {
+                payouts.in_time(patience(), payouts.upgrade()).await??;
             } else if !lacking.is_empty() {
-                let is_moot = || Ok(wallet.standing(&self.name)?.version != payout.version);
-                wallet.log_rows(&lacking, &patience, is_moot).await?;
+                let is_moot = || Ok(payouts.standing(&self.name)?.version != payout.version);
+                payouts.log_rows(&lacking, &patience, is_moot).await?;
             } else {
                 let change = log::Record::Payout(Record::Change(change));
-                wallet.in_time(patience(), wallet.record(&change)).await??;
+                payouts.in_time(patience(), payouts.record(&change)).await??;
                 edits = Some(planned).filter(|it| *it != Edits::default()).unwrap_or(edits);
             }
         }
@@ -222,7 +220,7 @@ impl<'a> Payout<'a> {
     /// What the file means for the payout as it stands now.
     pub(super) fn check(&self, aim: Aim) -> Result<Plan<'a>, PayoutError> {
         let (past, now) =
-            (Known::new(&self.wallet, &self.name, aim)?, self.wallet.unix_ms() / 1000);
+            (Known::new(&self.payouts, &self.name, aim)?, self.payouts.unix_ms() / 1000);
         let ask = Ask { name: &self.name, again: self.again, now };
         let plan = match (aim, &self.file) {
             (Aim::Amend, Some(file)) => rules::amend(&past, &ask, file)?,
@@ -245,11 +243,11 @@ impl<'a> Payout<'a> {
         payout: &Standing,
         plan: &Plan<'a>,
     ) -> Result<Option<(Change, Vec<Part>)>, PayoutError> {
-        let (wallet, opens) = (&self.wallet, aim == Aim::Pay);
+        let (payouts, opens) = (&self.payouts, aim == Aim::Pay);
         let is_blocked =
             payout.held_since.is_some() && (payout.unpaid > 0 || payout.born.is_none());
         let is_followed = payout.heard.max(StopsHeard::UNCOUNTED) <= self.began
-            || self.followed == wallet.name_hold(payout);
+            || self.followed == payouts.name_hold(payout);
         if opens && is_blocked && !is_followed {
             return Err(Objection::Cancelled(self.name.clone()).into());
         }
@@ -262,7 +260,7 @@ impl<'a> Payout<'a> {
         let change = Change {
             payout: self.name.clone(),
             version: payout.version,
-            seen: wallet.read(|books| books.last_place())?,
+            seen: payouts.read(|books| books.last_place())?,
             drops: plan.drops.iter().copied().collect(),
             supplies: plan.supplies.iter().map(|(number, _)| *number).collect(),
             rows: parts.iter().map(|part| part.hash).collect(),
@@ -274,7 +272,7 @@ impl<'a> Payout<'a> {
     /// An item never changes, so one that cannot be paid must not be made.
     fn terms_of(&self, row: &Row) -> Result<Terms, Objection> {
         let (network, Row { address, amount, memo, request, .. }) =
-            (self.wallet.0.keys.network, row.clone());
+            (self.payouts.keys.network, row.clone());
         let recipient = Recipient { payee: Payee::Address(address), amount, memo };
         let to = address.keys_on(network).map_err(InvalidPayment::Address);
         match recipient.check(network).and(to) {
@@ -286,12 +284,8 @@ impl<'a> Payout<'a> {
     }
 
     /// The id and the total of each batch that is left to pay once the plan counts.
-    pub(super) fn dues(
-        &self,
-        payout: &Standing,
-        plan: &Plan,
-    ) -> Result<Vec<(String, Amount)>, WalletError> {
-        let mut items = self.wallet.read_items(|books| books.items(payout.number))?;
+    pub(super) fn dues(&self, payout: &Standing, plan: &Plan) -> Result<Vec<(String, Amount)>> {
+        let mut items = self.payouts.read_items(|books| books.items(payout.number))?;
         plan.drops.iter().for_each(|number| items[*number as usize].state = State::Dropped);
         let unpaid = (0..).zip(&items).filter(|(_, item)| item.state == State::Unpaid);
         let added = (payout.items..).zip(plan.adds.iter().map(|row| row.amount.0));
@@ -301,14 +295,13 @@ impl<'a> Payout<'a> {
         Ok(batches.iter().map(|(batch, total)| (batch.to_string(), Amount(*total))).collect())
     }
 
-    pub(super) fn edits(&self, payout: &Standing, plan: &Plan) -> Result<Edits, WalletError> {
+    pub(super) fn edits(&self, payout: &Standing, plan: &Plan) -> Result<Edits> {
         let mut edits = Edits::default();
         for number in &plan.drops {
-            let item = self.wallet.read_items(|books| books.item(payout.number, *number))?;
+            let item = self.payouts.read_items(|books| books.item(payout.number, *number))?;
             edits.dropped.extend(item.map(|item| Dropped {
                 amount: Amount(item.mark.units),
-                row:
-                    item.terms.map(|it| it.row(u64::from(*number) + 1, self.wallet.0.keys.network)),
+                row: item.terms.map(|it| it.row(u64::from(*number) + 1, self.payouts.keys.network)),
             }));
         }
         edits.added = plan.adds.iter().map(|row| row.line).collect();
@@ -317,15 +310,12 @@ impl<'a> Payout<'a> {
     }
 
     /// Each row's item and line. With no file, the lines count the items.
-    pub(super) fn lines(
-        &self,
-        payout: &Standing,
-        plan: &Plan,
-    ) -> Result<Vec<(u32, u64)>, WalletError> {
+    pub(super) fn lines(&self, payout: &Standing, plan: &Plan) -> Result<Vec<(u32, u64)>> {
         if self.file.is_some() {
             return Ok(plan.kept.iter().map(|(number, row)| (*number, row.line)).collect());
         }
-        let items = (0..).zip(1..).zip(self.wallet.read_items(|books| books.items(payout.number))?);
+        let items =
+            (0..).zip(1..).zip(self.payouts.read_items(|books| books.items(payout.number))?);
         Ok(items.filter(|(_, item)| item.state != State::Dropped).map(|(it, _)| it).collect())
     }
 }
@@ -334,10 +324,10 @@ fn is_edit(payout: &Standing, plan: &Plan) -> bool {
     payout.born.is_none() || !plan.drops.is_empty() || !plan.adds.is_empty()
 }
 
-impl Wallet {
+impl Payouts {
     /// Only this wallet can make the name, and only once the hold has happened.
     pub(super) fn name_hold(&self, payout: &Standing) -> Option<String> {
-        let name = self.0.keys.view.derive("thistle/payout-hold", &(&payout.name, payout.version));
+        let name = self.keys.view.derive("thistle/payout-hold", &(&payout.name, payout.version));
         payout.held_since.map(|_| hex::encode(&name.0[..REFUSAL_BYTES]))
     }
 }

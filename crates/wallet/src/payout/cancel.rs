@@ -8,15 +8,16 @@ use std::cell::RefCell;
 
 use futures_util::future::try_join_all;
 use thistle_books::payout::{Cancel, Change, Item, ROWS_PER_BATCH, Record, State, key_of};
-use thistle_books::{Books, NameCancel, Stop, cancel_of, log};
+use thistle_books::{Books, NameCancel, Stop, WalletError, cancel_of, log};
 use thistle_payout_rules::{MAX_NAME_BYTES, Name, Objection};
 use thistle_store::short::List;
 
+use super::Payouts;
 use super::booking::PayoutError;
-use crate::log::Interest;
-use crate::{OpenOrder, OrderState, Wallet, WalletError};
+use crate::context::{Interest, Result};
+use crate::orders::{OpenOrder, OrderState};
 
-/// What [`Wallet::cancel_by_name`] found. All that it found unpaid is stopped.
+/// What [`Wallet::cancel_by_name`](crate::Wallet::cancel_by_name) found. All that it found unpaid is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cancelled {
     /// Nothing of that name has paid.
@@ -41,7 +42,7 @@ pub enum Cancelled {
     MayBeOldPayout,
 }
 
-/// What [`Wallet::end_payout`] has left.
+/// What [`Wallet::end_payout`](crate::Wallet::end_payout) has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ended {
     /// How many rows it has dropped.
@@ -55,34 +56,30 @@ type Observer = Box<dyn Fn(&str, Option<[u8; 16]>)>;
 #[derive(Default)]
 pub(crate) struct Cancels(RefCell<Option<Observer>>);
 
-impl Wallet {
-    /// [Cancels](Wallet::cancel) the id, and holds the payout that has it for a name until a later run
-    /// opens that. It goes on without its caller, and after a restart.
-    pub async fn cancel_by_name(&self, name: &str) -> Result<Cancelled, WalletError> {
+impl Payouts {
+    pub async fn cancel_by_name(&self, name: &str) -> Result<Cancelled> {
         let cancel = self.store_name_cancel(name, self.client().random_bytes())?;
-        self.run(async move |wallet| {
-            let is_paid = wallet.decide_name_cancel(&cancel).await?;
-            if is_paid { Ok(Cancelled::Paid) } else { wallet.fate_of_payout(&cancel.name).await }
+        self.run(async move |this| {
+            let is_paid = this.decide_name_cancel(&cancel).await?;
+            if is_paid { Ok(Cancelled::Paid) } else { this.fate_of_payout(&cancel.name).await }
         })
         .await
     }
 
-    /// Whether this copy has a [cancel of the name](Wallet::cancel_by_name) that the log lacks.
-    pub fn is_cancelling_name(&self, name: &str) -> Result<bool, WalletError> {
+    pub fn is_cancelling_name(&self, name: &str) -> Result<bool> {
         self.read(|books| match books.name_cancel(name)? {
             Some(stored) => Ok(!books.has_counted(&stored.nonce)?),
             None => Ok(false),
         })
     }
 
-    /// The batches under way that a logged cancel of this name came too late for.
-    pub fn committed_batches(&self, name: &str) -> Result<Vec<OpenOrder>, WalletError> {
+    pub fn committed_batches(&self, name: &str) -> Result<Vec<OpenOrder>> {
         let mut committed = Vec::new();
         if let Some(payout) = self.find_payout(name)?.filter(|it| it.held_since.is_some())
             && !self.is_cancelling_name(name)?
         {
             for id in self.batches_of(&payout.name)? {
-                if let OrderState::UnderWay(order) = self.order(&id)? {
+                if let OrderState::UnderWay(order) = self.orders.order(&id)? {
                     committed.push(order);
                 }
             }
@@ -90,15 +87,11 @@ impl Wallet {
         Ok(committed)
     }
 
-    /// Has `observer` told the name and the nonce of each such cancel as it is stored, and the name alone as it ends.
-    /// It must not call the wallet. What it records outlives the store, for [`Wallet::recall_cancel`].
     pub fn observe_cancels(&self, observer: impl Fn(&str, Option<[u8; 16]>) + 'static) {
-        self.0.payouts.cancels.0.replace(Some(Box::new(observer)));
+        self.cancels.0.replace(Some(Box::new(observer)));
     }
 
-    /// Stores a cancel that the observer has recorded, unless the store still has it or has seen it end. It goes
-    /// on as after a restart. Releases up to 0.5.0 recorded no nonce.
-    pub fn recall_cancel(&self, name: &str, nonce: Option<[u8; 16]>) -> Result<(), WalletError> {
+    pub fn recall_cancel(&self, name: &str, nonce: Option<[u8; 16]>) -> Result<()> {
         let nonce = nonce.unwrap_or_else(|| self.client().random_bytes());
         if let Some(stored) = self.read(|books| books.name_cancel(name))? {
             if stored.nonce != nonce {
@@ -108,29 +101,21 @@ impl Wallet {
             self.tell_of_cancel(name, None);
         } else {
             let cancel = self.store_name_cancel(name, nonce)?;
-            self.resume_cancel(cancel.name.clone());
+            self.orders.resume_cancel(cancel.name.clone());
             self.resume_name_cancel(cancel);
         }
         Ok(())
     }
 
     /// Picks up the cancels of names that an earlier run left unfinished.
-    pub(crate) fn reload_name_cancels(&self) -> Result<(), WalletError> {
+    pub fn reload_name_cancels(&self) -> Result<()> {
         let stored = self.read(Books::name_cancels)?;
         stored.into_iter().for_each(|cancel| self.resume_name_cancel(cancel));
         Ok(())
     }
 
-    /// How many of those have yet to end, but for those that wait for a stalled cell. A sync waits for them.
-    pub(crate) fn count_name_cancels(&self) -> Result<u64, WalletError> {
-        let mut stored = self.read(Books::name_cancels)?;
-        let unlogged = self.read(Books::unlogged_cancels)?;
-        stored.retain(|it| unlogged.contains(it) || !self.is_id_stalled(&it.name));
-        Ok(stored.len() as u64)
-    }
-
     /// Has the log take this copy's cancel of the name, if there is one. It wakes no order.
-    pub(super) async fn log_cancel_of(&self, name: &str) -> Result<(), WalletError> {
+    pub(super) async fn log_cancel_of(&self, name: &str) -> Result<()> {
         match self.read(|books| books.name_cancel(name))? {
             Some(cancel) if !self.is_watch_only() => self.log_name_cancel(&cancel).await,
             _ => Ok(()),
@@ -138,36 +123,36 @@ impl Wallet {
     }
 
     fn resume_name_cancel(&self, cancel: NameCancel) {
-        self.spawn(async move |wallet| {
-            wallet.awake().await?;
+        self.spawn(async move |this| {
+            this.transfers.awake().await?;
             // A later cancel of the name goes on in its place.
-            if wallet.holds(&cancel)? {
-                wallet.log_name_cancel(&cancel).await?;
-                wallet.await_cancel(&cancel.name).await?;
-                wallet.end_name_cancel(&cancel)?;
+            if this.holds(&cancel)? {
+                this.log_name_cancel(&cancel).await?;
+                this.orders.await_cancel(&cancel.name).await?;
+                this.end_name_cancel(&cancel)?;
             }
             Ok(())
         });
     }
 
-    fn holds(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
+    fn holds(&self, cancel: &NameCancel) -> Result<bool> {
         Ok(self.read(|books| books.name_cancel(&cancel.name))?.as_ref() == Some(cancel))
     }
 
     fn tell_of_cancel(&self, name: &str, nonce: Option<[u8; 16]>) {
-        if let Some(observer) = &*self.0.payouts.cancels.0.borrow() {
+        if let Some(observer) = &*self.cancels.0.borrow() {
             observer(name, nonce);
         }
     }
 
     /// All of it reaches the disk together.
-    fn store_name_cancel(&self, name: &str, nonce: [u8; 16]) -> Result<NameCancel, WalletError> {
-        self.0.keys.spending()?;
+    fn store_name_cancel(&self, name: &str, nonce: [u8; 16]) -> Result<NameCancel> {
+        self.keys.spending()?;
         if name.len() > MAX_NAME_BYTES {
             return Err(WalletError::Oversized);
         }
         let cancel = NameCancel { name: name.to_owned(), nonce };
-        self.store_cancel(name, cancel_of(name))?;
+        self.orders.store_cancel(name, cancel_of(name))?;
         self.tell_of_cancel(name, Some(nonce));
         self.change(|books| books.keep_name_cancel(&cancel))?;
         Name::new(name).iter().for_each(|name| self.take_back_batches(key_of(name)));
@@ -175,18 +160,15 @@ impl Wallet {
     }
 
     /// Says whether the payment with the name for its id had been made.
-    async fn decide_name_cancel(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
+    async fn decide_name_cancel(&self, cancel: &NameCancel) -> Result<bool> {
         self.log_name_cancel(cancel).await?;
-        let is_paid = self.cancel(cancel.name.clone()).await?;
+        let is_paid = self.orders.cancel(cancel.name.clone()).await?;
         self.end_name_cancel(cancel)?;
         self.durable().await?;
         Ok(is_paid)
     }
 
-    async fn log_name_cancel(
-        &self,
-        NameCancel { name, nonce }: &NameCancel,
-    ) -> Result<(), WalletError> {
+    async fn log_name_cancel(&self, NameCancel { name, nonce }: &NameCancel) -> Result<()> {
         self.durable().await?;
         if self.read(|books| books.has_counted(nonce))? {
             return Ok(());
@@ -196,28 +178,28 @@ impl Wallet {
         let closes_id = is_known && cancel_of(name) == Stop::Close;
         let cancel = Cancel { name: name.clone(), nonce: *nonce, closes_id };
         self.record(&log::Record::Payout(Record::Cancel(cancel))).await?;
-        self.0.progress.notify_all();
+        self.progress.notify_all();
         Ok(())
     }
 
-    fn end_name_cancel(&self, cancel: &NameCancel) -> Result<(), WalletError> {
+    fn end_name_cancel(&self, cancel: &NameCancel) -> Result<()> {
         if self.holds(cancel)? {
             self.tell_of_cancel(&cancel.name, None);
             self.change(|books| books.drop_name_cancel(&cancel.name))?;
-            self.0.progress.notify_all();
+            self.progress.notify_all();
         }
         Ok(())
     }
 
     /// What a payout had paid when it was stopped.
-    async fn fate_of_payout(&self, name: &str) -> Result<Cancelled, WalletError> {
+    async fn fate_of_payout(&self, name: &str) -> Result<Cancelled> {
         let old = self.stop_old_payout(name).await?;
         let (mut decided, mut unpaid) = (old.paid, old.stopped);
         if let Some(payout) = self.find_payout(name)? {
             decided.extend(self.batches_of(&payout.name)?);
             unpaid += (payout.unpaid as usize).div_ceil(ROWS_PER_BATCH);
         }
-        let late = try_join_all(decided.iter().map(|id| self.goes_through(id))).await?;
+        let late = try_join_all(decided.iter().map(|id| self.orders.goes_through(id))).await?;
         let paid = late.into_iter().filter(|is_paid| *is_paid).count();
         self.durable().await?;
         Ok(match (paid, decided.len() + unpaid) {
@@ -229,13 +211,11 @@ impl Wallet {
         })
     }
 
-    /// What an earlier release may have booked or paid under the id, and [`Wallet::end_payout`] has therefore
-    /// neither dropped nor counted.
-    pub async fn missed_by_end(&self, id: &str) -> Result<Option<Cancelled>, WalletError> {
+    pub async fn missed_by_end(&self, id: &str) -> Result<Option<Cancelled>> {
         let old = self.stop_old_payout(id).await?;
         let (items, unpaid) = self.find_payout(id)?.map_or((0, 0), |it| (it.items, it.unpaid));
         Ok(match old.paid.len() {
-            _ if old.may_miss_batches || (unpaid > 0 && !self.0.keys.is_new_seed) => {
+            _ if old.may_miss_batches || (unpaid > 0 && !self.keys.is_new_seed) => {
                 Some(Cancelled::MayMissBatches)
             }
             _ if items > 0 => None,
@@ -245,11 +225,9 @@ impl Wallet {
         })
     }
 
-    /// Drops the payout's unpaid rows for good. If there is none with this id, it makes an empty one, which no
-    /// file matches. [Cancel](Wallet::cancel_by_name) it first, since this does not go on after a restart.
     pub async fn end_payout(&self, id: &str) -> Result<Ended, PayoutError> {
         let (name, mut dropped) = (Name::new(id)?, 0);
-        self.0.keys.spending()?;
+        self.keys.spending()?;
         self.persist(async |_| self.catch_up(Interest::Everything).await).await?;
         if !self.may_upgrade()? {
             return Err(Objection::NeedsUpgrade.into());

@@ -1,40 +1,32 @@
 //! Whether the wallet can afford some batches, beside other runs and the orders that wait.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use thistle_books::payout::{Batch, Key};
 use thistle_money::Amount;
 use thistle_payout_rules::Objection;
 
-use crate::{Wallet, WalletError};
+use super::Payouts;
+use crate::context::Result;
 
-impl Wallet {
+impl Payouts {
     /// What the batches need, but for those that are proposed: the funds are without their coins.
     pub(super) fn needed_for(&self, dues: &[(String, Amount)]) -> Amount {
-        let proposed = self.proposed_ids();
+        let proposed = self.dispatcher.proposed_ids();
         let dues = dues.iter().filter(|(id, _)| !proposed.contains(id));
         Amount(dues.fold(0, |sum, (_, total)| total.0.saturating_add(sum)))
     }
 
-    pub(super) fn proposed_ids(&self) -> HashSet<String> {
-        let pool = self.0.pool.borrow();
-        pool.proposals().flat_map(|it| it.built.plan.ids()).map(str::to_owned).collect()
-    }
-
     /// Why it cannot pay what this payout has `needed`.
-    pub(super) fn lack_for(
-        &self,
-        payout: Key,
-        needed: Amount,
-    ) -> Result<Option<Objection>, WalletError> {
-        let (funds, frozen) = (self.funds(), self.balance().frozen);
+    pub(super) fn lack_for(&self, payout: Key, needed: Amount) -> Result<Option<Objection>> {
+        let (funds, frozen) = (self.dispatcher.funds(), self.dispatcher.balance().frozen);
         if needed > funds {
             return Ok(Some(match frozen {
                 Amount::ZERO => Objection::Insufficient { needed, funds },
                 _ => Objection::Frozen { needed, funds, frozen },
             }));
         }
-        let (mut left, proposed, runs) = (funds, self.proposed_ids(), self.0.payouts.dues.all());
+        let (mut left, proposed, runs) = (funds, self.dispatcher.proposed_ids(), self.dues.all());
         for (id, total) in BTreeMap::from_iter(runs.iter().flat_map(|it| it.iter().cloned())) {
             if Batch::of(&id).is_some_and(|it| it.payout != payout)
                 && !(proposed.contains(&id)

@@ -7,7 +7,8 @@ use thistle_books::payout::{Batch, ROWS_PER_BATCH, Standing, State};
 use thistle_money::Amount;
 use thistle_payout_rules::Name;
 
-use crate::{Wallet, WalletError};
+use super::Payouts;
+use crate::context::Result;
 
 /// A payout in short.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,27 +35,25 @@ pub struct Overview {
     pub refusal: Option<String>,
 }
 
-impl Wallet {
-    /// All payouts, oldest first.
-    pub fn payouts(&self) -> Result<Vec<Overview>, WalletError> {
+impl Payouts {
+    pub fn payouts(&self) -> Result<Vec<Overview>> {
         let all = self.read_items(Books::standings)?;
         all.iter().filter(|it| it.born.is_some()).map(|it| self.overview(it)).collect()
     }
 
-    /// The payout with this id.
-    pub fn payout(&self, id: &str) -> Result<Option<Overview>, WalletError> {
+    pub fn payout(&self, id: &str) -> Result<Option<Overview>> {
         self.find_payout(id)?
             .filter(|it| it.born.is_some())
             .map(|it| self.overview(&it))
             .transpose()
     }
 
-    pub(super) fn find_payout(&self, id: &str) -> Result<Option<Standing>, WalletError> {
+    pub(super) fn find_payout(&self, id: &str) -> Result<Option<Standing>> {
         let Ok(name) = Name::new(id) else { return Ok(None) };
         self.read_items(|books| books.standing_of(&name))
     }
 
-    fn overview(&self, payout: &Standing) -> Result<Overview, WalletError> {
+    fn overview(&self, payout: &Standing) -> Result<Overview> {
         let (mut committed, mut dropped, mut total, mut unpaid_total) = (0, 0, 0_u64, 0_u64);
         for item in self.read_items(|books| books.items(payout.number))? {
             match &item.state {
@@ -82,17 +81,11 @@ impl Wallet {
     }
 
     /// The ids that have taken the payout's items.
-    pub(super) fn batches_of(&self, name: &Name) -> Result<Vec<String>, WalletError> {
+    pub(super) fn batches_of(&self, name: &Name) -> Result<Vec<String>> {
         self.read_items(|books| books.batches(books.standing_or_new(name)?.number))
     }
 
-    /// Whether the log has given this id its one transaction.
-    pub fn is_id_taken(&self, id: &str) -> Result<bool, WalletError> {
-        self.read(|books| books.is_taken(id))
-    }
-
-    /// Whether this is the id of a batch, and its payout has come as far as that batch's version.
-    pub fn is_batch_booked(&self, id: &str) -> Result<bool, WalletError> {
+    pub fn is_batch_booked(&self, id: &str) -> Result<bool> {
         self.read(|books| match Batch::of(id) {
             Some(batch) => Ok(books
                 .standing_by_key(&batch.payout)?
@@ -101,8 +94,7 @@ impl Wallet {
         })
     }
 
-    /// Whether this is the id of a batch that no later intent can pay.
-    pub fn is_batch_stopped(&self, id: &str) -> Result<bool, WalletError> {
+    pub fn is_batch_stopped(&self, id: &str) -> Result<bool> {
         self.read(|books| {
             let Some(batch) = Batch::of(id) else { return Ok(books.payout_bar(id)?.is_some()) };
             let Some(payout) = books.standing_by_key(&batch.payout)? else { return Ok(false) };
@@ -111,19 +103,17 @@ impl Wallet {
         })
     }
 
-    /// Whether this is the id of a batch, and the log may yet take this copy's intent for some of its items.
     pub fn is_batch_proposed(&self, id: &str) -> bool {
         Batch::of(id).is_some_and(|batch| {
-            self.proposed_ids()
+            self.dispatcher
+                .proposed_ids()
                 .iter()
                 .filter_map(|it| Batch::of(it))
                 .any(|it| it.is_part_of(&batch))
         })
     }
 
-    /// How much of the batch with this id is committed or paid, under any ids. A run that skips some of its
-    /// items pays the others in smaller batches.
-    pub fn taken_of_batch(&self, id: &str) -> Result<Amount, WalletError> {
+    pub fn taken_of_batch(&self, id: &str) -> Result<Amount> {
         let Some(whole) = Batch::of(id) else { return Ok(Amount::ZERO) };
         self.read(|books| {
             let Some(payout) = books.standing_by_key(&whole.payout)? else {
@@ -142,21 +132,18 @@ impl Wallet {
         })
     }
 
-    /// How many batches of the payout with this id have been decided, and how many it has with its unpaid rows.
-    pub fn paid_batches(&self, id: &str) -> Result<(usize, usize), WalletError> {
+    pub fn paid_batches(&self, id: &str) -> Result<(usize, usize)> {
         let Some(payout) = self.find_payout(id)? else { return Ok((0, 0)) };
         let paid = self.batches_of(&payout.name)?.len();
         Ok((paid, paid + (payout.unpaid as usize).div_ceil(ROWS_PER_BATCH)))
     }
 
-    /// The payouts that are open, and have rows left to pay.
-    pub fn unstopped_payouts(&self) -> Result<Vec<Name>, WalletError> {
+    pub fn unstopped_payouts(&self) -> Result<Vec<Name>> {
         let all = self.read_items(Books::standings)?.into_iter();
         Ok(all.filter(|it| it.unpaid > 0 && it.held_since.is_none()).map(|it| it.name).collect())
     }
 
-    /// The id of the payout that each payment's id belongs to, if its user gave it one.
-    pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError> {
+    pub fn payout_names(&self) -> Result<HashMap<String, String>> {
         let mut names = HashMap::new();
         for Standing { name, .. } in self.read_items(Books::standings)? {
             let ids = self.batches_of(&name)?.into_iter().filter(|_| name.is_given());

@@ -17,11 +17,16 @@ mod booking;
 mod cancel;
 mod funds;
 mod listing;
+mod live;
 mod old;
 mod past;
 mod paying;
 mod results;
 mod rows;
+
+use std::cell::Cell;
+
+use thistle_money::Amount;
 
 pub use booking::{Aim, Booked, Dropped, Edits, Payout, PayoutError};
 pub use cancel::{Cancelled, Ended};
@@ -31,14 +36,25 @@ pub use results::{Rehearsal, Results, RowResult, Status};
 pub use thistle_books::payout::{ROWS_PER_BATCH, is_batch};
 pub use thistle_payout_rules::{Digest, MAX_NAME_BYTES, Name, Objection, Problems, Request, Row};
 
-/// What this copy is doing with payouts. None of it is stored.
-#[derive(Default)]
-pub(crate) struct Payouts {
-    cancels: cancel::Cancels,
-    /// The batches that each run is going to pay, with their totals.
-    dues: crate::live::Live<Vec<(String, thistle_money::Amount)>>,
-    /// The payouts that a run is paying.
-    paying: crate::live::Live<Name>,
-    /// How many entries had been folded when old payouts were last listed as items.
-    previewed: std::cell::Cell<Option<u64>>,
+use crate::context::part;
+use crate::dispatcher::Dispatcher;
+use crate::old::Old;
+use crate::orders::Orders;
+use crate::transfers::Transfers;
+use crate::watching::Watching;
+use live::Live;
+
+part! {
+    /// What this copy is doing with payouts. None of it is stored.
+    pub(crate) struct Payouts(
+        context, transfers: Transfers, old: Old, dispatcher: Dispatcher, orders: Orders, watching: Watching
+    ) {
+        cancels: cancel::Cancels,
+        /// The batches that each run is going to pay, with their totals.
+        dues: Live<Vec<(String, Amount)>>,
+        /// The payouts that a run is paying.
+        paying: Live<Name>,
+        /// How many entries had been folded when old payouts were last listed as items.
+        previewed: Cell<Option<u64>>,
+    }
 }

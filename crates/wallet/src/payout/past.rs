@@ -3,23 +3,24 @@
 use std::collections::HashSet;
 
 use thistle_books::payout::{AFTER_FENCE, Item, Standing, State, is_batch};
-use thistle_books::{Books, Cause, Destination, Order, Posting};
+use thistle_books::{Books, Cause, Destination, Order, Posting, WalletError};
 use thistle_money::{PaymentUri, PublicKeys, WalletAddress};
 use thistle_payout_rules::{
     self as rules, Dealing, Mark, Name, Past, Payee, Place, Single, Summary,
 };
 
+use super::Payouts;
 use super::booking::Aim;
 use super::old::Unadopted;
-use crate::{Wallet, WalletError};
+use crate::context::Result;
 
 /// What a copy knows of all payouts and payments.
-pub(super) struct Known<'a>(&'a Wallet, Unadopted);
+pub(super) struct Known<'a>(&'a Payouts, Unadopted);
 
 impl<'a> Known<'a> {
     /// For a check of the payout with this name.
-    pub fn new(wallet: &'a Wallet, name: &Name, aim: Aim) -> Result<Self, WalletError> {
-        Ok(Self(wallet, wallet.unadopted(name, aim)?))
+    pub fn new(payouts: &'a Payouts, name: &Name, aim: Aim) -> Result<Self> {
+        Ok(Self(payouts, payouts.unadopted(name, aim)?))
     }
 
     /// Whether release 0.2.0 has paid a file under that name, which no run has booked.
@@ -28,27 +29,27 @@ impl<'a> Known<'a> {
     }
 }
 
-impl Wallet {
+impl Payouts {
     /// Reads the tables of items. Before the fence they are filled with the old payouts as those stand now.
     pub(super) fn read_items<T>(
         &self,
         look: impl FnOnce(&Books) -> Result<T, thistle_store::StoreError>,
-    ) -> Result<T, WalletError> {
+    ) -> Result<T> {
         let folded =
             self.read(|books| Ok((!books.is_fenced()).then(|| books.cursor().entries())))?;
-        if self.0.payouts.previewed.replace(folded) != folded && folded.is_some() {
+        if self.previewed.replace(folded) != folded && folded.is_some() {
             self.write(Books::preview_items)?;
         }
         self.read(look)
     }
 
-    pub(super) fn standing(&self, name: &Name) -> Result<Standing, WalletError> {
+    pub(super) fn standing(&self, name: &Name) -> Result<Standing> {
         self.read_items(|books| books.standing_or_new(name))
     }
 
     /// Whether the batch's intent has yet to be final, or an old slot has yet to say if there is one.
-    pub(super) fn is_committed(&self, batch: &str) -> Result<bool, WalletError> {
-        Ok(self.transfer_of(batch)?.is_some_and(|it| !it.is_saved())
+    pub(super) fn is_committed(&self, batch: &str) -> Result<bool> {
+        Ok(self.transfers.transfer_of(batch)?.is_some_and(|it| !it.is_saved())
             || !self.read(|books| books.has_batch_paid(batch))?)
     }
 }
@@ -56,7 +57,7 @@ impl Wallet {
 impl Past for Known<'_> {
     type Error = WalletError;
 
-    fn payouts(&self) -> Result<Vec<Summary>, WalletError> {
+    fn payouts(&self) -> Result<Vec<Summary>> {
         let cancelled = self.0.read(Books::names_being_cancelled)?;
         let summary = |it: Standing| Summary {
             number: it.number,
@@ -74,7 +75,7 @@ impl Past for Known<'_> {
         Ok(adopted.chain(self.1.payouts.iter().cloned()).collect())
     }
 
-    fn items(&self, payout: u32) -> Result<Vec<rules::Item>, WalletError> {
+    fn items(&self, payout: u32) -> Result<Vec<rules::Item>> {
         let item = |Item { mark, terms, state }| {
             let state = match state {
                 State::Unpaid => rules::State::Unpaid,
@@ -90,7 +91,7 @@ impl Past for Known<'_> {
         self.0.read_items(|books| books.items(payout))?.into_iter().map(item).collect()
     }
 
-    fn dealings(&self, payee: &Payee, from: u32) -> Result<Vec<Dealing>, WalletError> {
+    fn dealings(&self, payee: &Payee, from: u32) -> Result<Vec<Dealing>> {
         let dealing = |(payout, Item { mark, state, .. })| match state {
             State::Unpaid => Some(Dealing { payout, mark, committed: None }),
             State::Taken { at, .. } => Some(Dealing { payout, mark, committed: Some(at) }),
@@ -101,7 +102,7 @@ impl Past for Known<'_> {
         Ok(items.into_iter().filter_map(dealing).chain(unadopted).collect())
     }
 
-    fn singles(&self, payees: &HashSet<Payee>) -> Result<Vec<Single>, WalletError> {
+    fn singles(&self, payees: &HashSet<Payee>) -> Result<Vec<Single>> {
         let mut singles = Vec::new();
         self.0.read(|books| {
             let mut add = |id: &Option<String>, to: PublicKeys, amount, memo: &str, at| {
@@ -124,7 +125,7 @@ impl Past for Known<'_> {
                 }
             }
             let mut waiting = Vec::new();
-            for transfer in self.0.0.transfers.unsaved() {
+            for transfer in self.0.transfers.unsaved() {
                 let at = books.place_of_singles(&transfer.built.id())?.unwrap_or(Place::MAX);
                 waiting.extend(transfer.built.plan.orders.iter().map(|it| (it.clone(), at)));
             }
@@ -148,20 +149,20 @@ impl Past for Known<'_> {
         Ok(singles)
     }
 
-    fn has_request_paid(&self, id: &str) -> Result<bool, WalletError> {
+    fn has_request_paid(&self, id: &str) -> Result<bool> {
         self.0.read(|books| books.has_batch_paid(id))
     }
 
-    fn lost_plans(&self) -> Result<usize, WalletError> {
+    fn lost_plans(&self) -> Result<usize> {
         Ok(self.0.read(Books::old_doubts)?.lost_plans)
     }
 
-    fn address(&self, payee: &Payee) -> Result<Option<WalletAddress>, WalletError> {
+    fn address(&self, payee: &Payee) -> Result<Option<WalletAddress>> {
         let mut items = self.0.read_items(|books| books.items_to(payee, 0))?.into_iter();
-        Ok(items.find_map(|(_, it)| it.terms).map(|it| it.to.address(self.0.0.keys.network)))
+        Ok(items.find_map(|(_, it)| it.terms).map(|it| it.to.address(self.0.keys.network)))
     }
 
-    fn hidden_payouts(&self) -> Result<usize, WalletError> {
+    fn hidden_payouts(&self) -> Result<usize> {
         Ok(self.0.read(Books::old_doubts)?.gaps)
     }
 }

@@ -2,18 +2,19 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
-use std::future::Future;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use thistle_books::payout::{Batch, Item, Key, State, key_of};
-use thistle_books::{Fate, Order, Refusal};
+use thistle_books::{Fate, Order, Refusal, SendError, WalletError};
 use thistle_payout_rules::{Name, Problems};
 
+use super::Payouts;
 use super::booking::{Booked, Payout};
 use super::results::{Results, Status};
-use crate::{SendError, Waiting, Wallet, WalletError};
+use crate::context::Result;
+use crate::transfers::Waiting;
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
@@ -70,21 +71,21 @@ fn explain(error: &SendError) -> String {
 
 /// A run's turn at paying its payout. What it has not had decided when this ends, it takes back.
 struct Turn {
-    wallet: Wallet,
+    payouts: Rc<Payouts>,
     name: Rc<Name>,
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.wallet.take_back_batches(key_of(&self.name));
-        self.wallet.0.progress.notify_all();
+        self.payouts.take_back_batches(key_of(&self.name));
+        self.payouts.progress.notify_all();
     }
 }
 
-impl Wallet {
+impl Payouts {
     /// Does what this copy can to keep the payout's batches out of the log.
     pub(super) fn take_back_batches(&self, payout: Key) {
-        self.take_back_all(|id| Batch::of(id).is_some_and(|it| it.payout == payout));
+        self.dispatcher.take_back_all(|id| Batch::of(id).is_some_and(|it| it.payout == payout));
     }
 
     fn can_reach(&self, item: &Item) -> bool {
@@ -105,16 +106,16 @@ impl Payout<'_> {
         patience: impl Fn() -> Duration,
         progress: impl Fn(usize),
     ) -> Result<(Results, Option<Failure>), WalletError> {
-        let (wallet, new) = (&self.wallet, RefCell::default());
-        wallet.wake();
+        let (payouts, new) = (&self.payouts, RefCell::default());
+        payouts.transfers.wake();
         self.recall_old_batches(booked, &patience).await?;
         let refusal = match self.pay_unpaid(booked.version, &new, &patience, progress).await {
             Ok(refusal) => self.finish_batches(&patience).await.map(|()| refusal)?,
             Err(WalletError::Unavailable) => None,
             Err(error) => return Err(error),
         };
-        wallet.durable().await?;
-        let (proposed, new) = (wallet.proposed_ids(), new.into_inner());
+        payouts.durable().await?;
+        let (proposed, new) = (payouts.dispatcher.proposed_ids(), new.into_inner());
         let proposed = Vec::from_iter(proposed.iter().filter_map(|id| Batch::of(id)));
         let is_in_doubt = |number| {
             proposed.iter().any(|it| it.payout == key_of(&self.name) && it.items.contains(&number))
@@ -145,11 +146,11 @@ impl Payout<'_> {
         new: &RefCell<HashSet<String>>,
         patience: impl Fn() -> Duration,
         progress: impl Fn(usize),
-    ) -> Result<Option<Refusal>, WalletError> {
-        let (wallet, runs) = (&self.wallet, &self.wallet.0.payouts.paying);
+    ) -> Result<Option<Refusal>> {
+        let (payouts, runs) = (&self.payouts, &self.payouts.paying);
         let is_free = || Ok(runs.all().iter().all(|it| **it != self.name));
-        wallet.in_time(patience(), wallet.until(is_free)).await??;
-        let _turn = Turn { wallet: wallet.clone(), name: runs.add(self.name.clone()) };
+        payouts.in_time(patience(), payouts.until(is_free)).await??;
+        let _turn = Turn { payouts: payouts.me(), name: runs.add(self.name.clone()) };
         let (mut tried, mut refusal) = (Vec::new(), None);
         // Another copy, or a cell that stalls, may leave a batch's items to be cut anew.
         loop {
@@ -163,7 +164,7 @@ impl Payout<'_> {
             };
             let (mut due, mut answers) = (batches.iter(), stream::FuturesUnordered::new());
             loop {
-                let (pace, mut left) = (&wallet.0.posts.of_payouts, patience());
+                let (pace, mut left) = (payouts.transfers.pace(), patience());
                 let mut places = pace.share_of(BATCHES_IN_FLIGHT);
                 let answer = loop {
                     answers
@@ -190,8 +191,8 @@ impl Payout<'_> {
         &self,
         patience: Duration,
         step: impl Future<Output = T>,
-    ) -> Result<T, WalletError> {
-        let (client, pace) = (self.wallet.client(), &self.wallet.0.posts.of_payouts);
+    ) -> Result<T> {
+        let (client, pace) = (self.payouts.client(), self.payouts.transfers.pace());
         let mut step = std::pin::pin!(step);
         loop {
             let posted = pace.posted();
@@ -202,32 +203,32 @@ impl Payout<'_> {
         }
     }
 
-    fn is_stopped(&self, version: u32) -> Result<bool, WalletError> {
-        let payout = self.wallet.standing(&self.name)?;
+    fn is_stopped(&self, version: u32) -> Result<bool> {
+        let payout = self.payouts.standing(&self.name)?;
         Ok(payout.version != version
             || payout.held_since.is_some()
-            || self.wallet.is_cancelling_name(self.name.as_str())?)
+            || self.payouts.is_cancelling_name(self.name.as_str())?)
     }
 
-    pub(super) fn items(&self) -> Result<Vec<Item>, WalletError> {
-        let number = self.wallet.standing(&self.name)?.number;
-        self.wallet.read_items(|books| books.items(number))
+    pub(super) fn items(&self) -> Result<Vec<Item>> {
+        let number = self.payouts.standing(&self.name)?.number;
+        self.payouts.read_items(|books| books.items(number))
     }
 
-    fn due_batches(&self, version: u32) -> Result<Vec<Batch>, WalletError> {
+    fn due_batches(&self, version: u32) -> Result<Vec<Batch>> {
         let items = if self.is_stopped(version)? { Vec::new() } else { self.items()? };
         let due = (0..)
             .zip(&items)
-            .filter(|(_, it)| it.state == State::Unpaid && self.wallet.can_reach(it));
+            .filter(|(_, it)| it.state == State::Unpaid && self.payouts.can_reach(it));
         let due = due.map(|(number, item)| (number, item.mark.units));
         Ok(Batch::cut(key_of(&self.name), version, due).into_iter().map(|(it, _)| it).collect())
     }
 
-    fn unreachable(&self, booked: &Booked) -> Result<Problems, WalletError> {
+    fn unreachable(&self, booked: &Booked) -> Result<Problems> {
         let items = self.items()?;
         let cut_off = booked.lines.iter().filter(|(number, _)| {
             let item = &items[*number as usize];
-            item.state == State::Unpaid && !self.wallet.can_reach(item)
+            item.state == State::Unpaid && !self.payouts.can_reach(item)
         });
         let problem = "both inboxes of its recipient are in stalled cells";
         Ok(Problems::of(cut_off.map(|(_, line)| (*line, problem.to_owned()))))
@@ -238,48 +239,45 @@ impl Payout<'_> {
         &self,
         batch: &Batch,
         new: &RefCell<HashSet<String>>,
-    ) -> Result<Option<Refusal>, WalletError> {
-        let (wallet, id) = (&self.wallet, batch.to_string());
-        let life = wallet.read(|books| books.known_life(&id))?;
+    ) -> Result<Option<Refusal>> {
+        let (payouts, id) = (&self.payouts, batch.to_string());
+        let life = payouts.read(|books| books.known_life(&id))?;
         while !self.is_stopped(batch.version)?
-            && wallet.read(|books| books.admits_order(&id, life))?
+            && payouts.read(|books| books.admits_order(&id, life))?
         {
-            let lines = wallet.read(|books| books.lines_of(batch))?;
+            let lines = payouts.read(|books| books.lines_of(batch))?;
             let order = Order { id: Some(id.clone()), lines };
-            wallet.get_ready_to_pay(order.total())?;
-            wallet.look_up_inboxes(&order);
+            payouts.dispatcher.get_ready_to_pay(order.total())?;
+            payouts.transfers.look_up_inboxes(&order);
             let waiting = Rc::new(Waiting::Network.into());
-            let (built, position) = match wallet.enqueue(order, life, waiting).await {
+            let (built, position) = match payouts.dispatcher.enqueue(order, life, waiting).await {
                 Ok(Some(decided)) => decided,
                 Ok(None) => continue,
                 Err(refusal) => return Ok(Some(refusal)),
             };
             let transaction = built.id();
             new.borrow_mut().insert(id);
-            wallet.await_saved(&transaction).await;
-            let told = wallet.await_order(&transaction, position);
-            self.unless_still(wallet.0.posts.of_payouts.allow(TELLING_PLACE_TIME), told).await.ok();
-            let is_burnt = wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
+            payouts.transfers.await_saved(&transaction).await;
+            let told = payouts.transfers.await_order(&transaction, position);
+            self.unless_still(payouts.transfers.pace().allow(TELLING_PLACE_TIME), told).await.ok();
+            let is_burnt = payouts.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
             return Ok(is_burnt.then_some(Refusal::Burnt));
         }
         Ok(None)
     }
 
     /// Finishes the payout's decided batches, whoever proposed them, as long as one ends within `patience`.
-    pub(super) async fn finish_batches(
-        &self,
-        patience: impl Fn() -> Duration,
-    ) -> Result<(), WalletError> {
-        let (wallet, mut waits) = (&self.wallet, stream::FuturesUnordered::new());
-        for id in wallet.batches_of(&self.name)? {
-            let Some(transfer) = wallet.transfer_of(&id)? else { continue };
+    pub(super) async fn finish_batches(&self, patience: impl Fn() -> Duration) -> Result<()> {
+        let (payouts, mut waits) = (&self.payouts, stream::FuturesUnordered::new());
+        for id in payouts.batches_of(&self.name)? {
+            let Some(transfer) = payouts.transfers.transfer_of(&id)? else { continue };
             waits.push(async move {
                 let transaction = transfer.built.id();
-                wallet.finish_transfer(&transaction);
-                wallet.await_saved(&transaction).await;
+                payouts.transfers.finish_transfer(&transaction);
+                payouts.transfers.await_saved(&transaction).await;
                 // Its notes may never be taken.
-                if wallet.waiting_of(&transfer) != Waiting::Stalled {
-                    wallet.await_id(&transaction, &id).await;
+                if payouts.transfers.waiting_of(&transfer) != Waiting::Stalled {
+                    payouts.transfers.await_id(&transaction, &id).await;
                 }
             });
         }

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use thistle_books::payout::{Batch, Record, State, key_of};
-use thistle_books::{Direction, log};
+use thistle_books::{Direction, SendError, WalletError, log};
 use thistle_money::OneTimeKey;
 use thistle_payout_rules::{self as rules, Objection, Plan, Request, Row};
 
 use super::booking::{Aim, Booked, Edits, Payout, PayoutError};
 use super::past::Known;
-use crate::{Finality, OrderState, SendError, WalletError, finality};
+use crate::context::{Finality, Result, finality};
+use crate::orders::OrderState;
 
 pub(super) const READS_IN_FLIGHT: usize = 512;
 
@@ -114,7 +115,7 @@ impl<'a> Payout<'a> {
         if let Some(results) = self.list_old_file(Status::Committed)? {
             return Ok(Rehearsal { results, edits: Edits::default(), lack: None, obstacle: None });
         }
-        let (wallet, payout) = (&self.wallet, self.wallet.standing(&self.name)?);
+        let (payouts, payout) = (&self.payouts, self.payouts.standing(&self.name)?);
         let (plan, obstacle) = match self.check(aim) {
             // An amendment is made from this list.
             Err(PayoutError::Refused(objection)) if aim != Aim::Amend => match self.compare() {
@@ -126,26 +127,26 @@ impl<'a> Payout<'a> {
         let is_open = |_| payout.held_since.is_none();
         let lines = self.lines(&payout, &plan)?;
         let mut results = self.list(&lines, Status::Committed, is_open, &HashSet::new())?;
-        let is_unlogged = wallet.read(|books| books.old_doubts())?.is_unlogged;
+        let is_unlogged = payouts.read(|books| books.old_doubts())?.is_unlogged;
         let status = if is_unlogged { Status::Unknown } else { Status::Unpaid };
         let new =
             |row: &&Row| RowResult { line: row.line, status, key: None, request: row.request };
         results.rows.extend(plan.adds.iter().map(new));
         results.rows.sort_by_key(|row| row.line);
         results.paid_at = results.paid_at.filter(|_| plan.adds.is_empty());
-        let needed = wallet.needed_for(&self.dues(&payout, &plan)?);
-        let lack = wallet.lack_for(key_of(&self.name), needed)?.filter(|_| aim == Aim::Pay);
+        let needed = payouts.needed_for(&self.dues(&payout, &plan)?);
+        let lack = payouts.lack_for(key_of(&self.name), needed)?.filter(|_| aim == Aim::Pay);
         Ok(Rehearsal { results, edits: self.edits(&payout, &plan)?, lack, obstacle })
     }
 
     /// Matches the file with a payout that exists, and judges nothing.
     fn compare(&self) -> Result<Plan<'a>, PayoutError> {
         match &self.file {
-            _ if self.wallet.standing(&self.name)?.born.is_none() => {
+            _ if self.payouts.standing(&self.name)?.born.is_none() => {
                 Err(Objection::Unknown(self.name.clone()).into())
             }
             Some(file) => Ok(rules::compare(
-                &Known::new(&self.wallet, &self.name, Aim::Pay)?,
+                &Known::new(&self.payouts, &self.name, Aim::Pay)?,
                 &self.name,
                 file,
             )?),
@@ -164,8 +165,8 @@ impl<'a> Payout<'a> {
         &mut self,
         patience: impl Fn() -> Duration,
     ) -> Result<Results, PayoutError> {
-        let wallet = self.wallet.clone();
-        let is_settled = match wallet.in_time(patience(), self.learn()).await? {
+        let payouts = self.payouts.me();
+        let is_settled = match payouts.in_time(patience(), self.learn()).await? {
             Ok(()) => true,
             Err(WalletError::Undecided) => false,
             Err(error) => return Err(error.into()),
@@ -176,7 +177,7 @@ impl<'a> Payout<'a> {
                 .await
                 .map(|()| results)?);
         }
-        let has_doubts = !is_settled || wallet.read(|books| books.old_doubts())?.are_any();
+        let has_doubts = !is_settled || payouts.read(|books| books.old_doubts())?.are_any();
         let plan = match (self.compare(), &self.file) {
             (Err(PayoutError::Refused(Objection::Unknown(_))), Some(file)) if has_doubts => {
                 let (status, key) = (Status::Unknown, None);
@@ -192,8 +193,8 @@ impl<'a> Payout<'a> {
             }
             (plan, _) => plan?,
         };
-        let lines = self.lines(&wallet.standing(&self.name)?, &plan)?;
-        if !wallet.is_watch_only() {
+        let lines = self.lines(&payouts.standing(&self.name)?, &plan)?;
+        if !payouts.is_watch_only() {
             self.finish_batches(&patience).await?;
         }
         let mut results = self.list(&lines, Status::Unknown, |_| !is_settled, &HashSet::new())?;
@@ -205,18 +206,18 @@ impl<'a> Payout<'a> {
         &self,
         results: &mut Results,
         patience: impl Fn() -> Duration,
-    ) -> Result<(), WalletError> {
-        let (wallet, client) = (&self.wallet, self.wallet.client());
+    ) -> Result<()> {
+        let (payouts, client) = (&self.payouts, self.payouts.client());
         let ask = async |key| (key, finality(&client, key).await);
         let old = self.keys_to_collect(results)?;
         let mut asks = stream::iter(old.iter().copied()).map(ask).buffer_unordered(READS_IN_FLIGHT);
-        let (mut answers, mut since) = (HashMap::new(), (wallet.now(), patience()));
-        while let Some(left) = since.1.checked_sub(wallet.since(since.0))
+        let (mut answers, mut since) = (HashMap::new(), (payouts.now(), patience()));
+        while let Some(left) = since.1.checked_sub(payouts.since(since.0))
             && let Some(Some((key, answer))) = client.timeout(left, asks.next()).await
         {
             if answer != Finality::Unknown {
                 answers.insert(key, answer);
-                since = (wallet.now(), patience());
+                since = (payouts.now(), patience());
             }
         }
         drop(asks);
@@ -232,18 +233,18 @@ impl<'a> Payout<'a> {
     }
 
     /// The rows' keys that an earlier release has paid. Any other row is final as soon as it is paid.
-    fn keys_to_collect(&self, results: &Results) -> Result<BTreeSet<OneTimeKey>, WalletError> {
+    fn keys_to_collect(&self, results: &Results) -> Result<BTreeSet<OneTimeKey>> {
         let (mut keys, mut is_old) = (BTreeSet::new(), HashMap::new());
         for key in results.rows.iter().filter_map(|row| row.key) {
-            let sent = self.wallet.read(|books| {
+            let sent = self.payouts.read(|books| {
                 books.sequence_of(Direction::Out, &key)?.map(|it| books.posting(it)).transpose()
             })?;
             // A proof takes several curve multiplications, and one speaks for its whole transaction.
             let is_old = match is_old.entry(sent.map(|posting| posting.output.source)) {
                 Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(new) => {
-                    *new.insert(self.wallet.prove(&key)?.is_none_or(|it| it.needs_collection()))
-                }
+                Entry::Vacant(new) => *new.insert(
+                    self.payouts.transfers.prove(&key)?.is_none_or(|it| it.needs_collection()),
+                ),
             };
             keys.extend(is_old.then_some(key));
         }
@@ -253,13 +254,13 @@ impl<'a> Payout<'a> {
     /// Notes that the user has been shown these results. Until they have seen all rows paid, the guard
     /// assumes that they may take a paid one for unpaid.
     pub fn note_reported(&self, results: &Results) -> Result<(), WalletError> {
-        let wallet = &self.wallet;
+        let payouts = &self.payouts;
         if let Some(version) = results.paid_at
-            && wallet.is_upgraded()?
-            && !wallet.standing(&self.name)?.is_reported
+            && payouts.is_upgraded()?
+            && !payouts.standing(&self.name)?.is_reported
         {
             let reported = Record::Reported { payout: self.name.clone(), version };
-            wallet.change(|books| books.log_later(log::Record::Payout(reported)))?;
+            payouts.change(|books| books.log_later(log::Record::Payout(reported)))?;
         }
         Ok(())
     }
@@ -272,12 +273,12 @@ impl<'a> Payout<'a> {
         committed: Status,
         is_in_doubt: impl Fn(u32) -> bool,
         new: &HashSet<String>,
-    ) -> Result<Results, WalletError> {
-        let (wallet, payout) = (&self.wallet, self.wallet.standing(&self.name)?);
-        let items = wallet.read_items(|books| books.items(payout.number))?;
+    ) -> Result<Results> {
+        let (payouts, payout) = (&self.payouts, self.payouts.standing(&self.name)?);
+        let items = payouts.read_items(|books| books.items(payout.number))?;
         let (mut results, mut batches, mut are_paid) = (Results::default(), HashMap::new(), true);
         // A watch-only copy may know from its spends that an open intent counts.
-        let transfers = wallet.0.transfers.all();
+        let transfers = payouts.transfers.all();
         let open = transfers.iter().flat_map(|it| it.built.plan.ids()).filter_map(Batch::of);
         let open = Vec::from_iter(open.filter(|it| it.payout == key_of(&self.name)));
         let is_in_doubt =
@@ -310,7 +311,7 @@ impl<'a> Payout<'a> {
                     let request = terms.as_ref().and_then(|it| it.request);
                     results.rows.push(RowResult { line, status, key, request });
                     let own = terms.iter().filter(|_| file.is_none());
-                    results.listing.extend(own.map(|it| it.row(line, wallet.0.keys.network)));
+                    results.listing.extend(own.map(|it| it.row(line, payouts.keys.network)));
                 }
             }
         }
@@ -327,16 +328,16 @@ impl<'a> Payout<'a> {
         batch: &str,
         committed: Status,
         new: &HashSet<String>,
-    ) -> Result<(Status, Vec<Option<OneTimeKey>>), WalletError> {
+    ) -> Result<(Status, Vec<Option<OneTimeKey>>)> {
         let paid = if new.contains(batch) { Status::Paid } else { Status::AlreadyPaid };
-        if let Some((_, keys)) = self.wallet.saved_order(batch)? {
+        if let Some((_, keys)) = self.payouts.orders.saved_order(batch)? {
             return Ok((paid, keys));
         }
-        let status = match self.wallet.order(batch)? {
+        let status = match self.payouts.orders.order(batch)? {
             OrderState::Refused(SendError::Burnt) => Status::Unpaid,
             OrderState::UnderWay(_) => committed,
             // An earlier release may have paid it, in a slot that has not answered.
-            _ if !self.wallet.read(|books| books.has_batch_paid(batch))? => Status::Unknown,
+            _ if !self.payouts.read(|books| books.has_batch_paid(batch))? => Status::Unknown,
             // An earlier release has archived its rows, and no receipt.
             _ => paid,
         };

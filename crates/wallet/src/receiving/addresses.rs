@@ -1,35 +1,25 @@
-//! The wallet's addresses, and how two copies never give out the same one.
+//! Giving out addresses, so that two copies never give the same one, and what stalled cells hide of their payments.
 
-use std::collections::{BTreeSet, btree_set};
-
-use thistle_books::Books;
 use thistle_books::log::Record;
+use thistle_books::{Books, MAX_ADDRESSES, WalletError};
 use thistle_money::WalletAddress;
 
-use crate::sync::STALL;
-use crate::{MAX_ADDRESSES, Wallet, WalletError};
+use super::Receiving;
+use crate::context::{Result, STALL};
 
-impl Wallet {
-    /// Every address that a payer may have, in ascending order.
-    pub(crate) fn address_numbers(&self) -> Result<btree_set::IntoIter<u32>, WalletError> {
-        self.read(Books::possible_addresses).map(BTreeSet::into_iter)
-    }
-
-    /// The address with this index. The main one is 0, and the others come from [`Wallet::fresh_address`].
-    pub fn address_at(&self, index: u32) -> Result<Option<WalletAddress>, WalletError> {
-        let address = || self.0.keys.view.receiver(index).address(self.0.keys.network);
+impl Receiving {
+    pub fn address_at(&self, index: u32) -> Result<Option<WalletAddress>> {
+        let address = || self.keys.view.receiver(index).address(self.keys.network);
         Ok(self.read(|books| books.has_address(index))?.then(address))
     }
 
-    /// A new address, which no copy has given out and nobody can link to the wallet's others. It is logged before it is
-    /// returned, so that a restore looks in its inbox.
-    pub async fn fresh_address(&self) -> Result<WalletAddress, WalletError> {
-        self.0.keys.spending()?;
-        let number = self.run(async |wallet| wallet.give_out_address().await).await?;
-        Ok(self.0.keys.view.receiver(number).address(self.0.keys.network))
+    pub async fn fresh_address(&self) -> Result<WalletAddress> {
+        self.keys.spending()?;
+        let number = self.run(async |this| this.give_out_address().await).await?;
+        Ok(self.keys.view.receiver(number).address(self.keys.network))
     }
 
-    async fn give_out_address(&self) -> Result<u32, WalletError> {
+    async fn give_out_address(&self) -> Result<u32> {
         loop {
             let offer = async {
                 self.lead().await?;
@@ -42,12 +32,29 @@ impl Wallet {
                 let giver = self.read(|books| books.giver_of_address(number))?;
                 Ok((giver == Some(nonce)).then_some(number))
             };
-            let _turn = self.0.address_turn.acquire().await;
+            let _turn = self.address_turn.acquire().await;
             if let Some(number) =
                 self.client().timeout(STALL, offer).await.ok_or(WalletError::Unavailable)??
             {
                 return Ok(number);
             }
         }
+    }
+
+    /// Whether a stalled cell may hold payments, in or out, that this copy has not counted.
+    pub fn hides_records(&self) -> bool {
+        let books = self.books.borrow();
+        books.frost.hides_a_doubt || books.has_hidden_claim() || self.may_hide_payments(None)
+    }
+
+    /// The same for incoming payments with one memo, or with any.
+    pub fn may_hide_payments(&self, memo: Option<&str>) -> bool {
+        let books = self.books.borrow();
+        let stalls = &books.frost.stalls;
+        let is_hidden = |number| self.inboxes(number).places.iter().any(|it| stalls.contains(it));
+        // A store that fails here stops the wallet at its next use.
+        let hides_inbox =
+            || books.possible_addresses().ok().is_none_or(|it| it.into_iter().any(is_hidden));
+        self.has_gaps() || (!stalls.is_empty() && (hides_inbox() || self.may_be_final(memo)))
     }
 }

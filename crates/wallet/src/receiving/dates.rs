@@ -10,7 +10,7 @@ use thistle_client::sync::Notify;
 use thistle_crypto::Hash;
 use thistle_money::Received;
 
-use crate::Wallet;
+use super::Receiving;
 
 /// How long a final payment waits for earlier notes, which may be junk. A command waits for them all in any case.
 const ONLINE_PATIENCE: Duration = Duration::from_secs(1);
@@ -18,17 +18,10 @@ const OFFLINE_PATIENCE: Duration = Duration::from_secs(10);
 /// Nobody waits in a longer line, since that would leave too few attempts for the notes that are yet to join it.
 const MAX_LINE: usize = super::MAX_ATTEMPTS / 4 * 3;
 
-impl Wallet {
-    /// Nobody has paid new keys before they were made.
-    pub(crate) fn date_birth(&self) {
-        if self.0.freshness.knows_the_past() {
-            self.0.books.borrow_mut().set_listed_at(self.unix_ms());
-        }
-    }
-
+impl Receiving {
     /// Keeps the notes that a watch has found waiting for those that a search is about to.
-    pub(crate) fn head_the_line(&self) -> impl Drop {
-        self.0.claims.line.join(Hash::default())
+    pub fn head_the_line(&self) -> impl Drop {
+        self.line.join(Hash::default())
     }
 }
 
@@ -61,11 +54,11 @@ impl Place<'_> {
         self.0.take((Some((date, received.coin.input.index)), self.1.1))
     }
 
-    pub async fn await_turn(&self, wallet: &Wallet) {
-        let (line, client) = (&self.0.0, wallet.client());
+    pub async fn await_turn(&self, receiving: &Receiving) {
+        let (line, client) = (&self.0.0, receiving.client());
         if line.borrow().len() <= MAX_LINE && line.borrow().keys().next() != Some(&self.1) {
             let turn = line.borrow()[&self.1].notified();
-            let patience = if wallet.is_online() { ONLINE_PATIENCE } else { OFFLINE_PATIENCE };
+            let patience = if receiving.is_online() { ONLINE_PATIENCE } else { OFFLINE_PATIENCE };
             client.timeout(patience, turn).await;
         }
     }

@@ -1,17 +1,16 @@
 //! The outputs that hold the wallet's money now, from which a walk to genesis starts.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use thistle_books::WalletError;
 use thistle_money::{Coin, Input, Lock, Source};
 
-use crate::finality::{Finality, finality};
-use crate::{Wallet, WalletError};
+use super::Receiving;
+use crate::context::{Finality, Result, finality};
 
 const READS_IN_FLIGHT: usize = 256;
 
-impl Wallet {
-    /// [`Wallet::coins`], and the locks of the transactions that paid them. A watch-only wallet credits an old
-    /// key ahead of its collection, and until then that key stands for the coin.
-    pub async fn holdings(&self) -> Result<(Vec<Input>, Vec<Lock>), WalletError> {
+impl Receiving {
+    pub async fn holdings(&self) -> Result<(Vec<Input>, Vec<Lock>)> {
         let mut coins = Vec::new();
         for input in self.coins()? {
             coins.extend(self.read(|books| books.unspent(&input.key))?);
@@ -20,12 +19,12 @@ impl Wallet {
         let (mut inputs, mut locks) = (Vec::new(), Vec::new());
         while let Some(coin) = held.try_next().await? {
             inputs.push(coin.input);
-            locks.extend(coin.origin.locks(self.0.keys.network));
+            locks.extend(coin.origin.locks(self.keys.network));
         }
         Ok((inputs, locks))
     }
 
-    async fn holder_of(&self, coin: Coin) -> Result<Coin, WalletError> {
+    async fn holder_of(&self, coin: Coin) -> Result<Coin> {
         let Source::Lead(lead) = coin.input.source else { return Ok(coin) };
         let Some(paid) = self.unlogged_output(&lead)? else { return Ok(coin) };
         match finality(&self.client(), lead).await {

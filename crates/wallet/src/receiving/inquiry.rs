@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use thistle_books::{Claim, Finding};
+use thistle_books::{Claim, Finding, WalletError};
 use thistle_client::{Error, SHORT_LINGER};
 use thistle_money::{Collection, Lock, NoteVersion, Parents, Received};
 
-use crate::finality::{Finality, finality};
-use crate::settles::Unsettled;
-use crate::{Wallet, WalletError};
+use super::Receiving;
+use crate::context::{Finality, Result, Unsettled, finality};
 
 /// A mark may take half of this to spread. A note that is undecided for longer is contested. Each has a wait
 /// of its own, or one that a view key posts early could use up that of the payer's.
@@ -35,7 +34,7 @@ enum Settles {
 }
 
 pub(super) struct Inquiry<'a> {
-    pub wallet: &'a Wallet,
+    pub receiving: &'a Receiving,
     pub claim: &'a Claim,
     pub received: &'a Received,
     /// If the key is of an earlier release's kind.
@@ -45,20 +44,16 @@ pub(super) struct Inquiry<'a> {
     pub is_contested: bool,
 }
 
-impl Wallet {
+impl Receiving {
     /// Whether the note may be of a payer who posted ahead of its spends, and so is no junk for being unpaid.
-    pub(super) fn is_inherited(
-        &self,
-        claim: &Claim,
-        received: &Received,
-    ) -> Result<bool, WalletError> {
-        let is_old = !self.0.keys.is_new_seed && received.version != NoteVersion::Three;
+    pub(super) fn is_inherited(&self, claim: &Claim, received: &Received) -> Result<bool> {
+        let is_old = !self.keys.is_new_seed && received.version != NoteVersion::Three;
         Ok(is_old && self.read(|books| books.may_be_inherited(claim))?)
     }
 }
 
 impl Inquiry<'_> {
-    pub async fn find(&self) -> Result<Finding, WalletError> {
+    pub async fn find(&self) -> Result<Finding> {
         let Some(parents) = &self.received.parents else { return Ok(Finding::Credited) };
         match &self.collection {
             None => Ok(self.judge(self.settles(parents).await)),
@@ -68,7 +63,7 @@ impl Inquiry<'_> {
 
     fn judge(&self, settles: Settles) -> Finding {
         // A payer can aim a key at a stalled cell. Such money may never be spendable, so it is not credited.
-        let is_frozen = self.wallet.is_stalled(&self.received.coin.input.key.address());
+        let is_frozen = self.receiving.is_stalled(&self.received.coin.input.key.address());
         match settles {
             Settles::Unpaid | Settles::Burnt => Finding::Dead,
             Settles::Marked => Finding::Marked,
@@ -85,12 +80,12 @@ impl Inquiry<'_> {
     }
 
     async fn settles(&self, parents: &Parents) -> Settles {
-        let (wallet, wary_until) = (self.wallet, &self.wallet.0.claims.wary_until);
+        let (receiving, wary_until) = (self.receiving, &self.receiving.wary_until);
         let mut locks =
-            Vec::from_iter(Lock::all(parents).filter(|it| wallet.certificate(*it).is_none()));
+            Vec::from_iter(Lock::all(parents).filter(|it| receiving.certificate(*it).is_none()));
         let linger = if self.is_contested { SHORT_LINGER } else { CONTESTED_AFTER };
         let mut found = Settles::Saved;
-        if let Some(lock) = locks.pop_if(|_| wallet.now() < wary_until.get()) {
+        if let Some(lock) = locks.pop_if(|_| receiving.now() < wary_until.get()) {
             found = self.settle(lock, linger).await;
         }
         let mut rest = FuturesUnordered::from_iter(locks.iter().map(|it| self.settle(*it, linger)));
@@ -101,18 +96,22 @@ impl Inquiry<'_> {
             found = found.min(next);
         }
         if found <= Settles::Marked {
-            wary_until.set(wallet.now() + WARY_FOR);
+            wary_until.set(receiving.now() + WARY_FOR);
         }
         found
     }
 
     async fn settle(&self, lock: Lock, linger: Duration) -> Settles {
-        let client = self.wallet.client();
+        let client = self.receiving.client();
         let ask = async || match self.may_write {
             true => client.settle(lock, None, linger).await,
             false => client.peek_at_settle(lock, linger).await,
         };
-        match self.wallet.unless_stalled(|| lock.address(), self.wallet.certify(lock, ask)).await {
+        match self
+            .receiving
+            .unless_stalled(|| lock.address(), self.receiving.certify(lock, ask))
+            .await
+        {
             Some(Ok(_)) => Settles::Saved,
             Some(Err(Unsettled::Vouched)) => Settles::Vouched,
             Some(Err(Unsettled::Unpaid)) => Settles::Unpaid,
@@ -122,7 +121,7 @@ impl Inquiry<'_> {
             },
             Some(Err(Unsettled::Contested { is_burnt: true })) => Settles::Undecided,
             Some(Err(Unsettled::Contested { is_burnt: false })) => Settles::Contested,
-            Some(Err(Unsettled::Unanswered)) if !self.wallet.is_stalled(&lock.address()) => {
+            Some(Err(Unsettled::Unanswered)) if !self.receiving.is_stalled(&lock.address()) => {
                 Settles::Unanswered
             }
             _ => Settles::Stalled,
@@ -130,20 +129,18 @@ impl Inquiry<'_> {
     }
 
     /// An earlier release may have collected the payment with no settle, so that is asked first.
-    async fn collect(
-        &self,
-        parents: &Parents,
-        collection: &Collection,
-    ) -> Result<Finding, WalletError> {
-        let (wallet, client, key) =
-            (self.wallet, self.wallet.client(), self.received.coin.input.key);
-        let is_hidden = match wallet.unless_stalled(|| key.address(), finality(&client, key)).await
+    async fn collect(&self, parents: &Parents, collection: &Collection) -> Result<Finding> {
+        let (receiving, client, key) =
+            (self.receiving, self.receiving.client(), self.received.coin.input.key);
+        let is_hidden = match receiving
+            .unless_stalled(|| key.address(), finality(&client, key))
+            .await
         {
             Some(Finality::Final(id)) if id == collection.assembled.id() => {
                 return Ok(Finding::Credited);
             }
             Some(Finality::Final(_) | Finality::Forfeited) => return Ok(Finding::Dead),
-            Some(Finality::Unknown) if !wallet.is_stalled(&key.address()) => {
+            Some(Finality::Unknown) if !receiving.is_stalled(&key.address()) => {
                 // Lone marks of such a release can keep it so, and the payer's burn keeps them from spreading.
                 return match self.settles(parents).await {
                     Settles::Burnt | Settles::Marked | Settles::Undecided => Ok(Finding::Undecided),
@@ -153,7 +150,7 @@ impl Inquiry<'_> {
             }
             found => found != Some(Finality::NotYet),
         };
-        let is_inherited = wallet.is_inherited(self.claim, self.received)?;
+        let is_inherited = receiving.is_inherited(self.claim, self.received)?;
         Ok(match self.settles(parents).await {
             Settles::Unpaid if is_inherited => Finding::Contested { is_burnt: false },
             Settles::Burnt | Settles::Marked | Settles::Undecided if is_hidden => {
@@ -163,12 +160,12 @@ impl Inquiry<'_> {
                 Finding::Contested { is_burnt: true }
             }
             Settles::Vouched | Settles::Saved
-                if !is_hidden && wallet.is_stalled(&collection.coin.input.key.address()) =>
+                if !is_hidden && receiving.is_stalled(&collection.coin.input.key.address()) =>
             {
                 Finding::Stalled { is_paid: true, may_be_final: false }
             }
             Settles::Saved if !is_hidden && self.may_collect() => {
-                match Box::pin(wallet.mark_unsold(self.received)).await {
+                match Box::pin(receiving.old.mark_unsold(self.received)).await {
                     Ok(()) => self.write(collection).await?,
                     Err(WalletError::Unavailable) => Finding::Unknown,
                     Err(error) => return Err(error),
@@ -183,18 +180,18 @@ impl Inquiry<'_> {
     }
 
     fn may_collect(&self) -> bool {
-        self.may_write && !self.wallet.is_watch_only()
+        self.may_write && !self.receiving.is_watch_only()
     }
 
-    async fn write(&self, collection: &Collection) -> Result<Finding, WalletError> {
-        let (wallet, client) = (self.wallet, self.wallet.client());
-        let spend = wallet.0.keys.spending()?.sign(&collection.assembled, &self.received.coin);
+    async fn write(&self, collection: &Collection) -> Result<Finding> {
+        let (receiving, client) = (self.receiving, self.receiving.client());
+        let spend = receiving.keys.spending()?.sign(&collection.assembled, &self.received.coin);
         let Ok(spend) = spend else { return Ok(Finding::Dead) };
-        Ok(match wallet.write_spend(&client, &spend).await {
+        Ok(match receiving.write_spend(&client, &spend).await {
             Ok(vouches) => {
                 // Only this wallet could burn it, and the coin's spend writes the settle if this fails.
                 let lock = Lock { key: spend.key, tx: collection.assembled.id() };
-                let _ = wallet.settle(&client, lock, Some(vouches)).await;
+                let _ = receiving.settle(&client, lock, Some(vouches)).await;
                 Finding::Credited
             }
             Err(Error::Burnt(_)) => Finding::Dead,

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received};
 
+use crate::context::Result;
+
 /// By claim. A note that does not open has none.
 #[derive(Default)]
 pub(super) struct Memos(BTreeMap<Hash, Option<String>>);

@@ -12,8 +12,8 @@ use thistle_money::{Coin, NoteError, OneTimeKey};
 use thistle_protocol::Time;
 use thistle_store::StoreError;
 
-use super::Collector;
-use crate::{Wallet, WalletError};
+use super::Receiving;
+use crate::context::Result;
 
 /// A note is asked after at once, and then at gaps that double between these bounds.
 const FIRST_GAP: Duration = Duration::from_secs(60);
@@ -28,38 +28,36 @@ fn damaged(error: NoteError) -> StoreError {
     StoreError::Damaged(format!("a kept note: {error}"))
 }
 
-impl Wallet {
-    /// How many payments this watch-only wallet has credited that no copy with the seed has logged. Their notes
-    /// stay in the inboxes until one syncs.
-    pub fn unlogged_payments(&self) -> Result<u64, WalletError> {
+impl Receiving {
+    pub fn unlogged_payments(&self) -> Result<u64> {
         self.read(Books::kept_count)
     }
 
     /// What was paid to `key`, if that is one of those payments.
-    pub(super) fn unlogged_output(&self, key: &OneTimeKey) -> Result<Option<Coin>, WalletError> {
+    pub(super) fn unlogged_output(&self, key: &OneTimeKey) -> Result<Option<Coin>> {
         let Some(kept) = self.read(|books| books.kept(key))? else { return Ok(None) };
-        let opened = Collector(self).opening(&Claim::new(kept.address_number, *kept.note), None)();
+        let opened = self.opening(&Claim::new(kept.address_number, *kept.note), None)();
         Ok(Some(opened.map_err(damaged)?.coin))
     }
 
     /// Keeps the note of a payment that is about to be credited, so that one write to the disk has both.
-    pub(super) fn keep_note(&self, key: OneTimeKey, claim: &Claim) -> Result<(), WalletError> {
+    pub(super) fn keep_note(&self, key: OneTimeKey, claim: &Claim) -> Result<()> {
         if !self.is_watch_only() || self.read(|books| books.is_credited(&key))? {
             return Ok(());
         }
         let kept = Kept { key, address_number: claim.address_number, note: claim.note.clone() };
         self.write(|books| books.keep_note(&kept))?;
-        self.0.claims.checks.0.borrow_mut().insert((self.now(), key), FIRST_GAP);
-        self.0.progress.notify_all();
+        self.checks.0.borrow_mut().insert((self.now(), key), FIRST_GAP);
+        self.progress.notify_all();
         Ok(())
     }
 
     /// Runs while the wallet is online.
-    pub(crate) async fn keep_notes_posted(&self) -> Result<(), WalletError> {
+    pub async fn keep_notes_posted(&self) -> Result<()> {
         if !self.is_watch_only() {
             return Ok(());
         }
-        let checks = &self.0.claims.checks.0;
+        let checks = &self.checks.0;
         let (kept, now) = (self.read(Books::kept_keys)?, self.now());
         checks.replace(kept.into_iter().map(|key| ((now, key), FIRST_GAP)).collect());
         let first_due = || checks.borrow().first_key_value().map(|((time, _), _)| *time);
@@ -81,11 +79,7 @@ impl Wallet {
     }
 
     /// Posts again those of an address's notes that neither its inboxes nor the log show.
-    async fn check_notes(
-        &self,
-        address_number: u32,
-        notes: Vec<(Kept, Duration)>,
-    ) -> Result<(), WalletError> {
+    async fn check_notes(&self, address_number: u32, notes: Vec<(Kept, Duration)>) -> Result<()> {
         let (client, inboxes) = (self.client(), self.inboxes(address_number));
         let mut lacking = Vec::from_iter(notes.iter().map(|(kept, _)| NoteId::of(&kept.note)));
         let mut has_answered = true;
@@ -105,7 +99,7 @@ impl Wallet {
             let is_safe = has_answered
                 && (!lacking.contains(&NoteId::of(&kept.note)) || self.repost(kept).await?);
             let (rest, next) = if is_safe { (gap, gap * 2) } else { (FIRST_GAP, gap) };
-            let checks = &self.0.claims.checks.0;
+            let checks = &self.checks.0;
             checks.borrow_mut().insert((self.now() + rest, key), next.min(LONGEST_GAP));
             Ok(())
         };
@@ -114,15 +108,15 @@ impl Wallet {
 
     /// Returns whether an inbox or the log now has the payment. The same bytes would not do, since a member
     /// that has cleared a note says that it has it.
-    async fn repost(&self, kept: Kept) -> Result<bool, WalletError> {
+    async fn repost(&self, kept: Kept) -> Result<bool> {
         let is_logged = || self.read(|books| Ok(books.kept(&kept.key)?.is_none()));
         if is_logged()? {
             return Ok(true);
         }
-        let (client, receiver) = (self.client(), self.0.keys.view.receiver(kept.address_number));
+        let (client, receiver) = (self.client(), self.keys.view.receiver(kept.address_number));
         let note = receiver.reseal(&kept.note, client.random_bytes());
         let note = note.map_err(damaged)?;
-        let inbox = Inbox::of(&receiver.address(self.0.keys.network));
+        let inbox = Inbox::of(&receiver.address(self.keys.network));
         let is_posted = client.post(inbox, &note).await.is_ok();
         if is_posted && !is_logged()? {
             let kept = Kept { note: Box::new(note), ..kept };

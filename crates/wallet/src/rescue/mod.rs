@@ -13,17 +13,15 @@
 mod survey;
 mod sweep;
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
-
-use thistle_books::{Books, Stage};
+use thistle_books::{Books, InvalidPayment, Stage, WalletError};
 use thistle_client::sync::Semaphore;
 use thistle_money::{Amount, PublicKeys, TxId, WalletAddress};
-use thistle_store::StoreError;
 
-use crate::claim::Collector;
-use crate::search::Search;
-use crate::{InvalidPayment, Wallet, WalletError};
+use crate::context::{Result, part};
+use crate::dispatcher::Dispatcher;
+use crate::receiving::Receiving;
+use crate::transfers::Transfers;
+use crate::watching::{Search, Watching};
 use survey::Survey;
 
 /// What a rescue has moved, and what it has not.
@@ -81,61 +79,48 @@ pub enum RescueError {
     Wallet(#[from] WalletError),
 }
 
-pub(crate) struct Rescue {
-    stage: Cell<Stage>,
-    /// The open transactions that this run has found safe to sign.
-    cleared: RefCell<BTreeSet<TxId>>,
-    turn: Semaphore,
-}
-
-impl Rescue {
-    pub fn load(books: &Books) -> Result<Self, StoreError> {
-        let stage = Cell::new(books.stage_of_rescue()?);
-        Ok(Self { stage, cleared: RefCell::default(), turn: Semaphore::new(1) })
+part! {
+    pub(crate) struct Rescue(
+        context, transfers: Transfers, receiving: Receiving, dispatcher: Dispatcher, watching: Watching
+    ) {
+        turn: Semaphore = Semaphore::new(1),
     }
 }
 
-impl Wallet {
-    /// Moves every coin that it safely can to the wallet at `to`, if two of this one's homes are stalled. **The caller
-    /// vouches that no other copy with the seed runs, or ever will.** One that does may burn coins.
-    ///
-    /// Payments that were proposed to the log are finished first, and other orders are never paid. From then on this
-    /// store [can do nothing else](WalletError::Rescued). The call may be cut short and repeated at any time, and at
-    /// another store if `to` is the same.
+impl Rescue {
     pub async fn rescue(&self, to: WalletAddress) -> Result<RescueReport, RescueError> {
-        self.run(async move |wallet| {
-            let _turn = wallet.0.rescue.turn.acquire().await;
-            wallet.check_rescue(to).await?;
-            let keys = wallet.payee_of_rescue(to)?;
-            if !wallet.is_rescued() {
-                wallet.enter_stage(Stage::Begun)?;
+        self.run(async move |this| {
+            let _turn = this.turn.acquire().await;
+            this.check_rescue(to).await?;
+            let keys = this.payee_of_rescue(to)?;
+            if !this.is_rescued() {
+                this.enter_stage(Stage::Begun)?;
             }
-            wallet.0.rescue.cleared.take();
-            wallet.go_offline();
-            wallet.0.log.abandon();
-            wallet.durable().await?;
-            wallet.find_coins().await?;
+            this.transfers.forget_cleared();
+            this.watching.go_offline();
+            this.log.abandon();
+            this.durable().await?;
+            this.find_coins().await?;
             // The log may have told of more addresses.
-            wallet.payee_of_rescue(to)?;
-            let mut survey = Survey::new(&wallet, keys);
+            this.payee_of_rescue(to)?;
+            let mut survey = Survey::new(&this, keys);
             survey.run().await?;
-            wallet.sweep(survey.free_coins().await?, keys).await?;
-            let report = wallet.report_rescue(&survey)?;
-            wallet.durable().await?;
+            this.sweep(survey.free_coins().await?, keys).await?;
+            let report = this.report_rescue(&survey)?;
+            this.durable().await?;
             Ok(report)
         })
         .await
     }
 
-    /// Fails if a [rescue](Self::rescue) would not begin. It changes nothing.
     pub async fn check_rescue(&self, to: WalletAddress) -> Result<(), RescueError> {
-        self.0.keys.spending()?;
+        self.keys.spending()?;
         let keys = self.payee_of_rescue(to)?;
         self.learn_stalls().await;
-        let is_needed = || self.is_rescued() || self.0.log.is_stalled(&self.client().stalls());
+        let is_needed = || self.is_rescued() || self.log.is_stalled(&self.client().stalls());
         if !is_needed() {
             // Homes that are silent and not listed are no proof of either. Any answer may bring the list.
-            let read = self.0.log.read().await.map_err(WalletError::from);
+            let read = self.log.read().await.map_err(WalletError::from);
             if !is_needed() {
                 return Err(read.map_or_else(RescueError::from, |_| RescueError::Needless));
             }
@@ -144,44 +129,20 @@ impl Wallet {
         if is_reachable { Ok(()) } else { Err(RescueError::Unreachable) }
     }
 
-    /// Whether a [rescue](Self::rescue) has begun in this store.
-    pub fn is_rescued(&self) -> bool {
-        self.0.rescue.stage.get() != Stage::Unneeded
-    }
-
-    /// Fails if one has.
-    pub fn check_unrescued(&self) -> Result<(), WalletError> {
-        if self.is_rescued() { Err(WalletError::Rescued) } else { Ok(()) }
-    }
-
-    /// A salvaged intent may never have been decided, and its coins may have signed another.
-    pub(crate) fn may_finish(&self, transaction: &TxId) -> bool {
-        !self.is_rescued() || self.0.rescue.cleared.borrow().contains(transaction)
-    }
-
-    fn enter_stage(&self, stage: Stage) -> Result<(), WalletError> {
-        self.0.rescue.stage.set(stage);
-        self.change(|books| books.enter_stage(stage))
-    }
-
-    fn is_outdated(&self) -> bool {
-        self.0.rescue.stage.get() == Stage::Outdated
-    }
-
     fn payee_of_rescue(&self, to: WalletAddress) -> Result<PublicKeys, RescueError> {
         for number in self.address_numbers()? {
-            if self.address_at(number)? == Some(to) {
+            if self.receiving.address_at(number)? == Some(to) {
                 return Err(RescueError::OwnAddress);
             }
         }
-        let keys = to.keys_on(self.0.keys.network);
+        let keys = to.keys_on(self.keys.network);
         keys.map_err(|error| RescueError::Invalid(InvalidPayment::Address(error)))
     }
 
     /// The notes stay in their inboxes, since nothing logs them. So another store finds them too.
-    async fn find_coins(&self) -> Result<(), WalletError> {
+    async fn find_coins(&self) -> Result<()> {
         self.heed_stalls()?;
-        match self.0.log.salvage().await {
+        match self.log.salvage().await {
             // Homes have returned, and an earlier salvage has folded entries that lost.
             Err(thistle_log::Error::Contradicted) => self.enter_stage(Stage::Outdated)?,
             salvaged => salvaged?,
@@ -189,24 +150,24 @@ impl Wallet {
         if !self.is_imported()? {
             return Err(WalletError::UnreadPages);
         }
-        let (search, collector) = (Search::new(self), Collector(self));
-        collector.find_treasury()?;
+        let (search, receiving) = (Search::new(&self.watching), &self.receiving);
+        receiving.find_treasury()?;
         search.take_new_notes().await?;
-        collector.retry(collector.waiting_claims()?).await?;
+        receiving.retry(receiving.waiting_claims()?).await?;
         self.heed_stalls()
     }
 
     /// Finishes these open transactions, for as long as some keep ending.
-    async fn finish_cleared(&self, transactions: &[TxId]) -> Result<(), WalletError> {
+    async fn finish_cleared(&self, transactions: &[TxId]) -> Result<()> {
         // Whatever may be signed is on disk first.
         self.durable().await?;
-        self.0.rescue.cleared.borrow_mut().extend(transactions);
-        transactions.iter().for_each(|it| self.finish_transfer(it));
-        let open = || transactions.iter().filter(|it| self.0.transfers.get(it).is_some()).count();
+        self.transfers.clear_to_finish(transactions);
+        transactions.iter().for_each(|it| self.transfers.finish_transfer(it));
+        let open = || transactions.iter().filter(|it| self.transfers.get(it).is_some()).count();
         self.wait_while_progressing(|| Ok(open() as u64)).await
     }
 
-    fn report_rescue(&self, survey: &Survey<'_>) -> Result<RescueReport, WalletError> {
+    fn report_rescue(&self, survey: &Survey<'_>) -> Result<RescueReport> {
         self.heed_stalls()?;
         let mut dropped_orders = Vec::new();
         for id in self.read(Books::placed_orders)?.into_iter().filter_map(|it| it.order.id) {
@@ -217,8 +178,8 @@ impl Wallet {
         }
         Ok(RescueReport {
             moved: self.read(Books::swept)?,
-            unknown_notes: self.0.claims.count_unknown(),
-            has_stalled_records: self.hides_records(),
+            unknown_notes: self.receiving.count_unknown(),
+            has_stalled_records: self.receiving.hides_records(),
             lacks_records: self.is_outdated() || self.is_restoring(),
             dropped_orders,
             ..survey.what_is_left()?

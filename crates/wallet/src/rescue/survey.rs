@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thistle_books::Stage;
+use thistle_books::{Stage, WalletError};
 use thistle_client::Reading;
 use thistle_money::{Amount, Assembled, Compact, Input, Lock, OneTimeKey, PublicKeys, TxId};
 
-use super::RescueReport;
-use crate::settles::Unsettled;
-use crate::transfer::Transfer;
-use crate::{Wallet, WalletError};
+use super::{Rescue, RescueReport};
+use crate::context::{Result, Unsettled};
+use crate::transfers::Transfer;
 
 const READS_IN_FLIGHT: usize = 256;
 
@@ -26,7 +25,7 @@ enum Trace {
 }
 
 pub(super) struct Survey<'a> {
-    wallet: &'a Wallet,
+    rescue: &'a Rescue,
     to: PublicKeys,
     traces: BTreeMap<OneTimeKey, Trace>,
     /// All the inputs of the signed transactions that the books lack. Some may have yet to sign.
@@ -36,35 +35,35 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(wallet: &'a Wallet, to: PublicKeys) -> Self {
+    pub fn new(rescue: &'a Rescue, to: PublicKeys) -> Self {
         let (traces, claimed, tried) = Default::default();
-        Self { wallet, to, traces, claimed, tried }
+        Self { rescue, to, traces, claimed, tried }
     }
 
     /// Reads every coin, and finishes the open transactions that it may. Those that nothing has signed come last,
     /// since any change may show the salvaged log outdated. It fails if a group is silent and not listed, for that
     /// may hold a spend which names other coins.
-    pub async fn run(&mut self) -> Result<(), WalletError> {
+    pub async fn run(&mut self) -> Result<()> {
         loop {
             if self.read_new_coins().await? {
                 continue;
             }
             let mut due = self.untried(true)?;
-            if due.is_empty() && !self.wallet.is_outdated() {
+            if due.is_empty() && !self.rescue.is_outdated() {
                 due = self.untried(false)?;
             }
             if due.is_empty() {
                 return Ok(());
             }
             self.tried.extend(&due);
-            self.wallet.finish_cleared(&due).await?;
+            self.rescue.finish_cleared(&due).await?;
         }
     }
 
     /// The open transactions whose coins have signed no other, and that are or are not `begun`.
-    fn untried(&self, begun: bool) -> Result<Vec<TxId>, WalletError> {
+    fn untried(&self, begun: bool) -> Result<Vec<TxId>> {
         let mut found = Vec::new();
-        for transfer in self.wallet.0.transfers.all() {
+        for transfer in self.rescue.transfers.all() {
             let (id, inputs) = (transfer.built.id(), &transfer.built.plan.inputs);
             let trace = |it: &Input| self.traces.get(&it.key).copied();
             let is_signed = |it| trace(it) == Some(Trace::Signed(id));
@@ -74,7 +73,7 @@ impl<'a> Survey<'a> {
                 transfer.is_saved() || inputs.iter().all(|it| is_signed(it) || is_free(it));
             let is_begun = transfer.is_saved()
                 || inputs.iter().any(is_signed)
-                || self.wallet.read(|books| books.is_sweep(&id))?;
+                || self.rescue.read(|books| books.is_sweep(&id))?;
             if is_safe && is_begun == begun && !self.tried.contains(&id) {
                 found.push(id);
             }
@@ -83,16 +82,16 @@ impl<'a> Survey<'a> {
     }
 
     /// False if there were none.
-    async fn read_new_coins(&mut self) -> Result<bool, WalletError> {
-        let wallet = self.wallet;
-        let mut coins = BTreeMap::from_iter(wallet.coins()?.into_iter().map(|it| (it.key, it)));
-        for transfer in wallet.0.transfers.unsaved() {
+    async fn read_new_coins(&mut self) -> Result<bool> {
+        let rescue = self.rescue;
+        let mut coins = BTreeMap::from_iter(rescue.coins()?.into_iter().map(|it| (it.key, it)));
+        for transfer in rescue.transfers.unsaved() {
             coins.extend(transfer.built.plan.inputs.iter().map(|it| (it.key, *it)));
         }
         coins.retain(|key, _| !self.traces.contains_key(key));
-        let (client, has_new) = (wallet.client(), !coins.is_empty());
+        let (client, has_new) = (rescue.client(), !coins.is_empty());
         let read = async |coin: Input| {
-            let reading = wallet.unless_stalled(|| coin.key.address(), client.read(coin.key));
+            let reading = rescue.unless_stalled(|| coin.key.address(), client.read(coin.key));
             reading.await.transpose().map(|reading| (coin, reading))
         };
         let readings =
@@ -116,32 +115,27 @@ impl<'a> Survey<'a> {
     }
 
     /// The transaction that the coin has signed. It joins the `unknown` if the books lack it and the spend has it whole.
-    fn identify(
-        &self,
-        coin: Input,
-        spend: &Compact,
-        unknown: &mut Vec<Assembled>,
-    ) -> Result<TxId, WalletError> {
-        let (wallet, network) = (self.wallet, self.wallet.0.keys.network);
+    fn identify(&self, coin: Input, spend: &Compact, unknown: &mut Vec<Assembled>) -> Result<TxId> {
+        let (rescue, network) = (self.rescue, self.rescue.keys.network);
         let id = spend.signed(network).tx;
         let is_lone = spend.transaction().is_some_and(|it| it.inputs.len() == 1);
         // A running wallet may have ended its own since the coins were listed.
         let is_own =
-            wallet.0.transfers.get(&id).is_some() || wallet.read(|it| it.fate(&id))?.is_some();
-        if !(is_own || is_lone && wallet.adopt_sweep(coin, self.to, id)?) {
-            wallet.enter_stage(Stage::Outdated)?;
+            rescue.transfers.get(&id).is_some() || rescue.read(|it| it.fate(&id))?.is_some();
+        if !(is_own || is_lone && rescue.adopt_sweep(coin, self.to, id)?) {
+            rescue.enter_stage(Stage::Outdated)?;
             unknown.extend(spend.transaction().and_then(|it| it.clone().assemble(network).ok()));
         }
         Ok(id)
     }
 
     /// Takes the change of a transaction that the books lack, if that is final or only its settles are missing.
-    async fn follow(&mut self, assembled: &Assembled) -> Result<(), WalletError> {
-        let (wallet, client) = (self.wallet, self.wallet.client());
+    async fn follow(&mut self, assembled: &Assembled) -> Result<()> {
+        let (rescue, client) = (self.rescue, self.rescue.client());
         let inputs = &assembled.transaction().inputs;
         self.claimed.extend(inputs.iter().map(|input| input.key));
         let settles = assembled.locks().map(|lock| {
-            wallet.unless_stalled(move || lock.address(), wallet.settle(&client, lock, None))
+            rescue.unless_stalled(move || lock.address(), rescue.settle(&client, lock, None))
         });
         let settles = join_all(settles).await;
         if settles.contains(&Some(Err(Unsettled::Unanswered))) {
@@ -149,76 +143,78 @@ impl<'a> Survey<'a> {
         } else if !settles.iter().all(|it| matches!(it, Some(Ok(_)))) {
             return Ok(());
         }
-        wallet.write(|books| books.follow_for_rescue(assembled))
+        rescue.write(|books| books.follow_for_rescue(assembled))
     }
 
     /// The unspent coins that have signed nothing and can be spent now. Those that a stalled cell has paid come last.
-    pub async fn free_coins(&self) -> Result<Vec<Input>, WalletError> {
-        let wallet = self.wallet;
-        wallet.heed_stalls()?;
+    pub async fn free_coins(&self) -> Result<Vec<Input>> {
+        let rescue = self.rescue;
+        rescue.heed_stalls()?;
         let (mut free, mut broods) = (Vec::new(), BTreeMap::<TxId, (Vec<Lock>, Vec<Input>)>::new());
-        for coin in wallet.coins()? {
+        for coin in rescue.coins()? {
             if self.traces.get(&coin.key) != Some(&Trace::None) || self.is_in_doubt(&coin)? {
                 continue;
             } else if !self.is_frozen(&coin)? {
                 free.push(coin);
-            } else if let Some(movable) = wallet.read(|books| books.movable(&coin.key))?
-                && let parents = movable.origin.locks(wallet.0.keys.network)
+            } else if let Some(movable) = rescue.read(|books| books.movable(&coin.key))?
+                && let parents = movable.origin.locks(rescue.keys.network)
                 && let Some(&Lock { tx, .. }) = parents.first()
             {
                 broods.entry(tx).or_insert((parents, Vec::new())).1.push(coin);
             }
         }
         let thaw = async |(parents, coins): (Vec<Lock>, _)| {
-            if wallet.would_pass(&parents).await { coins } else { Vec::new() }
+            if rescue.dispatcher.would_pass(&parents).await { coins } else { Vec::new() }
         };
         let thawed = stream::iter(broods.into_values()).map(thaw).buffer_unordered(READS_IN_FLIGHT);
         Ok([free, thawed.concat().await].concat())
     }
 
-    fn is_frozen(&self, coin: &Input) -> Result<bool, WalletError> {
+    fn is_frozen(&self, coin: &Input) -> Result<bool> {
         let is_hidden = self.traces.get(&coin.key) == Some(&Trace::Hidden);
-        self.wallet.read(|books| Ok(is_hidden || books.is_frozen(&coin.key)))
+        self.rescue.read(|books| Ok(is_hidden || books.is_frozen(&coin.key)))
     }
 
-    fn is_in_doubt(&self, Input { key, .. }: &Input) -> Result<bool, WalletError> {
+    fn is_in_doubt(&self, Input { key, .. }: &Input) -> Result<bool> {
         let has_signed = matches!(self.traces.get(key), Some(Trace::Signed(_) | Trace::Burnt));
         // An earlier release may have bound it to a payment.
-        let is_old = self.wallet.read(|books| books.is_doubted(key))?;
+        let is_old = self.rescue.read(|books| books.is_doubted(key))?;
         Ok(has_signed || is_old || self.claimed.contains(key))
     }
 
     /// A report with only the amounts that have not moved.
-    pub fn what_is_left(&self) -> Result<RescueReport, WalletError> {
+    pub fn what_is_left(&self) -> Result<RescueReport> {
         let mut left = RescueReport::default();
         let add = |Amount(sum): &mut Amount, coin: &Input| *sum = sum.saturating_add(coin.amount.0);
-        for coin in &self.wallet.coins()? {
+        for coin in &self.rescue.coins()? {
             match (self.is_frozen(coin)?, self.is_in_doubt(coin)?) {
                 (true, _) => add(&mut left.frozen, coin),
                 (false, true) => add(&mut left.withheld, coin),
                 (false, false) => add(&mut left.unfinished, coin),
             }
         }
-        let stalls = self.wallet.client().stalls();
-        for transfer in self.wallet.0.transfers.all() {
-            let share =
-                match (transfer.is_stuck(&stalls), self.wallet.may_finish(&transfer.built.id())) {
-                    (true, _) => &mut left.frozen,
-                    (false, false) => &mut left.withheld,
-                    (false, true) => &mut left.unfinished,
-                };
+        let stalls = self.rescue.client().stalls();
+        for transfer in self.rescue.transfers.all() {
+            let share = match (
+                transfer.is_stuck(&stalls),
+                self.rescue.transfers.may_finish(&transfer.built.id()),
+            ) {
+                (true, _) => &mut left.frozen,
+                (false, false) => &mut left.withheld,
+                (false, true) => &mut left.unfinished,
+            };
             self.unmoved_inputs(&transfer)?.iter().for_each(|coin| add(share, coin));
         }
         Ok(left)
     }
 
     /// A payment's inputs are gone once any transaction of theirs is final. A sweep has yet to tell the new wallet.
-    fn unmoved_inputs(&self, transfer: &Transfer) -> Result<Vec<Input>, WalletError> {
-        let (wallet, mut inputs) = (self.wallet, Vec::new());
+    fn unmoved_inputs(&self, transfer: &Transfer) -> Result<Vec<Input>> {
+        let (rescue, mut inputs) = (self.rescue, Vec::new());
         let is_untold =
-            transfer.is_saved() && wallet.read(|books| books.is_sweep(&transfer.built.id()))?;
+            transfer.is_saved() && rescue.read(|books| books.is_sweep(&transfer.built.id()))?;
         for input in &transfer.built.plan.inputs {
-            if is_untold || wallet.read(|books| books.coin(&input.key))?.is_some() {
+            if is_untold || rescue.read(|books| books.coin(&input.key))?.is_some() {
                 inputs.push(*input);
             }
         }

@@ -8,7 +8,8 @@ use std::rc::Rc;
 use thistle_books::{Built, Destination, Line, Order, Plan};
 use thistle_money::{Amount, COUNTERS, Input, PublicKeys, Steering, TxId};
 
-use crate::{Wallet, WalletError};
+use super::Rescue;
+use crate::context::Result;
 
 const MEMO: &str = "rescue";
 /// So many are stored, and then signed, at a time.
@@ -19,14 +20,14 @@ pub(super) fn order(to: PublicKeys, amount: Amount) -> Order {
     Order { id: None, lines: vec![line] }
 }
 
-impl Wallet {
-    pub(super) async fn sweep(&self, coins: Vec<Input>, to: PublicKeys) -> Result<(), WalletError> {
+impl Rescue {
+    pub(super) async fn sweep(&self, coins: Vec<Input>, to: PublicKeys) -> Result<()> {
         for coins in coins.chunks(SWEEPS_AT_ONCE) {
             let mut sweeps = Vec::new();
             for coin in coins {
                 let plan = self.plan_sweep(*coin, to);
                 if let Some(steering) = self.steer(&plan) {
-                    sweeps.push(self.open_sweep(self.build(Plan { steering, ..plan })?)?);
+                    sweeps.push(self.open_sweep(self.transfers.build(Plan { steering, ..plan })?)?);
                 }
             }
             self.finish_cleared(&sweeps).await?;
@@ -35,15 +36,10 @@ impl Wallet {
     }
 
     /// Takes over `signed`, if that is the coin's sweep by another store, whose list of stalled cells may have differed.
-    pub(super) fn adopt_sweep(
-        &self,
-        coin: Input,
-        to: PublicKeys,
-        signed: TxId,
-    ) -> Result<bool, WalletError> {
+    pub(super) fn adopt_sweep(&self, coin: Input, to: PublicKeys, signed: TxId) -> Result<bool> {
         for counter in 0..COUNTERS {
             let steering = Steering::Direct(Vec::from_iter((counter > 0).then_some(counter)));
-            let built = self.build(Plan { steering, ..self.plan_sweep(coin, to) })?;
+            let built = self.transfers.build(Plan { steering, ..self.plan_sweep(coin, to) })?;
             if built.id() == signed {
                 return self.open_sweep(built).map(|_| true);
             }
@@ -53,7 +49,7 @@ impl Wallet {
 
     /// The transaction must be the same in every release.
     fn plan_sweep(&self, coin: Input, to: PublicKeys) -> Plan {
-        let keys = &self.0.keys;
+        let keys = &self.keys;
         Plan {
             entropy: keys.view.derive("thistle/rescue", &(keys.network, coin.key, to)),
             unix_ms: self.unix_ms(),
@@ -64,7 +60,7 @@ impl Wallet {
         }
     }
 
-    fn open_sweep(&self, built: Rc<Built>) -> Result<TxId, WalletError> {
+    fn open_sweep(&self, built: Rc<Built>) -> Result<TxId> {
         let id = built.id();
         self.write(|books| books.open_sweep(built)).map(|()| id)
     }

@@ -6,7 +6,7 @@ use thistle_client::Inbox;
 use thistle_money::PublicKeys;
 use thistle_protocol::Recent;
 
-use crate::Wallet;
+use super::Transfers;
 
 const REMEMBERED_PAYEES: usize = 2048;
 
@@ -18,14 +18,14 @@ impl Default for Payees {
     }
 }
 
-impl Wallet {
-    pub(crate) async fn inbox_of(&self, payee: PublicKeys) -> Inbox {
-        if let Some(inbox) = self.0.payees.0.borrow().get(&payee) {
+impl Transfers {
+    pub(super) async fn inbox_of(&self, payee: PublicKeys) -> Inbox {
+        if let Some(inbox) = self.payees.0.borrow().get(&payee) {
             return *inbox;
         }
-        let address = payee.address(self.0.keys.network);
+        let address = payee.address(self.keys.network);
         let inbox = self.client().compute(move || Inbox::of(&address)).await;
-        self.0.payees.0.borrow_mut().insert(payee, inbox);
+        self.payees.0.borrow_mut().insert(payee, inbox);
         inbox
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use futures_util::future::{join_all, try_join_all};
-use thistle_books::{Cause, Direction, Posting};
+use thistle_books::{Cause, Direction, Posting, WalletError};
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{
@@ -13,8 +13,8 @@ use thistle_money::{
 };
 use thistle_protocol::ShortId;
 
-use crate::finality::{Finality, finality};
-use crate::{Wallet, WalletError};
+use super::Transfers;
+use crate::context::{Finality, Result, finality};
 
 /// Then comes a version, and a colon.
 const TEXT_PREFIX: &str = "thistleproof";
@@ -72,22 +72,19 @@ pub enum ProofError {
     Unavailable,
 }
 
-impl Wallet {
-    /// The proof of the payment that we made to `key`, if we know which address it went to.
-    pub fn prove(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>, WalletError> {
+impl Transfers {
+    pub fn prove(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>> {
         Ok(self.proof_and_memo(key)?.map(|(proof, _)| proof))
     }
 
-    /// The same for a payment by any copy. `None` means that none was final when the call began, and that
-    /// the log had none under way.
-    pub async fn find_proof(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>, WalletError> {
+    pub async fn find_proof(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>> {
         if let Some(proof) = self.prove(key)? {
             return Ok(Some(proof));
         }
         let read = self.read_archive().await;
         let is_under_way = || {
             let pays = |it: &Assembled| it.transaction().outputs().iter().any(|it| it.key == *key);
-            self.0.transfers.unsaved().iter().any(|it| pays(&it.built.assembled))
+            self.unsaved().iter().any(|it| pays(&it.built.assembled))
         };
         if is_under_way() {
             // Another transaction's cell may be the silent one.
@@ -100,35 +97,21 @@ impl Wallet {
         }
     }
 
-    /// Has the proof of our payment to `key` pass, even if an earlier release made it and nobody has collected it.
-    pub async fn settle_proven(&self, key: &OneTimeKey) -> Result<(), WalletError> {
-        if let Some(Posting { output, cause: Cause::Sent { transaction, .. }, .. }) =
-            self.sent_to(key)?
-        {
-            self.settle_old(transaction, &output).await?;
-        }
-        Ok(())
-    }
-
-    fn sent_to(&self, key: &OneTimeKey) -> Result<Option<Posting>, WalletError> {
+    pub fn sent_to(&self, key: &OneTimeKey) -> Result<Option<Posting>> {
         self.read(|books| {
             books.sequence_of(Direction::Out, key)?.map(|it| books.posting(it)).transpose()
         })
     }
 
-    /// The note of the payment that we made to `key`, to be handed over if its inbox cannot be reached.
-    pub async fn note(&self, key: &OneTimeKey) -> Result<Option<Note>, WalletError> {
+    pub async fn note(&self, key: &OneTimeKey) -> Result<Option<Note>> {
         let Some((proof, memo)) = self.proof_and_memo(key)? else { return Ok(None) };
         proof.note_with(&self.client(), &memo).await.map(Some).map_err(|_| WalletError::Unavailable)
     }
 
-    fn proof_and_memo(
-        &self,
-        key: &OneTimeKey,
-    ) -> Result<Option<(PaymentProof, String)>, WalletError> {
+    fn proof_and_memo(&self, key: &OneTimeKey) -> Result<Option<(PaymentProof, String)>> {
         Ok(self.sent_to(key)?.and_then(|posting| match posting.cause {
             Cause::Sent { to: Some((keys, secret)), transaction, .. } => {
-                let to = keys.address(self.0.keys.network);
+                let to = keys.address(self.keys.network);
                 let (output, memo) = (posting.output, Some(posting.memo.clone()));
                 let forms = [(memo.clone(), true), (memo, false), (None, false)];
                 let mut proofs = forms.into_iter().map(|(memo, is_bound)| PaymentProof {

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use thistle_books::payout::is_batch;
-use thistle_books::{Built, Destination, Order};
+use thistle_books::{Built, Destination, Order, WalletError};
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Inbox};
 use thistle_money::{Address, Note, PublicKeys, Sealer};
 
-use crate::pace::{Pace, Room};
-use crate::sync::STALL;
-use crate::{Wallet, WalletError};
+use super::Transfers;
+use super::pace::{Pace, Room};
+use crate::context::{Result, STALL};
 
 /// Enough to fill a long link, and few enough that a post's time is its inbox's and not our queue's.
 const MAX_POSTS_IN_FLIGHT: usize = 1024;
@@ -35,7 +35,9 @@ const _: () = assert!(MAX_INHERITED_POSTS * PARTS < MAX_POSTS_IN_FLIGHT);
 pub(crate) struct Posts {
     all: Semaphore,
     inherited: [Semaphore; PARTS],
-    pub of_payouts: Pace,
+    of_payouts: Pace,
+    /// Each proposal of a single payment holds one.
+    singles: Rc<()>,
 }
 
 impl Default for Posts {
@@ -45,13 +47,14 @@ impl Default for Posts {
             all: Semaphore::new(MAX_POSTS_IN_FLIGHT),
             inherited,
             of_payouts: Pace::new(MAX_POSTS_IN_FLIGHT),
+            singles: Rc::new(()),
         }
     }
 }
 
 /// The posting of one transaction's notes, which ends when this is dropped.
 pub(crate) struct Telling {
-    wallet: Wallet,
+    transfers: Rc<Transfers>,
     task: u64,
     orders: Rc<[Untold]>,
 }
@@ -78,33 +81,33 @@ impl Telling {
 
 impl Drop for Telling {
     fn drop(&mut self) {
-        self.wallet.abort(self.task);
+        self.transfers.abort(self.task);
     }
 }
 
-impl Wallet {
+impl Transfers {
     /// Finds the groups that an order's notes will go to, while it waits for the log.
-    pub(crate) fn look_up_inboxes(&self, order: &Order) {
+    pub fn look_up_inboxes(&self, order: &Order) {
         let client = self.client();
         if order.lines.len() > MAX_INBOXES_LOOKED_UP || client.knows_all_zones() {
             return;
         }
         for line in &order.lines {
             if let Destination::Wallet(keys) = line.to {
-                client.look_up(Address::of(&keys.address(self.0.keys.network).inbox_key()));
+                client.look_up(Address::of(&keys.address(self.keys.network).inbox_key()));
             }
         }
     }
 
     /// Tells online recipients where to wait for the settles, which saves them a round trip.
-    pub(crate) fn send_hints(&self, built: &Rc<Built>) {
+    pub fn send_hints(&self, built: &Rc<Built>) {
         if self.client().is_network_busy() {
             return;
         }
         let (built, most) = (Rc::clone(built), MAX_HINTS / built.plan.inputs.len());
-        self.spawn(async move |wallet| {
+        self.spawn(async move |this| {
             let hint = async |(to, sealer): (&PublicKeys, &Sealer)| {
-                let (client, inbox) = (wallet.client(), wallet.inbox_of(*to).await);
+                let (client, inbox) = (this.client(), this.inbox_of(*to).await);
                 let locks = built.assembled.locks();
                 join_all(locks.map(|it| client.hint(inbox, sealer.hint(it.address())))).await;
             };
@@ -115,9 +118,9 @@ impl Wallet {
 
     /// Starts to post the notes of all orders but those that are known to be `told`. The transaction's spends
     /// must all be saved, or its recipients would take the notes for junk.
-    pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Result<Telling, WalletError> {
+    pub(super) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Result<Telling> {
         // A view key can build the notes from the log, and must not be able to post these very ones early.
-        let salt = self.0.keys.spending()?.note_salt(built.id());
+        let salt = self.keys.spending()?.note_salt(built.id());
         // The plan's, so that every copy posts the same bytes.
         let date = built.plan.unix_ms;
         let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();
@@ -128,10 +131,10 @@ impl Wallet {
                 orders[position].lines.replace(lines.collect());
             }
         }
-        let is_inherited = self.0.transfers.get(&built.id()).is_some_and(|it| !it.is_of_this_run());
+        let is_inherited = self.get(&built.id()).is_some_and(|it| !it.is_of_this_run());
         let gives_way = is_inherited && self.is_online();
         let (built, shared) = (Rc::clone(built), Rc::clone(&orders));
-        let task = self.spawn(async move |wallet| {
+        let task = self.spawn(async move |this| {
             let mut notes = built.notes();
             notes.retain(|((position, _), ..)| !shared[*position].lines.borrow().is_empty());
             let post = async |((position, line), to, note, sealer): (
@@ -140,14 +143,14 @@ impl Wallet {
                 &Note,
                 &Sealer,
             )| {
-                let (order, inbox) = (&shared[position], wallet.inbox_of(*to).await);
+                let (order, inbox) = (&shared[position], this.inbox_of(*to).await);
                 let (note, sealer) = (Box::new(note.clone()), sealer.clone());
-                let note = wallet
+                let note = this
                     .client()
                     .compute(move || Box::new(sealer.salt_and_date(&note, salt, date)))
                     .await;
                 let is_paced = built.plan.orders[position].id.as_deref().is_some_and(is_batch);
-                if wallet.post(inbox, &note, gives_way, is_paced).await.is_ok() {
+                if this.post(inbox, &note, gives_way, is_paced).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
                     if order.lines.borrow().is_empty() {
                         order.told.notify_all();
@@ -157,37 +160,29 @@ impl Wallet {
             join_all(notes.into_iter().map(post)).await;
             Ok(())
         });
-        Ok(Telling { wallet: self.clone(), task, orders })
+        Ok(Telling { transfers: self.me(), task, orders })
     }
 
     /// Returns once the inbox or its spare has the note, however long that takes.
-    pub(crate) async fn post_note(&self, inbox: Inbox, note: &Note) -> Result<(), WalletError> {
+    pub async fn post_note(&self, inbox: Inbox, note: &Note) -> Result<()> {
         self.post(inbox, note, false, false).await
     }
 
     /// Whether this run has lately begun a payment that is no payout's.
     fn is_paying_singly(&self) -> bool {
-        let is_single =
-            |it: &Built| it.plan.orders.iter().any(|it| !it.id.as_deref().is_some_and(is_batch));
-        let mut transfers = self.0.transfers.all().into_iter();
-        self.0.pool.borrow().proposals().any(|it| is_single(&it.built))
+        let mut transfers = self.all().into_iter();
+        Rc::strong_count(&self.posts.singles) > 1
             || transfers.any(|it| self.since(it.opened_at) < STALL && is_single(&it.built))
     }
 
-    async fn post(
-        &self,
-        inbox: Inbox,
-        note: &Note,
-        gives_way: bool,
-        is_paced: bool,
-    ) -> Result<(), WalletError> {
-        let part = &self.0.posts.inherited[usize::from(inbox.address().0.0[0]) * PARTS / 256];
+    async fn post(&self, inbox: Inbox, note: &Note, gives_way: bool, is_paced: bool) -> Result<()> {
+        let part = &self.posts.inherited[usize::from(inbox.address().0.0[0]) * PARTS / 256];
         let attempt = async |client: Client| {
             let share = if gives_way { Some(part.acquire().await) } else { None };
-            let pace = &self.0.posts.of_payouts;
+            let pace = &self.posts.of_payouts;
             let room =
                 if is_paced { Some(pace.room(|| self.is_paying_singly()).await) } else { None };
-            let permit = (share, self.0.posts.all.acquire().await);
+            let permit = (share, self.posts.all.acquire().await);
             let (was_stalled, start) = (self.is_stalled(&inbox.address()), self.now());
             let mut post = pin!(async {
                 let posted = client.post(inbox, note).await;
@@ -215,4 +210,17 @@ impl Wallet {
         };
         self.persist(attempt).await
     }
+
+    /// Counts a proposal of a single payment as begun, until the result is dropped.
+    pub fn announce(&self, built: &Built) -> Option<Rc<()>> {
+        is_single(built).then(|| Rc::clone(&self.posts.singles))
+    }
+
+    pub fn pace(&self) -> &Pace {
+        &self.posts.of_payouts
+    }
+}
+
+fn is_single(built: &Built) -> bool {
+    built.plan.orders.iter().any(|it| !it.id.as_deref().is_some_and(is_batch))
 }

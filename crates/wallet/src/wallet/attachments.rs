@@ -4,7 +4,10 @@
 //! the log is a name's value for good. Until then this copy's own is only offered, and is not shown.
 //! A watch-only copy keeps the terms of an invoice of its own that the log's would reopen.
 
-use crate::{Attachment, Wallet, WalletError};
+use thistle_books::{Attachment, WalletError};
+
+use super::Wallet;
+use crate::context::Result;
 
 /// The most that a name and its value hold together.
 pub const MAX_ATTACHMENT_BYTES: usize = 1024;
@@ -26,17 +29,17 @@ impl Wallet {
     /// The same, but the value waits for this copy's next record, and goes ahead of that.
     pub(crate) fn attach_later(&self, name: String, value: Vec<u8>) -> Result<bool, WalletError> {
         assert!(name.len() + value.len() <= MAX_ATTACHMENT_BYTES, "an attachment is small");
-        if self.read(|books| books.attachment(&name))?.is_some() {
+        if self.0.read(|books| books.attachment(&name))?.is_some() {
             return Ok(false);
         }
-        self.change(|books| books.offer(name, value))?;
+        self.0.change(|books| books.offer(name, value))?;
         self.0.progress.notify_all();
         Ok(true)
     }
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.
     pub fn attachment(&self, name: &str) -> Result<Option<Attachment>, WalletError> {
-        let attachment = self.read(|books| books.attachment(name))?;
+        let attachment = self.0.read(|books| books.attachment(name))?;
         Ok(attachment.filter(|it| it.is_archived || self.is_watch_only()))
     }
 
@@ -49,6 +52,6 @@ impl Wallet {
         // An earlier run may have offered it.
         self.hurry_archive();
         let shown = self.0.awaited_names.borrow_mut().entry(name.into()).or_default().clone();
-        self.until_told(&shown, || Ok(!self.0.awaited_names.borrow().contains_key(name))).await
+        self.0.until_told(&shown, || Ok(!self.0.awaited_names.borrow().contains_key(name))).await
     }
 }

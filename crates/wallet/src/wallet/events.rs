@@ -1,39 +1,42 @@
-//! Gives each decided record to the books, and their events to the parts that they concern.
+//! Gives each decided record to the books, and each event to the parts that it concerns.
 
-use thistle_books::Event;
+use std::rc::Rc;
+
+use futures_util::future::LocalBoxFuture;
 use thistle_books::log::Record;
 use thistle_books::payout::is_batch;
+use thistle_books::{Event, WalletError};
+use thistle_client::Client;
 use thistle_client::sync::Notify;
-use thistle_log::Cursor;
+use thistle_log::{Cursor, Halted};
 
-use crate::claim::Collector;
-use crate::moments::News;
-use crate::{Wallet, WalletError};
+use super::Parts;
+use crate::context::{Above, News, Notice, Result};
 
-impl Wallet {
+impl Parts {
     pub(super) fn fold(&self, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), WalletError> {
         let mut may_void_proposals = false;
         for entry in entries {
             let record = Record::decode(entry)?;
             may_void_proposals |= match &record {
-                Record::Intent(intent) => !self.0.pool.borrow().is_proposed(&intent.transaction),
+                Record::Intent(intent) => !self.dispatcher.pool().is_proposed(&intent.transaction),
                 Record::Stopped { .. } | Record::Payout(_) | Record::Old(_) => true,
                 Record::Fence | Record::Ended { is_burnt: true, .. } => true,
                 _ => false,
             };
             let own = match &record {
-                Record::Intent(intent) => self.0.pool.borrow_mut().conclude(&intent.transaction),
+                Record::Intent(intent) => self.dispatcher.conclude(&intent.transaction),
                 _ => None,
             };
             if matches!(record, Record::Lost { .. }) {
-                self.0.moments.see_loss(cursor.entries());
+                self.watching.moments().see_loss(cursor.entries());
             }
             let now_unix_ms = self.unix_ms();
-            self.enter(|books| books.fold(record, own.map(|it| it.built), now_unix_ms))?;
+            self.enter(|books| books.fold(record, own, now_unix_ms))?;
         }
         self.change(|books| books.save_cursor(cursor))?;
         if may_void_proposals {
-            self.drop_void_proposals()?;
+            self.dispatcher.drop_void_proposals()?;
         }
         if !entries.is_empty() {
             self.coins_changed();
@@ -41,50 +44,111 @@ impl Wallet {
         Ok(())
     }
 
-    /// Must follow each change to the books.
-    pub(crate) fn deliver(&self) -> Result<(), WalletError> {
-        let events = self.0.books.borrow_mut().take_events();
-        events.into_iter().try_for_each(|event| self.hear(event))
+    pub(super) fn run_log(self: &Rc<Self>) {
+        let owner = Owner(Rc::clone(self));
+        self.context.spawn(async |context| {
+            let cause = context.log.run(owner).await;
+            context.stop(cause.into());
+            Ok(())
+        });
     }
+}
 
+impl Above for Parts {
     fn hear(&self, event: Event) -> Result<(), WalletError> {
         match event {
             Event::Posted(sequence, posting) => {
-                if let Some(observer) = &*self.0.observer.borrow() {
-                    observer(&posting.entry(sequence, self.0.keys.network));
+                if let Some(observer) = &*self.observer.borrow() {
+                    observer(&posting.entry(sequence, self.keys.network));
                 }
             }
-            Event::Stopped(heard) => self.0.stop_observer.borrow().iter().for_each(|it| it(heard)),
+            Event::Stopped(heard) => self.stop_observer.borrow().iter().for_each(|it| it(heard)),
             Event::Shown(name) => {
-                self.0.awaited_names.borrow_mut().remove(&name).inspect(Notify::notify_all);
+                self.awaited_names.borrow_mut().remove(&name).inspect(Notify::notify_all);
             }
-            Event::Addresses => self.watch_inboxes()?,
-            Event::Parked(id) => Collector(self).adopt(id),
-            Event::Dropped(id, parked) => Collector(self).abandon(&id, parked)?,
-            Event::Unordered => self.0.moments.count_unordered(),
-            Event::Sum(sum) => self.0.moments.hear_of(sum.into()),
-            Event::Bound(key) => self.0.pool.borrow_mut().forget(&key),
+            Event::Addresses => self.watching.watch_inboxes()?,
+            Event::Parked(id) => self.receiving.adopt(id),
+            Event::Dropped(id, parked) => self.receiving.abandon(&id, parked)?,
+            Event::Unordered => self.watching.moments().count_unordered(),
+            Event::Sum(sum) => self.watching.moments().hear_of(sum.into()),
+            Event::Bound(key) => self.dispatcher.on_bound(&key),
             Event::Decided(open) => {
                 if !open.built.plan.orders.is_empty() {
                     let own = open.is_of_this_run().then(|| News::Decided(open.built.id()));
-                    self.0.moments.hear(own.unwrap_or(News::Spent));
+                    self.watching.moments().hear(own.unwrap_or(News::Spent));
                 }
                 if !open.is_of_this_run() || open.built.plan.ids().any(is_batch) {
-                    self.give_way_to(&open.built.plan.orders)?;
+                    self.orders.give_way_to(&open.built.plan.orders)?;
                 }
-                self.on_decided(open);
+                self.transfers.on_decided(open);
             }
             Event::Saved(id) => {
-                self.0.moments.hear(News::Final(id));
-                self.on_saved(&id);
+                self.watching.moments().hear(News::Final(id));
+                self.transfers.on_saved(&id);
                 self.coins_changed();
             }
-            Event::Told(id) => self.on_changed(&id),
+            Event::Told(id) => self.transfers.on_changed(&id),
             Event::Ended(id) => {
-                self.on_ended(&id);
+                self.transfers.on_ended(&id);
                 self.coins_changed();
             }
         }
         Ok(())
+    }
+
+    fn notice(&self, notice: Notice) {
+        match notice {
+            Notice::CoinsChanged => self.dispatcher.on_coins_changed(),
+            Notice::CaughtUp => self.transfers.finish_transfers(),
+            Notice::Read(began, length) => self.watching.moments().see_log(began, length),
+            Notice::Reopening => self.watching.on_reopening(),
+            Notice::Hinted if self.stays() => self.dispatcher.lead_early(),
+            Notice::Hinted => {}
+            Notice::Paid => self.dispatcher.on_paid(),
+            Notice::Answered => self.watching.freshness().count_answer(),
+            Notice::Proposed => self.watching.count_turn(),
+            Notice::Heard(news) => self.watching.moments().hear(news),
+        }
+    }
+
+    fn import_old(&self) -> LocalBoxFuture<'_, Result<(), WalletError>> {
+        Box::pin(self.old.import_old())
+    }
+
+    fn has_searched(&self) -> bool {
+        self.watching.freshness().has_searched()
+    }
+
+    fn look_for_funds(&self, is_afresh: bool) -> LocalBoxFuture<'_, Result<(), WalletError>> {
+        Box::pin(self.watching.look_for_funds(is_afresh))
+    }
+}
+
+struct Owner(Rc<Parts>);
+
+impl thistle_log::Owner for Owner {
+    fn client(&self) -> Client {
+        self.0.client()
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.0.unix_ms()
+    }
+
+    fn fold(&self, _: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted> {
+        // A stopped wallet never flushes, so a fold that fails half way leaves nothing on disk.
+        self.0.fold(entries, cursor).map_err(|error| self.halt(error))
+    }
+
+    fn use_fact(&self, entry: &[u8]) -> Result<(), Halted> {
+        let used = Record::decode(entry).and_then(|record| self.0.take_open(&record));
+        used.map(drop).map_err(|error| self.halt(error))
+    }
+}
+
+impl Owner {
+    fn halt(&self, error: WalletError) -> Halted {
+        self.0.stop(error);
+        Halted
     }
 }

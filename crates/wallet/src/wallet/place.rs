@@ -5,10 +5,12 @@
 //! grow as counts do, and have at most 15 digits, which JavaScript and spreadsheets keep.
 
 use borsh::BorshSerialize;
+use thistle_books::{Entry, Kind, WalletError};
 use thistle_client::yield_now;
 use thistle_crypto::hash;
 
-use crate::{Entry, Kind, Wallet, WalletError};
+use super::Wallet;
+use crate::context::Result;
 
 /// The count and the digest share these. Any smaller number is a plain count.
 const SHARED_BITS: u32 = 44;
@@ -63,7 +65,7 @@ impl Wallet {
     /// [durable](Wallet::durable) yet.
     pub async fn walk_history(&self, mut place: Place, count: u64) -> Result<Place, WalletError> {
         loop {
-            let entries = self.entries(place.count, count, ENTRIES_PER_READ)?;
+            let entries = self.0.entries(place.count, count, ENTRIES_PER_READ)?;
             if entries.is_empty() {
                 return Ok(place);
             }

@@ -1,9 +1,12 @@
 //! What a wallet knows of an invoice's terms and its past.
 
-use thistle_books::completion_by;
+use thistle_books::{
+    Attachment, COMPLETED_PREFIX, Completion, Past, Terms, WalletError, completion_by,
+};
 use thistle_money::Amount;
 
-use crate::{Attachment, COMPLETED_PREFIX, Completion, Past, Terms, Wallet, WalletError};
+use super::Wallet;
+use crate::context::Result;
 
 impl Wallet {
     /// Gives a rebuilt watch-only store back the `terms` of an invoice that is paid, if the log's would reopen it.
@@ -19,7 +22,7 @@ impl Wallet {
             && !Terms::of(&logged)?.is_covered_by(received)
         {
             let own = Attachment { value: terms.to_late_value(), is_archived: false, ..logged };
-            self.change(|books| books.show(&own))?;
+            self.0.change(|books| books.show(&own))?;
             self.0.progress.notify_all();
         }
         Ok(())
@@ -45,7 +48,7 @@ impl Wallet {
             (None, _) => Past::Unknown,
             (Some(_), None) => Past::Open,
             (Some(lines), Some(attachment)) => match completion_by(&attachment, &lines)? {
-                Past::Open if self.read(|books| Ok(books.may_hide_sale(&attachment)))? => {
+                Past::Open if self.0.read(|books| Ok(books.may_hide_sale(&attachment)))? => {
                     Past::Unknown
                 }
                 past => past,
@@ -58,7 +61,7 @@ impl Wallet {
     pub fn share_completion(&self, memo: &str, completion: Completion) -> Result<(), WalletError> {
         match self.past_of_invoice(memo)? {
             // A store that fills a gap only guesses at the pages' order.
-            Past::Completed(Completion::Payment(_)) if !self.has_filled_gaps() => Ok(()),
+            Past::Completed(Completion::Payment(_)) if !self.0.old.has_filled_gaps() => Ok(()),
             Past::Completed(known) if known == completion => Ok(()),
             _ => {
                 let value = borsh::to_vec(&completion).expect("memory takes any encoding");

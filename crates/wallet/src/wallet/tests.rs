@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use thistle_books::log::{Arrival, Income, Intent, Record};
-use thistle_books::{Built, Life, Order, Plan, Stop};
+use thistle_books::{Built, Kind, Life, Order, Payment, Plan, Seed, Stop};
 use thistle_crypto::{Hash, hash};
 use thistle_log::Cursor;
 use thistle_money::{Amount, Coin, Source, Steering, WalletKeys};
@@ -12,7 +12,8 @@ use thistle_store::short::{List, Text};
 use thistle_store::{MemoryStore, Store, Table};
 use thistle_world::World;
 
-use crate::{Config, Kind, Payment, Seed, Wallet};
+use super::Wallet;
+use crate::context::Config;
 
 const COINS: u32 = 24;
 const UNITS: u64 = 1000;
@@ -99,7 +100,7 @@ fn any_cut_of_a_log_folds_alike_and_pays_no_id_twice() {
         let whole = MemoryStore::new();
         let wallet = open(&mut world, &whole);
         let log = random_log(&world, &wallet, number);
-        wallet.fold(&log, &Cursor::default()).and(wallet.flush()).unwrap();
+        wallet.0.fold(&log, &Cursor::default()).and(wallet.flush()).unwrap();
 
         let (mut ids, mut gone) = (BTreeSet::new(), 0);
         for entry in wallet.history(COINS.into(), usize::MAX).unwrap() {
@@ -115,7 +116,7 @@ fn any_cut_of_a_log_folds_alike_and_pays_no_id_twice() {
                 // A run that dies with a cut half folded, and one that stores it.
                 for (entries, is_stored) in [(&cut[..cut.len() / 2], false), (cut, true)] {
                     let run = open(&mut world, &disk);
-                    run.fold(entries, &Cursor::default()).unwrap();
+                    run.0.fold(entries, &Cursor::default()).unwrap();
                     if is_stored {
                         run.flush().unwrap();
                     }

@@ -9,7 +9,7 @@
 //! 4. nothing that an earlier release may have done is in doubt.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
-//! to a person comes from [`Wallet::checked_balance`], which looks again, and asks after every coin.
+//! to a person comes from [`Wallet::checked_balance`](crate::Wallet::checked_balance), which looks again, and asks after every coin.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,14 +18,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::try_join;
-use thistle_books::Books;
+use thistle_books::{Books, WalletError};
 use thistle_client::sync::Notify;
 use thistle_protocol::Time;
 
-use crate::claim::Collector;
-use crate::log::Interest;
-use crate::search::Search;
-use crate::{Balance, Wallet, WalletError};
+use super::Watching;
+use super::search::Search;
+use crate::context::{Interest, Result};
+use crate::dispatcher::Balance;
+use crate::receiving::Outlook;
 
 /// The pause after a look, and what each waiting note or coin adds. A long one would outlast a caller's patience.
 const LOOK_GAP: Duration = Duration::from_millis(20);
@@ -81,7 +82,7 @@ enum Scope {
     Coins,
     /// The coins' own keys, with which other software may have signed. It follows a look for coins.
     Keys,
-    /// Income and spending of one [moment](crate::moments).
+    /// Income and spending of one [moment](crate::watching::moments).
     Moment,
 }
 
@@ -94,16 +95,6 @@ impl Scope {
 /// The beginning of a search.
 #[derive(Clone, Copy)]
 pub(crate) struct Start(u64);
-
-/// What a look has shown, from the best to the worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Outlook {
-    Complete,
-    /// A sync would find something, or some group did not answer.
-    Behind,
-    /// A stalled cell keeps it from telling whether a payment is final.
-    Hidden,
-}
 
 impl Freshness {
     pub fn new(books: &Books) -> Self {
@@ -152,68 +143,54 @@ impl Freshness {
     }
 }
 
-impl Wallet {
-    /// Whether this copy began from the seed alone, and has yet to find all that no stalled cell hides.
-    pub fn is_restoring(&self) -> bool {
-        self.0.books.borrow().totals.restoring
-    }
-
-    /// Whether this copy's last search left nothing open, and nothing has cast doubt on it. That says nothing of
-    /// later payments, or of the [amounts](Wallet::balance).
+impl Watching {
     pub fn was_up_to_date(&self) -> bool {
-        self.knows(&Scope::Coins, self.0.freshness.knows_the_past())
-            && !self.is_hidden(&Scope::Coins)
+        self.knows(&Scope::Coins, self.freshness.knows_the_past()) && !self.is_hidden(&Scope::Coins)
     }
 
-    /// Whether nothing but cheats' undecided notes keeps this copy from being up to date. They may do so for good.
     pub fn lacks_only_undecided_notes(&self) -> bool {
-        self.0.claims.has_undecided(None)
-            && self.knows(&Scope::Coins, self.0.freshness.knows_the_past())
-            && !self.hides_records()
+        self.receiving.has_undecided(None)
+            && self.knows(&Scope::Coins, self.freshness.knows_the_past())
+            && !self.receiving.hides_records()
     }
 
     /// Has a head decided, after which no intent of an earlier run can come back.
-    pub(crate) async fn confirm_log(&self) -> Result<(), WalletError> {
+    pub(super) async fn confirm_log(&self) -> Result<()> {
         self.hurry_archive();
-        self.0.log.confirm().await?;
-        self.0.freshness.has_confirmed.set(true);
-        self.finish_transfers();
+        self.log.confirm().await?;
+        self.freshness.has_confirmed.set(true);
+        self.transfers.finish_transfers();
         Ok(())
     }
 
     fn is_hidden(&self, scope: &Scope) -> bool {
-        self.0.claims.has_undecided(scope.memo())
+        self.receiving.has_undecided(scope.memo())
             || match scope {
-                Scope::Coins => self.hides_records(),
-                _ => self.may_hide_payments(scope.memo()),
+                Scope::Coins => self.receiving.hides_records(),
+                _ => self.receiving.may_hide_payments(scope.memo()),
             }
     }
 
     fn knows(&self, scope: &Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(books.doubted_coins == 0));
         knows_the_past
-            && self.0.claims.are_all_answered(scope.memo())
+            && self.receiving.are_all_answered(scope.memo())
             && (*scope != Scope::Coins || are_coins_checked() == Ok(true))
     }
 
-    /// The balance, which is `complete` only if the network has confirmed it since this call began.
-    ///
-    /// An online wallet learns what it has missed. Any other only looks, and leaves the rest to a sync.
-    /// With thousands of coins or waiting notes, it takes up to 4 times the `patience` while answers keep coming.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
-        let (client, answers) = (self.client(), &self.0.freshness.answers);
+        let (client, answers) = (self.client(), &self.freshness.answers);
         let mut check = pin!(self.check_balance(patience));
         loop {
             let before = answers.get();
             if let Some(balance) = client.timeout(patience, &mut check).await {
                 return balance;
             } else if answers.get() - before < STEADY_ANSWERS {
-                return self.balance().into();
+                return self.dispatcher.balance().into();
             }
         }
     }
 
-    /// Whether this copy has every payment to the wallet, and all that its copies have paid. It asks after no coin.
     pub async fn has_caught_up(&self, patience: Duration) -> bool {
         self.confirm(&Scope::Coins, patience).await == Outlook::Complete
     }
@@ -225,7 +202,7 @@ impl Wallet {
         if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
             outlook = Outlook::Behind;
         }
-        let mut balance = self.balance();
+        let mut balance = self.dispatcher.balance();
         let has_only_income = self.entries_made() > asked_at && !self.has_spent_since(start);
         if outlook == Outlook::Complete && self.is_online() && has_only_income {
             match self.client().timeout(deadline - self.now(), self.balance_by_log()).await {
@@ -251,19 +228,16 @@ impl Wallet {
         let check = async {
             match self.is_online() {
                 true => self.look_by(&Scope::Keys, deadline).await,
-                false => self.glance_at_coins().await == Ok(true),
+                false => self.dispatcher.glance_at_coins().await == Ok(true),
             }
         };
         self.client().timeout(deadline - self.now(), check).await == Some(true)
     }
 
-    /// Whether the history holds every incoming payment, and the network can be reached now.
     pub async fn has_all_receipts(&self, patience: Duration) -> bool {
         self.confirm(&Scope::Receipts, patience).await == Outlook::Complete
     }
 
-    /// The same for the payments with one memo. An online wallet waits for no note that is known to have
-    /// another.
     pub async fn has_receipts_with(&self, memo: &str, patience: Duration) -> bool {
         self.confirm(&Scope::Memo(memo.to_owned()), patience).await == Outlook::Complete
     }
@@ -284,11 +258,11 @@ impl Wallet {
     }
 
     /// A glance passes over stalled cells, so it is repeated if one reopens meanwhile.
-    async fn glance(&self) -> Result<Outlook, WalletError> {
+    async fn glance(&self) -> Result<Outlook> {
         loop {
-            let start = self.0.freshness.start();
+            let start = self.freshness.start();
             let outlook = Search::new(self).glance().await?;
-            if !self.0.freshness.has_lapsed_since(start) {
+            if !self.freshness.has_lapsed_since(start) {
                 return Ok(outlook);
             }
         }
@@ -296,7 +270,7 @@ impl Wallet {
 
     /// A look that fails raises a doubt, which only a search that begins later can end.
     async fn await_look(&self, scope: &Scope, patience: Duration) -> bool {
-        let (freshness, deadline) = (&self.0.freshness, self.now() + patience);
+        let (freshness, deadline) = (&self.freshness, self.now() + patience);
         let is_hopeless = || self.is_hidden(scope);
         let is_confirmed = || self.knows(scope, freshness.knows_the_past()) && !is_hopeless();
         let is_closed =
@@ -309,23 +283,22 @@ impl Wallet {
         self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
     }
 
-    pub(crate) async fn look_for_moment(&self, deadline: Time) -> bool {
+    pub(super) async fn look_for_moment(&self, deadline: Time) -> bool {
         self.look_by(&Scope::Moment, deadline).await
     }
 
     /// Waits for the end of a look that begins after this call. False if some coin had no answer.
     async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
-        let looks =
-            Rc::clone(self.0.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
+        let looks = Rc::clone(self.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
         let number = looks.begun.get() + 1;
         looks.deadline.update(|it| it.max(deadline));
         looks.wanted.update(|wanted| wanted.max(number));
         if !looks.has_task.replace(true) {
             let (scope, looks) = (scope.clone(), Rc::clone(&looks));
-            self.spawn(async move |wallet| {
-                wallet.keep_looking(&scope, &looks).await;
+            self.spawn(async move |this| {
+                this.keep_looking(&scope, &looks).await;
                 looks.has_task.set(false);
-                wallet.0.freshness.looks.borrow_mut().remove(&scope);
+                this.freshness.looks.borrow_mut().remove(&scope);
                 Ok(())
             });
         }
@@ -342,34 +315,34 @@ impl Wallet {
                 looks.answered.set(looks.begun.get());
             }
             if items.is_err() && *scope != Scope::Keys {
-                self.0.freshness.doubt();
+                self.freshness.doubt();
             }
             let excess = items.unwrap_or(0).saturating_sub(FREE_ITEMS);
             let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * u32::try_from(excess).unwrap_or(u32::MAX);
             looks.ended.set(looks.begun.get());
             looks.has_ended.notify_all();
-            self.0.progress.notify_all();
+            self.progress.notify_all();
             self.client().sleep(gap.min(MAX_LOOK_GAP)).await;
         }
     }
 
     /// Returns how many waiting notes or coins it has asked after.
-    async fn look_once(&self, scope: &Scope, deadline: Time) -> Result<u64, WalletError> {
+    async fn look_once(&self, scope: &Scope, deadline: Time) -> Result<u64> {
         let search = Search::new(self);
         Ok(match scope {
             Scope::News => {
                 let found = search.find_news(None, Interest::Receipts).await;
-                let open_memos = Collector(self).open_memos().await?;
+                let open_memos = self.receiving.open_memos().await?;
                 // The history shows an entry only once it is on disk.
                 self.durable().await?;
-                self.0.freshness.open_memos.replace(open_memos);
+                self.freshness.open_memos.replace(open_memos);
                 found.map(|()| 0)?
             }
             Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
             Scope::Receipts => search.find_receipts(Interest::Receipts).await? as u64,
             Scope::Coins => {
                 let confirm = async {
-                    let is_needless = self.0.freshness.has_confirmed.get() || self.is_watch_only();
+                    let is_needless = self.freshness.has_confirmed.get() || self.is_watch_only();
                     if is_needless { Ok(()) } else { self.confirm_log().await }
                 };
                 let (notes, ()) = try_join(search.find_receipts(Interest::Money), confirm).await?;
@@ -377,11 +350,32 @@ impl Wallet {
             }
             Scope::Moment => self.renew_moment().await.map(|()| 0)?,
             Scope::Keys => {
-                let checked =
-                    self.client().timeout(deadline - self.now(), self.check_coins(None)).await;
+                let checked = self
+                    .client()
+                    .timeout(deadline - self.now(), self.dispatcher.check_coins(None))
+                    .await;
                 checked.filter(|it| *it == Ok(0)).ok_or(WalletError::Unavailable)??;
                 self.read(|books| Ok(books.totals.unspent_coins))?
             }
         })
+    }
+
+    /// What was out of reach may hold notes. But a lost machine changes the list for minutes, and every online wallet
+    /// would search anew each time. So only one that could find more does.
+    pub fn on_reopening(&self) {
+        let is_concerned = !self.keys.is_new_seed
+            || self.receiving.hides_records()
+            || self.receiving.count_stalled() + self.receiving.count_waiting() > 0
+            || self.transfers.unsaved().iter().any(|it| !it.is_of_this_run());
+        if is_concerned {
+            self.freshness.doubt();
+        }
+    }
+
+    /// Nobody has paid new keys before they were made.
+    pub fn date_birth(&self) {
+        if self.freshness.knows_the_past() {
+            self.books.borrow_mut().set_listed_at(self.unix_ms());
+        }
     }
 }

@@ -13,21 +13,18 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use futures_util::future::{join, join_all, join3, try_join_all};
-use thistle_books::Claim;
+use thistle_books::{Claim, WalletError};
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
-use crate::claim::{Collector, Cue};
-use crate::freshness::Outlook;
-use crate::log::Interest;
-use crate::moments::News;
-use crate::pool::Bid;
-use crate::{Wallet, WalletError};
+use super::Watching;
+use crate::context::{Interest, News, Result};
+use crate::receiving::{Cue, Outlook};
 
 /// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
-type Listing = (u32, Arc<Receiver>, (Vec<Note>, Result<(), WalletError>));
+type Listing = (u32, Arc<Receiver>, (Vec<Note>, Result<()>));
 
 /// How a search ends with the log.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,58 +39,58 @@ pub(crate) enum LogCheck {
 }
 
 pub(crate) struct Search<'a> {
-    wallet: &'a Wallet,
+    watching: &'a Watching,
     /// The claims that it has tried in vain.
     unanswered: RefCell<BTreeSet<Hash>>,
 }
 
 /// The attempt begins at once, and goes on if the result is dropped.
 fn take_listed(
-    wallet: &Wallet,
+    watching: &Watching,
     receiver: Arc<Receiver>,
     claim: Claim,
-) -> impl Future<Output = Result<(), WalletError>> {
-    wallet.start(async move |wallet| {
-        let _permit = Collector(&wallet).permit().await;
-        Collector(&wallet).take(&receiver, claim, Cue::Listing).await
+) -> impl Future<Output = Result<()>> {
+    watching.start(async move |watching| {
+        let _permit = watching.receiving.permit().await;
+        watching.receiving.take(&receiver, claim, Cue::Listing).await
     })
 }
 
 impl<'a> Search<'a> {
-    pub fn new(wallet: &'a Wallet) -> Self {
-        Self { wallet, unanswered: RefCell::default() }
+    pub fn new(watching: &'a Watching) -> Self {
+        Self { watching, unanswered: RefCell::default() }
     }
 
     /// Whether the log has brought a note since the search tried them, as it may whenever this copy writes
     /// to it. An online wallet tries such a note by itself.
     pub fn has_left_notes(&self) -> bool {
         let is_untried = |id| !self.unanswered.borrow().contains(id);
-        !self.wallet.is_online() && self.wallet.0.claims.unanswered().iter().any(is_untried)
+        !self.watching.is_online() && self.watching.receiving.unanswered().iter().any(is_untried)
     }
 
     /// The whole search. It fails if an inbox or the log is out of reach, but does the rest first.
-    pub async fn run(&self, log_check: LogCheck) -> Result<(), WalletError> {
-        let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
-        wallet.begin_finishing();
-        let (start, start_unix_ms) = (freshness.start(), wallet.unix_ms());
+    pub async fn run(&self, log_check: LogCheck) -> Result<()> {
+        let (watching, freshness) = (self.watching, &self.watching.freshness);
+        watching.transfers.begin_finishing();
+        let (start, start_unix_ms) = (freshness.start(), watching.unix_ms());
         let found = self.collect_for(log_check).await;
-        self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
-        wallet.heed_stalls()?;
+        self.unanswered.replace(watching.receiving.unanswered().into_iter().collect());
+        watching.heed_stalls()?;
         found.inspect_err(|_| freshness.doubt())?;
         let check = async {
             // The log comes after the credits, so that no spending is missing that came before one.
-            if wallet.is_watch_only() || log_check == LogCheck::Read {
-                wallet.catch_up(Interest::Money).await?;
+            if watching.is_watch_only() || log_check == LogCheck::Read {
+                watching.catch_up(Interest::Money).await?;
             } else if log_check == LogCheck::Confirm {
-                wallet.confirm_log().await?;
+                watching.confirm_log().await?;
             }
-            if !wallet.is_online() && !wallet.is_watch_only() {
-                wallet.await_transfers(|| wallet.moving_transfers()).await?;
+            if !watching.is_online() && !watching.is_watch_only() {
+                watching.await_transfers(|| watching.dispatcher.moving_transfers()).await?;
             }
             self.check_spending().await?;
-            let is_answered = wallet.0.claims.are_all_answered(None);
-            let is_hidden = wallet.0.claims.may_be_final(None);
-            wallet.change(|books| {
+            let is_answered = watching.receiving.are_all_answered(None);
+            let is_hidden = watching.receiving.may_be_final(None);
+            watching.change(|books| {
                 books.totals.restoring &= !is_answered || books.doubted_coins > 0;
                 if is_answered {
                     books.end_first_listing();
@@ -103,23 +100,24 @@ impl<'a> Search<'a> {
                     books.reveal_unparked_claims();
                 }
             })?;
-            if !wallet.is_restoring() {
+            if !watching.is_restoring() {
                 freshness.searched_from(start);
-                wallet.0.progress.notify_all();
+                watching.progress.notify_all();
             }
             Ok::<_, WalletError>(())
         };
         if log_check == LogCheck::Read {
-            wallet.hurry_archive();
+            watching.hurry_archive();
         }
         check.await.inspect_err(|_| freshness.doubt())
     }
 
     /// What a reading of the log leaves to be asked about the wallet's own money.
-    pub async fn check_spending(&self) -> Result<(), WalletError> {
-        let wallet = self.wallet;
-        let (coins, transfers) = join(wallet.check_old_coins(), wallet.check_transfers()).await;
-        coins.and(transfers).and(wallet.heed_stalls())
+    pub async fn check_spending(&self) -> Result<()> {
+        let watching = self.watching;
+        let (coins, transfers) =
+            join(watching.old.check_old_coins(), watching.transfers.check_transfers()).await;
+        coins.and(transfers).and(watching.heed_stalls())
     }
 
     /// Credits every payment that was final when this began, for a wallet that watches its inboxes. Returns
@@ -127,35 +125,31 @@ impl<'a> Search<'a> {
     ///
     /// A payment may be final although its push was lost, its attempt here is still under way, or it was
     /// contested when last tried.
-    pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize, WalletError> {
-        let (wallet, collector) = (self.wallet, Collector(self.wallet));
-        let (open, parked) = (collector.open_claims()?, collector.waiting_claims()?);
+    pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize> {
+        let (watching, receiving) = (self.watching, &self.watching.receiving);
+        let (open, parked) = (receiving.open_claims()?, receiving.waiting_claims()?);
         let parked = parked.iter().filter(|id| open.binary_search(id).is_ok()).count();
         let (listed, retried) =
-            join(self.find_news(Some(&open), interest), collector.retry(open.clone())).await;
+            join(self.find_news(Some(&open), interest), receiving.retry(open.clone())).await;
         listed.and(retried)?;
         // The history shows an entry only once it is on disk.
-        wallet.durable().await.map(|()| parked)
+        watching.durable().await.map(|()| parked)
     }
 
     /// The same for the payments with one memo, after [`Self::find_news`].
-    pub async fn find_receipts_with(&self, memo: &str) -> Result<usize, WalletError> {
-        let collector = Collector(self.wallet);
-        let tried = collector.retry_with(memo).await?;
-        self.wallet.durable().await.map(|()| tried)
+    pub async fn find_receipts_with(&self, memo: &str) -> Result<usize> {
+        let receiving = &self.watching.receiving;
+        let tried = receiving.retry_with(memo).await?;
+        self.watching.durable().await.map(|()| tried)
     }
 
     /// Tries the notes that this run has not met, and reads the log. Given the claims that were `open`
     /// before, it also tries those that the watch meets meanwhile, which the listings leave out.
-    pub async fn find_news(
-        &self,
-        open: Option<&[Hash]>,
-        interest: Interest<'_>,
-    ) -> Result<(), WalletError> {
+    pub async fn find_news(&self, open: Option<&[Hash]>, interest: Interest<'_>) -> Result<()> {
         let mut done = BTreeSet::new();
         // The log may tell of more addresses.
         while let numbers @ [_, ..] =
-            &Vec::from_iter(self.wallet.address_numbers()?.filter(|it| done.insert(*it)))[..]
+            &Vec::from_iter(self.watching.address_numbers()?.filter(|it| done.insert(*it)))[..]
         {
             self.find_new_notes(numbers, open, interest).await?;
         }
@@ -167,59 +161,54 @@ impl<'a> Search<'a> {
         numbers: &[u32],
         open: Option<&[Hash]>,
         interest: Interest<'_>,
-    ) -> Result<(), WalletError> {
-        let (wallet, collector) = (self.wallet, Collector(self.wallet));
+    ) -> Result<()> {
+        let (watching, receiving) = (self.watching, &self.watching.receiving);
         let listed = self.list_new_notes(numbers).await?;
         let mut met = Vec::new();
         if let Some(open) = open {
-            met = collector.open_claims()?;
+            met = receiving.open_claims()?;
             met.retain(|id| open.binary_search(id).is_err());
         }
         let claims =
-            listed.into_iter().map(|(receiver, claim)| take_listed(wallet, receiver, claim));
+            listed.into_iter().map(|(receiver, claim)| take_listed(watching, receiver, claim));
         let (claimed, retried, caught_up) =
-            join3(try_join_all(claims), collector.retry(met), wallet.catch_up(interest)).await;
+            join3(try_join_all(claims), receiving.retry(met), watching.catch_up(interest)).await;
         claimed.and(retried).and(caught_up)
     }
 
     /// Gives an attempt to each note that this run has not met.
-    pub async fn take_new_notes(&self) -> Result<(), WalletError> {
+    pub async fn take_new_notes(&self) -> Result<()> {
         self.begin_new_notes().await?.await
     }
 
     /// The same, but it returns once they are listed, with the end of their attempts.
-    pub async fn begin_new_notes(
-        &self,
-    ) -> Result<impl Future<Output = Result<(), WalletError>>, WalletError> {
-        let listed = self.list_new_notes(&Vec::from_iter(self.wallet.address_numbers()?)).await?;
+    pub async fn begin_new_notes(&self) -> Result<impl Future<Output = Result<()>>> {
+        let listed = self.list_new_notes(&Vec::from_iter(self.watching.address_numbers()?)).await?;
         let take = |(receiver, claim): (_, Claim)| {
-            self.wallet.0.moments.hear(News::Note { claim: claim.id(), is_pushed: false });
-            take_listed(self.wallet, receiver, claim)
+            self.watching.moments.hear(News::Note { claim: claim.id(), is_pushed: false });
+            take_listed(self.watching, receiver, claim)
         };
         Ok(try_join_all(listed.into_iter().map(take)).map_ok(drop))
     }
 
-    async fn list_new_notes(
-        &self,
-        numbers: &[u32],
-    ) -> Result<Vec<(Arc<Receiver>, Claim)>, WalletError> {
-        let wallet = self.wallet;
+    async fn list_new_notes(&self, numbers: &[u32]) -> Result<Vec<(Arc<Receiver>, Claim)>> {
+        let watching = self.watching;
         let list = async |&number| {
-            let has_met = |note| wallet.0.claims.has_met(number, note);
-            let (notes, listed) = wallet.list_notes(number, has_met, false).await;
+            let has_met = |note| watching.receiving.has_met(number, note);
+            let (notes, listed) = watching.list_notes(number, has_met, false).await;
             listed.map(|()| (number, notes))
         };
         let listings = try_join_all(numbers.iter().map(list)).await?.into_iter();
         let claims = listings.filter(|(_, notes)| !notes.is_empty()).flat_map(|(number, notes)| {
-            let receiver = Arc::new(wallet.0.keys.view.receiver(number));
+            let receiver = Arc::new(watching.keys.view.receiver(number));
             notes.into_iter().map(move |note| (Arc::clone(&receiver), Claim::new(number, note)))
         });
         Ok(claims.collect())
     }
 
     /// What a search would find. It changes nothing on the network.
-    pub async fn glance(&self) -> Result<Outlook, WalletError> {
-        let (wallet, mut done, mut listed) = (self.wallet, BTreeSet::new(), Vec::new());
+    pub async fn glance(&self) -> Result<Outlook> {
+        let (watching, mut done, mut listed) = (self.watching, BTreeSet::new(), Vec::new());
         // The log comes second, since another copy may be moving a note there. It may tell of more addresses.
         while let listings @ [_, ..] = &mut self.list(&done, false).await?[..] {
             for (number, _, (notes, result)) in listings {
@@ -227,47 +216,48 @@ impl<'a> Search<'a> {
                 done.insert(*number);
                 listed.extend(notes.drain(..).map(|note| Claim::new(*number, note)));
             }
-            wallet.glance_at_log(Interest::Money).await?;
+            watching.glance_at_log(Interest::Money).await?;
         }
         let (claims, spending) =
-            join(Collector(wallet).glance(listed), self.check_spending()).await;
-        let past = if wallet.is_restoring() { Outlook::Behind } else { Outlook::Complete };
+            join(watching.receiving.glance(listed), self.check_spending()).await;
+        let past = if watching.is_restoring() { Outlook::Behind } else { Outlook::Complete };
         spending.and(claims).map(|claims| claims.max(past))
     }
 
     /// Lists the inboxes of the addresses whose numbers are not in `done`. Most payments go to the main address, so only
     /// that is worth more messages to a caller who `is_hurried`.
-    async fn list(
-        &self,
-        done: &BTreeSet<u32>,
-        is_hurried: bool,
-    ) -> Result<Vec<Listing>, WalletError> {
-        let keys = &self.wallet.0.keys;
+    async fn list(&self, done: &BTreeSet<u32>, is_hurried: bool) -> Result<Vec<Listing>> {
+        let keys = &self.watching.keys;
         let list = async |number| {
             let receiver = Arc::new(keys.view.receiver(number));
             (
                 number,
                 receiver,
-                self.wallet.list_notes(number, |_| false, is_hurried && number == 0).await,
+                self.watching.list_notes(number, |_| false, is_hurried && number == 0).await,
             )
         };
-        Ok(join_all(self.wallet.address_numbers()?.filter(|it| !done.contains(it)).map(list)).await)
+        Ok(join_all(self.watching.address_numbers()?.filter(|it| !done.contains(it)).map(list))
+            .await)
     }
 
     /// Gives every note an attempt, whether it is in an inbox, in the log or parked.
-    pub async fn collect(&self) -> Result<(), WalletError> {
+    pub async fn collect(&self) -> Result<()> {
         self.collect_for(LogCheck::Read).await
     }
 
-    async fn collect_for(&self, log_check: LogCheck) -> Result<(), WalletError> {
-        let (wallet, collector) = (self.wallet, Collector(self.wallet));
+    async fn collect_for(&self, log_check: LogCheck) -> Result<()> {
+        let (watching, receiving) = (self.watching, &self.watching.receiving);
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
-        let (mut listing, mut place) =
-            (pin!(self.list(&none, !wallet.is_online())), Some(wallet.head_the_line()));
+        let (mut listing, mut place) = (
+            pin!(self.list(&none, !watching.is_online())),
+            Some(watching.receiving.head_the_line()),
+        );
         // The import takes a settled note for the work of an earlier release.
-        let is_far_behind = wallet.is_server() || wallet.is_restoring() || !wallet.is_imported()?;
+        let is_far_behind =
+            watching.is_server() || watching.is_restoring() || !watching.is_imported()?;
         let patience = if is_far_behind { Duration::ZERO } else { LISTING_PATIENCE };
-        let (mut listings, mut read) = match wallet.client().timeout(patience, &mut listing).await {
+        let (mut listings, mut read) = match watching.client().timeout(patience, &mut listing).await
+        {
             Some(listings) => (listings, Ok(())),
             None => join(listing, self.read_log()).await,
         };
@@ -282,14 +272,14 @@ impl<'a> Search<'a> {
                 for note in notes {
                     let claim = Claim::new(number, note);
                     tried.insert(claim.id());
-                    claims.push(take_listed(wallet, Arc::clone(&receiver), claim));
+                    claims.push(take_listed(watching, Arc::clone(&receiver), claim));
                 }
             }
             // A note is logged before it is cleared, so a reading that follows the listing finds
             // whatever another copy has taken out of the inbox.
             let will_write = !claims.is_empty() || log_check == LogCheck::Confirm && !is_far_behind;
-            if will_write && !wallet.is_online() {
-                wallet.lead_soon();
+            if will_write && !watching.is_online() {
+                watching.lead_soon();
             }
             let reading = async {
                 let _place = place.take();
@@ -302,41 +292,35 @@ impl<'a> Search<'a> {
         }
         drop(place);
         if read.is_ok() {
-            collector.find_treasury()?;
+            receiving.find_treasury()?;
         }
         if read.is_err() && result.is_err() {
             // The parked claims may be thousands, and each would wait out its own time-out.
             return read;
         }
         let result = read.and(result);
-        let mut parked = collector.waiting_claims()?;
+        let mut parked = receiving.waiting_claims()?;
         parked.retain(|id| tried.insert(*id));
-        collector.retry(parked).await?;
+        receiving.retry(parked).await?;
         self.retry_unanswered(tried.len()).await.and(result)
     }
 
     /// Tries the claims that have no answer, for as long as there are fewer than `before`.
-    pub async fn retry_unanswered(&self, mut before: usize) -> Result<(), WalletError> {
+    pub async fn retry_unanswered(&self, mut before: usize) -> Result<()> {
         loop {
-            let ids = self.wallet.0.claims.unanswered();
+            let ids = self.watching.receiving.unanswered();
             if ids.is_empty() || ids.len() >= before {
                 return Ok(());
             }
             before = ids.len();
-            Collector(self.wallet).retry(ids).await?;
+            self.watching.receiving.retry(ids).await?;
         }
     }
 
     /// Folds all that was decided before this call. No listed note is credited meanwhile.
-    async fn read_log(&self) -> Result<(), WalletError> {
-        let (wallet, readings) = (self.wallet, &self.wallet.0.claims.log_readings);
-        readings.update(|count| count + 1);
-        if wallet.0.pool.borrow().bid == Bid::WithReading {
-            wallet.lead_early();
-        }
-        let read = wallet.catch_up(Interest::Watchers).await;
-        readings.update(|count| count - 1);
-        wallet.0.progress.notify_all();
-        read
+    async fn read_log(&self) -> Result<()> {
+        let watching = self.watching;
+        watching.dispatcher.on_reading();
+        watching.receiving.credit_after(watching.catch_up(Interest::Watchers)).await
     }
 }

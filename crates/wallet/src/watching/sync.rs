@@ -4,21 +4,24 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
+use thistle_books::{Kind, WalletError};
 use thistle_protocol::Time;
 
-use crate::probe::CoinSurvey;
-use crate::search::{LogCheck, Search};
-use crate::tending::MAX_MERGES;
-use crate::transfer::Transfer;
-use crate::{Balance, Kind, Waiting, Wallet, WalletError};
+use super::Watching;
+use super::search::{LogCheck, Search};
+use crate::context::Result;
+use crate::dispatcher::{Balance, CoinSurvey, MAX_MERGES};
+use crate::transfers::{Transfer, Waiting};
 
-/// How long a sync waits for background work that shows no progress.
-pub(crate) const STALL: Duration = Duration::from_secs(10);
+const FEW_COINS: u64 = 64;
+
+/// An online wallet whose look takes longer than this syncs instead.
+const LOOK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a sync did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
-    /// What the wallet had at one moment of the sync. [`Wallet::balance`] may count later spending.
+    /// What the wallet had at one moment of the sync. [`Wallet::balance`](crate::Wallet::balance) may count later spending.
     pub balance: Balance,
     /// Incoming payments that this copy learnt are final.
     pub received: u64,
@@ -33,41 +36,39 @@ pub struct SyncReport {
     pub stalled_notes: u64,
 }
 
-impl Wallet {
-    /// Claims what is in the inboxes, finishes interrupted payments, learns what other copies have
-    /// done, merges some dust, logs all that, and asks after every coin. What is out of reach does not stop the rest.
-    pub async fn sync(&self) -> Result<SyncReport, WalletError> {
-        self.run(async |wallet| {
-            wallet.check_unrescued()?;
-            wallet.wake();
-            let start = wallet.progress();
+impl Watching {
+    pub async fn sync(&self) -> Result<SyncReport> {
+        self.run(async |this| {
+            this.check_unrescued()?;
+            this.transfers.wake();
+            let start = this.progress();
             let mut survey = None;
-            let mut report = wallet.sync_now(LogCheck::Confirm, Some(&mut survey)).await?;
+            let mut report = this.sync_now(LogCheck::Confirm, Some(&mut survey)).await?;
             // A command ends with its sync, and must not leave a cancel half done.
-            if wallet.count_cancels()? > 0 {
-                wallet.wait_while_progressing(|| wallet.count_cancels()).await?;
-                wallet.durable().await?;
+            if this.orders.count_cancels()? > 0 {
+                this.wait_while_progressing(|| this.orders.count_cancels()).await?;
+                this.durable().await?;
             }
-            if wallet.count_orders() > 0 {
-                wallet.wait_while_progressing(|| Ok(wallet.count_orders())).await?;
+            if this.orders.count_orders() > 0 {
+                this.wait_while_progressing(|| Ok(this.orders.count_orders())).await?;
                 report = SyncReport {
                     received: report.received,
-                    ..wallet.sync_now(LogCheck::Confirm, None).await?
+                    ..this.sync_now(LogCheck::Confirm, None).await?
                 };
-                report.unfinished += wallet.count_orders();
+                report.unfinished += this.orders.count_orders();
             }
-            let unchecked = wallet.check_coins(survey).await;
+            let unchecked = this.dispatcher.check_coins(survey).await;
             if unchecked != Ok(0) {
-                wallet.0.freshness.doubt();
+                this.freshness.doubt();
             }
             report.unfinished += unchecked?;
-            report.balance = wallet.balance().into();
-            if wallet.was_up_to_date() {
-                let entries = wallet.entries_made();
-                let collected = wallet.collect_up_to_spending(start).await;
-                report.balance = collected.inspect_err(|_| wallet.0.freshness.doubt())?;
-                report.received += wallet.received_since(entries)?;
-                report.unknown_notes = wallet.0.claims.count_unknown();
+            report.balance = this.dispatcher.balance().into();
+            if this.was_up_to_date() {
+                let entries = this.entries_made();
+                let collected = this.collect_up_to_spending(start).await;
+                report.balance = collected.inspect_err(|_| this.freshness.doubt())?;
+                report.received += this.received_since(entries)?;
+                report.unknown_notes = this.receiving.count_unknown();
                 report.unfinished += report.unknown_notes;
             }
             Ok(report)
@@ -75,10 +76,8 @@ impl Wallet {
         .await
     }
 
-    /// A [sync](Wallet::sync) that wakes no order and waits for none, for a request that may yet be refused.
-    /// It finishes only the payments that the log has decided, and checks no balance.
-    pub async fn refresh(&self) -> Result<SyncReport, WalletError> {
-        self.run(async |wallet| wallet.sync_now(LogCheck::Confirm, None).await).await
+    pub async fn refresh(&self) -> Result<SyncReport> {
+        self.run(async |this| this.sync_now(LogCheck::Confirm, None).await).await
     }
 
     /// A caller that will ask after the coins may get a `survey` of them, which costs no time beside the last writes.
@@ -86,19 +85,19 @@ impl Wallet {
         &self,
         log_check: LogCheck,
         survey: Option<&mut Option<CoinSurvey>>,
-    ) -> Result<SyncReport, WalletError> {
+    ) -> Result<SyncReport> {
         let first_sequence = self.read(|books| Ok(books.totals.last_sequence))?;
-        let (mut search, start) = (Search::new(self), self.0.freshness.start());
+        let (mut search, start) = (Search::new(self), self.freshness.start());
         let mut result = search.run(log_check).await;
-        if result.is_ok() && self.0.freshness.has_lapsed_since(start) {
+        if result.is_ok() && self.freshness.has_lapsed_since(start) {
             search = Search::new(self);
             result = search.run(log_check).await;
         }
-        let tried = self.0.transfers.all();
+        let tried = self.transfers.all();
         if result.is_ok() {
             // An idle sync moves no money.
             let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
-            self.thaw().await?;
+            self.dispatcher.thaw().await?;
             self.merge_some_dust(merges).await?;
             let surveying = async {
                 if let Some(survey) = survey {
@@ -113,37 +112,49 @@ impl Wallet {
         let mut due = self.now();
         if result.is_ok() && !self.is_online() && !self.is_watch_only() {
             // Taking the turn may have brought what another copy has just begun.
-            self.finish_transfers();
+            self.transfers.finish_transfers();
             due = self.await_transfers(|| self.untried_transfers(&tried)).await?;
         }
         // An online wallet's search does not wait for these, and a turn may have brought more.
-        let has_waited = self.is_watch_only() || !(self.is_online() || self.0.transfers.has_idle());
-        if result.is_ok() && !has_waited && self.inherited_transfers() > 0 {
-            self.finish_transfers();
-            due = self.await_transfers(|| self.inherited_transfers()).await?;
+        let has_waited = self.is_watch_only() || !(self.is_online() || self.transfers.has_idle());
+        if result.is_ok() && !has_waited && self.transfers.inherited_transfers() > 0 {
+            self.transfers.finish_transfers();
+            due = self.await_transfers(|| self.transfers.inherited_transfers()).await?;
             result = self.archive().await;
         }
         self.durable().await?;
         result?;
-        let unknown_notes = self.0.claims.count_unknown();
+        let unknown_notes = self.receiving.count_unknown();
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
-        let open = (self.transfers_in_flight() - self.transfers_after(due).count()) as u64;
+        let open =
+            (self.dispatcher.transfers_in_flight() - self.transfers_after(due).count()) as u64;
         Ok(SyncReport {
-            balance: self.balance().into(),
+            balance: self.dispatcher.balance().into(),
             received: self.received_since(first_sequence)?,
             unfinished: unknown
-                + self.count_letters()
+                + self.old.count_letters()
                 + if self.is_watch_only() { 0 } else { open },
-            waiting_notes: self.0.claims.count_waiting(),
+            waiting_notes: self.receiving.count_waiting(),
             unknown_notes,
-            stalled_notes: self.0.claims.count_stalled(),
+            stalled_notes: self.receiving.count_stalled(),
         })
+    }
+
+    /// If `is_afresh`, only a look that begins now will do.
+    pub async fn look_for_funds(&self, is_afresh: bool) -> Result<()> {
+        if is_afresh && self.is_online() && self.has_caught_up(LOOK_PATIENCE).await {
+            return Ok(());
+        }
+        if is_afresh && self.freshness.is_sought.get() {
+            self.learn_balance().await?;
+        }
+        self.learn_balance().await
     }
 
     /// The money may be in an inbox, or in change that this copy has not seen. One sync serves all
     /// the payments that wait for it.
-    pub(crate) async fn learn_balance(&self) -> Result<(), WalletError> {
-        let freshness = &self.0.freshness;
+    async fn learn_balance(&self) -> Result<()> {
+        let freshness = &self.freshness;
         if freshness.is_sought.replace(true) {
             return self.until(|| Ok(!freshness.is_sought.get())).await;
         }
@@ -153,14 +164,14 @@ impl Wallet {
             self.client().backoff().wait().await;
         }
         freshness.is_sought.set(false);
-        self.0.progress.notify_all();
+        self.progress.notify_all();
         match synced {
             Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    fn received_since(&self, mut sequence: u64) -> Result<u64, WalletError> {
+    fn received_since(&self, mut sequence: u64) -> Result<u64> {
         let mut received = 0;
         while let entries @ [.., last] = &self.history(sequence, 1024)?[..] {
             received +=
@@ -172,54 +183,49 @@ impl Wallet {
 
     /// Those of other copies that the log has brought since then.
     fn transfers_after(&self, time: Time) -> impl Iterator<Item = Rc<Transfer>> {
-        let all = self.0.transfers.all().into_iter();
+        let all = self.transfers.all().into_iter();
         all.filter(move |it| !it.is_of_this_run() && it.opened_at > time)
     }
 
     /// Waits for the transactions that `left` counts, but for none that the log brings from now on: another copy
     /// may never stop paying. Returns that time.
-    pub(crate) async fn await_transfers(
-        &self,
-        left: impl Fn() -> u64,
-    ) -> Result<Time, WalletError> {
+    pub(super) async fn await_transfers(&self, left: impl Fn() -> u64) -> Result<Time> {
         let start = self.now();
-        let is_moving = |it: &Rc<Transfer>| self.waiting_of(it) != Waiting::Stalled;
+        let is_moving = |it: &Rc<Transfer>| self.transfers.waiting_of(it) != Waiting::Stalled;
         let later = || self.transfers_after(start).filter(is_moving).count() as u64;
         self.wait_while_progressing(|| Ok(left().saturating_sub(later()))).await.map(|()| start)
     }
 
     fn untried_transfers(&self, tried: &[Rc<Transfer>]) -> u64 {
         let is_tried = |it: &Rc<Transfer>| tried.iter().any(|tried| Rc::ptr_eq(tried, it));
-        let untried = self.0.transfers.all().iter().filter(|it| !is_tried(it)).count();
+        let untried = self.transfers.all().iter().filter(|it| !is_tried(it)).count();
         // On a slow link, the intents of merges may still stand in the log's queue behind the receipts.
-        (untried + self.0.pool.borrow().proposals().count()) as u64
+        (untried + self.dispatcher.pool().proposals().count()) as u64
     }
 
     /// One round only, so that a sync takes no longer however many coins there are.
-    async fn merge_some_dust(&self, merges: usize) -> Result<(), WalletError> {
+    async fn merge_some_dust(&self, merges: usize) -> Result<()> {
         if self.is_watch_only() {
             return Ok(());
         }
-        self.merge_dust(merges)?;
-        if self.0.pool.borrow().merges == 0 {
+        self.dispatcher.merge_dust(merges)?;
+        if self.dispatcher.pool().merges == 0 {
             return Ok(());
         }
-        let running = || self.0.pool.borrow().merges as u64;
+        let running = || self.dispatcher.pool().merges as u64;
         self.wait_while_progressing(|| Ok(running())).await
     }
 
-    /// Waits for `left` to reach zero, for as long as it keeps reaching new lows.
-    pub(crate) async fn wait_while_progressing(
-        &self,
-        left: impl Fn() -> Result<u64, WalletError>,
-    ) -> Result<(), WalletError> {
-        while let lowest @ 1.. = left()? {
-            let progress = self.until(|| Ok(left()? < lowest));
-            // Work that shares a slow link all ends together.
-            if self.client().timeout_when_still(STALL, progress).await.transpose()?.is_none() {
-                break;
-            }
+    /// `None` if the coins may well change, or are so many that other requests would wait behind theirs.
+    async fn survey_few_coins(&self) -> Option<CoinSurvey> {
+        let coins = self.read(|books| Ok(books.totals.unspent_coins)).ok()?;
+        let is_still = !self.is_online()
+            && self.dispatcher.transfers_in_flight() == 0
+            && self.orders.count_orders() == 0;
+        if is_still && coins <= FEW_COINS {
+            self.dispatcher.survey_coins().await.ok()
+        } else {
+            None
         }
-        Ok(())
     }
 }

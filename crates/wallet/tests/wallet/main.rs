@@ -22,6 +22,7 @@ mod hints;
 mod homes;
 mod hostile;
 mod junk;
+mod layout;
 mod listed_stalls;
 mod many_addresses;
 mod memos;

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use thistle_books::payout::old::Name;
-use thistle_books::{Books, is_derived};
+use thistle_books::{Books, WalletError, is_derived};
 
-use crate::search::Search;
-use crate::{Wallet, WalletError};
+use crate::context::Result;
+use crate::payout::Payouts;
+use crate::watching::Search;
 
 /// What the items of a payout do not show.
 pub(crate) struct OldFate {
@@ -20,11 +21,8 @@ pub(crate) struct OldFate {
     pub may_be_nameless: bool,
 }
 
-impl Wallet {
-    pub(in crate::payout) async fn stop_old_payout(
-        &self,
-        name: &str,
-    ) -> Result<OldFate, WalletError> {
+impl Payouts {
+    pub(in crate::payout) async fn stop_old_payout(&self, name: &str) -> Result<OldFate> {
         // A derived id is a payment's own, and the way to cancel a batch whose booking is in a gap.
         let may_be_hidden = !is_derived(name);
         let is_surveyed = !may_be_hidden || self.survey_old_coins().await?;
@@ -37,7 +35,7 @@ impl Wallet {
         for id in &batches {
             paid.extend(self.read(|books| books.has_batch_paid(id))?.then(|| id.clone()));
         }
-        self.explain_old_joins().await?;
+        self.old.explain_old_joins().await?;
         let doubts = self.read(Books::old_doubts)?;
         Ok(OldFate {
             stopped: batches.len() - paid.len(),
@@ -51,17 +49,17 @@ impl Wallet {
 
     /// A batch that release 0.2.0 left in another folder shows only in its coins. So this has the log say of
     /// each coin that it is spent, or that no such batch may spend it. False if some coin stays in doubt.
-    async fn survey_old_coins(&self) -> Result<bool, WalletError> {
-        if self.0.keys.is_new_seed {
+    async fn survey_old_coins(&self) -> Result<bool> {
+        if self.keys.is_new_seed {
             return Ok(true);
         }
         let survey = async {
-            match self.0.freshness.has_searched() {
-                true => self.import_old().await?,
-                false => Search::new(self).collect().await?,
+            match self.watching.freshness().has_searched() {
+                true => self.old.import_old().await?,
+                false => Search::new(&self.watching).collect().await?,
             }
             // This folder's own drafts hold their coins.
-            Ok(self.check_old_coins().await? || !self.drafted_orders()?.is_empty())
+            Ok(self.old.check_old_coins().await? || !self.orders.drafted_orders()?.is_empty())
         };
         let is_whole = match survey.await {
             Err(WalletError::Unavailable) => false,
@@ -73,15 +71,15 @@ impl Wallet {
 
     /// Stops the batches that release 0.2.0 left waiting here under the name. Returns those and its paid
     /// ones, and whether a payout of that release may have the name unseen.
-    async fn stop_unbooked(&self, name: &str) -> Result<(BTreeSet<String>, bool), WalletError> {
-        let network = self.0.keys.network;
+    async fn stop_unbooked(&self, name: &str) -> Result<(BTreeSet<String>, bool)> {
+        let network = self.keys.network;
         let waiting = self.drafted_batches()?;
         let files = self.read(|books| books.old_files(network, &[name.to_owned()], &waiting))?;
         let named = files.iter().filter(|it| it.payout.given() == Some(name));
         let ids: BTreeSet<_> =
             named.flat_map(|it| &it.batches).map(|(_, it)| it.id.clone()).collect();
         let stops = waiting.into_iter().filter_map(|it| it.id).filter(|id| ids.contains(id));
-        try_join_all(stops.map(|id| self.cancel(id))).await?;
+        try_join_all(stops.map(|id| self.orders.cancel(id))).await?;
         Ok((ids, files.iter().any(|it| it.is_nameless())))
     }
 }

@@ -7,14 +7,15 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use thistle_books::log;
 use thistle_books::payout::old::Booking;
 use thistle_books::payout::{ROWS_PER_BATCH, State, old};
+use thistle_books::{Payee, Payment, Recipient, WalletError, log};
 use thistle_payout_rules::{Digest, Mark, Objection, Row};
 
+use crate::context::Result;
+use crate::payout::Payouts;
 use crate::payout::booking::{Booked, Payout, PayoutError};
 use crate::payout::results::{READS_IN_FLIGHT, Results, RowResult, Status};
-use crate::{Payee, Payment, Recipient, Wallet, WalletError};
 
 /// Keeps a record far below the log's limit.
 const BOOKINGS_PER_RECORD: usize = 100;
@@ -40,18 +41,18 @@ impl Looks {
 type Cut<'r, 'a> = (String, &'r [(Mark, &'a Row)]);
 
 impl<'a> Payout<'a> {
-    /// [Waives](Wallet::waive_old_doubts) the doubts that are known now, and again those that the run finds
+    /// [Waives](crate::Wallet::waive_old_doubts) the doubts that are known now, and again those that the run finds
     /// before it books.
     pub async fn waive_old_doubts(&mut self) -> Result<(), WalletError> {
         self.old.waives = true;
-        self.wallet.waive_old_doubts().await
+        self.payouts.old.waive_old_doubts().await
     }
 
     /// A file that an earlier release has booked belongs to that booking's payout, whatever its name.
-    pub(in crate::payout) fn find_old_name(&mut self) -> Result<(), WalletError> {
+    pub(in crate::payout) fn find_old_name(&mut self) -> Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
         let digest = *self.old.digest.get_or_insert_with(|| file.digest(self.old.id.as_deref()));
-        let found = self.wallet.read(|books| {
+        let found = self.payouts.read(|books| {
             let payout = books.payout_of_file(digest)?;
             payout.map(|it| books.name_of_old(&it, &digest.batch_id(0))).transpose()
         })?;
@@ -60,27 +61,27 @@ impl<'a> Payout<'a> {
     }
 
     /// It comes before each check.
-    pub(in crate::payout) async fn ask_earlier_releases(&mut self) -> Result<(), WalletError> {
-        self.wallet.explain_old_joins().await?;
-        if self.wallet.is_upgraded()? && !self.wallet.drafted_batches()?.is_empty() {
-            self.wallet.settle_drafts().await?;
+    pub(in crate::payout) async fn ask_earlier_releases(&mut self) -> Result<()> {
+        self.payouts.old.explain_old_joins().await?;
+        if self.payouts.is_upgraded()? && !self.payouts.drafted_batches()?.is_empty() {
+            self.payouts.old.settle_drafts().await?;
         }
         self.find_old_name()?;
-        let mut ids = self.wallet.read(|books| books.unseen_batches())?;
-        if self.wallet.standing(&self.name)?.born.is_none() || self.is_old_file()? {
+        let mut ids = self.payouts.read(|books| books.unseen_batches())?;
+        if self.payouts.standing(&self.name)?.born.is_none() || self.is_old_file()? {
             ids.extend(self.unbooked_cuts()?.into_iter().map(|(id, _)| id));
         }
         ids.retain(|id| !self.old.silent.contains(id));
-        self.old.silent.extend(self.wallet.see_old_slots(&ids).await?);
+        self.old.silent.extend(self.payouts.see_old_slots(&ids).await?);
         Ok(())
     }
 
     /// The batches that release 0.2.0 would have made of the file, but for those that are booked.
-    fn unbooked_cuts(&self) -> Result<Vec<Cut<'_, 'a>>, WalletError> {
+    fn unbooked_cuts(&self) -> Result<Vec<Cut<'_, 'a>>> {
         let (Some(file), Some(digest)) = (&self.file, self.old.digest) else {
             return Ok(Vec::new());
         };
-        self.wallet.read(|books| {
+        self.payouts.read(|books| {
             let mut cuts = Vec::new();
             // A later release may have cut only the rows that its payout lacked.
             let is_cut_otherwise = books.has_own_booking(digest)?;
@@ -98,32 +99,32 @@ impl<'a> Payout<'a> {
     }
 
     /// Whether an earlier release has paid a part of this very file, or booked one.
-    fn is_old_file(&self) -> Result<bool, WalletError> {
+    fn is_old_file(&self) -> Result<bool> {
         let (cuts, Some(digest)) = (self.unbooked_cuts()?, self.old.digest) else {
             return Ok(false);
         };
-        self.wallet.read(|books| {
+        self.payouts.read(|books| {
             let is_booked = !cuts.is_empty() && books.payout_of_file(digest)?.is_some();
             cuts.iter().try_fold(is_booked, |any, (id, _)| Ok(any || books.is_taken(id)?))
         })
     }
 
-    fn has_draft(&self) -> Result<bool, WalletError> {
-        let mut ids = self.wallet.drafted_batches()?.into_iter().filter_map(|it| it.id);
+    fn has_draft(&self) -> Result<bool> {
+        let mut ids = self.payouts.drafted_batches()?.into_iter().filter_map(|it| it.id);
         Ok(ids.any(|id| Digest::in_id(&id).is_some_and(|it| Some(it) == self.old.digest)))
     }
 
     /// Has the log take the next bookings that the file lacks, and says whether there were any.
     pub(in crate::payout) async fn book_old_file(&self) -> Result<bool, PayoutError> {
-        let (wallet, mut cuts) = (&self.wallet, self.unbooked_cuts()?);
+        let (payouts, mut cuts) = (&self.payouts, self.unbooked_cuts()?);
         if self.old.waives {
-            wallet.waive_old_doubts().await?;
+            payouts.old.waive_old_doubts().await?;
         }
         if !self.is_old_file()? && !self.has_draft()? {
             // A slot that answers may point into a stalled cell, and a frozen coin may have paid a silent one.
-            let has_frozen_doubt = wallet.read(|books| Ok(books.frost.hides_a_doubt))?;
+            let has_frozen_doubt = payouts.read(|books| Ok(books.frost.hides_a_doubt))?;
             let may_have_paid = |(id, _): &Cut| {
-                self.old.silent.contains(id) && (has_frozen_doubt || !wallet.is_id_stalled(id))
+                self.old.silent.contains(id) && (has_frozen_doubt || !payouts.old.is_id_stalled(id))
             };
             return match cuts.iter().any(may_have_paid) {
                 true => Err(WalletError::Unavailable.into()),
@@ -132,17 +133,17 @@ impl<'a> Payout<'a> {
         }
         let Some(digest) = self.old.digest.filter(|_| !cuts.is_empty()) else { return Ok(false) };
         // Those that have paid come first, since they may explain a lost plan.
-        let doubts = wallet.read(|books| books.old_doubts())?;
+        let doubts = payouts.read(|books| books.old_doubts())?;
         if doubts.gaps + doubts.lost_plans > 0 {
-            cuts.retain(|(id, _)| wallet.is_id_taken(id) == Ok(true));
+            cuts.retain(|(id, _)| payouts.is_id_taken(id) == Ok(true));
         }
         match (cuts.is_empty(), doubts.gaps) {
             (false, _) => {}
             (true, 0) => return Err(Objection::LostPlans.into()),
             (true, _) => return Err(Objection::UnreadPages.into()),
         }
-        let namesake = wallet.standing(&self.name)?;
-        let payout = match wallet.read(|books| books.payout_of_file(digest))? {
+        let namesake = payouts.standing(&self.name)?;
+        let payout = match payouts.read(|books| books.payout_of_file(digest))? {
             Some(booked) => booked,
             None if namesake.born.is_none() => old::Name::new(self.old.id.as_deref(), digest),
             // Its id was ended for good, or corrected. The check says how the file differs.
@@ -155,31 +156,28 @@ impl<'a> Payout<'a> {
             Booking { payout: payout.clone(), id, rows }
         };
         let bookings = cuts.into_iter().take(BOOKINGS_PER_RECORD).map(booking).collect();
-        wallet.upgrade().await?;
-        wallet.record(&log::Record::Old(thistle_books::old::Record::Booked(bookings))).await?;
+        payouts.upgrade().await?;
+        payouts.record(&log::Record::Old(thistle_books::old::Record::Booked(bookings))).await?;
         Ok(true)
     }
 
     /// The results of a file that release 0.2.0 began, while no run has booked all of it.
-    pub(in crate::payout) fn list_old_file(
-        &self,
-        committed: Status,
-    ) -> Result<Option<Results>, WalletError> {
+    pub(in crate::payout) fn list_old_file(&self, committed: Status) -> Result<Option<Results>> {
         let (Some(file), Some(digest)) = (&self.file, self.old.digest) else { return Ok(None) };
         if !(self.is_old_file()? || self.has_draft()?)
-            || self.wallet.read(|books| books.has_own_booking(digest))?
+            || self.payouts.read(|books| books.has_own_booking(digest))?
         {
             return Ok(None);
         }
         let mut results = Results::default();
         for (number, rows) in file.rows().chunks(ROWS_PER_BATCH).enumerate() {
             let id = digest.batch_id(number);
-            let is_unpaid = self.wallet.read(|books| {
+            let is_unpaid = self.payouts.read(|books| {
                 Ok(books.has_logged_id(&id)?
                     && !books.is_taken(&id)?
                     && !books.has_batch_paid(&id)?)
             })?;
-            let (status, keys) = match self.wallet.is_id_taken(&id)? {
+            let (status, keys) = match self.payouts.is_id_taken(&id)? {
                 true => self.fate_of(&id, committed, &HashSet::new())?,
                 false if is_unpaid && !self.has_draft()? => (Status::Unpaid, Vec::new()),
                 false => (Status::Unknown, Vec::new()),
@@ -201,9 +199,9 @@ impl<'a> Payout<'a> {
         &self,
         booked: &Booked,
         patience: impl Fn() -> Duration,
-    ) -> Result<(), WalletError> {
-        let (wallet, Some(file)) = (&self.wallet, &self.file) else { return Ok(()) };
-        if wallet.0.keys.is_new_seed {
+    ) -> Result<()> {
+        let (payouts, Some(file)) = (&self.payouts, &self.file) else { return Ok(()) };
+        if payouts.keys.is_new_seed {
             return Ok(());
         }
         let rows = HashMap::<_, _>::from_iter(file.rows().iter().map(|(_, row)| (row.line, *row)));
@@ -214,9 +212,9 @@ impl<'a> Payout<'a> {
         };
         for lines in booked.lines.chunk_by(|left, right| batch_of(left.0) == batch_of(right.0)) {
             let Some(id) = batch_of(lines[0].0) else { continue };
-            if !wallet.is_id_taken(id)?
-                || wallet.saved_order(id)?.is_some()
-                || wallet.transfer_of(id)?.is_some()
+            if !payouts.is_id_taken(id)?
+                || payouts.orders.saved_order(id)?.is_some()
+                || payouts.transfers.transfer_of(id)?.is_some()
             {
                 continue;
             }
@@ -228,25 +226,23 @@ impl<'a> Payout<'a> {
             let recipients = lines.iter().filter_map(|(_, line)| rows.get(line)).map(recipient);
             let payment = Payment { id: Some(id.clone()), recipients: recipients.collect() };
             // The results show what has come of it.
-            wallet.client().timeout(patience(), wallet.send(payment)).await;
+            payouts.client().timeout(patience(), payouts.orders.send(payment)).await;
         }
         Ok(())
     }
 }
 
-impl Wallet {
-    /// Asks whether an earlier release has paid the batches that it booked. Until some copy has had the
-    /// answer, their rows count as committed. False if a stalled cell or an outage hides any.
-    pub async fn ask_after_old_payouts(&self) -> Result<bool, WalletError> {
+impl Payouts {
+    pub async fn ask_after_old_payouts(&self) -> Result<bool> {
         let unseen = self.read(|books| books.unseen_batches())?;
         self.see_old_slots(&unseen).await?;
         Ok(self.read(|books| books.unseen_batches())?.is_empty())
     }
 
     /// Has the fold learn what the ids' old slots say, and returns those that do not answer.
-    pub(crate) async fn consult_all(&self, ids: &[String]) -> Result<HashSet<String>, WalletError> {
+    pub(in crate::payout) async fn consult_all(&self, ids: &[String]) -> Result<HashSet<String>> {
         let consult = async |id: &String| {
-            let answer = self.unless_id_stalled(id, self.consult_old_id(id)).await;
+            let answer = self.old.unless_id_stalled(id, self.old.consult_old_id(id)).await;
             (id.clone(), answer.unwrap_or(Err(WalletError::Unavailable)))
         };
         let mut answers = stream::iter(ids).map(consult).buffer_unordered(READS_IN_FLIGHT);
@@ -261,10 +257,7 @@ impl Wallet {
     }
 
     /// The same for batches, and waits until the log has the answers.
-    pub(super) async fn see_old_slots(
-        &self,
-        ids: &[String],
-    ) -> Result<HashSet<String>, WalletError> {
+    pub(in crate::payout) async fn see_old_slots(&self, ids: &[String]) -> Result<HashSet<String>> {
         let silent = self.consult_all(ids).await?;
         for id in ids.iter().filter(|id| !silent.contains(*id) && !self.is_watch_only()) {
             self.until(|| self.read(|books| books.has_logged_id(id))).await?;

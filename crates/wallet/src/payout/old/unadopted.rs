@@ -6,12 +6,14 @@ use std::collections::HashMap;
 
 use thistle_books::payout::old;
 use thistle_books::payout::old::{Knowledge, OldFile, birth};
-use thistle_books::{Books, Order};
+use thistle_books::{Books, Order, Payment};
 use thistle_payout_rules::{Dealing, Name, Payee, Place, Summary, names_near};
 use thistle_store::StoreError;
 
+use crate::context::Result;
+use crate::orders::OpenOrder;
+use crate::payout::Payouts;
 use crate::payout::booking::Aim;
-use crate::{OpenOrder, Payment, Wallet, WalletError};
 
 #[derive(Default)]
 pub(crate) struct Unadopted {
@@ -21,27 +23,23 @@ pub(crate) struct Unadopted {
     pub has_namesake: bool,
 }
 
-impl Wallet {
+impl Payouts {
     /// The batches that release 0.2.0 left waiting here.
-    pub(super) fn drafted_batches(&self) -> Result<Vec<Order>, WalletError> {
+    pub(in crate::payout) fn drafted_batches(&self) -> Result<Vec<Order>> {
         let order = |OpenOrder { id, recipients, .. }| {
-            Order::new(&Payment { id: Some(id), recipients }, self.0.keys.network).ok()
+            Order::new(&Payment { id: Some(id), recipients }, self.keys.network).ok()
         };
-        Ok(self.drafted_orders()?.into_iter().filter_map(order).collect())
+        Ok(self.orders.drafted_orders()?.into_iter().filter_map(order).collect())
     }
 
     /// For a check of the payout with this name. A batch that waits counts as paid.
-    pub(in crate::payout) fn unadopted(
-        &self,
-        name: &Name,
-        aim: Aim,
-    ) -> Result<Unadopted, WalletError> {
+    pub(in crate::payout) fn unadopted(&self, name: &Name, aim: Aim) -> Result<Unadopted> {
         let guesses = [names_near(name.as_str()), vec![name.as_str().to_owned()]].concat();
         let (waiting, mut all) = (self.drafted_batches()?, Unadopted::default());
         // That release had no guard. What it paid before a payout began says nothing against finishing that.
         let began = self.standing(name)?.born.filter(|_| aim != Aim::Amend);
         self.read(|books| {
-            let files = books.old_files(self.0.keys.network, &guesses, &waiting)?;
+            let files = books.old_files(self.keys.network, &guesses, &waiting)?;
             files.iter().try_for_each(|file| all.add(books, file, name, began))
         })?;
         Ok(all)

@@ -10,31 +10,8 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::Hash;
-use thistle_money::{OneTimeKey, TxId};
 
-/// What a copy learns while it looks for a moment.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum News {
-    /// An inbox has shown the note of this claim.
-    Note {
-        claim: Hash,
-        is_pushed: bool,
-    },
-    /// The log has the note of this claim.
-    Parked(Hash),
-    /// A claim for this key has ended, and has not been found to be junk here.
-    Ended {
-        claim: Hash,
-        key: OneTimeKey,
-    },
-    /// The payment to this key is credited by its note, and not by the log.
-    Credited(OneTimeKey),
-    /// A payment of this run is decided, and then final.
-    Decided(TxId),
-    Final(TxId),
-    /// Somebody else has spent, at a time that this copy cannot know.
-    Spent,
-}
+use crate::context::News;
 
 /// The news of one round.
 pub(super) struct Round<'a> {
@@ -100,6 +77,8 @@ impl Round<'_> {
 
 #[cfg(test)]
 mod tests {
+    use thistle_money::TxId;
+
     use super::*;
 
     const NOTE: Hash = Hash([1; 32]);

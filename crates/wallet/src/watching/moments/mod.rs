@@ -21,13 +21,11 @@ use thistle_crypto::Hash;
 use thistle_money::{Amount, OneTimeKey};
 use thistle_protocol::Time;
 
-pub(crate) use cut::News;
+use super::Watching;
+use super::search::Search;
+use crate::context::{Interest, News, Result};
+use crate::dispatcher::{Balance, LastBalance};
 use cut::{Cut, Round};
-
-use crate::claim::Collector;
-use crate::log::Interest;
-use crate::search::Search;
-use crate::{Balance, LastBalance, Wallet, WalletError};
 
 /// A look gives up if so many rounds have all had news of both kinds.
 const MAX_ROUNDS: usize = 16;
@@ -47,6 +45,14 @@ pub(crate) struct Moment {
     /// So many entries were decided before it.
     log_length: u64,
     balance: LastBalance,
+}
+
+impl Moment {
+    fn sum(self) -> Option<Sum> {
+        let Self { log_length, balance } = self;
+        let amounts = [balance.spendable, balance.pending, balance.frozen];
+        (!balance.has_stalled_records).then_some(Sum { log_length, amounts })
+    }
 }
 
 impl From<Sum> for Moment {
@@ -69,9 +75,9 @@ pub(crate) struct Moments {
     heard: Cell<Option<Moment>>,
     /// How often an order has followed income since the last pause, and when it last did.
     turns: Cell<(u32, Time)>,
-    /// What the last look found, and whether an intent has yet to tell of it.
+    /// What the last look found.
     found: Cell<Option<Moment>>,
-    untold: Cell<Option<Moment>>,
+
     is_telling: Cell<bool>,
     /// How far the history has been searched for lost coins, and those that the log lacked.
     losses: RefCell<(u64, Vec<OneTimeKey>)>,
@@ -120,13 +126,6 @@ impl Moments {
             |(began, length): &(Time, u64)| *began >= time && *length < moment.log_length;
         self.readings.borrow().iter().any(lacks_it).then_some(moment)
     }
-
-    /// For the intent that is being drafted.
-    pub fn take_untold(&self) -> Option<Sum> {
-        let Moment { log_length, balance } = self.untold.take()?;
-        let amounts = [balance.spendable, balance.pending, balance.frozen];
-        (!balance.has_stalled_records).then_some(Sum { log_length, amounts })
-    }
 }
 
 /// How far the books had got.
@@ -154,46 +153,46 @@ struct Footing {
     doubted_coins: u64,
 }
 
-impl Wallet {
-    pub(crate) fn progress(&self) -> Progress {
-        let unordered = self.0.moments.unordered.get();
+impl Watching {
+    pub fn progress(&self) -> Progress {
+        let unordered = self.moments.unordered.get();
         Progress { time: self.now(), unordered, entries: self.entries_made() }
     }
 
     /// Counts an intent that has just been decided. Under ceaseless trade it begins a look for the sake of other copies. No answer rests on
     /// the count: it only decides whether they can have one.
-    pub(crate) fn count_turn(&self) {
-        let moments = &self.0.moments;
+    pub fn count_turn(&self) {
+        let moments = &self.moments;
         let (mut turns, mut last) = moments.turns.get();
         if self.since(last) >= PAUSE {
             turns = 0;
         }
-        if self.0.pool.borrow().last_payment_at > Some(last) {
+        if self.dispatcher.pool().last_payment_at > Some(last) {
             (turns, last) = (turns.saturating_add(1), self.now());
         }
         moments.turns.set((turns, last));
         if turns >= CEASELESS_FROM && self.is_online() && !moments.is_telling.replace(true) {
-            self.spawn(async |wallet| {
-                let (client, start) = (wallet.client(), wallet.now());
-                let found = wallet.shared_moment(start + TELLING_PATIENCE);
+            self.spawn(async |this| {
+                let (client, start) = (this.client(), this.now());
+                let found = this.shared_moment(start + TELLING_PATIENCE);
                 let found = client.timeout(TELLING_PATIENCE, found).await.flatten();
-                wallet.0.moments.untold.set(found);
+                this.dispatcher.tell_next(found.and_then(Moment::sum));
                 client.sleep_until(start + TELLING_GAP).await;
-                wallet.0.moments.is_telling.set(false);
+                this.moments.is_telling.set(false);
                 Ok(())
             });
         }
     }
 
     /// The keys and units of the payments that have come in since the entry `last`.
-    fn income_since(&self, last: u64) -> Result<Vec<(OneTimeKey, u64)>, WalletError> {
+    fn income_since(&self, last: u64) -> Result<Vec<(OneTimeKey, u64)>> {
         let postings = self.read(|books| books.postings(last, usize::MAX))?.into_iter();
         let income = postings.filter(|(_, it)| matches!(it.cause, Cause::Received { .. }));
         Ok(income.map(|(_, it)| (it.output.key, it.output.amount.0)).collect())
     }
 
-    pub(crate) fn has_spent_since(&self, then: Progress) -> bool {
-        self.0.moments.unordered.get() > then.unordered
+    pub(super) fn has_spent_since(&self, then: Progress) -> bool {
+        self.moments.unordered.get() > then.unordered
     }
 
     /// Whether the inboxes must be listed again, having been at `listed`. If so, that is now.
@@ -202,26 +201,23 @@ impl Wallet {
     }
 
     /// Ends a sync that began at `listed`, and gives its balance.
-    pub(crate) async fn collect_up_to_spending(
-        &self,
-        mut listed: Progress,
-    ) -> Result<Balance, WalletError> {
-        let (mut balance, asked_at) = (self.balance(), listed.time);
+    pub(super) async fn collect_up_to_spending(&self, mut listed: Progress) -> Result<Balance> {
+        let (mut balance, asked_at) = (self.dispatcher.balance(), listed.time);
         if self.must_list_again(&mut listed) {
             match self.find_moment(asked_at).await? {
                 Some(moment) => balance = moment.balance,
-                None => self.0.freshness.doubt(),
+                None => self.freshness.doubt(),
             }
         }
         let complete = self.was_up_to_date();
         self.durable().await?;
-        let LastBalance { has_stalled_records, .. } = self.balance();
+        let LastBalance { has_stalled_records, .. } = self.dispatcher.balance();
         let complete = complete && self.was_up_to_date();
         Ok(Balance { complete, has_stalled_records, ..balance.into() })
     }
 
     /// The same for the `balance` that a look has given. It may never end.
-    pub(crate) async fn look_up_to_spending(
+    pub(super) async fn look_up_to_spending(
         &self,
         start: Progress,
         deadline: Time,
@@ -242,36 +238,36 @@ impl Wallet {
             } else if self.income_since(counted.entries).ok()?.is_empty() {
                 break;
             }
-            (counted, balance) = (self.progress(), self.balance());
+            (counted, balance) = (self.progress(), self.dispatcher.balance());
         }
         Some(balance)
     }
 
     /// The balance with no income that is newer than its spending. Other copies may have paid before any
     /// credit, so it reads the log, and leaves out what only a note has brought meanwhile.
-    pub(crate) async fn balance_by_log(&self) -> Result<LastBalance, WalletError> {
+    pub(super) async fn balance_by_log(&self) -> Result<LastBalance> {
         let credited = self.entries_made();
         self.catch_up(Interest::Money).await?;
         self.until(|| self.read(|books| Ok(books.doubted_coins == 0))).await?;
-        self.balance_without_news(credited)
+        self.dispatcher.balance_without_news(credited)
     }
 
     /// A moment after this call, from a look that callers share.
     async fn shared_moment(&self, deadline: Time) -> Option<Moment> {
-        self.look_for_moment(deadline).await.then(|| self.0.moments.found.get())?
+        self.look_for_moment(deadline).await.then(|| self.moments.found.get())?
     }
 
     /// The work of such a look.
-    pub(crate) async fn renew_moment(&self) -> Result<(), WalletError> {
+    pub(super) async fn renew_moment(&self) -> Result<()> {
         let found = self.find_moment(self.now()).await;
         let is_whole = found.is_ok() && self.was_up_to_date();
-        self.0.moments.found.set(found.clone().ok().flatten().filter(|_| is_whole));
+        self.moments.found.set(found.clone().ok().flatten().filter(|_| is_whole));
         found.map(drop)
     }
 
     /// A moment after `time`. It is whole only if the copy is then up to date.
-    async fn find_moment(&self, time: Time) -> Result<Option<Moment>, WalletError> {
-        let (search, news, mut before) = (Search::new(self), self.0.moments.listen(), None);
+    async fn find_moment(&self, time: Time) -> Result<Option<Moment>> {
+        let (search, news, mut before) = (Search::new(self), self.moments.listen(), None);
         for round in 1..=MAX_ROUNDS {
             let (instant, start) = (self.instant()?, news.borrow().len());
             let attempts = search.begin_new_notes().await?;
@@ -299,29 +295,26 @@ impl Wallet {
         Ok(None)
     }
 
-    fn instant(&self) -> Result<Instant, WalletError> {
+    fn instant(&self) -> Result<Instant> {
         let log_length = self.read(|books| Ok(books.cursor().entries()))?;
         Ok(Instant {
-            moment: Moment { log_length, balance: self.balance() },
+            moment: Moment { log_length, balance: self.dispatcher.balance() },
             entries: self.entries_made(),
             footing: self.footing()?,
-            claims: Collector(self).open_claims()?,
+            claims: self.receiving.open_claims()?,
         })
     }
 
-    fn footing(&self) -> Result<Footing, WalletError> {
+    fn footing(&self) -> Result<Footing> {
         let (unsettled_units, doubted_coins) =
             self.read(|books| Ok((books.totals.unsettled_units, books.doubted_coins)))?;
-        let (addresses, frozen) = (self.address_numbers()?.count(), self.balance().frozen);
+        let (addresses, frozen) =
+            (self.address_numbers()?.count(), self.dispatcher.balance().frozen);
         Ok(Footing { addresses, frozen, unsettled_units, doubted_coins })
     }
 
     /// The keys of the payments that no note has brought since the `instant`.
-    fn logged_income(
-        &self,
-        instant: &Instant,
-        news: &[News],
-    ) -> Result<BTreeSet<OneTimeKey>, WalletError> {
+    fn logged_income(&self, instant: &Instant, news: &[News]) -> Result<BTreeSet<OneTimeKey>> {
         let mut keys =
             BTreeSet::from_iter(self.income_since(instant.entries)?.iter().map(|it| it.0));
         for news in news {
@@ -339,10 +332,10 @@ impl Wallet {
         Cut { mut claims, doubtful }: Cut,
         mut keys: BTreeSet<OneTimeKey>,
         news: &RefCell<Vec<News>>,
-    ) -> Result<Option<Moment>, WalletError> {
+    ) -> Result<Option<Moment>> {
         let Instant { mut moment, entries, footing, claims: open } = instant;
         claims.extend(open);
-        Collector(self).retry(claims.iter().copied().collect()).await?;
+        self.receiving.retry(claims.iter().copied().collect()).await?;
         for news in news.borrow().iter() {
             let News::Ended { claim, key } = news else { continue };
             if doubtful.contains(claim) && self.read(|books| books.is_credited(key))? {
@@ -357,17 +350,17 @@ impl Wallet {
         Ok((self.footing()? == footing).then_some(moment))
     }
 
-    fn heard_since(&self, time: Time) -> Result<Option<Moment>, WalletError> {
-        let heard = self.0.moments.heard_since(time);
+    fn heard_since(&self, time: Time) -> Result<Option<Moment>> {
+        let heard = self.moments.heard_since(time);
         Ok(if heard.is_some() && self.has_logged_its_losses()? { heard } else { None })
     }
 
     /// Whether other copies know all that this one does of coins that other software has spent.
-    fn has_logged_its_losses(&self) -> Result<bool, WalletError> {
+    fn has_logged_its_losses(&self) -> Result<bool> {
         if !self.is_watch_only() {
             return Ok(true);
         }
-        let (searched, keys) = &mut *self.0.moments.losses.borrow_mut();
+        let (searched, keys) = &mut *self.moments.losses.borrow_mut();
         self.read(|books| {
             while let postings @ [.., (last, _)] = &books.postings(*searched, 1024)?[..] {
                 let lost = postings.iter().filter(|(_, it)| matches!(it.cause, Cause::Lost));

@@ -1,0 +1,163 @@
+//! The wallet's handle. It makes the parts, and owns no more than its observers.
+//!
+//! `api` passes calls down to the parts, and `events` passes the news of lower parts to higher ones.
+
+mod api;
+mod attachments;
+mod events;
+mod place;
+mod stops;
+mod terms;
+#[cfg(test)]
+mod tests;
+mod trade;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::rc::{Rc, Weak};
+
+use thistle_books::{Books, Entry, Keyring, Seed, StopsHeard, WalletError};
+use thistle_client::Client;
+use thistle_client::sync::Notify;
+use thistle_money::{ViewKeys, WalletKeys};
+use thistle_store::Store;
+
+pub use attachments::MAX_ATTACHMENT_BYTES;
+pub use place::Place;
+
+use crate::context::{Config, Context, Result};
+use crate::dispatcher::Dispatcher;
+use crate::old::Old;
+use crate::orders::Orders;
+use crate::payout::Payouts;
+use crate::receiving::Receiving;
+use crate::rescue::Rescue;
+use crate::transfers::Transfers;
+use crate::watching::Watching;
+
+type StopObserver = Box<dyn Fn(StopsHeard)>;
+
+type Observer = Box<dyn Fn(&Entry)>;
+
+/// A handle on an open wallet. Clones share it.
+#[derive(Clone)]
+pub struct Wallet(Rc<Parts>);
+
+struct Parts {
+    context: Rc<Context>,
+    transfers: Rc<Transfers>,
+    old: Rc<Old>,
+    receiving: Rc<Receiving>,
+    dispatcher: Rc<Dispatcher>,
+    orders: Rc<Orders>,
+    watching: Rc<Watching>,
+    payouts: Rc<Payouts>,
+    rescue: Rc<Rescue>,
+    observer: RefCell<Option<Observer>>,
+    stop_observer: RefCell<Option<StopObserver>>,
+    /// Who waits for the log to give each name a value.
+    awaited_names: RefCell<BTreeMap<String, Notify>>,
+}
+
+impl Parts {
+    fn new(context: Rc<Context>) -> Self {
+        let transfers = Transfers::new(&context);
+        let old = Old::new(&context, &transfers);
+        let receiving = Receiving::new(&context, &old);
+        let dispatcher = Dispatcher::new(&context, &transfers, &old, &receiving);
+        let orders = Orders::new(&context, &transfers, &old, &receiving, &dispatcher);
+        let watching = Watching::new(&context, &transfers, &old, &receiving, &dispatcher, &orders);
+        let payouts = Payouts::new(&context, &transfers, &old, &dispatcher, &orders, &watching);
+        let rescue = Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching);
+        let (observer, stop_observer, awaited_names) = Default::default();
+        Self {
+            context,
+            transfers,
+            old,
+            receiving,
+            dispatcher,
+            orders,
+            watching,
+            payouts,
+            rescue,
+            observer,
+            stop_observer,
+            awaited_names,
+        }
+    }
+}
+
+impl Deref for Parts {
+    type Target = Context;
+
+    fn deref(&self) -> &Context {
+        &self.context
+    }
+}
+
+impl Wallet {
+    /// Opens the wallet of `seed`, which is made if `store` is empty. It starts offline, and sends
+    /// nothing until it is asked to pay, to sync or to go online.
+    pub fn open(
+        client: Client,
+        store: Box<dyn Store>,
+        seed: &Seed,
+        config: Config,
+    ) -> Result<Wallet, WalletError> {
+        let spending = WalletKeys::from_seed(&seed.0);
+        Self::with_keys(
+            client,
+            store,
+            spending.view().clone(),
+            Some(spending),
+            seed.is_new(),
+            config,
+        )
+    }
+
+    /// Opens a wallet that follows the balance and the history, and can spend nothing.
+    /// `is_new_seed` is [`Seed::is_new`] of the seed behind `view`.
+    pub fn open_watch_only(
+        client: Client,
+        store: Box<dyn Store>,
+        view: ViewKeys,
+        is_new_seed: bool,
+        config: Config,
+    ) -> Result<Wallet, WalletError> {
+        Self::with_keys(client, store, view, None, is_new_seed, config)
+    }
+
+    fn with_keys(
+        client: Client,
+        store: Box<dyn Store>,
+        view: ViewKeys,
+        spending: Option<WalletKeys>,
+        is_new_seed: bool,
+        config: Config,
+    ) -> Result<Wallet, WalletError> {
+        let keys = Keyring { network: client.network().id(), view, spending, is_new_seed };
+        let books = Books::open(store, &keys, config.restoring)?;
+        let stage = books.stage_of_rescue()?;
+        let parts = Rc::new_cyclic(|me: &Weak<Parts>| {
+            Parts::new(Context::new(client, keys, books, stage, config, me.clone()))
+        });
+        parts.watching.date_birth();
+        if parts.is_rescued() {
+            parts.log.abandon();
+        }
+        parts.run_log();
+        parts.deliver()?;
+        let wallet = Wallet(parts);
+        wallet.hear_uncounted_stops()?;
+        wallet.0.orders.reload_orders()?;
+        wallet.0.payouts.reload_name_cancels()?;
+        Ok(wallet)
+    }
+
+    /// Has `observer` called the moment each entry is made. The event is certain by then, but a crash
+    /// may make it again, under another number. The observer must not call the wallet.
+    pub fn observe(&self, observer: impl Fn(&Entry) + 'static) {
+        self.0.observer.replace(Some(Box::new(observer)));
+    }
+}

@@ -1,0 +1,48 @@
+//! Getting up to date, and staying so.
+//!
+//! ```text
+//! freshness  the one test of "up to date"
+//! search     finds what happened while this copy was not looking
+//! moments    adds up income and spending of one moment
+//! sync       a search, and then the housekeeping
+//! online     running continuously
+//! ```
+
+mod freshness;
+mod moments;
+mod online;
+mod search;
+mod sync;
+
+pub(crate) use search::Search;
+pub use sync::SyncReport;
+
+use crate::context::part;
+use crate::dispatcher::Dispatcher;
+use crate::old::Old;
+use crate::orders::Orders;
+use crate::receiving::Receiving;
+use crate::transfers::Transfers;
+use freshness::Freshness;
+use moments::Moments;
+use online::Online;
+
+part! {
+    pub(crate) struct Watching(
+        context, transfers: Transfers, old: Old, receiving: Receiving, dispatcher: Dispatcher, orders: Orders
+    ) {
+        freshness: Freshness = Freshness::new(&context.books.borrow()),
+        moments: Moments,
+        online: Online = Online::new(context.now()),
+    }
+}
+
+impl Watching {
+    pub fn freshness(&self) -> &Freshness {
+        &self.freshness
+    }
+
+    pub fn moments(&self) -> &Moments {
+        &self.moments
+    }
+}
