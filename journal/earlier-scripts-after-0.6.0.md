@@ -21,7 +21,9 @@ The status of a survivor counted the returned node as a member, and named the tw
 
 The run fell in the highest load, and the nodes' logs were not kept. It may have been only slow, or have met the hearing that is [cut short](binding-late.md), or be a new fault.
 The source of `thistle-handover` was as in 0.6.0, but membership and the start of a node had changed. The four right runs do not clear it.
-The next step is to run it on starved cores, with `WAIT=600`, and to keep the logs.
+
+It was then run 16 times with `WAIT=600` on an overloaded machine, two fleets to a core. Every cell reopened. In 12 plain runs that took 22 to 29 s.
+In 4 more, each node was stopped again and again, for up to 0.4 or 1 s, and it took 28 to 59 s. So starvation alone can double the wait, but no run reached 95 s or froze. Slowness is the likelier cause, and is not proved.
 
 ## Failed in their set-up
 
