@@ -49,8 +49,8 @@ Authors had run only the tests near their changes, and the whole run failed in t
   `notice-for-ever` still takes a search, which caught it at its 117th seed.
 - The test of `rescue` on real nodes failed in 2 runs of 5, since it wanted a second rescue to report the same sum as the first. The second had moved more, and rightly: evictions
   go on meanwhile, and free coins that a stalled cell has paid. The test now holds each of its three reports to the new wallet's balance at that moment, and no sum may fall.
-  That passed 20 runs, in one of which the sum grew. A reviewer (a model) found that it no longer showed that a rescue leaves nothing movable, so the folder and the words must also agree within three more rounds.
-  The test still does not work out by itself which coins are free.
+  That passed 20 runs, in one of which the sum grew. A reviewer (a model) found that it no longer showed that a rescue leaves nothing movable. It now works out from the groups which coins lie outside the stalled cells,
+  and the folder and the words must both come to just that sum. It waits for the evictions to do so.
 - The Go example did not compile, since a payout's `rows` had become optional. It also asked for the status of a cut file, which is now refused.
 - A browser test clicked a button that the page hides while it asks the wallet: the text that the test had waited for was that of the answer before. The tests' browser now aims such a click again.
 

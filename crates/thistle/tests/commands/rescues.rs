@@ -13,9 +13,9 @@ use thistle_embed::local::seed_words;
 use thistle_money::{Address, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
-use thistle_wallet::{Seed, address_of};
+use thistle_wallet::{Seed, Wallet, address_of};
 
-use crate::support::{Folder, TOKEN};
+use crate::support::{Folder, TOKEN, wait_until};
 
 const NODES: usize = 16;
 const NETWORK: &str = "net/network.toml";
@@ -75,6 +75,12 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
     assert!(restore(&folder, "old", &seed, "") && restore(&folder, "new", &heir, ""));
     let rescue = |copy: &str| format!("wallet --dir {copy} rescue {new} --yes --json");
     folder.refuses(&rescue("old"), "needs no rescue");
+    let program = Handle::open(folder.path("old"), "test").wait().unwrap();
+    let held = program.ask(Wallet::coins).wait().unwrap().unwrap();
+    program.close().wait().unwrap();
+    assert_eq!(held.iter().map(|it| it.amount.0).sum::<u64>(), coins * TOKEN);
+    let outside = held.iter().filter(|coin| !takes(&group(coin.key.address()), &lost));
+    let free: u64 = outside.map(|coin| coin.amount.0).sum();
 
     let ready: Value = serde_json::from_str(&devnet.log()).unwrap();
     for (index, id) in ready["process_ids"].as_array().unwrap().iter().enumerate() {
@@ -114,6 +120,6 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
     assert!(moved_last >= moved_again);
     assert_eq!(folder.synced_balance("new"), moved_last);
     drop(program);
-    let agree = |_| report("old") == report("again");
-    assert!((0..3).any(agree), "the words go on moving what the folder leaves");
+    wait_until("every coin outside the stalled cells has moved", || report("old") >= free);
+    assert_eq!([report("old"), report("again"), folder.synced_balance("new")], [free; 3]);
 }
