@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, GenesisTree, Output};
 use thistle_overlay::{Peer, Quorum, Seat};
 use thistle_program::files::{GENESIS_FILE, NETWORK_FILE, Readers, replace};
-use thistle_protocol::{Levels, Network, Rules, first_seeds};
+use thistle_protocol::{Level, Levels, Network, Rules, first_seeds};
 
 use crate::config::check_reachable;
 use crate::files::{self, Version};
@@ -63,12 +63,23 @@ impl Founding {
         founders: &[Peer],
         outputs: Vec<Output>,
     ) -> Result<Self, DaemonError> {
+        Self::at_level(Levels::SPOKEN.highest, quorum, ticket_price, founders, outputs)
+    }
+
+    /// The same for a network that begins at `level`.
+    pub fn at_level(
+        level: Level,
+        quorum: Quorum,
+        ticket_price: Amount,
+        founders: &[Peer],
+        outputs: Vec<Output>,
+    ) -> Result<Self, DaemonError> {
         check_founders(quorum, founders)?;
         if ticket_price == Amount::ZERO {
             return Err(DaemonError::Founders("a ticket must cost something".into()));
         }
         let seats = Rules::spread_founders(quorum, founders);
-        let rules = Rules::at_level(Levels::SPOKEN.highest, quorum, ticket_price, &seats);
+        let rules = Rules::at_level(level, quorum, ticket_price, &seats);
         let tree = GenesisTree::new(rules.charter(), outputs)?;
         let network = Network::new(tree.genesis(), rules, first_seeds(quorum, founders))?;
         Ok(Self { network, founders: seats, tree })

@@ -22,7 +22,7 @@ use thistle_history::{Event, Recorder};
 use thistle_membership::Providers;
 use thistle_money::{Amount, GenesisTree, OneTimeKey, Output};
 use thistle_overlay::{Peer, Position, Quorum, Roster};
-use thistle_protocol::Network;
+use thistle_protocol::{Levels, Network};
 use thistle_runtime::Driver;
 
 use crate::{
@@ -70,6 +70,8 @@ pub struct Plan {
     pub has_outsiders: bool,
     /// A `thistle-lab` program, to run the nodes.
     pub program: PathBuf,
+    /// If there are any, the nodes are dealt out to these in its place, and the network begins a level lower.
+    pub releases: Vec<PathBuf>,
     /// The nodes' disks go in a new folder here.
     pub directory: PathBuf,
     /// Run the nodes at these sites, not on this machine. See [`NodeSite`](crate::NodeSite).
@@ -103,6 +105,7 @@ impl Plan {
             is_aged: false,
             has_outsiders: false,
             program: std::env::current_exe().unwrap_or_default(),
+            releases: Vec::new(),
             directory: std::env::temp_dir(),
             sites: Vec::new(),
             machines: 0,
@@ -201,7 +204,9 @@ impl Fleet {
             joiners.map(|secret| Output { key: OneTimeKey(secret.public()), amount: TICKET_PRICE }),
         );
         let peers: Vec<Peer> = members.iter().map(|member| member.peer).collect();
-        let founding = Founding::new(plan.quorum, TICKET_PRICE, &peers, outputs)?;
+        let Levels { lowest, highest } = Levels::SPOKEN;
+        let level = if plan.releases.is_empty() { highest } else { lowest };
+        let founding = Founding::at_level(level, plan.quorum, TICKET_PRICE, &peers, outputs)?;
         let order = Order::Found {
             network: founding.network.to_toml(),
             founders: founding.founders.clone(),

@@ -86,7 +86,8 @@ impl NodeSite {
         };
         let (sender, news) = mpsc::channel();
         let root = directory.join(format!("thistle-lab-{run:016x}-{}-{}", here.ip(), here.port()));
-        let local = Local::start(std::env::current_exe()?, root, Box::new(address_of), sender)?;
+        let local =
+            Local::start(vec![std::env::current_exe()?], root, Box::new(address_of), sender)?;
         let relay = Arc::<Mutex<Relay>>::default();
         let forward = Arc::clone(&relay);
         thread::spawn(move || {

@@ -90,7 +90,7 @@ pub struct Local {
 impl Local {
     /// Takes over any nodes that an earlier site left in `root`, and deletes it in the end.
     pub fn start(
-        program: PathBuf,
+        programs: Vec<PathBuf>,
         root: PathBuf,
         addresses: Addresses,
         news: Sender<(Number, News)>,
@@ -107,7 +107,7 @@ impl Local {
             ))
         };
         let mut nodes = Nodes {
-            program,
+            programs,
             news,
             conditions: Conditions::default(),
             nodes: fs::read_dir(&root)?.flatten().filter_map(found).collect(),
@@ -149,7 +149,8 @@ fn directory_of(root: &Path, node: Number) -> PathBuf {
 }
 
 struct Nodes {
-    program: PathBuf,
+    /// They take the nodes in turn.
+    programs: Vec<PathBuf>,
     news: Sender<(Number, News)>,
     conditions: Conditions,
     nodes: BTreeMap<Number, Node>,
@@ -238,12 +239,12 @@ impl Nodes {
                 .admit(&Network::from_toml(network)?, &borsh::from_slice(admission)?)?,
             Order::Start if node.process.is_some() => {}
             Order::Start => {
-                let news = self.news.clone();
+                let (news, program) =
+                    (self.news.clone(), &self.programs[number % self.programs.len()]);
                 _ = news.send((number, News::Started));
-                node.process =
-                    Some(Process::start(&self.program, node.directory.path(), move |it| {
-                        _ = news.send((number, it))
-                    })?);
+                node.process = Some(Process::start(program, node.directory.path(), move |it| {
+                    _ = news.send((number, it))
+                })?);
                 node.instruct(&self.conditions);
             }
             Order::Cast(role) => {

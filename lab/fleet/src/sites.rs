@@ -43,7 +43,9 @@ impl Sites {
             );
             let (block, machines) = (loopback.block, loopback.machines);
             let addresses = Box::new(move |node| Loopback::node(block, machines, node));
-            let local = Local::start(plan.program.clone(), root, addresses, news.clone())?;
+            let mut programs = plan.releases.clone();
+            programs.extend(programs.is_empty().then(|| plan.program.clone()));
+            let local = Local::start(programs, root, addresses, news.clone())?;
             return Ok(Self::Here { local, loopback, clients: 0 });
         }
         let duty = Duty::Nodes { run, sites: plan.sites.len() };

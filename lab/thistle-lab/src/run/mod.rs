@@ -85,6 +85,9 @@ pub struct Args {
     /// Make nodes join and retire at once, without waiting their turn.
     #[arg(long)]
     hasty: bool,
+    /// Deal the nodes out to these `thistle-lab` programs in turn, in a network that begins at the level before: PATH,...
+    #[arg(long, value_delimiter = ',', conflicts_with = "sites")]
+    releases: Vec<PathBuf>,
     /// Have each incarnation make a date, so that left facts grow old at once and newcomers lack the far ones.
     #[arg(long)]
     aged: bool,
@@ -205,6 +208,7 @@ pub fn run(args: &Args) -> Result<Report> {
         beyond_premise: args.beyond_premise,
         is_scattered: args.scattered,
         is_hasty: args.hasty,
+        releases: args.releases.clone(),
         is_aged: args.aged,
         has_outsiders: args.real_wallets,
         directory: args.directory(),
