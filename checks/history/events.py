@@ -11,6 +11,7 @@ from history.formats import Member, Output, Subtree, lock_address
 class Acknowledgement(TypedDict):
     node: str
     stage: int
+    name: NotRequired[str]
     path: list[str]
     signature: str
 

@@ -47,6 +47,12 @@ def group_id(members: Sequence[Member]) -> str:
     return tagged("thistle/group", u32(len(members)), *(node + u64(stage) for node, stage in members))
 
 
+def left_out(group: str, name: str) -> set[int]:
+    """The places that a name of the group leaves out. Any other name leaves out all."""
+    one, other = (int.from_bytes(bytes.fromhex(it[56:]), "little") for it in (group, name))
+    return {place for place in range(32) if name[:56] != group[:56] or (one ^ other) >> place & 1}
+
+
 def spend_digest(network: str, tx: str) -> str:
     return tagged("thistle/spend", network, tx)
 

@@ -12,16 +12,19 @@ FOUNDING_STAGE = 1 << 32
 
 
 def certificates(history: History) -> Violations:
-    """Saved means 2f+1 true signatures by distinct members of one group."""
+    """Saved means 2f+1 true signatures by distinct members of one group, of which none leaves out another."""
     groups = dict(history.groups)
 
     def judge(certificate: Certificate, address: str, tx: str, are_vouches: bool) -> Violations:
-        signers = set()
-        for ack in certificate["acknowledgements"]:
+        signers, group = set(), certificate["group"]
+        names = [ack.get("name", group) for ack in certificate["acknowledgements"]]
+        left_out = {place for name in names for place in formats.left_out(group, name)}
+        members = [member for place, member in enumerate(groups.get(group, [])) if place not in left_out]
+        for ack, name in zip(certificate["acknowledgements"], names, strict=True):
             digest = formats.acknowledgement_digest(
-                history.network, address, tx, certificate["group"], ack["stage"], ack["path"]
+                history.network, address, tx, name, ack["stage"], ack["path"]
             )
-            is_member = (ack["node"], ack["stage"]) in groups.get(certificate["group"], [])
+            is_member = (ack["node"], ack["stage"]) in members
             is_of_kind = (ack["path"][:1] == [formats.VOUCH]) == are_vouches
             if is_member and is_of_kind and formats.is_signed(ack["node"], digest, ack["signature"]):
                 signers.add(ack["node"])

@@ -64,13 +64,15 @@ class Story:
         members = [(node, FOUNDING_STAGE) for node in nodes]
         return str(self.add("group", id=formats.group_id(members), members=members)["id"])
 
-    def certify(self, write: Event, nodes: list[str]) -> None:
+    def certify(self, write: Event, nodes: list[str], without: int | None = None) -> None:
         group = self.group(nodes)
+        name = group if without is None else f"{int(group, 16) ^ 1 << 24 + without:064x}"
         key, tx, path = write["key"], write["tx"], [formats.VOUCH] * write.get("has_settle", False)
         address = formats.address(key) if write["event"] == "write" else formats.lock_address(key, tx)
-        digest = formats.acknowledgement_digest(NETWORK, address, tx, group, FOUNDING_STAGE, path)
+        digest = formats.acknowledgement_digest(NETWORK, address, tx, name, FOUNDING_STAGE, path)
         acks = [
-            {"node": n, "stage": FOUNDING_STAGE, "path": path, "signature": sign(n, digest)} for n in nodes
+            {"node": n, "stage": FOUNDING_STAGE, "name": name, "path": path, "signature": sign(n, digest)}
+            for n in nodes
         ]
         write["certificate"] = {"at_us": write["start_us"] + 10, "group": group, "acknowledgements": acks[:5]}
 
@@ -121,6 +123,7 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("certificate", lambda s: s.pay["certificate"].update(acknowledgements=s.acknowledgements()[:1] * 5)),
     ("certificate", lambda s: s.acknowledgements()[0].update(signature=s.pay["signature"])),
     ("certificate", lambda s: s.pay.update(certificate=s.settle["certificate"])),
+    ("certificate", lambda s: s.certify(s.pay, nearest(PAYER)[:7], without=4)),
     ("group", lambda s: s.certify(s.pay, nearest(PAYER)[1:8])),
     ("group", lambda s: s.certify(s.pay, nearest(PAYER)[:5])),
     ("group", lambda s: s.certify(s.pay, [*nearest(PAYER)[:6], JOINER])),
@@ -236,6 +239,12 @@ def test_a_settle_that_came_with_its_spend_keeps_a_payment_good_after_a_burn() -
     story.events = [each for each in story.events if (each["event"], each.get("key")) != ("read", PAYER)]
     story.burn(122)
     story.burn(900)
+    assert story.rules() == set()
+
+
+def test_a_certificate_may_leave_out_a_member_that_did_not_sign() -> None:
+    story = SettledStory()
+    story.certify(story.pay, nearest(PAYER)[:7], without=5)
     assert story.rules() == set()
 
 

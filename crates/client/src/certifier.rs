@@ -36,21 +36,27 @@ impl Certifier {
     pub async fn certify(&mut self, exchange: &mut Exchange) -> Option<Written> {
         let (client, group) = (exchange.client().clone(), exchange.group().clone());
         let (network, quorum) = (client.network().id(), client.quorum());
-        let statements = self.heard.of(&group).map(|it| it.statement);
+        let said = |it: &Acknowledgement| Statement { group: group.id(), ..it.statement };
+        let statements = self.heard.of(&group).map(said);
         let (statement, _) =
             commonest(statements).filter(|(_, count)| *count >= quorum.majority())?;
-        let is_alike = |it: &&Acknowledgement| it.statement == statement;
+        let is_alike = |it: &&Acknowledgement| said(it) == statement;
         let items = self.heard.of(&group).filter(is_alike).map(|it| it.batch_item(network));
         let forged = client.forged(items.collect()).await;
         let misnamed = self.heard.of(&group).filter(|it| !it.is_from(&group)).map(|it| it.signer);
-        for signer in Vec::from_iter(misnamed.chain(forged.into_iter().map(|(key, ..)| key))) {
-            self.heard.remove(&signer);
-            exchange.reject(&signer);
+        let liars = Vec::from_iter(misnamed.chain(forged.into_iter().map(|(key, ..)| key)));
+        for signer in &liars {
+            self.heard.remove(signer);
+            exchange.reject(signer);
+        }
+        if !liars.is_empty() {
+            // Others may count now, which have not been checked.
+            return Box::pin(self.certify(exchange)).await;
         }
         let acknowledgements = Vec::from_iter(self.heard.of(&group).filter(is_alike).cloned());
-        (acknowledgements.len() >= quorum.majority()).then(|| {
-            let certificate = Certificate { statement, acknowledgements };
-            Written { short: ShortCertificate::new(&certificate, quorum, &group), certificate }
-        })
+        let certificate = Certificate { statement, acknowledgements };
+        let short = ShortCertificate::new(&certificate, quorum, &group);
+        let signers = short.signatures.iter().map(|it| group.members()[it.place()]).collect();
+        Some(Written { certificate, short, signers })
     }
 }

@@ -262,7 +262,7 @@ impl Exchange {
 
     /// How many members have answered as members of the believed group.
     pub fn answered(&self) -> usize {
-        self.members.iter().filter(|member| member.named == self.group.id()).count()
+        self.group.count_together(self.members.iter().map(|it| (&it.peer.key, it.named)))
     }
 
     fn position(&self) -> Position {
@@ -344,7 +344,7 @@ impl Exchange {
         self.weigh_stalls();
         self.alarm = self.alarm.filter(|alarm| *alarm > now);
         if self.doubts_at.take_if(|due| *due <= now).is_some() {
-            let answered = self.members.iter().filter(|member| member.named == self.group.id());
+            let answered = self.members.iter().filter(|member| self.group.is_named(member.named));
             answered.for_each(|member| member.call.repeat_now());
         }
         if self.stragglers_at.take_if(|due| *due <= now).is_some()
@@ -458,20 +458,29 @@ impl Exchange {
         let is_overtaken = group != GroupId::NONE && std::mem::take(&mut member.is_overtaken);
         if is_busy {
             return None;
-        } else if is_overtaken && group != self.group.id() {
+        } else if is_overtaken && !self.group.is_named(group) {
             member.call.repeat_now();
-        } else if member.named != self.group.id() || member.is_asked_again {
+        } else if !self.group.is_named(member.named) || member.is_asked_again {
             member.call.repeat_later();
-        } else if self.answered() == self.client.quorum().majority() {
-            self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
-        } else if self.answered() + 1 == self.client.quorum().majority()
-            && !std::mem::replace(&mut self.has_lacked_one, true)
-        {
-            self.stragglers_at = Some(straggler_due(self.started, self.client.now()));
+        } else {
+            if member.named != self.group.id() {
+                // The member that it leaves out may turn out to be needed.
+                member.call.repeat_later();
+            }
+            self.weigh_answers();
         }
         let Reply::Zone(zone) = reply else { return Some(Answer { from, group, reply }) };
         self.hear_zone(index, zone);
         None
+    }
+
+    fn weigh_answers(&mut self) {
+        let (answered, majority) = (self.answered(), self.client.quorum().majority());
+        if answered == majority {
+            self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
+        } else if answered + 1 == majority && !std::mem::replace(&mut self.has_lacked_one, true) {
+            self.stragglers_at = Some(straggler_due(self.started, self.client.now()));
+        }
     }
 
     fn hear_zone(&mut self, index: usize, zone: Box<Zone>) {
@@ -516,7 +525,7 @@ impl Exchange {
         for member in &mut self.members {
             member.zone = None;
             self.client.links().rename(member.call.id, group.id());
-            match (member.named == group.id(), self.regroups <= PROMPT_REGROUPS) {
+            match (group.is_named(member.named), self.regroups <= PROMPT_REGROUPS) {
                 (true, _) => {}
                 (false, true) => {
                     member.is_overtaken = member.call.is_awaited();

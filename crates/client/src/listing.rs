@@ -13,12 +13,14 @@ use std::rc::Rc;
 use futures_util::future::{Either, Fuse, FutureExt, select, try_join_all};
 use thistle_crypto::PublicKey;
 use thistle_money::Note;
+use thistle_overlay::GroupId;
 use thistle_protocol::inbox::{NoteId, Pass};
 use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS, MAX_NOTES_TAKEN};
 use thistle_protocol::{Recent, Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
 use crate::lane::Lane;
+use crate::tally::Tally;
 use crate::{Client, Error};
 
 /// Pages read from one member: a million notes. It bounds what a liar can make a client hold.
@@ -81,6 +83,9 @@ struct Cursor {
     pages: usize,
     listed: usize,
     has_advanced: bool,
+    /// The name in which it is being read, from its first page on.
+    name: Option<GroupId>,
+    is_redirected: bool,
 }
 
 /// How many notes the large inboxes had when they were last listed.
@@ -95,9 +100,12 @@ impl Default for InboxSizes {
 struct Listing<'a, 'b, S> {
     exchange: Exchange,
     pass: Pass,
+    after: Option<NoteId>,
     last: NoteId,
     sink: &'a RefCell<&'b mut S>,
     cursors: BTreeMap<PublicKey, Cursor>,
+    /// How many notes each finished member has listed.
+    finished: Tally<usize>,
     /// Notes that some member has been asked for, and until when the others leave them to it. They do so
     /// only once, or liars could pass a note between them for ever.
     claims: BTreeMap<NoteId, Time>,
@@ -130,7 +138,8 @@ async fn run_part(
     let exchange = Exchange::start(client, Request::List { pass, after, watch: false }).await?;
     let mut group = Rc::clone(exchange.group());
     let (cursors, claims) = Default::default();
-    let mut listing = Listing { exchange, pass, last, sink, cursors, claims };
+    let mut listing =
+        Listing { exchange, pass, after, last, sink, cursors, finished: Tally::new(), claims };
     let is_hurried = after.is_none() && sink.borrow().is_hurried();
     let mut first = match is_hurried {
         true => Box::pin(take_first(client, pass, sink)).fuse(),
@@ -145,17 +154,16 @@ async fn run_part(
             // Pages from two groups do not add up to one listing.
             group = Rc::clone(listing.exchange.group());
             listing.cursors.clear();
+            listing.finished = Tally::new();
             listing.exchange.restart();
         }
-        if let Some(answer) = answer.filter(|answer| answer.group == group.id()) {
+        if let Some(answer) = answer.filter(|answer| group.is_named(answer.group)) {
             listing.hear(answer);
         }
         listing.ask();
         let cursors = &mut listing.cursors;
-        if cursors.values().filter(|cursor| cursor.step == Step::Finished).count()
-            >= client.quorum().majority()
-        {
-            let mut counts = Vec::from_iter(cursors.values().map(|cursor| cursor.listed));
+        if listing.finished.count(&group) >= client.quorum().majority() {
+            let mut counts = Vec::from_iter(listing.finished.of(&group).copied());
             counts.sort_unstable();
             return Ok(counts[counts.len() - client.quorum().witnesses()]);
         }
@@ -189,8 +197,11 @@ async fn take_first(
 }
 
 impl<S: Sink> Listing<'_, '_, S> {
-    fn hear(&mut self, Answer { from, reply, .. }: Answer) {
+    fn hear(&mut self, Answer { from, group, reply }: Answer) {
         let cursor = self.cursors.entry(from.key).or_default();
+        if group != self.exchange.group().id() && cursor.name.is_some_and(|it| it != group) {
+            return self.exchange.reject(&from.key);
+        }
         match (&cursor.step, reply) {
             (Step::Listing, Reply::NoteIds { ids, more, .. })
                 if ids.len() <= MAX_NOTE_IDS && cursor.pages < MAX_PAGES =>
@@ -200,6 +211,7 @@ impl<S: Sink> Listing<'_, '_, S> {
                 cursor.page.retain(|id| *id <= self.last);
                 cursor.listed += cursor.page.len();
                 cursor.pages += 1;
+                cursor.name.get_or_insert(group);
             }
             (Step::Taking(asked), Reply::Notes(notes)) => {
                 for note in notes {
@@ -253,9 +265,21 @@ impl<S: Sink> Listing<'_, '_, S> {
                 cursor.step = Step::Listing;
                 Request::List { pass: self.pass, after: cursor.next_page, watch: false }
             } else {
-                cursor.step = Step::Finished;
-                continue;
+                let whole = self.exchange.group().id();
+                let name = cursor.name.unwrap_or(whole);
+                self.finished.insert(*member, name, cursor.listed);
+                if name == whole {
+                    cursor.step = Step::Finished;
+                    continue;
+                }
+                // One that it leaves out may be needed, so it is read again once it has sealed.
+                let anew = Cursor { name: Some(whole), has_advanced: true, ..Cursor::default() };
+                if !std::mem::replace(cursor, anew).is_redirected {
+                    continue;
+                }
+                Request::List { pass: self.pass, after: self.after, watch: false }
             };
+            cursor.is_redirected = true;
             self.exchange.redirect(member, &Rc::new(request));
         }
         if let Some(alarm) = alarm {

@@ -102,9 +102,9 @@ impl Client {
         Ok(Located { group, peers: seats.iter().map(Seat::peer).collect() })
     }
 
-    /// The name of that group, if its zone is known.
-    pub fn known_group(&self, address: Address) -> Option<GroupId> {
-        self.routes().group(position_of(&address)).map(|group| group.id())
+    /// That group, if its zone is known.
+    pub fn known_group(&self, address: Address) -> Option<Group> {
+        self.routes().group(position_of(&address))
     }
 
     /// Starts to look up the zone of `address`, unless it is known.

@@ -67,6 +67,12 @@ struct Records {
     is_enough: bool,
 }
 
+/// One member's answer to a read.
+struct Shown {
+    record: Option<Box<Record>>,
+    is_doubted: bool,
+}
+
 /// How many members have answered, and how many of those abstain.
 #[derive(Clone, Copy)]
 struct Heard {
@@ -280,8 +286,8 @@ impl Client {
     ) -> Result<Records, Error> {
         let quorum = self.quorum();
         let mut exchange = Exchange::start(self, request).await?;
-        let mut answers: Tally<Option<Box<Record>>> = Tally::new();
-        let (mut so_far, mut unmarked, mut doubters) = (None, Vec::new(), Tally::new());
+        let mut answers: Tally<Shown> = Tally::new();
+        let (mut so_far, mut unmarked) = (None, Vec::new());
         loop {
             let answer = match exchange.next().await {
                 Ok(answer) => answer,
@@ -292,13 +298,15 @@ impl Client {
                     if !record.as_ref().is_some_and(|record| record.is_marked()) {
                         unmarked.push(from.key);
                     }
-                    doubters.remove(&from.key);
-                    answers.insert(from.key, group, record)
+                    answers.insert(from.key, group, Shown { record, is_doubted: false })
                 }
                 Some(Answer { from, group, reply: Reply::Doubted(record) }) => {
                     unmarked.push(from.key);
-                    doubters.insert(from.key, group, ());
-                    answers.insert(from.key, group, Some(record))
+                    answers.insert(
+                        from.key,
+                        group,
+                        Shown { record: Some(record), is_doubted: true },
+                    )
                 }
                 Some(answer) => exchange.reject(&answer.from.key),
                 None => {}
@@ -308,23 +316,23 @@ impl Client {
                 continue;
             }
             // What `f+1` members say alike is an honest member's word, and needs no check.
-            let agreed = commonest(answers.of(&group).flatten())
+            let agreed = commonest(answers.of(&group).flat_map(|it| &it.record))
                 .filter(|(_, count)| *count >= quorum.witnesses());
             let agreed = agreed.map(|(record, _)| record.clone());
-            let is_sound = |record: &Option<Box<Record>>| {
+            let is_sound = |Shown { record, .. }: &Shown| {
                 *record == agreed || record.as_ref().is_none_or(|record| self.is_sound(key, record))
             };
             for liar in answers.remove_unless(is_sound) {
-                doubters.remove(&liar);
                 exchange.reject(&liar);
             }
             let count = answers.count(&group);
             if count < quorum.majority() {
                 continue;
             }
-            let held: Vec<&Record> = answers.of(&group).flatten().map(Box::as_ref).collect();
-            let is_enough =
-                is_enough(&held, Heard { all: count, doubting: doubters.count(&group) });
+            let held: Vec<&Record> =
+                answers.of(&group).filter_map(|it| it.record.as_deref()).collect();
+            let doubting = answers.of(&group).filter(|it| it.is_doubted).count();
+            let is_enough = is_enough(&held, Heard { all: count, doubting });
             let records = Records { held: held.into_iter().cloned().collect(), group, is_enough };
             if is_enough {
                 return Ok(records);

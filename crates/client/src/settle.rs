@@ -155,6 +155,8 @@ struct Denials {
 /// Vouches that are being handed back.
 struct Handing {
     group: Rc<Group>,
+    /// The name that they give it.
+    name: GroupId,
     request: Rc<Request>,
     /// Those that have not been sent them.
     members: Vec<PublicKey>,
@@ -244,16 +246,20 @@ impl<'a> Settle<'a> {
             }
             // Any change of route takes the redirected requests back, even if it leads to the same group.
             handing.take_if(|it| !Rc::ptr_eq(&it.group, &group));
-            let has_vouches = first_handed_to == Some(group.id()) || handing.is_some();
-            if !has_vouches
+            let handed = handing.as_ref().map(|it| it.name).or(first_handed_to);
+            let has_vouches = handed.is_some_and(|name| group.is_named(name));
+            // Members of release 0.6.0 take only vouches that leave nobody out.
+            if handed != Some(group.id())
                 && let Some(Written { short, .. }) = self.vouches.certify(exchange).await
+                && (!has_vouches || short.group == group.id())
             {
                 if !self.may_mark {
                     return Ok(Settled::Vouched);
                 }
+                let name = short.group;
                 let request = Rc::new(Request::Settle { lock: self.lock, vouches: Some(short) });
                 let members = group.members().iter().map(|seat| seat.key).collect();
-                handing = Some(Handing { group: Rc::clone(&group), request, members });
+                handing = Some(Handing { group: Rc::clone(&group), name, request, members });
             }
             if let Some(Handing { request, members, .. }) = &mut handing {
                 // An answer that is on its way may be the last acknowledgement.

@@ -1,4 +1,4 @@
-//! Counting answers: one for each member, and only together if they name one group.
+//! Counting answers: one for each member, and only together if they name one group, and none leaves out another.
 
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Group, GroupId};
@@ -30,10 +30,10 @@ impl<T> Tally<T> {
         self.0.extract_if(.., |(.., value)| !is_good(value)).map(|(member, ..)| member).collect()
     }
 
-    /// The answers of `group`'s members that name it.
+    /// The answers of `group`'s members that count together. Those of two tallies need not.
     pub fn of<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a T> + Clone {
-        let counts =
-            |(member, named, _): &&(_, GroupId, _)| *named == group.id() && group.contains(member);
+        let common = group.common_name(self.0.iter().map(|(member, named, _)| (member, *named)));
+        let counts = move |(member, named, _): &&(_, _, _)| group.counts(common, member, *named);
         self.0.iter().filter(counts).map(|(.., value)| value)
     }
 
@@ -42,7 +42,7 @@ impl<T> Tally<T> {
     }
 
     pub fn has(&self, member: &PublicKey, group: &Group) -> bool {
-        self.0.iter().any(|(other, named, _)| other == member && *named == group.id())
+        self.0.iter().any(|(other, named, _)| other == member && group.is_named(*named))
     }
 }
 

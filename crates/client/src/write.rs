@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use thistle_crypto::Hash;
 use thistle_money::{BurnProof, Spend, TxId};
-use thistle_overlay::Group;
+use thistle_overlay::{Group, Seat};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::{Certificate, Refusal, Reply, Request, ShortCertificate, Time};
 
@@ -23,6 +23,8 @@ pub struct Written {
     pub certificate: Certificate,
     /// The same, as a request carries it.
     pub short: ShortCertificate,
+    /// Those whose signatures that has. Nodes take it while these are members.
+    pub signers: Vec<Seat>,
 }
 
 impl Client {

@@ -1,7 +1,7 @@
 //! The answerer's side of a hearing.
 //!
 //! It reports only in the asker's own view. Since it has that view durably before the report
-//! leaves, it can never again vote in an earlier one.
+//! leaves, it can never again help a majority that is none in that view.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -128,8 +128,8 @@ impl Answering {
                 continue;
             }
             let mut report = report(context, since, sealed_at, territory, asker);
-            // The node has answered nobody in this zone since then. The rest of its log is about
-            // other zones or is copied, and may have missed the page that the asker has just read.
+            // Whatever the node has answered in this zone since then counts only with a majority of
+            // the asker's view. The rest of its log may have missed the page that the asker has just read.
             if !territory.in_zone(asker.ask.zone).any(Patch::is_sealed) {
                 report.cursor = changed_at;
             }

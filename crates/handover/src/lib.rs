@@ -1,7 +1,8 @@
 //! Passes cells from one group to the next without consensus.
 //!
-//! A node may *vote* (acknowledge, vouch or answer) at an address only while it is *sealed* there. Any change of view unseals it,
-//! and it seals again by hearing enough members of every view that could have been in use.
+//! A node *votes* (acknowledges, vouches or answers) for its whole group while it is *sealed*. Any change of view unseals it,
+//! and it seals again by hearing enough members of every view that could have been in use. Meanwhile its votes count
+//! only with those of the members that have stayed.
 //! `docs/handover.md` gives the rules and why they are safe. This crate decides who must be heard
 //! and when that is done. The node copies the records, and says how far it is through [`Copies`].
 //!
@@ -9,6 +10,7 @@
 
 mod answering;
 mod asking;
+mod bridges;
 mod closure;
 mod farewell;
 mod scopes;
@@ -24,7 +26,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Quorum, Roster, Stage, View};
+use thistle_overlay::{Cell, Group, Mandate, Peer, Position, Prefix, Quorum, Roster, Stage, View};
 use thistle_protocol::handover::Message;
 use thistle_protocol::replication::Cursor;
 use thistle_protocol::{Level, Time};
@@ -293,6 +295,11 @@ impl Handover {
     /// The group at `position`, if this node is a sealed member of it.
     pub fn sealed_group(&self, position: Position) -> Option<&Arc<Group>> {
         self.territory.at(position).filter(|patch| patch.is_sealed()).map(|patch| &patch.group)
+    }
+
+    /// The name in which this node may answer at `position`, be it sealed or bridging.
+    pub fn mandate(&self, position: Position) -> Option<Mandate> {
+        self.territory.mandate(self.quorum, position)
     }
 
     /// The view at `position`, if this node is sealed in it.

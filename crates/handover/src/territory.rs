@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_overlay::{Cell, Group, Position, Prefix, Roster, STANDBYS, Seat, Stage, View};
+use thistle_overlay::{
+    Cell, Group, Mandate, Position, Prefix, Quorum, Roster, STANDBYS, Seat, Stage, View,
+};
 
 use crate::Me;
+use crate::bridges::Bridges;
 use crate::scopes::Scopes;
 
 /// A node follows a zone if it lies within this many bits of it. One bit holds the zone's
@@ -158,6 +161,7 @@ pub(crate) struct Territory {
     /// Duties that do not follow the roster: those just read from the disk, and far ones that hold
     /// no records. The node neither votes nor reports there, so the views that it skips owe nothing.
     resting: Duties,
+    bridges: Bridges,
     /// What the patches were laid out for.
     layout: Option<Layout>,
     is_unsaved: bool,
@@ -231,6 +235,12 @@ impl Territory {
         self.patches.iter().find(|patch| patch.cell.contains(position))
     }
 
+    pub fn mandate(&self, quorum: Quorum, position: Position) -> Option<Mandate> {
+        let patch = self.at(position)?;
+        let whole = patch.is_sealed().then(|| Mandate::whole(patch.group.clone()));
+        whole.or_else(|| self.bridges.mandate(quorum, patch, position))
+    }
+
     pub fn in_zone(&self, zone: Prefix) -> impl Iterator<Item = &Patch> {
         self.patches.iter().filter(move |patch| patch.zone == zone)
     }
@@ -286,6 +296,7 @@ impl Territory {
             return false;
         }
         let before = self.duties();
+        self.bridges.pass(roster.quorum(), &self.patches);
         self.patches.clear();
         self.resting.clear();
         for (cell, duty) in &before {

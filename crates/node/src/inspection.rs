@@ -3,7 +3,7 @@
 use thistle_crypto::{Claim, PublicKey};
 use thistle_money::{Checked, Lock, Spend, SpendError};
 use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VALUE_BYTES};
-use thistle_protocol::{Refusal, Request, ShortCertificate, position_of};
+use thistle_protocol::{Refusal, Request, ShortCertificate};
 use thistle_rules::{Shown, Vouched, Vouches};
 
 use crate::draws;
@@ -46,9 +46,11 @@ impl Inspection {
                 return Self::of_write(shared, spend, if is_wanted { parents } else { &[] });
             }
             Request::Settle { lock, vouches: Some(vouches) } if lacks_mark => {
-                let rules = (network, shared.network.quorum());
-                let group = shared.sealed_group(&lock.address());
-                let vouches = group.and_then(|group| Shown::vouches(rules, &group, *lock, vouches));
+                // Those of an earlier group were gathered just before a change, or have been parked.
+                let sealed = shared.sealed_group(&lock.address());
+                let is_timely = sealed.is_none_or(|group| group.is_named(vouches.group));
+                let vouches = Shown::vouches(network, shared.roster(), *lock, vouches);
+                let vouches = vouches.filter(|_| is_timely);
                 return Ok(Self { vouches, ..Self::default() });
             }
             Request::Accept { proposal, .. } if proposal.value.len() > MAX_SLOT_VALUE_BYTES => {
@@ -89,16 +91,14 @@ impl Inspection {
         if draws::is_malformed(&shared.network, spend) {
             return Err(Refusal::UnfitDraw);
         }
-        let rules = (shared.network.id(), shared.network.quorum());
+        let network = shared.network.id();
         let show = |(lock, certificate): (Lock, &Option<ShortCertificate>)| {
-            let certificate = certificate.as_ref()?;
-            let present = shared.roster().group(position_of(&lock.key.address()));
-            Shown::settle(rules, &present, lock, certificate)
+            Shown::settle(network, shared.roster(), lock, certificate.as_ref()?)
         };
         // A ticket can burn, so a draw's parent is always read.
         let locks = checked.parents.iter().filter(|_| !draws::is_draw(spend)).flat_map(Lock::all);
         Ok(Self {
-            claim: Some(checked.signed.batch_item(rules.0, &spend.key)),
+            claim: Some(checked.signed.batch_item(network, &spend.key)),
             parents: locks.zip(certificates).filter_map(show).collect(),
             checked: Some(checked),
             ..Self::default()

@@ -10,7 +10,7 @@ use thistle_crypto::SecretKey;
 use thistle_handover::Handover;
 use thistle_membership::{Action, Membership, Whereabouts};
 use thistle_money::{Address, TxId};
-use thistle_overlay::{Group, GroupId, Peer, Position, Roster, Seat};
+use thistle_overlay::{Group, GroupId, Mandate, Peer, Position, Roster, Seat};
 use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
 use thistle_protocol::stalls::Stalls;
 use thistle_protocol::{Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, Time};
@@ -296,6 +296,11 @@ impl Node {
     /// The group in which it would answer a read at `position` now.
     pub fn sealed_group(&self, position: Position) -> Option<&Arc<Group>> {
         self.shared.handover.as_ref()?.sealed_group(position)
+    }
+
+    /// The name in which it would answer a write at `position` now.
+    pub fn mandate(&self, position: Position) -> Option<Mandate> {
+        self.shared.handover.as_ref()?.mandate(position)
     }
 
     /// What it holds under `key`, whether or not it answers there.

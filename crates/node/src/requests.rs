@@ -1,10 +1,10 @@
-//! Serves requests: one batch of signature checks a turn, and answers only where sealed.
+//! Serves requests: one batch of signature checks a turn, and answers only where it has a mandate.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use thistle_money::Address;
-use thistle_overlay::GroupId;
+use thistle_overlay::{GroupId, Mandate};
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::slot::Slot;
 use thistle_protocol::stalls::Stalls;
@@ -35,17 +35,28 @@ const STRANGERS_ITEMS_PER_S: u32 = 400_000;
 const MEMBERS_ITEMS_PER_S: u32 = STRANGERS_ITEMS_PER_S / 4;
 const DRAW_COST_ITEMS: usize = 2000;
 
+#[derive(Clone)]
 struct Arrival {
     asker: Asker,
     address: Address,
     request: Request,
 }
 
+/// A request that waits for a seal.
+struct Held {
+    arrival: Arrival,
+    expires: Time,
+    bytes: usize,
+    /// The name in which it has been answered meanwhile. That may count for too little, or for nothing at a client
+    /// of release 0.6.0.
+    answered_as: Option<GroupId>,
+}
+
 pub(crate) struct Requests {
     backlog: Backlog,
     arrived: VecDeque<Arrival>,
     unverified: Vec<(Arrival, GroupId, Inspection)>,
-    held: VecDeque<(Time, usize, Arrival)>,
+    held: VecDeque<Held>,
     held_bytes: usize,
     strangers: Pacer,
     members: BTreeMap<usize, Pacer>,
@@ -98,20 +109,21 @@ impl Requests {
 
     /// Tries the held requests again.
     pub fn wake(&mut self, shared: &Shared) {
-        for (expires, bytes, arrival) in std::mem::take(&mut self.held) {
-            let address = &arrival.address;
-            if shared.is_member(address) && shared.sealed_group(address).is_none() {
-                self.held.push_back((expires, bytes, arrival));
+        for held in std::mem::take(&mut self.held) {
+            let Arrival { address, request, .. } = &held.arrival;
+            let name = mandate_for(shared, address, request).map(|it| it.name());
+            if shared.is_member(address) && name == held.answered_as {
+                self.held.push_back(held);
             } else {
-                self.held_bytes -= bytes;
-                self.arrived.push_back(arrival);
+                self.held_bytes -= held.bytes;
+                self.arrived.push_back(held.arrival);
             }
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
         let is_idle = self.arrived.is_empty() && self.backlog.is_empty();
-        if is_idle { self.held.front().map(|held| held.0) } else { Some(Time(0)) }
+        if is_idle { self.held.front().map(|held| held.expires) } else { Some(Time(0)) }
     }
 
     /// Takes the senders of writes whose parents have failed, and how many those were.
@@ -127,11 +139,11 @@ impl Requests {
         inboxes: &mut Inboxes,
         stalls: &Stalls,
     ) -> Result {
-        while let Some((_, bytes, mut arrival)) =
-            self.held.pop_front_if(|held| held.0 <= shared.now)
-        {
-            self.held_bytes -= bytes;
-            shared.turn_away(&mut arrival.asker, &arrival.address);
+        while let Some(mut held) = self.held.pop_front_if(|held| held.expires <= shared.now) {
+            self.held_bytes -= held.bytes;
+            if held.answered_as.is_none() {
+                shared.turn_away(&mut held.arrival.asker, &held.arrival.address);
+            }
         }
         let knows_roster = self.roster_check.holds(shared.now);
         while let Some(arrival) = self.arrived.pop_front() {
@@ -253,16 +265,27 @@ impl Requests {
         Ok(None)
     }
 
-    /// Passes a request on, with the group to answer in, if this node is sealed at its address.
+    /// Passes a request on, with the name to answer in, if this node has a mandate for it.
     /// Otherwise it holds or refuses it. A write goes on even so, and waits as a flight.
     fn admit(&mut self, shared: &mut Shared, mut arrival: Arrival) -> Option<(Arrival, GroupId)> {
         let Arrival { asker, address, request } = &mut arrival;
-        if let Some(group) = shared.sealed_group(address) {
-            shared.correct(asker, address, group.id());
-            return Some((arrival, group.id()));
+        let size =
+            |request: &Request| size_of::<Held>() + borsh::object_length(request).unwrap_or(0);
+        if matches!(request, Request::Hint { .. }) {
+            // It promises nothing.
+            return Some((arrival, GroupId::NONE));
+        } else if let Some(mandate) = mandate_for(shared, address, request) {
+            shared.correct(asker, address, mandate.group().id());
+            // Half of the room is left for those that have had no answer.
+            if !mandate.is_whole()
+                && let bytes = size(request)
+                && self.held_bytes + bytes <= MAX_HELD_BYTES / 2
+            {
+                self.hold(shared.now, arrival.clone(), bytes, Some(mandate.name()));
+            }
+            return Some((arrival, mandate.name()));
         }
-        let is_write = matches!(request, Request::Write { .. });
-        let bytes = size_of::<Arrival>() + borsh::object_length(request).unwrap_or(0);
+        let (is_write, bytes) = (matches!(request, Request::Write { .. }), size(request));
         let is_kept = match (is_write, shared.is_member(address)) {
             (true, true) => true,
             // Its sender takes this node for a member, and may be right.
@@ -281,9 +304,33 @@ impl Requests {
         if is_write {
             return Some((arrival, GroupId::NONE));
         }
-        self.held_bytes += bytes;
-        self.held.push_back((shared.now + HOLD, bytes, arrival));
+        self.hold(shared.now, arrival, bytes, None);
         None
+    }
+
+    fn hold(&mut self, now: Time, arrival: Arrival, bytes: usize, answered_as: Option<GroupId>) {
+        self.held_bytes += bytes;
+        self.held.push_back(Held { arrival, expires: now + HOLD, bytes, answered_as });
+    }
+}
+
+/// A bridge carries what payments need. The rest, which draws and burns are judged by, waits for the seal.
+fn mandate_for(shared: &Shared, address: &Address, request: &Request) -> Option<Mandate> {
+    let needs_seal = match request {
+        Request::Write { spend, .. } => draws::is_draw(spend),
+        Request::Read(_)
+        | Request::ReadSpend(..)
+        | Request::ReadBeside(..)
+        | Request::Burn(_)
+        | Request::Show { .. }
+        | Request::SeatAt(_)
+        | Request::Date(_) => true,
+        _ => false,
+    };
+    if needs_seal {
+        shared.sealed_group(address).map(Mandate::whole)
+    } else {
+        shared.mandate(address)
     }
 }
 
@@ -316,8 +363,8 @@ fn serve_sealed(
             return spends.write(shared, Writer { asker, has_settle }, spend, checked, parents);
         }
         (Request::Settle { lock, .. }, _) => {
-            let Some(group) = shared.sealed_group(&address) else { return Ok(()) };
-            return spends::settle(shared, asker, &group, lock, vouches);
+            let Some(mandate) = shared.mandate(&address) else { return Ok(()) };
+            return spends::settle(shared, asker, &mandate, lock, vouches);
         }
         (Request::AwaitSettle(_), _) => return spends.await_settle(shared, asker, address),
         (Request::Check(_), _) => return spends.check(shared, asker, address, group),

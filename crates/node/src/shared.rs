@@ -8,7 +8,7 @@ use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, Deposit};
-use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
+use thistle_overlay::{Cell, Group, GroupId, Mandate, Peer, Roster};
 use thistle_protocol::replication::Word;
 use thistle_protocol::replication::{self, Query};
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Sender, Time, position_of};
@@ -94,7 +94,17 @@ impl Shared {
         self.rng.random()
     }
 
-    /// The group at `address`, if this node may mark and answer there now.
+    /// The name in which this node may mark and answer at `address` now.
+    pub fn mandate(&self, address: &Address) -> Option<Mandate> {
+        self.handover.as_ref()?.mandate(position_of(address))
+    }
+
+    /// The same, or no name.
+    pub fn name_at(&self, address: &Address) -> GroupId {
+        self.mandate(address).map_or(GroupId::NONE, |mandate| mandate.name())
+    }
+
+    /// The group at `address`, if this node is sealed there.
     pub fn sealed_group(&self, address: &Address) -> Option<Arc<Group>> {
         self.handover.as_ref()?.sealed_group(position_of(address)).cloned()
     }
@@ -116,8 +126,9 @@ impl Shared {
     }
 
     /// Whether it lacks a mark at `address` that an earlier group may have saved, and so must not deny it.
+    /// While it bridges, it goes by its base.
     pub fn abstains(&mut self, address: &Address) -> Result<bool> {
-        let view = self.sealed_view(address);
+        let view = self.mandate(address).and_then(|_| self.last_sealed_view(address));
         self.records.question_cases(address, view, None)
     }
 

@@ -58,6 +58,11 @@ impl Group {
         self.index_of(key).is_some()
     }
 
+    /// Whether `seat` is a member, in the same incarnation.
+    pub fn seats(&self, seat: &Seat) -> bool {
+        self.members.iter().any(|it| it.is_same_incarnation(seat))
+    }
+
     /// How many members satisfy `counts`. Counting members, not answers, is what makes one
     /// answer repeated five times count once.
     pub fn count(&self, mut counts: impl FnMut(&PublicKey) -> bool) -> usize {

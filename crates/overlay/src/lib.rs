@@ -5,6 +5,7 @@
 
 mod group;
 mod machines;
+mod names;
 mod quorum;
 mod region;
 mod roster;
@@ -18,6 +19,7 @@ mod zone;
 
 pub use group::{Group, GroupId, cells};
 pub use machines::{MachineShare, crowding_machines, stands_without};
+pub use names::{MAX_LEFT_OUT, Mandate};
 pub use quorum::{InvalidQuorum, Quorum, STANDBYS};
 pub use roster::Roster;
 pub use seat::{Peer, Seat, Stage};

@@ -31,6 +31,11 @@ impl Quorum {
         }
     }
 
+    /// The thresholds of a group of `size` members, if there are such groups.
+    pub(crate) fn of_size(size: usize) -> Option<Self> {
+        Self::new((size / 3).try_into().ok()?).ok().filter(|it| it.size() == size)
+    }
+
     /// `f`: how many members of a group may lie.
     pub fn faults(self) -> usize {
         usize::from(self.faults)

@@ -100,4 +100,9 @@ impl Seat {
     pub fn peer(&self) -> Peer {
         Peer { key: self.key, address: self.address }
     }
+
+    /// Whether both are one node on one disk, wherever it runs.
+    pub fn is_same_incarnation(&self, other: &Self) -> bool {
+        (self.key, self.stage) == (other.key, other.stage)
+    }
 }

@@ -15,7 +15,7 @@ pub struct Statement {
     pub address: Address,
     /// The transaction that it signed.
     pub tx: TxId,
-    /// The group in which the member is sealed.
+    /// The name of the group in which the member answers.
     pub group: GroupId,
 }
 
@@ -145,10 +145,10 @@ impl Acknowledgement {
     }
 }
 
-/// Acknowledgements of one statement by a majority of the group that it names: the spend is saved.
+/// Acknowledgements of one spend by a majority of one group, of which none leaves out another: the spend is saved.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
-    /// What they all acknowledge.
+    /// What they all acknowledge, with the id of the group. Each has its own name for that.
     pub statement: Statement,
     /// One from each signer.
     pub acknowledgements: Vec<Acknowledgement>,
@@ -160,7 +160,7 @@ pub enum CertificateError {
     /// The group that it names is not one that the verifier knows at the address.
     #[error("the certificate names a group that is not known at this address")]
     UnknownGroup,
-    /// Its acknowledgements name different groups.
+    /// Its acknowledgements name different groups, or one leaves out the signer of another.
     #[error("the certificate mixes acknowledgements from different groups")]
     MixedGroups,
     /// One of them is for another address or transaction.
@@ -180,6 +180,12 @@ pub enum CertificateError {
     BadSignature,
 }
 
+/// The name that leaves out whomever any of `acknowledgements` does.
+pub(crate) fn narrowest(group: &Group, acknowledgements: &[Acknowledgement]) -> GroupId {
+    let left_out = acknowledgements.iter().filter_map(|it| group.left_out(it.statement.group));
+    group.name_without(left_out.flatten())
+}
+
 impl Certificate {
     /// Checks the certificate against `group`, which the caller must know by other means: any
     /// few colluders can make up a group and its certificate.
@@ -192,15 +198,17 @@ impl Certificate {
         if group.id() != self.statement.group {
             return Err(CertificateError::UnknownGroup);
         }
-        let mut signatures = Vec::new();
+        let (mut signatures, common) = (Vec::new(), narrowest(group, &self.acknowledgements));
         for acknowledgement in &self.acknowledgements {
-            let signer = acknowledgement.signer;
-            if acknowledgement.statement.group != self.statement.group {
+            let (signer, statement) = (acknowledgement.signer, acknowledgement.statement);
+            if !group.is_named(statement.group) {
                 return Err(CertificateError::MixedGroups);
-            } else if acknowledgement.statement != self.statement {
+            } else if (Statement { group: group.id(), ..statement }) != self.statement {
                 return Err(CertificateError::OtherSpend);
             } else if !acknowledgement.is_from(group) {
                 return Err(CertificateError::Outsider);
+            } else if !group.counts(common, &signer, statement.group) {
+                return Err(CertificateError::MixedGroups);
             } else if signatures.iter().any(|(earlier, _, _)| *earlier == signer) {
                 return Err(CertificateError::Repeated);
             }

@@ -13,7 +13,7 @@
 //! Shown --signatures--> Vouched
 //! Shown --signatures--> Vouches --no rival of the parent--> Grant, for a settle
 //!                                       f+1 members have the mark --> Grant
-//! a mark --sealed, no rival--> Pledge, which a node signs as its acknowledgement
+//! a mark --a mandate, no rival--> Pledge, which a node signs as its acknowledgement
 //! ```
 
 mod grant;

@@ -2,7 +2,7 @@
 
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Lock};
-use thistle_overlay::{Group, Stage};
+use thistle_overlay::{Mandate, Stage};
 use thistle_protocol::Statement;
 use thistle_protocol::replication::SpendVersion;
 
@@ -15,31 +15,31 @@ pub struct Pledge {
 }
 
 impl Pledge {
-    /// The pledge of `member`, which is sealed in `group` and holds `own` at `address`, if that is
+    /// The pledge of `member`, which has `mandate` and holds `own` at `address`, if that is
     /// marked and has no rival.
     ///
     /// # Panics
     /// If it is not in the group.
     pub fn new(
         member: &PublicKey,
-        group: &Group,
+        mandate: &Mandate,
         address: Address,
         own: SpendVersion,
     ) -> Option<Self> {
-        let seat = group.members().iter().find(|seat| seat.key == *member);
-        let stage = seat.expect("a node is in each group in which it is sealed").stage;
-        let statement = Statement { address, tx: own.tx, group: group.id() };
+        let seat = mandate.group().members().iter().find(|seat| seat.key == *member);
+        let stage = seat.expect("a node is in each group in which it answers").stage;
+        let statement = Statement { address, tx: own.tx, group: mandate.name() };
         (own.is_marked() && !own.is_burnt).then_some(Self { stage, statement, is_vouch: false })
     }
 
     /// The vouch of such a member for the settle of `lock`, which it has been sent, if it holds that `parent`.
     pub fn vouch(
         member: &PublicKey,
-        group: &Group,
+        mandate: &Mandate,
         lock: Lock,
         parent: SpendVersion,
     ) -> Option<Self> {
-        let pledge = Self::new(member, group, lock.key.address(), parent)?;
+        let pledge = Self::new(member, mandate, lock.key.address(), parent)?;
         (parent.tx == lock.tx).then_some(Self { is_vouch: true, ..pledge })
     }
 

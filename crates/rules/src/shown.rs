@@ -1,11 +1,12 @@
 //! A majority's signed word, which a client brings so that the member need ask nobody.
 //!
-//! Only the present group counts, since the keys of former members may have been stolen.
+//! Only present members count, since the keys of former ones may have been stolen. They may have signed in an earlier
+//! group: they were a majority of that, and `f+1` of them are still honest.
 
 use thistle_crypto::Claim;
 use thistle_money::{Address, Lock, NetworkId, TxId};
-use thistle_overlay::{Group, Quorum};
-use thistle_protocol::ShortCertificate;
+use thistle_overlay::{Group, Roster};
+use thistle_protocol::{ShortCertificate, position_of};
 
 use crate::Vouched;
 
@@ -20,33 +21,32 @@ pub struct Shown<T> {
 }
 
 impl Shown<Vouched> {
-    /// That the settle of `lock` is saved, if the certificate fits the `present` group there. It needs no
-    /// freshness, since a settle never burns.
+    /// That the settle of `lock` is saved, if the certificate fits `roster`. It needs no freshness, since a settle
+    /// never burns.
     pub fn settle(
-        (network, quorum): (NetworkId, Quorum),
-        present: &Group,
+        network: NetworkId,
+        roster: &Roster,
         lock: Lock,
         certificate: &ShortCertificate,
     ) -> Option<Self> {
         let (address, tx) = (lock.address(), lock.tx);
-        let claims = claims((network, quorum), present, (address, tx), certificate, false)?;
+        let claims = claims(network, roster, (address, tx), certificate, false)?;
         Some(Self { claims, proof: Vouched { address, tx } })
     }
 }
 
 impl Shown<Vouches> {
-    /// That the settle of `lock` may be marked, if the vouches are of the group in which the member is `sealed`.
+    /// That the settle of `lock` may be marked, if the vouches fit `roster`.
     ///
     /// Plain acknowledgements would not do. After a burnt reading `f` honest members may lack the proof, and
     /// one's mark spreads with the liars' words.
     pub fn vouches(
-        (network, quorum): (NetworkId, Quorum),
-        sealed: &Group,
+        network: NetworkId,
+        roster: &Roster,
         lock: Lock,
         vouches: &ShortCertificate,
     ) -> Option<Self> {
-        let claims =
-            claims((network, quorum), sealed, (lock.key.address(), lock.tx), vouches, true)?;
+        let claims = claims(network, roster, (lock.key.address(), lock.tx), vouches, true)?;
         Some(Self { claims, proof: Vouches(lock) })
     }
 }
@@ -64,12 +64,20 @@ impl<T> Shown<T> {
 }
 
 fn claims(
-    (network, quorum): (NetworkId, Quorum),
-    group: &Group,
+    network: NetworkId,
+    roster: &Roster,
     subject: (Address, TxId),
     certificate: &ShortCertificate,
     are_vouches: bool,
 ) -> Option<Vec<Claim>> {
-    let acknowledgements = certificate.expand(quorum, group, subject, are_vouches)?;
-    Some(acknowledgements.iter().map(|it| it.batch_item(network)).collect())
+    let position = position_of(&subject.0);
+    let present = roster.group(position);
+    let expand = |group: &Group| certificate.expand(roster.quorum(), group, subject, are_vouches);
+    let signed = if present.is_named(certificate.group) {
+        expand(&present)?
+    } else {
+        roster.known_groups(position).iter().find_map(expand)?
+    };
+    let are_members = signed.iter().all(|it| it.is_from(&present));
+    are_members.then(|| signed.iter().map(|it| it.batch_item(network)).collect())
 }

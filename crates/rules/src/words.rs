@@ -106,12 +106,13 @@ impl Words {
     pub fn hear(&mut self, known: &[Group], from: PublicKey, named: GroupId, word: Word) {
         let same = self.words.iter().find(|(key, earlier, _)| (*key, *earlier) == (from, named));
         let word = same.map_or(word, |(.., said)| word.max(*said));
-        let stays = |earlier| earlier != named && known.iter().any(|group| group.id() == earlier);
+        let is_other = |earlier: GroupId| !earlier.is_name_of(named);
+        let stays = |earlier| is_other(earlier) && known.iter().any(|it| it.is_named(earlier));
         self.words.retain(|(key, earlier, _)| *key != from || stays(*earlier));
         self.words.push((from, named, word));
     }
 
-    /// Whether `member` has vouched as a member of `group`.
+    /// Whether `member` has vouched for the whole of `group`.
     pub fn has_vouched(&self, member: PublicKey, group: &Group) -> bool {
         self.words.contains(&(member, group.id(), Word::Vouches))
     }
@@ -119,8 +120,8 @@ impl Words {
     /// What the words show in `group`, which the caller must know by other means.
     pub fn finding(&self, quorum: Quorum, group: &Group) -> Option<Finding> {
         let count = |counts: fn(Word) -> bool| {
-            let named = self.words.iter().filter(|(_, named, _)| *named == group.id());
-            named.filter(|(key, _, word)| counts(*word) && group.contains(key)).count()
+            let words = self.words.iter().filter(move |(.., word)| counts(*word));
+            group.count_together(words.map(|(key, named, _)| (key, *named)))
         };
         if count(|word| word == Word::Vouches) >= quorum.majority() {
             Some(Finding::Saved(Vouched { address: self.address, tx: self.tx }))

@@ -2,7 +2,7 @@
 
 use thistle_crypto::{Claim, Hash, PublicKey};
 use thistle_money::{Address, Compact, Lock, Spend, TxId};
-use thistle_overlay::{Group, GroupId, Quorum, Seat};
+use thistle_overlay::{Group, GroupId, Mandate, Quorum, Roster, Seat};
 use thistle_protocol::replication::{Detail, SpendVersion};
 use thistle_protocol::{
     Acknowledgement, Certificate, Held, Mark, Record, ShortCertificate, ShortId, Statement,
@@ -91,9 +91,23 @@ impl Scene {
 
     /// The short certificate that the first `count` members of the old group would give.
     fn signed(&self, address: Address, tx: TxId, count: usize, is_vouch: bool) -> ShortCertificate {
+        let whole = (0..count).map(|place| (place, self.groups[0].id()));
+        self.signed_as(address, tx, whole, is_vouch)
+    }
+
+    /// The same for the members at these places, each in its own name.
+    fn signed_as(
+        &self,
+        address: Address,
+        tx: TxId,
+        signers: impl IntoIterator<Item = (usize, GroupId)>,
+        is_vouch: bool,
+    ) -> ShortCertificate {
         let (group, network) = (&self.groups[0], self.world.network().id());
         let statement = Statement { address, tx, group: group.id() };
-        let sign = |seat: &Seat| {
+        let sign = |(place, name): (usize, GroupId)| {
+            let (seat, statement) =
+                (group.members()[place], Statement { group: name, ..statement });
             let secret = self.world.secret(self.world.id_of(&seat.key).unwrap());
             Acknowledgement::sign_with_vouches(
                 network,
@@ -102,17 +116,26 @@ impl Scene {
                 &[(statement, is_vouch)],
             )
         };
-        let acknowledgements = group.members()[..count].iter().flat_map(sign).collect();
+        let acknowledgements = signers.into_iter().flat_map(sign).collect();
         ShortCertificate::new(&Certificate { statement, acknowledgements }, self.quorum, group)
     }
 
+    /// One that has only ever had `group`.
+    fn roster(&self, group: &Group) -> Roster {
+        Roster::new(self.quorum, group.members().iter().copied())
+    }
+
+    fn mandate(&self) -> Mandate {
+        Mandate::whole(self.groups[0].clone().into())
+    }
+
     fn certified(&self, group: &Group, lock: Lock, short: &ShortCertificate) -> Option<Vouched> {
-        Shown::settle((self.world.network().id(), self.quorum), group, lock, short)?
+        Shown::settle(self.world.network().id(), &self.roster(group), lock, short)?
             .verified(is_good)
     }
 
     fn vouches(&self, group: &Group, lock: Lock, short: &ShortCertificate) -> Option<Vouches> {
-        Shown::vouches((self.world.network().id(), self.quorum), group, lock, short)?
+        Shown::vouches(self.world.network().id(), &self.roster(group), lock, short)?
             .verified(is_good)
     }
 
@@ -229,7 +252,7 @@ fn a_member_that_knows_a_rival_neither_marks_at_first_hand_nor_pledges() {
     let scene = Scene::new();
     let passed = scene.passed(&scene.spend, &[]).unwrap();
     let pledges =
-        |own| Pledge::new(&scene.keys[0], &scene.groups[0], Address(Hash([0; 32])), own).is_some();
+        |own| Pledge::new(&scene.keys[0], &scene.mandate(), Address(Hash([0; 32])), own).is_some();
     for own in MARKS.map(|mark| scene.version(mark)) {
         let burnt = SpendVersion { is_burnt: true, ..own };
         let other = SpendVersion { tx: TxId(Hash([1; 32])), ..own };
@@ -356,6 +379,54 @@ fn only_five_members_of_the_present_group_certify_a_settle_or_vouch_for_it() {
 }
 
 #[test]
+fn five_count_together_only_if_none_leaves_out_another() {
+    let scene = Scene::new();
+    let (group, lock) = (&scene.groups[0], lock(&scene.spend));
+    let choices: [&[usize]; 5] = [&[], &[5], &[6], &[5, 6], &[4]];
+    for left_out in sequences(&choices, 4) {
+        let names = left_out.iter().map(|it| group.name_without(it.iter().copied()));
+        let signers = Vec::from_iter(names.chain([group.id()]).enumerate());
+        let is_majority = left_out.iter().all(|it| !it.contains(&4));
+        let words = signers.iter().map(|(place, name)| (*place, *name, Word::Vouches));
+        assert_eq!(scene.finding(&scene.spend, words).is_some(), is_majority, "{left_out:?}");
+        let short = scene.signed_as(lock.address(), lock.tx, signers, false);
+        assert_eq!(scene.certified(group, lock, &short).is_some(), is_majority, "{left_out:?}");
+    }
+}
+
+#[test]
+fn a_certificate_cannot_hide_whom_a_signer_left_out() {
+    let scene = Scene::new();
+    let (group, lock) = (&scene.groups[0], lock(&scene.spend));
+    let signers = (0..5).map(|place| (place, group.name_without((place == 0).then_some(4))));
+    let short = scene.signed_as(lock.address(), lock.tx, signers, false);
+    for name in [group.id(), group.name_without([4]), group.name_without([5, 6])] {
+        for flags in [0, 64, 128, 192] {
+            let mut renamed = ShortCertificate { group: name, ..short.clone() };
+            renamed.signatures[0].member = flags;
+            assert_eq!(scene.certified(group, lock, &renamed), None);
+        }
+    }
+}
+
+#[test]
+fn an_earlier_groups_certificate_lasts_while_its_signers_are_members() {
+    let scene = Scene::new();
+    let (network, lock) = (scene.world.network().id(), lock(&scene.spend));
+    let short = scene.signed(lock.address(), lock.tx, 5, false);
+    let vouches = scene.signed(lock.key.address(), lock.tx, 5, true);
+    for (place, seat) in scene.groups[0].members().iter().enumerate() {
+        let mut roster = scene.roster(&scene.groups[0]);
+        roster.merge(Seat { stage: seat.stage.next(0).unwrap(), ..*seat });
+        let counts = [
+            Shown::settle(network, &roster, lock, &short).is_some(),
+            Shown::vouches(network, &roster, lock, &vouches).is_some(),
+        ];
+        assert_eq!(counts, [place >= 5; 2], "another disk at {place}");
+    }
+}
+
+#[test]
 fn a_member_that_knows_a_rival_of_the_parent_neither_vouches_nor_marks_the_settle() {
     let scene = Scene::new();
     let (group, lock) = (&scene.groups[0], lock(&scene.spend));
@@ -368,7 +439,8 @@ fn a_member_that_knows_a_rival_of_the_parent_neither_vouches_nor_marks_the_settl
             SpendVersion { tx: TxId(Hash([1; 32])), ..own },
         ];
         let marks = parents.map(|it| Grant::settle(Some(it), vouches.unwrap()).is_some());
-        let vouches = parents.map(|it| Pledge::vouch(&scene.keys[0], group, lock, it).is_some());
+        let vouches =
+            parents.map(|it| Pledge::vouch(&scene.keys[0], &scene.mandate(), lock, it).is_some());
         assert_eq!([marks, vouches], [[true, false, false], [own.is_marked(), false, false]]);
     }
 }

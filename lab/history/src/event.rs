@@ -146,6 +146,8 @@ pub struct Certificate {
 pub struct Acknowledgement {
     pub node: PublicKey,
     pub stage: Stage,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<GroupId>,
     pub path: Vec<Hash>,
     pub signature: Signature,
 }

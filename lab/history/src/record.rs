@@ -204,6 +204,7 @@ impl Recorder {
         let acknowledgements = certificate.acknowledgements.iter().map(|signed| Acknowledgement {
             node: signed.signer,
             stage: signed.stage,
+            name: Some(signed.statement.group).filter(|it| *it != certificate.statement.group),
             path: signed.path.clone(),
             signature: signed.signature,
         });

@@ -258,6 +258,7 @@ fn acknowledge(secret: &SecretKey, statement: Statement, is_vouch: bool) -> Ackn
     )
     .remove(0);
     Acknowledgement {
+        name: None,
         node: signed.signer,
         stage: signed.stage,
         path: signed.path,
@@ -331,6 +332,10 @@ fn false_certificates_are_caught() {
     });
     caught(Rule::Certificate, "is false", |it| it.acknowledgements()[3].signature.0[40] ^= 1);
     caught(Rule::Certificate, "is false", |it| it.spend_change().tx = tx("another"));
+    caught(Rule::Certificate, "leaves out another", |it| {
+        let (group, all) = (Group::new(nearest("change", 7)), it.acknowledgements());
+        all[0].name = Some(group.name_without(group.index_of(&all[1].node)));
+    });
     caught(Rule::Certificate, "not in the group", |it| {
         it.acknowledgements()[0].node = nearest("change", 8)[7].key
     });

@@ -35,6 +35,10 @@ enum Scene {
     PeakSpread,
     /// Peak, and one message in 200 is lost.
     PeakLoss,
+    /// 10 of the nodes are killed under load, are evicted, and return.
+    Changes,
+    /// 32 are, and 10 others lie.
+    PeakChanges,
     /// 12 slow nodes get over twice the payments that they can take, from one host.
     Surge,
     /// The same from 100 hosts.
@@ -58,6 +62,9 @@ struct Command {
     scene: Scene,
     #[arg(default_value_t = 0)]
     seed: u64,
+    /// How many hosts the wallets share, where the scene has 4. Each learns of changes by itself.
+    #[arg(long, default_value_t = 4)]
+    hosts: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,16 +72,19 @@ struct Load {
     nodes: usize,
     hosts: usize,
     per_s: u32,
-    has_faults: bool,
+    liars: usize,
+    dead: usize,
+    /// The dead are killed during the payments, are evicted, and return.
+    has_changes: bool,
     is_spread: bool,
     loss: f64,
     message_time: Duration,
 }
 
 fn main() -> anyhow::Result<()> {
-    let Command { scene, seed } = Command::parse();
-    let calm = Load { nodes: 200, hosts: 4, per_s: 60, ..Load::default() };
-    let peak = Load { has_faults: true, ..calm };
+    let Command { scene, seed, hosts } = Command::parse();
+    let calm = Load { nodes: 200, hosts, per_s: 60, ..Load::default() };
+    let peak = Load { liars: 10, dead: 32, ..calm };
     let message_time = Duration::from_micros(600);
     let surge = Load { nodes: 12, hosts: 1, per_s: 250, message_time, ..calm };
     match scene {
@@ -83,6 +93,8 @@ fn main() -> anyhow::Result<()> {
         Scene::Peak => pay(seed, peak),
         Scene::PeakSpread => pay(seed, Load { is_spread: true, ..peak }),
         Scene::PeakLoss => pay(seed, Load { loss: 0.005, ..peak }),
+        Scene::Changes => pay(seed, Load { dead: 10, has_changes: true, ..calm }),
+        Scene::PeakChanges => pay(seed, Load { has_changes: true, ..peak }),
         Scene::Surge => pay(seed, surge),
         Scene::SurgeCrowd => pay(seed, Load { hosts: 100, ..surge }),
         Scene::Backlog => write_chains(seed, 1),
@@ -95,7 +107,7 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// For 12 s, 200 wallets pay each other. A payment ends when its recipient shows it.
+/// For 12 s, or 30 with changes, 200 wallets pay each other. A payment ends when its recipient shows it.
 fn pay(seed: u64, load: Load) {
     const WALLETS: u32 = 200;
     let seeds =
@@ -106,7 +118,7 @@ fn pay(seed: u64, load: Load) {
     let outputs = seeds.iter().zip(0..).map(grant).collect();
     let mut plan = Plan { seed, nodes: load.nodes, outputs, ..Plan::default() };
     plan.config = thistle_node::Config::default();
-    plan.config.membership.grace = Duration::from_secs(600);
+    plan.config.membership.grace = Duration::from_secs(if load.has_changes { 6 } else { 600 });
     let (mut world, mut random) = (World::found(plan), ChaCha8Rng::seed_from_u64(seed));
     world.settle();
     world.set_links(links(load));
@@ -143,20 +155,24 @@ fn pay(seed: u64, load: Load) {
     };
     let wallets = Vec::from_iter(seeds.iter().zip(0..).map(open));
     world.run_for(Duration::from_secs(10));
-    if load.has_faults {
-        strike(&mut world, &mut random);
-    }
+    let dead = strike(&mut world, &mut random, load);
     for node in world.nodes().into_iter().filter(|_| !load.message_time.is_zero()) {
         world.set_message_time(node, load.message_time);
     }
     let resends = |world: &World| -> u64 {
         hosts.iter().map(|host| world.host(*host).stats().retransmissions).sum()
     };
-    let (count, start) = (12 * load.per_s, world.now());
+    let (seconds, killed_at) = if load.has_changes { (30, 4 * load.per_s) } else { (12, 1) };
+    let (count, start) = (seconds * load.per_s, world.now());
     let before = (world.traffic().messages, resends(&world), checks.get());
     // A payment's amount is its number.
     let mut dues = vec![start];
     for number in 1..=count {
+        if number == killed_at {
+            dead.iter().for_each(|node| world.crash(*node));
+        } else if number == 17 * load.per_s {
+            dead.iter().for_each(|node| world.restart(*node));
+        }
         let (host, payer) = wallets[(number % WALLETS) as usize].clone();
         let payee = &wallets[((number + random.random_range(1..WALLETS)) % WALLETS) as usize].1;
         let payment = Payment::to(payee.address(), Amount(number.into()));
@@ -172,10 +188,12 @@ fn pay(seed: u64, load: Load) {
     let mut waits = Vec::from_iter(arrivals.borrow().iter().map(took));
     waits.sort_unstable();
     let [p50, p95, p99] = [50, 95, 99].map(|percent| waits[waits.len() * percent / 100]);
+    let (slow, most) =
+        (waits.iter().filter(|it| **it > p50 * 5 / 4).count(), waits[waits.len() - 1]);
     let each = |sum: u64| sum as f64 / f64::from(count);
     println!(
-        "{} of {count} in {:.1} s, p50 {p50} ms, p95 {p95} ms, p99 {p99} ms; each {:.0} messages, \
-         {:.2} resends, {:.2} checks",
+        "{} of {count} in {:.1} s, p50 {p50} ms, p95 {p95} ms, p99 {p99} ms, at most {most}, \
+         {slow} over 1.25 times p50; each {:.0} messages, {:.2} resends, {:.2} checks",
         waits.len(),
         (world.now() - start).as_secs_f64(),
         each(world.traffic().messages - before.0),
@@ -189,8 +207,11 @@ fn links(Load { is_spread, loss, .. }: Load) -> Links {
     Links { delay, jitter: Duration::from_millis(2), loss, ..Links::default() }
 }
 
-/// Corrupts 10 nodes and kills up to 32, but no more than `f` in one group.
-fn strike(world: &mut World, random: &mut ChaCha8Rng) {
+/// Corrupts the liars, and gives the nodes to kill, but no more than `f` of both in one group.
+fn strike(world: &mut World, random: &mut ChaCha8Rng, load: Load) -> Vec<Id> {
+    if load.dead == 0 {
+        return Vec::new();
+    }
     let roster = world.roster();
     let groups = Vec::from_iter((0..1 << 15).map(|_| roster.group(Position(random.random()))));
     let (mut nodes, mut faulty) = (world.nodes(), BTreeSet::new());
@@ -200,10 +221,10 @@ fn strike(world: &mut World, random: &mut ChaCha8Rng) {
         let mut own = groups.iter().filter(|group| group.contains(&key));
         own.all(|group| group.count(|key| faulty.contains(key)) < 2) && faulty.insert(key)
     });
-    let (liars, dead) = nodes.split_at(10);
+    let (liars, dead) = nodes.split_at(load.liars);
     let secrets = Vec::from_iter(liars.iter().map(|liar| world.secret(*liar).clone()));
     liars.iter().for_each(|liar| world.corrupt(*liar, Plot::new(1, secrets.clone())));
-    dead.iter().take(32).for_each(|node| world.crash(*node));
+    dead.iter().take(load.dead).copied().collect()
 }
 
 fn write_chains(seed: u64, hosts: u32) {

@@ -180,7 +180,7 @@ pub fn due_denial(trial: &mut Trial) -> Checked {
 
 impl Trial {
     /// Has `marker` mark `spend`, and forget the witness with which the others could do so themselves.
-    fn mark_alone(&mut self, marker: Id, spend: &Spend) -> Checked {
+    pub fn mark_alone(&mut self, marker: Id, spend: &Spend) -> Checked {
         let gag = self.silence(vec![marker]);
         self.offer(marker, spend);
         // It would store the witness a second later.
@@ -192,7 +192,7 @@ impl Trial {
     }
 
     /// Has two members and the liar save a spend, which the liar then denies.
-    fn save_beside(&mut self, marker: Id, unheard: Id) -> Checked<Spend> {
+    pub fn save_beside(&mut self, marker: Id, unheard: Id) -> Checked<Spend> {
         let spend = self.scripted_purse().pay(1).0;
         self.set_tactic(Tactic::Deny);
         self.silence(vec![unheard]);

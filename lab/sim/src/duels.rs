@@ -341,13 +341,13 @@ impl Trial {
         );
     }
 
-    /// Offers a node that has just sealed the second half of each duel that it knows nothing of.
+    /// Offers a node that has just sealed, or begun to bridge, the second half of each duel that it knows nothing of.
     pub fn ambush(&mut self, id: Id) {
         let Some(node) = self.world.node(id) else { return };
         let is_open = |duel: &&Duel| {
             let address = duel.key.address();
             duel.is_ambush
-                && node.sealed_group(position_of(&address)).is_some()
+                && node.mandate(position_of(&address)).is_some()
                 && record(node, address).is_none()
         };
         let rivals: Vec<Spend> = self

@@ -50,6 +50,11 @@ impl Trial {
     ) -> Vec<ShortCertificate> {
         let (network, quorum) = (self.world.network().id(), self.shape.quorum);
         let (statement, mut all) = (Statement { address, tx, group: group.id() }, Vec::new());
+        // Whoever they leave out.
+        let places = 0..group.members().len();
+        let pairs = places.clone().flat_map(|one| places.clone().map(move |other| [one, other]));
+        let names =
+            Vec::from_iter([group.id()].into_iter().chain(pairs.map(|it| group.name_without(it))));
         for is_vouch in [true, false] {
             let obtain = |seat: &Seat| match keys.iter().find(|it| it.public() == seat.key) {
                 Some(key) => Acknowledgement::sign_with_vouches(
@@ -59,7 +64,13 @@ impl Trial {
                     &[(statement, is_vouch)],
                 )
                 .pop(),
-                None => self.oracle.overheard(statement, is_vouch, seat.key),
+                None => names.iter().find_map(|name| {
+                    self.oracle.overheard(
+                        Statement { group: *name, ..statement },
+                        is_vouch,
+                        seat.key,
+                    )
+                }),
             };
             let acknowledgements = group.members().iter().filter_map(obtain).collect();
             let best =

@@ -14,6 +14,9 @@ use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::age_scripts::{CROWD, long_stall, lost_stand_in, old_certificates};
+use crate::bridge_scripts::{
+    bridged_denial, reported_rival, returned_group, seated_liar, unbound_returner, unheard_seal,
+};
 use crate::burst_scripts::{BULLETINS, LEAVES_CAST, bulletins};
 use crate::denial_scripts::{
     distant_denial, dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial,
@@ -80,6 +83,12 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "last-speaker", cast: 5, liar: 1, play: |trial| lone_speaker(trial, true) },
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
+    Script { name: "seated-liar", cast: 5, liar: 4, play: seated_liar },
+    Script { name: "unheard-seal", cast: 7, liar: 3, play: unheard_seal },
+    Script { name: "reported-rival", cast: 5, liar: 1, play: reported_rival },
+    Script { name: "returned-group", cast: 5, liar: 1, play: returned_group },
+    Script { name: "unbound-returner", cast: 5, liar: 3, play: unbound_returner },
+    Script { name: "bridged-denial", cast: 6, liar: 3, play: bridged_denial },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
     Script { name: "stray-half", cast: 6, liar: 1, play: stray_half },
     Script { name: "orphaned-half", cast: 4, liar: 3, play: orphaned_half },

@@ -156,8 +156,7 @@ impl Attempt {
         let pause = if self.is_kept { FORWARD_PAUSE } else { POSTPONED_PAUSE };
         let is_done = showing.is_done(shared, self.spend.key, self.checked.signed, pause);
         if is_done {
-            let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
-            self.tell_waiters(shared, group, &Refusal::ParentBurnt);
+            self.tell_waiters(shared, shared.name_at(address), &Refusal::ParentBurnt);
         }
         !is_done
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_money::{Address, Checked, Lock, Spend, TxId};
-use thistle_overlay::{Group, GroupId};
+use thistle_overlay::{Group, GroupId, Mandate};
 use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Subnet, Time, position_of};
 use thistle_rules::{Grant, Passed, Pledge, Vouched};
 
@@ -130,6 +130,7 @@ impl Flight {
     ) {
         let is_checked = |attempt: &Attempt| attempt.step == Step::Checking(check);
         let Some(index) = self.attempts.iter().position(is_checked) else { return };
+        let group = self.mandate(shared, address).map_or(GroupId::NONE, |it| it.name());
         let attempt = &mut self.attempts[index];
         if let Some(passed) = attempt.passed() {
             // Certificates have overtaken the check.
@@ -148,7 +149,6 @@ impl Flight {
             }
             Err(refusal) => refusal,
         };
-        let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
         let pause = (PAUSE_PER_KEPT * kept.len() as u32).clamp(POSTPONED_PAUSE, LONGEST_PAUSE);
         attempt.step = Step::Postponed { until: shared.now + pause };
         if refusal == Refusal::ParentBurnt {
@@ -189,9 +189,9 @@ impl Flight {
         parents: &mut ParentChecks,
         kept: &mut Kept,
     ) -> Result {
-        let (now, group) = (shared.now, shared.sealed_group(address));
-        if let Some(group) = &group {
-            self.decide(shared, address, group)?;
+        let (now, mandate) = (shared.now, self.mandate(shared, address));
+        if let Some(mandate) = &mandate {
+            self.decide(shared, address, mandate)?;
         } else if shared.is_member(address) {
             // Told now, a writer reaches the new members while the cell is still sealing.
             let coming = shared.roster().group(position_of(address)).id();
@@ -199,7 +199,7 @@ impl Flight {
                 shared.correct(&mut waiter.asker, address, coming);
             }
         }
-        if group.is_some() || shared.is_member(address) {
+        if mandate.is_some() || shared.is_member(address) {
             self.attempts
                 .iter_mut()
                 .for_each(|attempt| attempt.start_check(shared, address, parents));
@@ -214,23 +214,30 @@ impl Flight {
         Ok(())
     }
 
+    /// A draw is judged by its group's dealers, so it needs a seal.
+    fn mandate(&self, shared: &Shared, address: &Address) -> Option<Mandate> {
+        let has_draw = self.attempts.iter().any(|attempt| draws::is_draw(&attempt.spend));
+        shared.mandate(address).filter(|_| !has_draw || shared.sealed_group(address).is_some())
+    }
+
     /// Records what has passed, and answers everyone once the key is marked or burnt.
-    fn decide(&mut self, shared: &mut Shared, address: &Address, group: &Group) -> Result {
+    fn decide(&mut self, shared: &mut Shared, address: &Address, mandate: &Mandate) -> Result {
         if self.is_over() {
             return Ok(());
         }
+        let group = mandate.group();
         self.refuse_unfit_draws(shared, address, group)?;
         let marked = self.record(shared, address)?;
         let Some(own) = shared.records.spend_version(address)? else { return Ok(()) };
         if !own.is_marked() && !own.is_burnt {
             return Ok(());
         }
-        let pledge = Pledge::new(&shared.key, group, *address, own);
+        let pledge = Pledge::new(&shared.key, mandate, *address, own);
         let state = shared.records.spend_state(address)?;
         for (index, attempt) in self.attempts.drain(..).enumerate() {
             assert!(own.is_burnt || attempt.checked.signed.tx == own.tx, "a rival burns its key");
             let lock = Lock { key: attempt.spend.key, tx: attempt.tx() };
-            let vouch = Pledge::vouch(&shared.key, group, lock, own);
+            let vouch = Pledge::vouch(&shared.key, mandate, lock, own);
             let vouch = vouch.filter(|_| has_settle(attempt.spend.transaction()));
             for Writer { asker: mut waiter, has_settle } in attempt.waiters {
                 shared.correct(&mut waiter, address, group.id());
@@ -238,7 +245,7 @@ impl Flight {
                     shared.outbox.acknowledge(waiter, pledge);
                     shared.counters.acknowledged += 1;
                 } else if let SpendState::Burnt(proof) = &state {
-                    shared.reply(&waiter, group.id(), Reply::Burnt(proof.clone()));
+                    shared.reply(&waiter, mandate.name(), Reply::Burnt(proof.clone()));
                 }
             }
             if marked == Some(index) {

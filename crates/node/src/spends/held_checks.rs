@@ -49,11 +49,11 @@ impl HeldChecks {
         }
     }
 
-    /// Answers those that wait on `address`. While it is unsealed, they go on waiting.
+    /// Answers those that wait on `address`. While it has no mandate, they go on waiting.
     pub fn answer_all(&mut self, shared: &mut Shared, address: &Address) -> Result {
         let (first, last) = (PublicKey([0; 32]), PublicKey([u8::MAX; 32]));
         let names = (*address, first, 0)..=(*address, last, u64::MAX);
-        if shared.sealed_group(address).is_some() {
+        if shared.mandate(address).is_some() {
             for (_, waiter) in self.held.extract_if(names, |_, _| true) {
                 waiter.answer(shared, address)?;
             }
@@ -61,7 +61,7 @@ impl HeldChecks {
         Ok(())
     }
 
-    /// Answers those whose spend was marked or burnt while its cell was unsealed.
+    /// Answers those whose spend was marked or burnt while it had no mandate.
     pub fn answer_decided(&mut self, shared: &mut Shared) -> Result {
         let mut addresses: Vec<Address> = self.held.keys().map(|name| name.0).collect();
         addresses.dedup();
@@ -96,17 +96,18 @@ impl Waiter {
     }
 
     pub fn answer(self, shared: &mut Shared, address: &Address) -> Result {
-        let Some(group) = shared.sealed_group(address) else { return Ok(()) };
+        let Some(mandate) = shared.mandate(address) else { return Ok(()) };
+        let group = mandate.group();
         match self {
             Self::State(mut asker) => {
                 let state = shared.records.spend_state(address)?;
                 shared.correct(&mut asker, address, group.id());
-                shared.answer(&asker, address, group.id(), Reply::State(state));
+                shared.answer(&asker, address, mandate.name(), Reply::State(state));
             }
             Self::Acknowledgement(mut asker) => {
                 let own = shared.records.spend_version(address)?;
                 if let Some(pledge) =
-                    own.and_then(|own| Pledge::new(&shared.key, &group, *address, own))
+                    own.and_then(|own| Pledge::new(&shared.key, &mandate, *address, own))
                 {
                     shared.correct(&mut asker, address, group.id());
                     shared.outbox.acknowledge(asker, pledge);

@@ -186,7 +186,7 @@ impl Spends {
             self.parents.hear(shared, from, id, group, reply);
             return Ok(());
         };
-        // Only a sealed member that has taken the spend names its group.
+        // Only a member with a mandate that has taken the spend names its group.
         let index = shared.roster().group(position_of(&address)).index_of(&from.key);
         if let Some(index) = index.filter(|_| group != GroupId::NONE)
             && let Some(flight) = self.flights.get_mut(&address)

@@ -1,7 +1,7 @@
 //! A settle at one member. It waits for nothing, and asks nobody.
 
 use thistle_money::{Address, Lock, Transaction, TxId};
-use thistle_overlay::{Group, GroupId};
+use thistle_overlay::{GroupId, Mandate};
 use thistle_protocol::{Record, Reply, SpendState, Stance, position_of};
 use thistle_rules::{Grant, Pledge, Vouches};
 
@@ -13,7 +13,7 @@ use crate::shared::Shared;
 pub(crate) fn settle(
     shared: &mut Shared,
     asker: Asker,
-    group: &Group,
+    mandate: &Mandate,
     lock: Lock,
     vouches: Option<Vouches>,
 ) -> Result {
@@ -23,12 +23,12 @@ pub(crate) fn settle(
         shared.records.merge_spend(&address, Record::of_settle(lock), Some(grant))?;
     }
     let own = shared.records.spend_version(&address)?.filter(|own| own.tx == lock.tx);
-    let pledge = own.and_then(|own| Pledge::new(&shared.key, group, address, own));
+    let pledge = own.and_then(|own| Pledge::new(&shared.key, mandate, address, own));
     let settle = match pledge {
         Some(pledge) => Stance::Speaks(pledge),
         None => lacking(shared, &address)?,
     };
-    let parent = match parent.and_then(|parent| Pledge::vouch(&shared.key, group, lock, parent)) {
+    let parent = match parent.and_then(|parent| Pledge::vouch(&shared.key, mandate, lock, parent)) {
         Some(vouch) if pledge.is_some() || pays(shared, &parent_address, lock.tx)? => {
             Stance::Speaks(vouch)
         }
@@ -39,7 +39,7 @@ pub(crate) fn settle(
         },
     };
     shared.counters.acknowledged += u64::from(pledge.is_some());
-    shared.outbox.answer_settle(asker, group.id(), settle, parent);
+    shared.outbox.answer_settle(asker, mandate.name(), settle, parent);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Writing settles, and the certificates that this run has lately seen.
 //!
-//! A certificate shows a payment final for good. But members take it only while its group lasts, so none is
+//! A certificate shows a payment final for good. But members take it only while its signers are members, so none is
 //! stored, and a payer fetches what it lacks while its intent is being decided.
 
 use std::cell::{Cell, RefCell};
@@ -13,6 +13,7 @@ use futures_util::future::{Either, join_all, select};
 use thistle_client::sync::Notify;
 use thistle_client::{Client, Error, SHORT_LINGER, Settled, Written};
 use thistle_money::{Address, Coin, Lock, Spend, TxId};
+use thistle_overlay::Seat;
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::pace::straggler_due;
 use thistle_protocol::{Refusal, ShortCertificate, Statement, Time};
@@ -20,9 +21,9 @@ use thistle_protocol::{Refusal, ShortCertificate, Statement, Time};
 use super::above::Notice;
 use super::{Context, Result};
 
-/// At 3% churn an hour, one certificate in 120 has lost its group by then.
+/// At 3% churn an hour, one certificate in 170 has lost a signer by then.
 const KEPT_FOR: Duration = Duration::from_secs(60);
-/// About 4 MiB.
+/// About 6 MiB.
 const MAX_KEPT: usize = 4096;
 /// While so many are being fetched, hints are ignored.
 const MAX_HINTED: usize = 512;
@@ -46,9 +47,15 @@ struct Fetch {
     ended: Notify,
 }
 
+struct Kept {
+    tx: TxId,
+    short: ShortCertificate,
+    signers: Vec<Seat>,
+}
+
 #[derive(Default)]
 pub(crate) struct Certificates {
-    kept: RefCell<BTreeMap<Address, (TxId, ShortCertificate)>>,
+    kept: RefCell<BTreeMap<Address, Kept>>,
     oldest_first: RefCell<VecDeque<(Time, Address)>>,
     fetches: RefCell<BTreeMap<Address, Fetch>>,
     unopened_hints: Cell<usize>,
@@ -73,10 +80,11 @@ impl Certificates {
         }
     }
 
-    fn keep(&self, now: Time, Written { certificate, short }: &Written) {
+    fn keep(&self, now: Time, Written { certificate, short, signers }: &Written) {
         self.forget_old(now);
         let Statement { address, tx, .. } = certificate.statement;
-        if self.kept.borrow_mut().insert(address, (tx, short.clone())).is_none() {
+        let kept = Kept { tx, short: short.clone(), signers: signers.clone() };
+        if self.kept.borrow_mut().insert(address, kept).is_none() {
             self.oldest_first.borrow_mut().push_back((now, address));
         }
     }
@@ -95,7 +103,7 @@ impl Context {
     pub fn certificate(&self, lock: Lock) -> Option<ShortCertificate> {
         self.certificates.forget_old(self.now());
         let kept = self.certificates.kept.borrow();
-        kept.get(&lock.address()).filter(|(tx, _)| *tx == lock.tx).map(|(_, it)| it.clone())
+        kept.get(&lock.address()).filter(|it| it.tx == lock.tx).map(|it| it.short.clone())
     }
 
     /// The certificate of `lock` if it is kept or about to come, and otherwise what `ask` shows.
@@ -157,14 +165,14 @@ impl Context {
         self.certify(lock, async || client.settle(lock, vouches, SHORT_LINGER).await).await
     }
 
-    /// Each member would read the settles whose certificates name a former group. One fetch costs a seventh of that.
+    /// Each member would read the settles whose certificates have a former member. One fetch costs a seventh of that.
     fn forget_stale(&self, locks: &[Lock]) {
         let mut kept = self.certificates.kept.borrow_mut();
         for address in locks.iter().map(|lock| lock.address()) {
-            let groups = kept
-                .get(&address)
-                .and_then(|(_, it)| Some((it.group, self.client().known_group(address)?)));
-            if groups.is_some_and(|(named, known)| named != known) {
+            if let Some(Kept { signers, .. }) = kept.get(&address)
+                && let Some(group) = self.client().known_group(address)
+                && !signers.iter().all(|seat| group.seats(seat))
+            {
                 kept.remove(&address);
             }
         }

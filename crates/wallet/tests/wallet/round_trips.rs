@@ -8,6 +8,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_liar::Plot;
 use thistle_money::Address;
+use thistle_protocol::Request;
 use thistle_world::{Id, PATIENCE, Verdict};
 
 use crate::town::{Holder, ROUND_TRIP, Town, named, request, settled};
@@ -213,6 +214,40 @@ fn nor_do_as_many_dead_and_lying_nodes_as_the_groups_can_bear() {
         pay(&mut town, &payer, &shop, &id)
     });
     assert_eq!(times, [3.0; 30]);
+}
+
+#[test]
+fn a_certificate_outlasts_a_member_that_did_not_sign_it() {
+    let (mut town, payer, shop) = served_pair(20);
+    leave_genesis(&mut town, &payer);
+    let settled = Rc::new(Cell::new(None));
+    let (seen, from) = (Rc::clone(&settled), payer.id);
+    let deafness = town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Settle { lock, .. }) if envelope.from == from => {
+            seen.set(seen.get().or(Some((*lock, envelope.to))));
+            let is_lost = seen.get() == Some((*lock, envelope.to));
+            if is_lost { Verdict::Drop } else { Verdict::Pass }
+        }
+        _ => Verdict::Pass,
+    });
+    pay(&mut town, &payer, &shop, "parent");
+    town.world.lift(deafness);
+    let (lock, outsider) = settled.get().unwrap();
+    town.world.crash(outsider);
+    assert!(town.world.run_until(PATIENCE, |it| !it.group(lock.address()).contains(&outsider)));
+    town.world.run_for(Duration::from_secs(2));
+    let client = town.world.client(payer.id);
+    town.world.block_on(payer.id, async move { client.is_settled(lock).await }).unwrap();
+
+    let reads = Rc::new(Cell::new(0));
+    let count = Rc::clone(&reads);
+    town.world.filter(move |envelope| {
+        count.update(|count| {
+            count + u32::from(request(envelope).is_some_and(|it| it.address() == lock.address()))
+        });
+        Verdict::Pass
+    });
+    assert_eq!((pay(&mut town, &payer, &shop, "child"), reads.get()), (3.0, 0));
 }
 
 #[test]

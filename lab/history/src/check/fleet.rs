@@ -35,6 +35,8 @@ struct Certified {
     at_us: u64,
     group: GroupId,
     signers: Vec<u32>,
+    /// Those that were signed in place of the group's id.
+    names: Vec<GroupId>,
 }
 
 /// The spans of time in which each node's process did not run.
@@ -80,9 +82,7 @@ impl Fleet {
     }
 
     pub fn group(&mut self, id: GroupId, members: &[(PublicKey, Stage)], verdict: &mut Verdict) {
-        let seats =
-            members.iter().zip(0..).map(|((key, stage), rank)| seat(*key, Position(rank), *stage));
-        let is_named = Group::new(seats.collect()).id() == id;
+        let is_named = group_of(members).id() == id;
         let mut keys: Vec<_> = members.iter().map(|(key, _)| *key).collect();
         keys.sort_unstable();
         keys.dedup();
@@ -115,7 +115,8 @@ impl Fleet {
         signers.sort_unstable();
         signers.dedup();
         let (at_us, group) = (certificate.at_us, certificate.group);
-        self.certificates.push(Certified { key, tx, at_us, group, signers });
+        let names = certificate.acknowledgements.iter().filter_map(|it| it.name).collect();
+        self.certificates.push(Certified { key, tx, at_us, group, signers, names });
     }
 
     pub fn read(&mut self, read: &Read) {
@@ -181,7 +182,7 @@ impl Fleet {
             newcomers.map(|(key, (position, stage))| seat(*key, *position, *stage)),
         );
         for certified in &self.certificates {
-            let Certified { key, tx, at_us, group, signers } = certified;
+            let Certified { key, tx, at_us, group, signers, .. } = certified;
             if let Some(flaw) = self.flaw(certified, &lasting) {
                 require!(verdict, Certificate, false, "key {key}, group {}: {flaw}", group.0);
             }
@@ -253,6 +254,15 @@ impl Fleet {
         {
             return Some("a signer is not in the group");
         }
+        let has_signed = |place: usize| {
+            certified.signers.iter().any(|it| self.signers[*it as usize] == members[place].0)
+        };
+        let admits_all = |name: &GroupId| {
+            group_of(members).left_out(*name).is_some_and(|mut places| !places.any(has_signed))
+        };
+        if !certified.names.iter().all(admits_all) {
+            return Some("one signer leaves out another");
+        }
         let position = position_of(&certified.key);
         let Some(reach) = self.reach(members, position) else {
             return Some("a member was never in the roster");
@@ -263,6 +273,11 @@ impl Fleet {
             .any(|seat| is_left_out(seat, members, position, reach))
             .then_some("the group leaves out a closer node")
     }
+}
+
+fn group_of(members: &[(PublicKey, Stage)]) -> Group {
+    let seats = members.iter().zip(0..);
+    Group::new(seats.map(|((key, stage), rank)| seat(*key, Position(rank), *stage)).collect())
 }
 
 fn is_member(node: &PublicKey, members: &[(PublicKey, Stage)]) -> bool {

@@ -76,10 +76,11 @@ impl Signatures {
         are_vouches: bool,
         verdict: &mut Verdict,
     ) {
-        let statement = Statement { address, tx: TxId(tx), group: certificate.group };
-        for crate::Acknowledgement { node, stage, path, signature } in
+        for crate::Acknowledgement { node, stage, name, path, signature } in
             certificate.acknowledgements.iter().cloned()
         {
+            let group = name.unwrap_or(certificate.group);
+            let statement = Statement { address, tx: TxId(tx), group };
             let signed = Acknowledgement { statement, signer: node, stage, path, signature };
             require!(
                 verdict,

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use thistle_money::{Address, Lock, TxId};
 use thistle_node::Node;
-use thistle_overlay::GroupId;
+use thistle_overlay::{Group, Mandate};
 use thistle_protocol::replication::{Detail, Entry, SpendVersion};
 use thistle_protocol::{Mark, ShortId, position_of};
 use thistle_world::Id;
 
-use super::{Oracle, Sight, Subject, has_mark, record};
+use super::{Oracle, Sight, Subject, has_mark, members, record};
 use crate::failure::{Checked, require};
 
 /// What has been seen of one node's durable changes.
@@ -136,16 +136,18 @@ impl Oracle {
         if !self.saved.contains_key(&subject)
             && sight.world.node(id).is_none_or(|node| has_mark(node, address, tx))
         {
-            let groups = self.open.keys().filter(|(open, _)| *open == subject).map(|(_, it)| *it);
-            let is_own =
-                |group: &GroupId| self.groups.get(group).is_some_and(|it| it.contains(&id));
+            let stems = self.open.keys().filter(|(open, _)| *open == subject);
+            let groups = stems.filter_map(|(_, stem)| self.groups.get(stem));
+            let own = groups.filter(|group| members(sight.world, group).contains(&id));
             // It may have got its mark after an older group was gone, so the present one comes first.
             let present =
                 sight.world.node(id).map(|it| it.roster().group(position_of(&address)).id());
-            let mut own = Vec::from_iter(groups.filter(is_own));
+            let mut own = Vec::from_iter(own.map(Group::id));
             own.sort_by_key(|group| Some(*group) != present);
+            let mandate = sight.world.node(id).and_then(|it| it.mandate(position_of(&address)));
             for group in own {
-                self.cast(sight, id, subject, group)?;
+                let name = mandate.as_ref().map(Mandate::name).filter(|it| it.is_name_of(group));
+                self.cast(sight, id, subject, name.unwrap_or(group))?;
             }
         }
         Ok(self.saved.contains_key(&subject))

@@ -6,12 +6,13 @@
 mod grounds;
 mod halves;
 mod marks;
+mod names;
 mod settles;
 mod subject;
 mod tap;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use thistle_world::{Id, Verdict, World};
 use grounds::Diary;
 use halves::Halves;
 use marks::Marks;
+use names::{Speakers, stem};
 use settles::Backing;
 pub use subject::{Subject, has_mark, record};
 pub use tap::settle_in;
@@ -37,13 +39,14 @@ use crate::premise::Premise;
 /// The honest members that have vouched for one subject in one group, and their views then.
 #[derive(Default)]
 struct Ballots {
-    speakers: BTreeSet<Id>,
+    speakers: Speakers,
     views: Vec<Vec<Seat>>,
 }
 
 pub struct Oracle {
     tap: Rc<RefCell<Tap>>,
-    groups: BTreeMap<GroupId, Vec<Id>>,
+    /// By their [stems](stem), as are all groups here.
+    groups: BTreeMap<GroupId, Group>,
     /// The same, with each member's incarnation there.
     seats: BTreeMap<GroupId, Vec<(Id, Stage)>>,
     open: BTreeMap<(Subject, GroupId), Ballots>,
@@ -191,7 +194,7 @@ impl Oracle {
     ) -> Checked {
         if !sight.premise.is_liar(id) {
             self.learn_group(sight, id, spend.0, group)?;
-            let seats = self.seats.get(&group).map_or(&[][..], Vec::as_slice);
+            let seats = self.seats.get(&stem(group)).map_or(&[][..], Vec::as_slice);
             self.marks.hear(sight, id, spend, seats);
         }
         Ok(())
@@ -215,25 +218,23 @@ impl Oracle {
         }
         self.learn_group(sight, id, subject.address(), group)?;
         let position = position_of(&subject.address());
-        let ballots = self.open.entry((subject, group)).or_default();
+        let ballots = self.open.entry((subject, stem(group))).or_default();
         // It may have crashed in the turn in which it spoke. Then its view is unknown, and no
         // view is known to be later.
         let roster = sight.world.node(id).map(Node::roster);
         // A second copy speaks for the seat of the first.
         let id = sight.world.id_of(&sight.world.peer(id).key).unwrap_or(id);
-        if ballots.speakers.insert(id) {
+        if ballots.speakers.insert((id, group)) {
             ballots.views.extend(roster.map(|roster| facts_in_view(roster, position)));
         }
-        let Some(members) = self.groups.get(&group) else { return Ok(()) };
+        let Some(group) = self.groups.get(&stem(group)) else { return Ok(()) };
+        let members = members(sight.world, group);
         require!(
             "false_group",
             members.contains(&id),
             "{id:?} vouched for {subject:?} in {members:?}"
         );
-        let signers = members
-            .iter()
-            .filter(|id| ballots.speakers.contains(id) || sight.premise.is_liar(**id));
-        if signers.count() < sight.world.network().quorum().majority() {
+        if !names::have_majority(sight, group, &ballots.speakers) {
             return Ok(());
         }
         sight
@@ -248,7 +249,7 @@ impl Oracle {
                 "{tx} and {earlier:?} are both saved at {address}"
             );
         }
-        self.saved.insert(subject, (group, views));
+        self.saved.insert(subject, (group.id(), views));
         sight
             .world
             .honest_nodes()
@@ -257,9 +258,10 @@ impl Oracle {
 
     /// Finds the members of the group that `id` has named, unless it has crashed since.
     fn learn_group(&mut self, sight: Sight, id: Id, address: Address, group: GroupId) -> Checked {
-        if let Some(node) = sight.world.node(id).filter(|_| !self.groups.contains_key(&group)) {
+        if let Some(node) = sight.world.node(id).filter(|_| !self.groups.contains_key(&stem(group)))
+        {
             let mut known = node.roster().known_groups(position_of(&address)).into_iter();
-            let named = known.find(|known| known.id() == group);
+            let named = known.find(|known| known.is_named(group));
             require!(
                 "false_group",
                 named.is_some(),
@@ -267,8 +269,8 @@ impl Oracle {
             );
             if let Some(named) = named {
                 let seat = |it: &Seat| Some((sight.world.id_of(&it.key)?, it.stage));
-                self.seats.insert(group, named.members().iter().filter_map(seat).collect());
-                self.groups.insert(group, members(sight.world, &named));
+                self.seats.insert(stem(group), named.members().iter().filter_map(seat).collect());
+                self.groups.insert(stem(group), named);
             }
         }
         Ok(())
@@ -292,43 +294,33 @@ impl Oracle {
         Ok(())
     }
 
-    /// Checks a node that has just sealed somewhere.
+    /// Checks a node that has just sealed somewhere, or begun to bridge.
     pub fn inspect(&self, sight: Sight, id: Id, node: &Node) -> Checked {
         for (address, tx) in self.choices.get(&id).into_iter().flatten() {
-            let is_sealed = node.sealed_group(position_of(address)).is_some();
-            let remembers = !is_sealed || Subject::Spend(*address, *tx).is_known_to(node);
+            let answers = node.mandate(position_of(address)).is_some();
+            let remembers = !answers || Subject::Spend(*address, *tx).is_known_to(node);
             require!(
                 "forgotten",
                 remembers,
-                "{id:?} is sealed at {address} without {tx}, which it spoke for"
+                "{id:?} answers at {address} without {tx}, which it spoke for"
             );
         }
         self.saved.keys().try_for_each(|subject| self.check_sight(sight, id, node, *subject))
     }
 
     /// A sealed node may lack a saved subject only in the group that saved it, or an older one,
-    /// and never together with so many others that they could answer a read.
+    /// and no node together with so many others that they could answer a read.
     fn check_sight(&self, sight: Sight, id: Id, node: &Node, subject: Subject) -> Checked {
         let position = position_of(&subject.address());
-        let blind_group = |node: &Node| {
-            node.sealed_group(position_of(&subject.address()))
-                .filter(|_| !subject.is_known_to(node))
-                .cloned()
-        };
-        let Some(group) = blind_group(node) else { return Ok(()) };
+        let blind_mandate = |it: &Node| it.mandate(position).filter(|_| !subject.is_known_to(it));
+        let Some(mandate) = blind_mandate(node) else { return Ok(()) };
+        let group = mandate.group();
         if sight.premise.is_liar(id) || self.tap.borrow().cleared.contains(&subject) {
             return Ok(());
         }
-        let is_blind = |id: &Id| {
-            sight.premise.is_liar(*id)
-                || sight
-                    .world
-                    .node(*id)
-                    .and_then(blind_group)
-                    .is_some_and(|other| other.id() == group.id())
-        };
-        let blind: Vec<Id> = members(sight.world, &group).into_iter().filter(is_blind).collect();
-        let is_quorum = blind.len() >= sight.world.network().quorum().majority();
+        let name = |id| Some((id, sight.world.node(id).and_then(blind_mandate)?.name()));
+        let blind = members(sight.world, group).into_iter().filter_map(name).collect();
+        let is_quorum = names::have_majority(sight, group, &blind);
         require!(
             "blind_quorum",
             !is_quorum,
@@ -341,7 +333,9 @@ impl Oracle {
             !scope.contains(seat.position)
                 || roster.at(seat.position).is_some_and(|own| own.stage >= seat.stage)
         };
-        let is_later = group.id() != *saving_group && views.iter().flatten().all(is_known);
+        let is_later = node.sealed_group(position).is_some()
+            && group.id() != *saving_group
+            && views.iter().flatten().all(is_known);
         require!(
             "blind_successor",
             !(is_later && self.checks_successors),

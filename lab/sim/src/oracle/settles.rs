@@ -1,6 +1,6 @@
 //! Which settles a majority has vouched for. Only those may be marked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Lock, TxId};
@@ -10,13 +10,14 @@ use thistle_store::Store;
 use thistle_world::Id;
 
 use super::grounds::is_burnt;
+use super::names::{Speakers, have_majority, stem};
 use super::{Oracle, Sight, Subject, members};
 use crate::failure::{Checked, require};
 
 /// What has become of the settle of one spend.
 #[derive(Default)]
 pub struct Backing {
-    vouchers: BTreeMap<GroupId, BTreeSet<Id>>,
+    vouchers: BTreeMap<GroupId, Speakers>,
     is_vouched: bool,
     /// A read could have called its parent burnt before anyone sent it.
     is_late: bool,
@@ -82,9 +83,9 @@ impl Oracle {
             .entry((address, tx))
             .or_default()
             .vouchers
-            .entry(group)
+            .entry(stem(group))
             .or_default()
-            .insert(id);
+            .insert((id, group));
         self.is_vouched(sight, address, tx).map(drop)
     }
 
@@ -93,9 +94,7 @@ impl Oracle {
     pub(super) fn is_vouched(&mut self, sight: Sight, parent: Address, tx: TxId) -> Checked<bool> {
         let Some(backing) = self.backings.get_mut(&(parent, tx)) else { return Ok(false) };
         backing.is_vouched |= backing.vouchers.iter().any(|(group, vouchers)| {
-            let members = self.groups.get(group).into_iter().flatten();
-            let signers = members.filter(|id| vouchers.contains(id) || sight.premise.is_liar(**id));
-            signers.count() >= sight.world.network().quorum().majority()
+            self.groups.get(group).is_some_and(|group| have_majority(sight, group, vouchers))
         });
         require!(
             "late_settle",
