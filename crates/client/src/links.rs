@@ -571,7 +571,7 @@ impl Links {
         let (group, body) = (call.group, Rc::clone(&call.request));
         let waited_ms = call.flight.map_or(0, |(_, waited_ms)| waited_ms);
         // Only a member of a known group is worth hearing on this.
-        let stalls = (group != GroupId::NONE).then_some(self.belief.digest());
+        let stalls = self.belief.digest(now).filter(|_| group != GroupId::NONE);
         self.outbox.push_back((call.peer, Outgoing::Call { id, group, waited_ms, stalls, body }));
         self.stats.requests += 1;
         self.call(id).counted = Some(self.window.send(now, class, self.load(call), call.counted));

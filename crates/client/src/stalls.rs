@@ -25,6 +25,9 @@ const MAX_WORDS: usize = 64;
 /// No cell is dropped this soon after a change. While news spreads, a busy host hears groups disagree all the
 /// time, and each change makes work for its wallets.
 const CHANGE_LASTS: Duration = Duration::from_secs(3);
+/// While lists differ, each request would draw one. So a host that has heard a group out, and still differs
+/// from it, asks for none for this long.
+const HEARD_ENOUGH: Duration = Duration::from_secs(1);
 /// A host that has heard no group for this long lets one operation try a listed cell, whose members
 /// will say if it has reopened.
 const PROBE_GAP: Duration = Duration::from_secs(3);
@@ -39,13 +42,15 @@ pub(crate) struct Belief {
     words: VecDeque<(PublicKey, Time, Stalls)>,
     next_probe: Time,
     kept_until: Time,
+    incurious_until: Time,
     changed_by: Option<GroupId>,
     changed: Notify,
 }
 
 impl Belief {
-    pub fn digest(&self) -> u32 {
-        self.digest
+    /// What a request shows. With `None` it draws no list.
+    pub fn digest(&self, now: Time) -> Option<u32> {
+        (now >= self.incurious_until).then_some(self.digest)
     }
 
     /// Takes one node's list. It counts once an exchange [weighs](Self::weigh) a group of that node's.
@@ -60,7 +65,8 @@ impl Belief {
     pub fn weigh(&mut self, now: Time, quorum: Quorum, group: &Group) -> bool {
         while self.words.pop_back_if(|(_, at, _)| now - *at >= WORD_LASTS).is_some() {}
         let members = self.words.iter().filter(|(key, ..)| group.contains(key));
-        let lists: Vec<&Stalls> = members.map(|(.., list)| list).collect();
+        let (heard_at, lists): (Vec<Time>, Vec<&Stalls>) =
+            members.map(|(_, at, list)| (*at, list)).unzip();
         if lists.len() < quorum.witnesses() || lists.iter().all(|list| **list == *self.stalls) {
             return false;
         }
@@ -75,6 +81,12 @@ impl Belief {
         let kept = self.stalls.cells().iter().filter(|it| denying(it) < quorum.majority());
         let stalls = Stalls::outermost(added.chain(kept).copied());
         let is_in_doubt = stalls.cells().iter().any(|it| denying(it) >= quorum.witnesses());
+        if let Some(at) = heard_at.get(quorum.majority() - 1)
+            && !is_in_doubt
+            && lists.iter().any(|list| **list != stalls)
+        {
+            self.incurious_until = self.incurious_until.max(*at + HEARD_ENOUGH);
+        }
         if stalls != *self.stalls {
             (self.digest, self.stalls) = (stalls.digest(), Rc::new(stalls));
             self.changed_by = may_drop.then(|| group.id());
@@ -193,6 +205,23 @@ mod tests {
             changes += u32::from(belief.digest != before);
         }
         assert!((3..=6).contains(&changes), "{changes} changes");
+    }
+
+    #[test]
+    fn groups_that_disagree_send_a_busy_host_few_lists_and_it_still_hears_news() {
+        let (mut belief, mut lists) = (Belief::default(), 0);
+        for ms in 0..9000 {
+            let (now, group) = (Time(ms * 1000), group(ms as u8 % 3 * 7));
+            let old = [&["00*"][..], &["01*"], &[]][ms as usize % 3];
+            let list = stalls(if ms < 7900 { old } else { &["11*"] });
+            if belief.digest(now).is_some_and(|shown| shown != list.digest()) {
+                group.members().iter().for_each(|seat| belief.hear(now, seat.key, list.clone()));
+                lists += group.members().len();
+            }
+            belief.weigh(now, Quorum::default(), &group);
+        }
+        assert!(lists <= 300, "{lists} lists");
+        assert!(belief.stalls.lists(&"11*".parse().unwrap()));
     }
 
     #[test]
