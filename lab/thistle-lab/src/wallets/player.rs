@@ -391,6 +391,10 @@ impl Player {
                 self.tell(Tidings::Remark("a wallet could not finish its last sync".to_owned()));
             }
             let balance = wallet.balance();
+            if has_begun.get() && balance.frozen != Amount::ZERO {
+                let frozen = balance.frozen.0;
+                self.tell(Tidings::Remark(format!("wallet {number} ended with {frozen} frozen")));
+            }
             self.tell(Tidings::Balance {
                 wallet: number,
                 // One that had no time to sync still goes by an old list of stalled cells.
