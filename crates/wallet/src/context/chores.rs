@@ -13,6 +13,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_books::WalletError;
 use thistle_books::log::{Chore, Record};
 use thistle_client::NoteId;
+use thistle_client::sync::Notify;
 use thistle_log::Log;
 use thistle_protocol::Time;
 
@@ -39,6 +40,8 @@ pub(crate) struct Chores {
     /// This run has cleared a note, or begun to.
     has_cleared: Cell<bool>,
     has_left: Cell<bool>,
+    /// Notified when a batch is logged, and when its notes are cleared.
+    signal: Notify,
 }
 
 impl Context {
@@ -49,14 +52,15 @@ impl Context {
         let end = self.read(|books| Ok(books.totals.next_chore))?;
         let left = || self.read(|books| Ok(end.saturating_sub(books.totals.first_chore)));
         self.archive_within(Duration::ZERO);
-        self.wait_while_progressing(left).await?;
+        self.wait_while_progressing([&self.chores.signal], left).await?;
         if left()? > 0 {
             return Err(WalletError::Unavailable);
         }
         if self.is_online() {
             return Ok(());
         }
-        let cleared = self.wait_while_progressing(|| Ok(self.chores.batches.get()));
+        let cleared =
+            self.wait_while_progressing([&self.chores.signal], || Ok(self.chores.batches.get()));
         join(cleared, self.log.finish()).await.0
     }
 
@@ -91,7 +95,8 @@ impl Context {
     pub async fn await_archive(&self) -> Result<()> {
         let end = self.read(|books| Ok(books.totals.next_chore))?;
         self.archive_within(Duration::ZERO);
-        self.until(|| self.read(|books| Ok(books.totals.first_chore >= end))).await
+        self.until([&self.chores.signal], || self.read(|books| Ok(books.totals.first_chore >= end)))
+            .await
     }
 
     pub fn hurry_archive(&self) {
@@ -179,16 +184,19 @@ impl Context {
                 // With these notes gone, a rescue from the seed has only one home to learn of their coins from.
                 this.log.back_up();
             }
-            this.until(|| this.read(|books| Ok(books.totals.first_chore >= start))).await?;
+            this.until([&this.chores.signal], || {
+                this.read(|books| Ok(books.totals.first_chore >= start))
+            })
+            .await?;
             this.change(|books| books.drop_chores(end))?;
-            this.progress.notify_all();
+            this.chores.signal.notify_all();
             if this.is_online() {
                 this.notice(Notice::CaughtUp);
             }
             // A note that stays is listed again one day, and comes back here.
             this.clear_soon(notes).await;
             this.chores.batches.update(|count| count - 1);
-            this.progress.notify_all();
+            this.chores.signal.notify_all();
             Ok(())
         });
         Ok(())

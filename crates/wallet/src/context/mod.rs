@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::select_all;
 use thistle_books::{Books, Direction, Entry, Keyring, Stage, WalletError};
 use thistle_client::sync::Notify;
 use thistle_client::{Client, Task};
@@ -69,7 +69,8 @@ pub(crate) struct Context {
     pub log: Log,
     /// Changes go through [`Context::write`], but for those that need no flush.
     pub books: RefCell<Books>,
-    pub progress: Notify,
+    /// Notified at each [write](Context::write).
+    pub written: Notify,
     me: Weak<Self>,
     above: Weak<dyn Above>,
     client: RefCell<Client>,
@@ -102,7 +103,7 @@ impl Context {
             keys,
             config,
             books: RefCell::new(books),
-            progress: Notify::new(),
+            written: Notify::new(),
             me: Weak::clone(me),
             above,
             opened_at: client.now(),
@@ -243,6 +244,7 @@ impl Context {
         let result = change(&mut self.books.borrow_mut());
         let value = self.stop_on_error(result);
         self.flush_soon();
+        self.written.notify_all();
         self.deliver().and(value)
     }
 
@@ -271,7 +273,6 @@ impl Context {
         self.tasks.take().values().for_each(Task::abort);
         self.flushes.ended.notify_all();
         self.stopped.notify_all();
-        self.progress.notify_all();
     }
 
     /// Starts a task that ends when the wallet stops, and returns its number.
@@ -310,31 +311,22 @@ impl Context {
     }
 
     pub async fn stopped(&self) -> WalletError {
-        self.until_told(&Notify::new(), || Ok(false)).await.expect_err("only a stop ends this wait")
+        self.until([], || Ok(false)).await.expect_err("only a stop ends this wait")
     }
 
     pub fn cause_of_stop(&self) -> WalletError {
         self.check_running().err().unwrap_or(WalletError::Closed)
     }
 
-    /// Waits until `is_done`, which is asked again whenever background work ends.
-    pub async fn until(&self, is_done: impl Fn() -> Result<bool>) -> Result<()> {
-        while !is_done()? {
-            self.check_running()?;
-            self.progress.notified().await;
-        }
-        Ok(())
-    }
-
-    /// The same, for one of thousands of waiters: it is asked again only at `news`.
-    pub async fn until_told(
+    /// Waits until `is_done`, which is asked again at each of the `signals`. Those must be of all that it reads.
+    pub async fn until<const N: usize>(
         &self,
-        news: &Notify,
+        signals: [&Notify; N],
         is_done: impl Fn() -> Result<bool>,
     ) -> Result<()> {
         while !is_done()? {
             self.check_running()?;
-            select(news.notified(), self.stopped.notified()).await;
+            select_all(signals.into_iter().chain([&self.stopped]).map(Notify::notified)).await;
         }
         Ok(())
     }
@@ -351,9 +343,13 @@ impl Context {
     }
 
     /// Waits for `left` to reach zero, for as long as it keeps reaching new lows.
-    pub async fn wait_while_progressing(&self, left: impl Fn() -> Result<u64>) -> Result<()> {
+    pub async fn wait_while_progressing<const N: usize>(
+        &self,
+        signals: [&Notify; N],
+        left: impl Fn() -> Result<u64>,
+    ) -> Result<()> {
         while let lowest @ 1.. = left()? {
-            let progress = self.until(|| Ok(left()? < lowest));
+            let progress = self.until(signals, || Ok(left()? < lowest));
             // Work that shares a slow link all ends together.
             if self.client().timeout_when_still(STALL, progress).await.transpose()?.is_none() {
                 break;

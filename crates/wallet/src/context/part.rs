@@ -5,18 +5,21 @@ use std::rc::{Rc, Weak};
 
 use futures_channel::oneshot;
 use thistle_books::WalletError;
+use thistle_client::sync::Notify;
 
 use super::{Context, Result};
 
 /// The field through which a part has the context, and gives itself to its tasks.
 pub(crate) struct Base<P> {
+    /// The part notifies it when it has changed what somebody may [wait for](Context::until).
+    pub signal: Notify,
     context: Rc<Context>,
     me: Weak<P>,
 }
 
 impl<P: 'static> Base<P> {
     pub fn new(context: &Rc<Context>, me: &Weak<P>) -> Self {
-        Self { context: Rc::clone(context), me: Weak::clone(me) }
+        Self { signal: Notify::new(), context: Rc::clone(context), me: Weak::clone(me) }
     }
 
     pub fn me(&self) -> Rc<P> {

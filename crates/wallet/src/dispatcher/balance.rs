@@ -82,7 +82,9 @@ impl Dispatcher {
 
     pub async fn await_change(&self, needed: Amount) -> Result<Amount> {
         let lacking = || needed.min(self.funds()).0.saturating_sub(self.shares().at_hand);
-        self.wait_while_progressing(|| Ok(lacking())).await.map(|()| Amount(self.shares().at_hand))
+        self.wait_while_progressing([&self.signal, &self.written], || Ok(lacking()))
+            .await
+            .map(|()| Amount(self.shares().at_hand))
     }
 
     pub(super) fn shares(&self) -> Shares {

@@ -144,7 +144,7 @@ impl Dispatcher {
     }
 
     pub fn on_coins_changed(&self) {
-        self.progress.notify_all();
+        self.signal.notify_all();
         if self.is_online() || !self.queue.borrow().requests.is_empty() {
             self.dispatch_soon();
         }

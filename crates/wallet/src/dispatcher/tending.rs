@@ -50,7 +50,7 @@ impl Dispatcher {
                 this.log.lead_early().await?;
                 this.transfers.finish_transfers();
                 this.pool.borrow_mut().bid = Bid::Won;
-                this.progress.notify_all();
+                this.signal.notify_all();
                 Ok(())
             });
         }
@@ -131,7 +131,8 @@ impl Dispatcher {
     async fn merge_now(&self, coins: Vec<Candidate>) -> Result<()> {
         let (client, keys) = (self.client(), Vec::from_iter(coins.iter().map(|(_, key)| *key)));
         self.are_fit(&keys)?;
-        let answered = self.until(|| Ok(!keys.iter().any(|key| self.pool.borrow().is_asked(key))));
+        let answered = self
+            .until([&self.signal], || Ok(!keys.iter().any(|key| self.pool.borrow().is_asked(key))));
         client.timeout_when_still(MERGE_PATIENCE, answered).await.transpose()?;
         self.lead().await?;
         self.heed_stalls()?;
@@ -155,7 +156,7 @@ impl Dispatcher {
         let ended = self.run(async |this| {
             let built = this.conduct(proposal).await?;
             let is_open = || built.as_ref().and_then(|it| this.transfers.get(&it.id())).is_some();
-            this.until(|| Ok(!is_open())).await
+            this.until([&this.transfers.signal], || Ok(!is_open())).await
         });
         client.timeout_when_still(MERGE_PATIENCE, ended).await.unwrap_or(Ok(()))
     }

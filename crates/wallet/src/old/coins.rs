@@ -102,7 +102,10 @@ impl Old {
         }
         self.transfers.finish_transfers();
         if self.transfers.is_finishing() && !self.is_online() && !self.is_watch_only() {
-            self.wait_while_progressing(|| Ok(self.transfers.moving_old_transfers())).await
+            self.wait_while_progressing([&self.written], || {
+                Ok(self.transfers.moving_old_transfers())
+            })
+            .await
         } else {
             self.transfers.check_transfers().await
         }

@@ -28,13 +28,13 @@ impl Old {
                     books.log_later(log::Record::Old(Record::Posted(id)));
                 })?;
                 this.posting.borrow_mut().remove(&id);
-                this.progress.notify_all();
+                this.signal.notify_all();
                 this.archive_soon();
                 Ok(())
             });
         }
         if self.count_letters() > before && !self.is_online() {
-            self.wait_while_progressing(|| Ok(self.count_letters())).await?;
+            self.wait_while_progressing([&self.signal], || Ok(self.count_letters())).await?;
         }
         Ok(())
     }

@@ -99,7 +99,7 @@ impl Orders {
         if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
             let finished = async {
                 self.transfers.await_id(&transaction, id).await;
-                self.until(|| Ok(self.find(id).is_none())).await
+                self.until([&self.signal], || Ok(self.find(id).is_none())).await
             };
             self.client().timeout(FINISH_PATIENCE, finished).await.transpose()?;
         }
@@ -118,7 +118,7 @@ impl Orders {
         if let Some(handle) = self.find(id) {
             handle.withdraw();
             self.dispatcher.take_back(id);
-            self.progress.notify_all();
+            self.signal.notify_all();
         }
     }
 
@@ -126,7 +126,7 @@ impl Orders {
     /// meanwhile and take the record with it, so a caller that needs an answer gives its `stop` again.
     async fn decide_cancel(&self, id: &str, stop: Option<Stop>) -> Result<bool> {
         let deciding = &self.cancels;
-        self.until(|| Ok(deciding.borrow_mut().insert(id.to_owned()))).await?;
+        self.until([&self.signal], || Ok(deciding.borrow_mut().insert(id.to_owned()))).await?;
         let decide = async {
             let stop = match stop {
                 Some(stop) => Some(self.store_cancel(id, stop)?),
@@ -139,7 +139,7 @@ impl Orders {
         };
         let is_paid = decide.await;
         deciding.borrow_mut().remove(id);
-        self.progress.notify_all();
+        self.signal.notify_all();
         is_paid
     }
 
@@ -149,7 +149,7 @@ impl Orders {
         if let (Some(handle), Some(next)) = (self.find(id), next) {
             handle.cancelled.set(Some(next));
         }
-        self.progress.notify_all();
+        self.signal.notify_all();
         Ok(())
     }
 
@@ -203,7 +203,7 @@ impl Orders {
     }
 
     pub async fn await_cancel(&self, id: &str) -> Result<()> {
-        self.until(|| Ok(!self.is_being_cancelled(id)?)).await
+        self.until([&self.written], || Ok(!self.is_being_cancelled(id)?)).await
     }
 
     /// How many of those have yet to end, but for those that wait for a stalled cell. A sync waits for them.

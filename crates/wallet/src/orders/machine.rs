@@ -161,7 +161,12 @@ impl Machine {
 
     async fn run(&mut self) -> Answer {
         // An order that is cancelled can only end, so it need not wait for the others.
-        self.orders.until(|| Ok(self.handle.is_doomed() || self.is_due()?)).await?;
+        self.orders
+            .until(
+                [&self.orders.signal, &self.orders.transfers.signal, &self.orders.written],
+                || Ok(self.handle.is_doomed() || self.is_due()?),
+            )
+            .await?;
         self.orders.transfers.look_up_inboxes(&self.placed.order);
         // The rare stages are boxed, or each of thousands of orders would carry room for them.
         let mut stage = Stage::Opening;
@@ -338,7 +343,7 @@ impl Machine {
             Ok::<_, WalletError>(is_live && has_stalls && orders.dispatcher.funds() <= funds)
         };
         self.handle.waiting.set(Waiting::Stalled);
-        orders.progress.notify_all();
+        orders.signal.notify_all();
         // A pause even if the list has changed already, so that no order spins.
         loop {
             select(pin!(self.backoff.wait()), self.handle.doomed.notified()).await;
@@ -394,7 +399,7 @@ impl Drop for Machine {
         orders.recipients.update(|count| count - order.lines.len());
         if let Some(id) = &order.id {
             orders.by_id.borrow_mut().remove(id);
-            self.orders.progress.notify_all();
+            self.orders.signal.notify_all();
         }
         self.handle.callers.take();
         self.handle.ended.notify_all();

@@ -350,7 +350,7 @@ impl Orders {
 
     fn release(&self, handle: &Handle) {
         if handle.is_held.take() {
-            self.progress.notify_all();
+            self.signal.notify_all();
         }
     }
 

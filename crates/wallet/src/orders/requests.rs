@@ -32,7 +32,10 @@ impl Orders {
         let Some(request) = Request::of(order, self.keys.network) else { return Ok(false) };
         self.await_import().await?;
         let is_moot = || Ok::<_, WalletError>(is_over() || self.is_id_taken(request.id)?);
-        self.until(|| Ok(is_moot()? || !self.is_under_way_otherwise(&request)?)).await?;
+        self.until([&self.signal, &self.written], || {
+            Ok(is_moot()? || !self.is_under_way_otherwise(&request)?)
+        })
+        .await?;
         Ok(!is_moot()? && self.write(|books| books.has_paid_but_for(&request, counted))?)
     }
 

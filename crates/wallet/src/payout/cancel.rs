@@ -178,7 +178,7 @@ impl Payouts {
         let closes_id = is_known && cancel_of(name) == Stop::Close;
         let cancel = Cancel { name: name.clone(), nonce: *nonce, closes_id };
         self.record(&log::Record::Payout(Record::Cancel(cancel))).await?;
-        self.progress.notify_all();
+
         Ok(())
     }
 
@@ -186,7 +186,6 @@ impl Payouts {
         if self.holds(cancel)? {
             self.tell_of_cancel(&cancel.name, None);
             self.change(|books| books.drop_name_cancel(&cancel.name))?;
-            self.progress.notify_all();
         }
         Ok(())
     }

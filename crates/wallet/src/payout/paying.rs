@@ -78,7 +78,7 @@ struct Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         self.payouts.take_back_batches(key_of(&self.name));
-        self.payouts.progress.notify_all();
+        self.payouts.signal.notify_all();
     }
 }
 
@@ -149,7 +149,7 @@ impl Payout<'_> {
     ) -> Result<Option<Refusal>> {
         let (payouts, runs) = (&self.payouts, &self.payouts.paying);
         let is_free = || Ok(runs.all().iter().all(|it| **it != self.name));
-        payouts.in_time(patience(), payouts.until(is_free)).await??;
+        payouts.in_time(patience(), payouts.until([&payouts.signal], is_free)).await??;
         let _turn = Turn { payouts: payouts.me(), name: runs.add(self.name.clone()) };
         let (mut tried, mut refusal) = (Vec::new(), None);
         // Another copy, or a cell that stalls, may leave a batch's items to be cut anew.

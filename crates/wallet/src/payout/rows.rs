@@ -36,7 +36,9 @@ impl Payouts {
             let fitting = (quickest + MOST_DELAY).div_duration_f64(taken) * window as f64;
             window = (fitting as usize).clamp(1, MAX_RECORDS_UNDER_WAY.min(4 * window));
             // A payment takes several round trips, and would wait behind a record in each.
-            let is_idle = self.until(|| Ok(self.dispatcher.moving_transfers() == 0));
+            let is_idle = self.until([&self.dispatcher.signal, &self.written], || {
+                Ok(self.dispatcher.moving_transfers() == 0)
+            });
             self.client().timeout(taken, is_idle).await.transpose()?;
         }
         Ok(())

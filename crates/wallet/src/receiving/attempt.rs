@@ -104,7 +104,7 @@ pub(super) async fn attempt(
     }
     if cue == Cue::Listing {
         // The log comes first, so that the history keeps its order and dates.
-        receiving.until(|| Ok(receiving.log_readings.get() == 0)).await?;
+        receiving.until([&receiving.signal], || Ok(receiving.log_readings.get() == 0)).await?;
         if receiving.read(|books| books.is_credited(&paid.input.key))? {
             receiving.write(|books| books.log_credit(received, receiving.view_keys()))?;
             return Ok(Finding::Credited);

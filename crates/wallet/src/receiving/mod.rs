@@ -217,7 +217,7 @@ impl Receiving {
         for id in &ids {
             let is_opened =
                 || Ok(self.memos.borrow().knows(id) || !self.active.borrow().contains_key(id));
-            self.until_told(&self.opened, is_opened).await?;
+            self.until([&self.opened], is_opened).await?;
         }
         let open = self.open_claims()?;
         ids.retain(|id| open.binary_search(id).is_ok());
@@ -312,7 +312,7 @@ impl Receiving {
         let result = self.step_alone(id, listed, cue).await;
         active.borrow_mut().remove(&id).inspect(Notify::notify_all);
         self.opened.notify_all();
-        self.progress.notify_all();
+        self.signal.notify_all();
         result
     }
 
@@ -424,7 +424,7 @@ impl Receiving {
         self.log_readings.update(|count| count + 1);
         let read = reading.await;
         self.log_readings.update(|count| count - 1);
-        self.progress.notify_all();
+        self.signal.notify_all();
         read
     }
 }

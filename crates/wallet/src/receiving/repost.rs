@@ -48,7 +48,7 @@ impl Receiving {
         let kept = Kept { key, address_number: claim.address_number, note: claim.note.clone() };
         self.write(|books| books.keep_note(&kept))?;
         self.checks.0.borrow_mut().insert((self.now(), key), FIRST_GAP);
-        self.progress.notify_all();
+        self.signal.notify_all();
         Ok(())
     }
 
@@ -63,9 +63,12 @@ impl Receiving {
         let first_due = || checks.borrow().first_key_value().map(|((time, _), _)| *time);
         let is_due = || first_due().is_some_and(|time| time <= self.now());
         loop {
-            self.until(|| Ok(first_due().is_some())).await?;
+            self.until([&self.signal], || Ok(first_due().is_some())).await?;
             let rest = first_due().map_or(Duration::ZERO, |time| time - self.now());
-            self.client().timeout(rest, self.until(|| Ok(is_due()))).await.transpose()?;
+            self.client()
+                .timeout(rest, self.until([&self.signal], || Ok(is_due())))
+                .await
+                .transpose()?;
             let mut round = BTreeMap::<u32, Vec<(Kept, Duration)>>::new();
             for _ in (0..NOTES_PER_ROUND).take_while(|_| is_due()) {
                 let Some(((_, key), gap)) = checks.borrow_mut().pop_first() else { break };

@@ -164,7 +164,7 @@ impl Rescue {
         self.transfers.clear_to_finish(transactions);
         transactions.iter().for_each(|it| self.transfers.finish_transfer(it));
         let open = || transactions.iter().filter(|it| self.transfers.get(it).is_some()).count();
-        self.wait_while_progressing(|| Ok(open() as u64)).await
+        self.wait_while_progressing([&self.transfers.signal], || Ok(open() as u64)).await
     }
 
     fn report_rescue(&self, survey: &Survey<'_>) -> Result<RescueReport> {

@@ -131,7 +131,7 @@ impl Transfers {
 
     pub fn wake(&self) {
         if !self.awake.replace(true) {
-            self.progress.notify_all();
+            self.signal.notify_all();
         }
         self.begin_finishing();
     }
@@ -151,7 +151,7 @@ impl Transfers {
     }
 
     pub async fn awake(&self) -> Result<()> {
-        self.until(|| Ok(self.is_awake())).await
+        self.until([&self.signal], || Ok(self.is_awake())).await
     }
 
     /// Starts to finish what other runs have left open. It is for a copy that has just caught up, since
@@ -337,6 +337,7 @@ impl Transfers {
 
     pub fn on_changed(&self, id: &TxId) {
         self.get(id).inspect(|transfer| transfer.changed.notify_all());
+        self.signal.notify_all();
     }
 
     pub fn on_ended(&self, id: &TxId) {
@@ -344,6 +345,7 @@ impl Transfers {
         transfer.task.take().into_iter().for_each(|task| self.abort(task));
         self.idle.borrow_mut().retain(|it| it != id);
         transfer.changed.notify_all();
+        self.signal.notify_all();
     }
 
     /// The open transaction that has taken the id.

@@ -33,7 +33,7 @@ impl Wallet {
             return Ok(false);
         }
         self.0.change(|books| books.offer(name, value))?;
-        self.0.progress.notify_all();
+
         Ok(true)
     }
 
@@ -52,6 +52,6 @@ impl Wallet {
         // An earlier run may have offered it.
         self.hurry_archive();
         let shown = self.0.awaited_names.borrow_mut().entry(name.into()).or_default().clone();
-        self.0.until_told(&shown, || Ok(!self.0.awaited_names.borrow().contains_key(name))).await
+        self.0.until([&shown], || Ok(!self.0.awaited_names.borrow().contains_key(name))).await
     }
 }

@@ -100,7 +100,7 @@ impl Above for Parts {
         match notice {
             Notice::CoinsChanged => self.dispatcher.on_coins_changed(),
             Notice::CaughtUp => self.transfers.finish_transfers(),
-            Notice::Read(began, length) => self.watching.moments().see_log(began, length),
+            Notice::Read(began, length) => self.watching.see_log(began, length),
             Notice::Reopening => self.watching.on_reopening(),
             Notice::Hinted if self.stays() => self.dispatcher.lead_early(),
             Notice::Hinted => {}

@@ -23,7 +23,6 @@ impl Wallet {
         {
             let own = Attachment { value: terms.to_late_value(), is_archived: false, ..logged };
             self.0.change(|books| books.show(&own))?;
-            self.0.progress.notify_all();
         }
         Ok(())
     }

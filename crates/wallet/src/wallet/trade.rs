@@ -19,7 +19,7 @@ impl Wallet {
 
     /// Waits until the list is longer than `serial`.
     pub async fn await_trade(&self, serial: u64) -> Result<(), WalletError> {
-        self.0.until(|| Ok(self.trades_made() > serial)).await
+        self.0.until([&self.0.written], || Ok(self.trades_made() > serial)).await
     }
 
     /// Up to `limit` items after the first `serial`.

@@ -119,12 +119,6 @@ impl Freshness {
         self.is_newborn.get() || self.has_searched()
     }
 
-    /// Something may have been missed that only a whole search, begun from now on, would find.
-    pub fn doubt(&self) {
-        self.is_newborn.set(false);
-        self.doubts.update(|count| count + 1);
-    }
-
     pub fn count_answer(&self) {
         self.answers.update(|count| count + 1);
     }
@@ -144,6 +138,13 @@ impl Freshness {
 }
 
 impl Watching {
+    /// Something may have been missed that only a whole search, begun from now on, would find.
+    pub(super) fn doubt(&self) {
+        self.freshness.is_newborn.set(false);
+        self.freshness.doubts.update(|count| count + 1);
+        self.signal.notify_all();
+    }
+
     pub fn was_up_to_date(&self) -> bool {
         self.knows(&Scope::Coins, self.freshness.knows_the_past()) && !self.is_hidden(&Scope::Coins)
     }
@@ -278,7 +279,12 @@ impl Watching {
         let confirm = async {
             (scope.memo().is_none() || self.look_by(&Scope::News, deadline).await)
                 && (scope.memo().is_some_and(is_closed) || self.look_by(scope, deadline).await)
-                && self.until(|| Ok(is_confirmed() || is_hopeless())).await.is_ok()
+                && self
+                    .until([&self.signal, &self.receiving.signal, &self.written], || {
+                        Ok(is_confirmed() || is_hopeless())
+                    })
+                    .await
+                    .is_ok()
         };
         self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
     }
@@ -302,7 +308,7 @@ impl Watching {
                 Ok(())
             });
         }
-        self.until_told(&looks.has_ended, || Ok(looks.ended.get() >= number)).await.is_ok()
+        self.until([&looks.has_ended], || Ok(looks.ended.get() >= number)).await.is_ok()
             && looks.answered.get() >= number
     }
 
@@ -315,13 +321,13 @@ impl Watching {
                 looks.answered.set(looks.begun.get());
             }
             if items.is_err() && *scope != Scope::Keys {
-                self.freshness.doubt();
+                self.doubt();
             }
             let excess = items.unwrap_or(0).saturating_sub(FREE_ITEMS);
             let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * u32::try_from(excess).unwrap_or(u32::MAX);
             looks.ended.set(looks.begun.get());
             looks.has_ended.notify_all();
-            self.progress.notify_all();
+            self.signal.notify_all();
             self.client().sleep(gap.min(MAX_LOOK_GAP)).await;
         }
     }
@@ -368,7 +374,7 @@ impl Watching {
             || self.receiving.count_stalled() + self.receiving.count_waiting() > 0
             || self.transfers.unsaved().iter().any(|it| !it.is_of_this_run());
         if is_concerned {
-            self.freshness.doubt();
+            self.doubt();
         }
     }
 

@@ -71,13 +71,14 @@ impl Watching {
 
     pub fn serve(&self) {
         self.set_server();
-        self.progress.notify_all();
+        self.signal.notify_all();
         self.go_online();
     }
 
     async fn await_staying(&self) -> Result<()> {
         self.client().sleep(STAYS_AFTER).await;
         self.set_stayed();
+        self.signal.notify_all();
         self.coins_changed();
         Ok(())
     }
@@ -99,6 +100,7 @@ impl Watching {
             .for_each(|task| self.abort(task));
         online.standing.set(0);
         self.set_online(false);
+        self.signal.notify_all();
         self.put_off_archive();
     }
 
@@ -109,7 +111,7 @@ impl Watching {
                 && !self.dispatcher.is_bidding())
         };
         // A wallet that has stopped will never be more ready than this.
-        let _ = self.until(is_ready).await;
+        let _ = self.until([&self.signal, &self.dispatcher.signal], is_ready).await;
     }
 
     async fn learn_zones(&self) -> Result<()> {
@@ -126,12 +128,12 @@ impl Watching {
         let mut in_doubt_since = None;
         loop {
             let rest = CATCH_UP_INTERVAL.saturating_sub(self.since(online.caught_up_at.get()));
-            self.client().timeout(rest, self.until(is_in_doubt)).await;
+            self.client().timeout(rest, self.until([&self.signal], is_in_doubt)).await;
             let since = *in_doubt_since.get_or_insert(self.now());
             match self.run(async |this| this.round().await).await {
                 Ok(()) | Err(WalletError::Unavailable | WalletError::Undecided) => {}
                 Err(error) => {
-                    freshness.doubt();
+                    self.doubt();
                     return Err(error);
                 }
             }
@@ -151,10 +153,11 @@ impl Watching {
             return self.expect_to_pay();
         }
         // A note that is cleared before the watch stands is in the log by then.
-        self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
+        self.until([&self.signal], || Ok(online.standing.get() == online.watchers.borrow().len()))
+            .await?;
         let look =
             async { self.catch_up(Interest::Watchers).await.and(search.check_spending().await) };
-        look.await.inspect_err(|_| self.freshness.doubt())
+        look.await.inspect_err(|_| self.doubt())
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.
@@ -175,14 +178,16 @@ impl Watching {
         let (watch, address) = (self.client().watch(inboxes.first()), inboxes.places[0]);
         // A payer may take the first for stalled while this wallet does not.
         let spare = async {
-            self.unless_stalled(|| address, self.until(|| Ok(self.stays()))).await.transpose()?;
+            self.unless_stalled(|| address, self.until([&self.signal], || Ok(self.stays())))
+                .await
+                .transpose()?;
             let watch = self.client().watch(inboxes.spare());
             self.claim_pushes(number, watch, |note| self.see_spare_note(number, note)).await
         };
         let first = async {
             self.unless_stalled(|| address, watch.ready()).await;
             self.online.standing.update(|count| count + 1);
-            self.progress.notify_all();
+            self.signal.notify_all();
             self.claim_pushes(number, watch, |_| {}).await
         };
         try_join(first, spare).await.map(drop)

@@ -76,7 +76,7 @@ impl<'a> Search<'a> {
         let found = self.collect_for(log_check).await;
         self.unanswered.replace(watching.receiving.unanswered().into_iter().collect());
         watching.heed_stalls()?;
-        found.inspect_err(|_| freshness.doubt())?;
+        found.inspect_err(|_| watching.doubt())?;
         let check = async {
             // The log comes after the credits, so that no spending is missing that came before one.
             if watching.is_watch_only() || log_check == LogCheck::Read {
@@ -102,14 +102,14 @@ impl<'a> Search<'a> {
             })?;
             if !watching.is_restoring() {
                 freshness.searched_from(start);
-                watching.progress.notify_all();
+                watching.signal.notify_all();
             }
             Ok::<_, WalletError>(())
         };
         if log_check == LogCheck::Read {
             watching.hurry_archive();
         }
-        check.await.inspect_err(|_| freshness.doubt())
+        check.await.inspect_err(|_| watching.doubt())
     }
 
     /// What a reading of the log leaves to be asked about the wallet's own money.

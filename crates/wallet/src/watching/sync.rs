@@ -46,11 +46,17 @@ impl Watching {
             let mut report = this.sync_now(LogCheck::Confirm, Some(&mut survey)).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if this.orders.count_cancels()? > 0 {
-                this.wait_while_progressing(|| this.orders.count_cancels()).await?;
+                this.wait_while_progressing([&this.orders.signal, &this.written], || {
+                    this.orders.count_cancels()
+                })
+                .await?;
                 this.durable().await?;
             }
             if this.orders.count_orders() > 0 {
-                this.wait_while_progressing(|| Ok(this.orders.count_orders())).await?;
+                this.wait_while_progressing([&this.orders.signal, &this.written], || {
+                    Ok(this.orders.count_orders())
+                })
+                .await?;
                 report = SyncReport {
                     received: report.received,
                     ..this.sync_now(LogCheck::Confirm, None).await?
@@ -59,14 +65,14 @@ impl Watching {
             }
             let unchecked = this.dispatcher.check_coins(survey).await;
             if unchecked != Ok(0) {
-                this.freshness.doubt();
+                this.doubt();
             }
             report.unfinished += unchecked?;
             report.balance = this.dispatcher.balance().into();
             if this.was_up_to_date() {
                 let entries = this.entries_made();
                 let collected = this.collect_up_to_spending(start).await;
-                report.balance = collected.inspect_err(|_| this.freshness.doubt())?;
+                report.balance = collected.inspect_err(|_| this.doubt())?;
                 report.received += this.received_since(entries)?;
                 report.unknown_notes = this.receiving.count_unknown();
                 report.unfinished += report.unknown_notes;
@@ -156,7 +162,7 @@ impl Watching {
     async fn learn_balance(&self) -> Result<()> {
         let freshness = &self.freshness;
         if freshness.is_sought.replace(true) {
-            return self.until(|| Ok(!freshness.is_sought.get())).await;
+            return self.until([&self.signal], || Ok(!freshness.is_sought.get())).await;
         }
         let synced = self.sync_now(LogCheck::Read, None).await;
         if !freshness.has_searched() {
@@ -164,7 +170,7 @@ impl Watching {
             self.client().backoff().wait().await;
         }
         freshness.is_sought.set(false);
-        self.progress.notify_all();
+        self.signal.notify_all();
         match synced {
             Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => Ok(()),
             Err(error) => Err(error),
@@ -193,7 +199,11 @@ impl Watching {
         let start = self.now();
         let is_moving = |it: &Rc<Transfer>| self.transfers.waiting_of(it) != Waiting::Stalled;
         let later = || self.transfers_after(start).filter(is_moving).count() as u64;
-        self.wait_while_progressing(|| Ok(left().saturating_sub(later()))).await.map(|()| start)
+        self.wait_while_progressing([&self.dispatcher.signal, &self.written], || {
+            Ok(left().saturating_sub(later()))
+        })
+        .await
+        .map(|()| start)
     }
 
     fn untried_transfers(&self, tried: &[Rc<Transfer>]) -> u64 {
@@ -213,7 +223,7 @@ impl Watching {
             return Ok(());
         }
         let running = || self.dispatcher.pool().merges as u64;
-        self.wait_while_progressing(|| Ok(running())).await
+        self.wait_while_progressing([&self.dispatcher.signal], || Ok(running())).await
     }
 
     /// `None` if the coins may well change, or are so many that other requests would wait behind theirs.

@@ -260,7 +260,7 @@ impl Payouts {
     pub(in crate::payout) async fn see_old_slots(&self, ids: &[String]) -> Result<HashSet<String>> {
         let silent = self.consult_all(ids).await?;
         for id in ids.iter().filter(|id| !silent.contains(*id) && !self.is_watch_only()) {
-            self.until(|| self.read(|books| books.has_logged_id(id))).await?;
+            self.until([&self.written], || self.read(|books| books.has_logged_id(id))).await?;
         }
         Ok(silent)
     }

@@ -102,12 +102,6 @@ impl Moments {
         news
     }
 
-    pub fn see_log(&self, began: Time, length: u64) {
-        let mut readings = self.readings.borrow_mut();
-        readings.truncate(REMEMBERED_READINGS - 1);
-        readings.push_front((began, length));
-    }
-
     pub fn see_loss(&self, log_length: u64) {
         self.hear(News::Spent);
         self.last_loss.set(log_length);
@@ -154,6 +148,13 @@ struct Footing {
 }
 
 impl Watching {
+    pub fn see_log(&self, began: Time, length: u64) {
+        let mut readings = self.moments.readings.borrow_mut();
+        readings.truncate(REMEMBERED_READINGS - 1);
+        readings.push_front((began, length));
+        self.signal.notify_all();
+    }
+
     pub fn progress(&self) -> Progress {
         let unordered = self.moments.unordered.get();
         Progress { time: self.now(), unordered, entries: self.entries_made() }
@@ -206,7 +207,7 @@ impl Watching {
         if self.must_list_again(&mut listed) {
             match self.find_moment(asked_at).await? {
                 Some(moment) => balance = moment.balance,
-                None => self.freshness.doubt(),
+                None => self.doubt(),
             }
         }
         let complete = self.was_up_to_date();
@@ -227,7 +228,11 @@ impl Watching {
         while self.must_list_again(&mut listed) {
             if self.is_online() {
                 let heard = async {
-                    self.until(|| Ok(self.heard_since(start.time)?.is_some())).await.ok()?;
+                    self.until([&self.signal, &self.written], || {
+                        Ok(self.heard_since(start.time)?.is_some())
+                    })
+                    .await
+                    .ok()?;
                     self.heard_since(start.time).ok()?
                 };
                 let found = self.shared_moment(deadline);
@@ -248,7 +253,7 @@ impl Watching {
     pub(super) async fn balance_by_log(&self) -> Result<LastBalance> {
         let credited = self.entries_made();
         self.catch_up(Interest::Money).await?;
-        self.until(|| self.read(|books| Ok(books.doubted_coins == 0))).await?;
+        self.until([&self.written], || self.read(|books| Ok(books.doubted_coins == 0))).await?;
         self.dispatcher.balance_without_news(credited)
     }
 
