@@ -20,7 +20,7 @@ pub struct Asking {
     /// The payments that its payment request [names](Counted::in_request) as not having paid it.
     pub counted: Counted,
     /// It is not taken beside a [twin](SendError::Twins) that its author had not seen.
-    pub unless_twin: Option<crate::Seen>,
+    pub unless_twin: Option<super::Seen>,
 }
 
 impl From<Option<String>> for Asking {
