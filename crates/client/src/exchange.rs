@@ -224,6 +224,11 @@ impl Exchange {
         }
     }
 
+    /// Whether a member's open call is one that it was [redirected](Self::redirect) to.
+    pub fn is_redirected(&self, key: &PublicKey) -> bool {
+        self.members.iter().any(|member| member.peer.key == *key && member.is_redirected)
+    }
+
     /// Asks a member again after a pause, although its answer counts.
     pub fn ask_again(&mut self, key: &PublicKey) {
         for member in self.members.iter_mut().filter(|member| member.peer.key == *key) {

@@ -25,7 +25,7 @@ impl Lane {
     pub const COUNT: usize = Self::Rationed as usize + 1;
 
     pub fn of(request: &Request) -> Self {
-        match request {
+        match request.inner() {
             Request::Locate(_) => Self::Lookup,
             Request::AwaitSettle(_) => Self::Wait,
             Request::Settle { .. } => Self::Settle,

@@ -9,6 +9,7 @@
 //! the group of an address, `exchange` puts one request to a group and follows that group's
 //! changes, and the operations count the answers.
 
+mod abridging;
 mod accuse;
 mod aside;
 mod atlas;

@@ -2,6 +2,9 @@
 //!
 //! Unlike those of [`crate::slot`], these operations give no meaning to a ballot's fields, and leave
 //! retries to the caller. The owner's key never spends, so a member that says so is lying.
+//!
+//! Each takes the bytes with which the caller expects the members' value to start, and leaves those out.
+//! A wrong guess costs only bytes, or for a write one more round trip.
 
 use futures_channel::oneshot;
 use futures_util::FutureExt;
@@ -11,6 +14,7 @@ use thistle_protocol::pace::straggler_due;
 use thistle_protocol::slot::{Ballot, Promise, Proposal, Slot, base_work, toll_subject};
 use thistle_protocol::{Reply, Request};
 
+use crate::abridging::Abridging;
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Progress, Refusals, Tally};
 use crate::toll::Tolled;
@@ -25,6 +29,8 @@ pub struct Register {
     pub proposal: Option<Proposal>,
     /// A majority has voted for that proposal.
     pub is_chosen: bool,
+    /// A majority holds it, whether or not their votes still show.
+    pub is_common: bool,
 }
 
 impl Register {
@@ -32,15 +38,13 @@ impl Register {
         let proposals = slots.clone().filter_map(|slot| slot.accepted.as_ref());
         let proposal = proposals.max_by_key(|proposal| proposal.ballot).cloned();
         let ballot = proposal.as_ref().map(|proposal| proposal.ballot);
-        let votes = slots.clone().filter(|slot| ballot.is_some() && vote(slot) == ballot).count();
+        let votes = slots.clone().filter(|slot| ballot.is_some() && slot.vote() == ballot).count();
+        let holders =
+            slots.clone().filter(|slot| ballot.is_some() && slot.accepted_ballot() == ballot);
+        let is_common = holders.count() >= majority;
         let highest = slots.filter_map(Slot::highest).max();
-        Self { highest, proposal, is_chosen: votes >= majority }
+        Self { highest, proposal, is_chosen: votes >= majority, is_common }
     }
-}
-
-/// A member may have been handed a proposal after it promised to refuse it.
-fn vote(slot: &Slot) -> Option<Ballot> {
-    slot.accepted_ballot().filter(|_| slot.promised.is_none())
 }
 
 /// A ballot that is higher than the one that was offered.
@@ -60,32 +64,45 @@ impl Client {
         sent.map(drop)
     }
 
-    /// Gets a majority's promise for `ballot`, and the highest proposal that they hold.
+    /// Gets a majority's promise for `ballot`, and what they held before it.
     pub async fn claim_register(
         &self,
         owner: &SecretKey,
         ballot: Ballot,
-    ) -> Result<Result<Option<Proposal>, Outbid>, Error> {
+        known: &[u8],
+    ) -> Result<Result<Register, Outbid>, Error> {
         let promise = Promise::new(self.network().id(), owner, ballot);
         let owner = owner.public();
-        let request = |nonce| Request::Prepare { owner, promise, nonce };
+        let abridging = Abridging::new(self, known);
+        let whole = |nonce| Request::Prepare { owner, promise, nonce };
+        let request = |nonce| abridging.shorten(whole(nonce));
         let subject = toll_subject(&owner, ballot);
         let mut tolled =
             Tolled::start(self, Address::of(&owner), subject, base_work(0), request).await?;
         let (mut promises, mut refusals) = (Tally::new(), Refusals::new());
+        let mut before = Tally::new();
         let majority = self.quorum().majority();
         while promises.count(tolled.exchange.group()) < majority {
-            let answer = tolled.next().await?;
+            let (answer, nonce) = (tolled.next().await?, tolled.nonce());
+            let had_voted = matches!(
+                answer,
+                Some(Answer { reply: Reply::Abridged { had_voted: true, .. }, .. })
+            );
+            let answer = abridging.restore(&mut tolled.exchange, answer, || whole(nonce));
             refusals.check(&tolled.exchange, answer.as_ref())?;
             let Some(Answer { from, group, reply }) = answer else { continue };
             let slot = self.true_slot(owner, reply, promises.of(tolled.exchange.group()));
             match slot.and_then(|slot| Some((slot.highest()?, slot))) {
                 Some((rival, _)) if rival > ballot => return Ok(Err(Outbid(rival))),
-                Some((same, slot)) if same == ballot => promises.insert(from.key, group, slot),
+                Some((same, slot)) if same == ballot => {
+                    let promised = slot.promised.filter(|_| !had_voted);
+                    before.insert(from.key, group, Slot { promised, ..slot.clone() });
+                    promises.insert(from.key, group, slot);
+                }
                 _ => tolled.exchange.reject(&from.key),
             }
         }
-        Ok(Ok(Register::of(promises.of(tolled.exchange.group()), majority).proposal))
+        Ok(Ok(Register::of(before.of(tolled.exchange.group()), majority)))
     }
 
     /// Has a majority accept `value`, or a value at one of the later ballots up to `last`.
@@ -95,26 +112,32 @@ impl Client {
         owner: &SecretKey,
         (ballot, last): (Ballot, Ballot),
         value: Vec<u8>,
+        known: &[u8],
     ) -> Result<Result<(), Outbid>, Error> {
         let work = base_work(value.len());
+        let abridging = Abridging::new(self, if value.starts_with(known) { known } else { &[] });
         let (network, key) = (self.network().id(), owner.clone());
         let proposal =
             self.compute(move || Box::new(Proposal::new(network, &key, ballot, value))).await;
         let owner = owner.public();
-        let request = |nonce| Request::Accept { owner, proposal: proposal.clone(), nonce };
+        let whole = |nonce| Request::Accept { owner, proposal: proposal.clone(), nonce };
+        let request = |nonce| abridging.shorten(whole(nonce));
         let subject = toll_subject(&owner, ballot);
         let mut tolled = Tolled::start(self, Address::of(&owner), subject, work, request).await?;
         self.shared.awaited_writes.borrow_mut().retain(|(it, _)| *it != Address::of(&owner));
         let mut progress = Progress::new();
         loop {
-            let mut answer = tolled.next().await?;
-            if let Some(Answer { reply: reply @ Reply::Slot { .. }, .. }) = &mut answer
+            let (answer, nonce) = (tolled.next().await?, tolled.nonce());
+            let mut answer = abridging.restore(&mut tolled.exchange, answer, || whole(nonce));
+            if let Some(Answer { from, reply: reply @ Reply::Slot { .. }, .. }) = &mut answer
                 && let Some(slot) = self.true_slot(owner, reply.clone(), [].iter())
             {
                 if let Some(rival) = slot.highest().filter(|highest| *highest > last) {
                     return Ok(Err(Outbid(rival)));
-                } else if vote(&slot) > Some(ballot) {
+                } else if slot.vote() > Some(ballot) {
                     *reply = Reply::Done;
+                } else if abridging.fall_back(&mut tolled.exchange, &from.key, || whole(nonce)) {
+                    continue;
                 }
             }
             if progress.is_done(&mut tolled.exchange, answer.as_ref())? {
@@ -124,8 +147,9 @@ impl Client {
     }
 
     /// Looks at a register. If the first majority is divided, the rest get a moment to settle it.
-    pub async fn read_register(&self, owner: PublicKey) -> Result<Register, Error> {
-        let mut exchange = Exchange::start(self, Request::Peek(owner)).await?;
+    pub async fn read_register(&self, owner: PublicKey, known: &[u8]) -> Result<Register, Error> {
+        let (abridging, whole) = (Abridging::new(self, known), || Request::Peek(owner));
+        let mut exchange = Exchange::start(self, abridging.shorten(whole())).await?;
         let (mut slots, started, mut grace_end) = (Tally::new(), self.now(), None);
         loop {
             let (count, majority) = (slots.count(exchange.group()), self.quorum().majority());
@@ -140,7 +164,9 @@ impl Client {
                 exchange.extend();
                 exchange.set_alarm(end);
             }
-            let Some(Answer { from, group, reply }) = exchange.next().await? else { continue };
+            let answer = exchange.next().await?;
+            let answer = abridging.restore(&mut exchange, answer, whole);
+            let Some(Answer { from, group, reply }) = answer else { continue };
             match self.true_slot(owner, reply, slots.of(exchange.group())) {
                 Some(slot) => slots.insert(from.key, group, slot),
                 None => exchange.reject(&from.key),

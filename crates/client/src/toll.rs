@@ -80,6 +80,11 @@ impl<F: Fn(u64) -> Request> Tolled<F> {
         })
     }
 
+    /// The solution that is being sent.
+    pub fn nonce(&self) -> u64 {
+        self.nonce
+    }
+
     /// As [`Exchange::next`].
     pub async fn next(&mut self) -> Result<Option<Answer>, Error> {
         let answer = self.exchange.next().await?;

@@ -9,6 +9,8 @@ use crate::format::{Item, Link, MAX_PAGE_BYTES, MAX_TAIL_BYTES, Mark, Name, Page
 
 /// Fewer bytes are cheaper to repeat in each head than to store as a page.
 const LEAST_PAGE_BYTES: usize = 1024;
+/// A head that is appended to repeats nothing, so it and its pages may hold this much more.
+const APPENDED_BYTES: usize = 3 * 1024;
 /// Every 8th page takes over the links to the 7 before it, every 64th also those to the 7 such pages
 /// before those, and so on. So a head has few links, and any page is few fetches away.
 const FAN_OUT: u64 = 8;
@@ -35,6 +37,8 @@ pub(crate) struct Draft {
     uncut_bytes: usize,
     /// The end of the last head. No later one may be shorter.
     shown: u64,
+    /// Heads are appended to.
+    pub appends: bool,
 }
 
 impl Draft {
@@ -56,7 +60,12 @@ impl Draft {
             cuts: VecDeque::new(),
             uncut_bytes,
             shown,
+            appends: false,
         }
+    }
+
+    fn extra_bytes(&self) -> usize {
+        if self.appends { APPENDED_BYTES } else { 0 }
     }
 
     pub fn end(&self) -> u64 {
@@ -78,7 +87,7 @@ impl Draft {
         let next = self.pages + self.cuts.len() as u64 + 1;
         let waits_for_names = next / FAN_OUT > (self.pages + 1) / FAN_OUT;
         let under_way = || self.cuts.iter().map(|cut| cut.bytes).sum::<usize>();
-        self.uncut_bytes >= LEAST_PAGE_BYTES
+        self.uncut_bytes >= LEAST_PAGE_BYTES + self.extra_bytes()
             && (!waits_for_names || under_way() + MAX_PAGE_BYTES <= window_bytes)
     }
 
@@ -123,7 +132,8 @@ impl Draft {
 
     /// Where the next head would end. Items that do not all fit wait for their page.
     fn reach(&self) -> u64 {
-        let all_fit = within(self.items.iter(), MAX_TAIL_BYTES).count() == self.items.len();
+        let all_fit = within(self.items.iter(), MAX_TAIL_BYTES + self.extra_bytes()).count()
+            == self.items.len();
         if all_fit { self.end() } else { self.shown.max(self.start.entries) }
     }
 

@@ -9,7 +9,7 @@ use crate::{Error, MAX_ENTRY_BYTES};
 const VERSION: u8 = 1;
 /// Lengths are rounded up to this, so that they say little of what was written.
 const PADDING_BYTES: usize = 256;
-/// The most bytes of items in a head. With its links, a head stays under 8 KiB.
+/// The most bytes of items in a head that is sent whole. With its links, a head stays under 8 KiB.
 pub(crate) const MAX_TAIL_BYTES: usize = 5 * 1024;
 /// A longer entry is stored in pieces, before its copy takes a turn.
 pub(crate) const MAX_INLINE_BYTES: usize = 4 * 1024;
@@ -118,8 +118,12 @@ pub(crate) struct Head {
 }
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    encode_to(PADDING_BYTES, value)
+}
+
+pub(crate) fn encode_to(padding_bytes: usize, value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = borsh::to_vec(&(VERSION, value)).expect("writing to memory cannot fail");
-    bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES), 0);
+    bytes.resize(bytes.len().next_multiple_of(padding_bytes), 0);
     bytes
 }
 

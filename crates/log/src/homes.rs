@@ -1,20 +1,20 @@
 //! The three slots that keep the head. A quorum is a majority of one group in each of two of them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::{Ballot, Client, Outbid, Register};
-use thistle_crypto::{SecretKey, sealed};
+use thistle_crypto::SecretKey;
 use thistle_protocol::pace::{RoundTrip, straggler_due};
-use thistle_protocol::slot::Proposal;
 
 use crate::Error;
-use crate::format::{self, Head};
+use crate::format::Head;
 use crate::keys::{Keys, PLACES, Place, QUORUM};
 use crate::run::alarm;
+use crate::text::Text;
 use crate::turns::Bid;
 
 /// Why a turn ends.
@@ -48,14 +48,36 @@ pub(crate) struct Homes {
     /// The two that last answered come first.
     order: Cell<Option<[usize; PLACES]>>,
     round_trip: Cell<RoundTrip>,
+    may_abridge: bool,
+    /// The last text that any home has shown or taken. Answers leave it out.
+    latest: RefCell<Text>,
+    /// The last that a majority of each has. Writes leave it out.
+    held: RefCell<[Text; PLACES]>,
 }
 
 impl Homes {
-    pub fn new(keys: &Keys) -> Self {
+    /// With no `guess` of what they hold, no request is abridged.
+    pub fn new(keys: &Keys, guess: Option<Text>) -> Self {
         let places = keys.home_places();
         let writable = places.iter().filter(|_| keys.signer.is_some());
         let signing_keys = writable.map(|place| keys.signing_key(place)).collect();
-        Self { places, signing_keys, order: Cell::new(None), round_trip: Cell::default() }
+        let (order, round_trip, held) = Default::default();
+        let (may_abridge, latest) = (guess.is_some(), guess.unwrap_or_default().into());
+        Self { places, signing_keys, order, round_trip, may_abridge, latest, held }
+    }
+
+    pub fn abridges(&self, client: &Client) -> bool {
+        self.may_abridge && client.abridges()
+    }
+
+    pub fn latest(&self) -> Text {
+        self.latest.borrow().clone()
+    }
+
+    /// About how much of `text` a write would send.
+    pub fn bytes_to_send(&self, text: &Text) -> usize {
+        let latest = self.latest.borrow();
+        text.bytes() - if text.starts_with(&latest) { latest.bytes() } else { 0 }
     }
 
     /// How long a home may take before something seems wrong.
@@ -68,12 +90,15 @@ impl Homes {
         self.order.get().map_or(Duration::MAX, |_| self.timeout())
     }
 
-    /// Gets a quorum's promise, and gives the head that must be extended.
-    pub async fn prepare(&self, client: &Client, bid: Bid) -> Result<Head, Stop> {
-        let ask = |home: usize| client.claim_register(&self.signing_keys[home], bid.ballot(0));
+    /// Gets a quorum's promise, and gives the head that must be extended, and whether a quorum had voted for it.
+    pub async fn prepare(&self, client: &Client, bid: Bid) -> Result<(Text, bool), Stop> {
+        let ask = |home: usize| async move {
+            let known = self.known(home, &self.latest());
+            client.claim_register(&self.signing_keys[home], bid.ballot(0), &known).await
+        };
         let answers = self.gather(client, false, ask, |_| true).await?;
-        let proposals = answers.iter().filter_map(|(home, it)| Some((*home, it.as_ref()?)));
-        Ok(self.highest_head(proposals)?.map(|(_, head)| head).unwrap_or_default())
+        let text = self.highest_text(&answers)?.map(|(_, text)| text).unwrap_or_default();
+        Ok((text, choosers(&answers) >= QUORUM))
     }
 
     /// Has a quorum accept `head`.
@@ -81,7 +106,7 @@ impl Homes {
         &self,
         client: &Client,
         ballot: Ballot,
-        head: &[u8],
+        head: &Text,
         is_for_all: bool,
     ) -> Result<(), Stop> {
         let ask = |home| self.write(client, home, ballot, head);
@@ -90,7 +115,7 @@ impl Homes {
 
     /// Shows `head` to the home that is left out, and to one more, so that every quorum sees it.
     /// It decides nothing, so it is not worth a wait for the slower.
-    pub async fn announce(&self, client: &Client, ballot: Ballot, head: &[u8]) {
+    pub async fn announce(&self, client: &Client, ballot: Ballot, head: &Text) {
         let ([first, _, last], started) = (self.order(client), client.now());
         let writes = [first, last].map(|home| self.write(client, home, ballot, head));
         let mut writes = FuturesUnordered::from_iter(writes);
@@ -100,7 +125,7 @@ impl Homes {
     }
 
     /// Shows `head` only to the home that is left out, which is all that a rescue may have.
-    pub async fn back_up(&self, client: &Client, ballot: Ballot, head: &[u8]) {
+    pub async fn back_up(&self, client: &Client, ballot: Ballot, head: &Text) {
         let [.., last] = self.order(client);
         if !client.stalls().contains(&self.places[last].address()) {
             client.timeout(self.timeout(), self.write(client, last, ballot, head)).await;
@@ -109,10 +134,7 @@ impl Homes {
 
     /// Looks at a quorum. If `is_thorough`, the third home is heard when it could settle open entries.
     pub async fn peek(&self, client: &Client, is_thorough: bool) -> Result<Sight, Error> {
-        let ask = |home: usize| {
-            let read = client.read_register(self.places[home].owner);
-            async move { read.await.map(Ok) }
-        };
+        let ask = |home| async move { self.read(client, home).await.map(Ok) };
         let is_clear = |answers: &Answers<Register>| {
             let is_open = |sight: Sight| sight.head.decided < sight.head.tail.end();
             !is_thorough
@@ -131,18 +153,14 @@ impl Homes {
     pub async fn peek_outside_stalls(&self, client: &Client) -> Result<(Head, usize), Error> {
         let stalls = client.stalls();
         let homes = (0..PLACES).filter(|home| !stalls.contains(&self.places[*home].address()));
-        let read = async |home: usize| {
-            client.read_register(self.places[home].owner).await.map(|register| (home, register))
-        };
+        let read = async |home| self.read(client, home).await.map(|register| (home, register));
         let answers = try_join_all(homes.map(read)).await.map_err(|_| Error::Unavailable)?;
         Ok((self.sight(&answers)?.head, answers.len()))
     }
 
     fn sight(&self, answers: &Answers<Register>) -> Result<Sight, Error> {
-        let proposals =
-            answers.iter().filter_map(|(home, it)| Some((*home, it.proposal.as_ref()?)));
-        let (ballot, head) = self.highest_head(proposals)?.unzip();
-        let mut head = head.unwrap_or_default();
+        let (ballot, text) = self.highest_text(answers)?.unzip();
+        let mut head = text.unwrap_or_default().head()?;
         if choosers(answers) >= QUORUM {
             head.decided = head.tail.end();
         }
@@ -150,15 +168,29 @@ impl Homes {
         Ok(Sight { head, writer: ballot.map(Bid::of), highest: highest.map(Bid::of) })
     }
 
-    fn highest_head<'a>(
-        &self,
-        proposals: impl Iterator<Item = (usize, &'a Proposal)>,
-    ) -> Result<Option<(Ballot, Head)>, Error> {
+    /// It also notes who holds that text.
+    fn highest_text(&self, answers: &Answers<Register>) -> Result<Option<(Ballot, Text)>, Error> {
+        let proposals =
+            answers.iter().filter_map(|(home, it)| Some((*home, it.proposal.as_ref()?)));
         let Some((home, proposal)) = proposals.max_by_key(|(_, proposal)| proposal.ballot) else {
             return Ok(None);
         };
-        let plain = sealed::open(&self.places[home].cipher, &proposal.value);
-        Ok(Some((proposal.ballot, format::decode(&plain.ok_or(Error::NewerFormat)?)?)))
+        let text = Text::open(&self.places[home].cipher, &proposal.value)?;
+        for (home, register) in answers {
+            let is_held = register.is_common && proposed(register) == Some(proposal.ballot);
+            self.held.borrow_mut()[*home] = if is_held { text.clone() } else { Text::default() };
+        }
+        self.latest.replace(text.clone());
+        Ok(Some((proposal.ballot, text)))
+    }
+
+    /// What a request to `home` may leave out, if that holds `text`.
+    fn known(&self, home: usize, text: &Text) -> Vec<u8> {
+        if self.may_abridge { text.seal(&self.places[home].cipher) } else { Vec::new() }
+    }
+
+    async fn read(&self, client: &Client, home: usize) -> Result<Register, thistle_client::Error> {
+        client.read_register(self.places[home].owner, &self.known(home, &self.latest())).await
     }
 
     async fn write(
@@ -166,11 +198,19 @@ impl Homes {
         client: &Client,
         home: usize,
         ballot: Ballot,
-        head: &[u8],
+        head: &Text,
     ) -> Result<Result<(), Outbid>, thistle_client::Error> {
         let own_ballots = (ballot, Bid::of(ballot).ballot(u32::MAX));
-        let value = sealed::seal(&self.places[home].cipher, head);
-        client.write_register(&self.signing_keys[home], own_ballots, value).await
+        let held = Some(self.held.borrow()[home].clone()).filter(|held| head.starts_with(held));
+        let known = self.known(home, &held.unwrap_or_default());
+        let value = head.seal(&self.places[home].cipher);
+        let written =
+            client.write_register(&self.signing_keys[home], own_ballots, value, &known).await;
+        if written == Ok(Ok(())) {
+            self.held.borrow_mut()[home] = head.clone();
+            self.latest.replace(head.clone());
+        }
+        written
     }
 
     /// The answers of two homes or more. The third is asked when one of the others is late, and when

@@ -8,7 +8,7 @@ use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::sync::Semaphore;
 
-use crate::format::{Item, MAX_PAGE_BYTES, Stage};
+use crate::format::{Head, Item, MAX_PAGE_BYTES, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
 use crate::outbox::Pending;
@@ -93,7 +93,10 @@ impl Run<'_> {
     async fn win(&self, bid: Bid, readers: &Callers<Reading>) -> Result<Term<'_>, Stop> {
         self.save_bid(bid)?;
         let asked_at = self.folded();
-        let head = self.homes.prepare(&self.client(), bid).await?;
+        let (text, is_chosen) = self.homes.prepare(&self.client(), bid).await?;
+        let adopted = text.head()?;
+        let decided = if is_chosen { adopted.tail.end() } else { adopted.decided };
+        let head = Head { decided, ..adopted.clone() };
         let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
         self.shared.outbox.borrow_mut().adopt(&open);
         if open.entries.is_empty() {
@@ -104,7 +107,7 @@ impl Run<'_> {
                 self.owner.use_fact(&fact.clone().into_bytes()).map_err(|Halted| Error::Halted)?;
             }
         }
-        Ok(Term::new(self, bid, head, open))
+        Ok(Term::new(self, bid, text, adopted, open))
     }
 
     /// Stores the pieces of large entries. It never ends.

@@ -3,11 +3,12 @@
 //! The log's one changing part, the *head*, is kept in three slots, its *homes*. Older entries lie
 //! in *pages* that never change. Copies take turns to lead, by Paxos over whole heads.
 //!
-//! From the bottom up: `keys` says where things lie and `format` what they hold. `homes`, `storer`
+//! From the bottom up: `keys` says where things lie and `format` and `text` what they hold. `homes`, `storer`
 //! and `fetcher` reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
 //! loops of a `run`, and serve what callers ask through a [`Log`]. `salvage` takes their place in a log that is given up.
 
 mod catch_up;
+mod cursor;
 mod draft;
 mod fetcher;
 mod format;
@@ -21,32 +22,19 @@ mod run;
 mod salvage;
 mod storer;
 mod term;
+mod text;
 mod turns;
 mod window;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Client;
 
+pub use cursor::Cursor;
 pub use keys::{Keys, Signer};
 pub use log::{Log, Reading};
 pub use outbox::{Appending, Outcome};
 
 /// The longest entry.
 pub const MAX_ENTRY_BYTES: usize = 16 << 20;
-
-/// All that a copy must remember between runs: how far it has folded, and its last turn.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Cursor {
-    folded: format::Mark,
-    last_bid: Option<turns::Bid>,
-}
-
-impl Cursor {
-    /// How many entries have been folded.
-    pub fn entries(&self) -> u64 {
-        self.folded.entries
-    }
-}
 
 /// The log's user.
 pub trait Owner {
@@ -60,6 +48,11 @@ pub trait Owner {
     /// write. `first` is the number of `entries[0]`. The list is empty if only the cursor has changed.
     /// It may call [`Log::append`]. An error ends the log with [`Error::Halted`].
     fn fold(&self, first: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted>;
+
+    /// Whether no copy is of release 0.6.0 or earlier. Heads are then appended to, which would stop such a copy.
+    fn may_append(&self) -> bool {
+        false
+    }
 
     /// Takes an open [fact](Log::append_fact) as this copy begins to lead. The fold may get it later, or never.
     fn use_fact(&self, _entry: &[u8]) -> Result<(), Halted> {

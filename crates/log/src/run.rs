@@ -8,6 +8,7 @@ use thistle_client::Client;
 use thistle_client::sync::Semaphore;
 use thistle_protocol::Time;
 
+use crate::cursor::Guesses;
 use crate::fetcher::Fetcher;
 use crate::format::{Entry, Mark};
 use crate::homes::Homes;
@@ -15,6 +16,9 @@ use crate::log::Shared;
 use crate::storer::Storer;
 use crate::turns::{Bid, Turns};
 use crate::{Cursor, Error, Halted, Owner};
+
+/// A run that finds no abridged requests loses a round trip, so the next ones try none for a day.
+const REFUSAL_MEMORY_MS: u64 = 24 * 3600 * 1000;
 
 pub(crate) struct Run<'a> {
     pub shared: &'a Shared,
@@ -29,15 +33,19 @@ pub(crate) struct Run<'a> {
     /// When the catching up began that is under way.
     pub behind_since: Cell<Option<Time>>,
     pub failed_catch_ups: Cell<u64>,
+    /// More heads are under way, so the last is not worth its room on the owner's disk.
+    pub is_streaming: Cell<bool>,
 }
 
 impl<'a> Run<'a> {
     pub fn new(shared: &'a Shared, owner: &'a dyn Owner) -> Self {
-        let last_bid = shared.cursor.borrow().last_bid;
+        let Cursor { last_bid, guesses, .. } = shared.cursor.borrow().clone();
+        let is_recent = |time: u64| time.abs_diff(owner.unix_ms()) < REFUSAL_MEMORY_MS;
+        let text = (!guesses.refused_at.is_some_and(is_recent)).then_some(guesses.text);
         Self {
             shared,
             owner,
-            homes: Homes::new(&shared.keys),
+            homes: Homes::new(&shared.keys, text),
             fetcher: Fetcher::new(),
             storer: Storer::new(),
             turns: Turns::new(owner.client().now(), owner.unix_ms(), last_bid).into(),
@@ -45,6 +53,7 @@ impl<'a> Run<'a> {
             catching_up: Semaphore::new(1),
             behind_since: Cell::new(None),
             failed_catch_ups: Cell::new(0),
+            is_streaming: Cell::new(false),
         }
     }
 
@@ -93,11 +102,14 @@ impl<'a> Run<'a> {
 
     /// The next run in this folder will not wait for this bid, however this run ends.
     pub fn save_bid(&self, bid: Bid) -> Result<(), Error> {
-        let cursor = Cursor { folded: self.folded(), last_bid: Some(bid) };
+        let cursor = Cursor { last_bid: Some(bid), ..self.shared.cursor.borrow().clone() };
         self.save(cursor.entries(), &[], cursor)
     }
 
-    fn save(&self, first: u64, entries: &[Vec<u8>], cursor: Cursor) -> Result<(), Error> {
+    fn save(&self, first: u64, entries: &[Vec<u8>], mut cursor: Cursor) -> Result<(), Error> {
+        let text = if self.is_streaming.get() { Default::default() } else { self.homes.latest() };
+        let refused_at = (!self.client().abridges()).then(|| self.owner.unix_ms());
+        cursor.guesses = Guesses { text, refused_at: refused_at.or(cursor.guesses.refused_at) };
         self.owner.fold(first, entries, &cursor).map_err(|Halted| Error::Halted)?;
         self.shared.cursor.replace(cursor);
         Ok(())

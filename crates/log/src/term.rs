@@ -13,11 +13,12 @@ use thistle_protocol::Time;
 
 use crate::catch_up::Open;
 use crate::draft::Draft;
-use crate::format::{self, Head, Link, Stage};
+use crate::format::{Head, Link, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
 use crate::outbox::Kind;
 use crate::run::{Run, alarm};
+use crate::text::Text;
 use crate::turns::Bid;
 
 /// Heads overlap until this many bytes are under way.
@@ -59,6 +60,9 @@ pub(crate) struct Term<'a> {
     /// That of the last head.
     stage: Stage,
     draft: Draft,
+    may_append: bool,
+    /// The last head, with its count of pages and its end.
+    written: (Text, u64, u64),
     adopted_end: u64,
     /// All that it adopted open are facts, which its owner has seen. So they can wait for its first head.
     knows_adopted: bool,
@@ -83,7 +87,7 @@ pub(crate) struct Term<'a> {
 }
 
 impl<'a> Term<'a> {
-    pub fn new(run: &'a Run<'a>, bid: Bid, head: Head, open: Open) -> Self {
+    pub fn new(run: &'a Run<'a>, bid: Bid, text: Text, head: Head, open: Open) -> Self {
         let now = run.client().now();
         run.shared.has_turn.set(true);
         let (adopted_end, has_rested) = (head.tail.end(), head.stage == Stage::Resting);
@@ -99,6 +103,8 @@ impl<'a> Term<'a> {
             owed: if has_rested || open.entries.is_empty() { 0 } else { adopted_end },
             counted: head.decided,
             tidy_due: (!has_rested && head.decided < adopted_end).then(|| now + RECOUNT_AFTER),
+            may_append: run.owner.may_append(),
+            written: (text, head.pages, adopted_end),
             draft: Draft::new(head.pages, head.tail),
             open,
             flights: VecDeque::new(),
@@ -151,6 +157,7 @@ impl<'a> Term<'a> {
             }
         }
         let now = client.now();
+        self.draft.appends = self.may_append && self.run.homes.abridges(&client);
         let dues = [self.cut_pages(now), self.send_head(now), self.rest(now), self.finish(now)];
         let dues = dues.into_iter().chain([
             self.overdue_at().filter(|_| !is_overdue),
@@ -239,7 +246,7 @@ impl<'a> Term<'a> {
             self.third_home_due = now + THIRD_HOME_GAP;
         }
         let (run, (ballot, head, end)) = (self.run, self.next_head());
-        let bytes = head.len();
+        let bytes = run.homes.bytes_to_send(&head);
         let accepted =
             async move { run.homes.accept(&run.client(), ballot, &head, is_for_all).await };
         let (accepted, stage) = (accepted.boxed_local(), self.stage);
@@ -288,18 +295,26 @@ impl<'a> Term<'a> {
         self.finish_due
     }
 
-    fn next_head(&mut self) -> (Ballot, Vec<u8>, u64) {
+    fn next_head(&mut self) -> (Ballot, Text, u64) {
         (self.step, self.counted, self.tidy_due) = (self.step + 1, self.open.first, None);
         let (pages, tail) = self.draft.show();
         let end = tail.end();
         let head = Head { stage: self.stage, decided: self.open.first, pages, tail };
-        (self.bid.ballot(self.step), format::encode(&head), end)
+        let text = match &self.written {
+            (last, last_pages, last_end) if self.draft.appends && *last_pages == pages => {
+                last.extended(&head, (end - last_end) as usize)
+            }
+            _ => Text::whole(&head),
+        };
+        self.written = (text.clone(), pages, end);
+        (self.bid.ballot(self.step), text, end)
     }
 
     /// A quorum has accepted this one of the flights.
     fn decide(&mut self, index: usize) -> Result<(), Stop> {
         let (run, Flight { end, stage, .. }) = (self.run, &self.flights[index]);
         let Open { first, entries } = &mut self.open;
+        run.is_streaming.set(index + 1 < self.flights.len());
         run.fold(*first, entries.drain(..(end - *first) as usize))?;
         *first = *end;
         if *stage != Stage::Starting {

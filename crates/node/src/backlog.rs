@@ -339,7 +339,7 @@ fn name(asker: &Asker) -> (PublicKey, u64) {
 /// How much is lost by putting the request off. A settle is always younger than the writes beside it, so by age
 /// alone spends would pile up unsettled.
 fn steps_behind(request: &Request) -> u32 {
-    match request {
+    match request.inner() {
         Request::Prepare { .. }
         | Request::Accept { .. }
         | Request::Post { .. }
@@ -372,6 +372,9 @@ fn cost_of(request: &Request) -> u32 {
             SIGNED_COST * parent_count(spend).max(1) + CERTIFICATE_COST * certificates
         }
         Request::Burn(_) => 3 * SIGNED_COST,
+        Request::Abridged(known, inner) => {
+            cost_of(inner) + (usize::from(known.bytes) / BYTES_PER_COST) as u32
+        }
         Request::Take { ids, .. } => SIGNED_COST + ids.len() as u32,
         _ => SIGNED_COST,
     }

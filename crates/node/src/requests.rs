@@ -18,6 +18,7 @@ use crate::outbox::Asker;
 use crate::pacer::Pacer;
 use crate::roster_check::RosterCheck;
 use crate::shared::Shared;
+use crate::slots::Abridgement;
 use crate::spends::{self, Spends, Writer};
 use crate::{Result, dealer, draws, scan, slots};
 
@@ -55,7 +56,7 @@ struct Held {
 pub(crate) struct Requests {
     backlog: Backlog,
     arrived: VecDeque<Arrival>,
-    unverified: Vec<(Arrival, GroupId, Inspection)>,
+    unverified: Vec<(Arrival, Option<Abridgement>, GroupId, Inspection)>,
     held: VecDeque<Held>,
     held_bytes: usize,
     strangers: Pacer,
@@ -155,6 +156,8 @@ impl Requests {
                 continue;
             }
             let Some((arrival, group)) = self.admit(shared, arrival) else { continue };
+            let (request, abridged) = slots::unabridge(shared, arrival.request)?;
+            let arrival = Arrival { request, ..arrival };
             let Arrival { asker, address, request } = &arrival;
             let lacks_mark = matches!(request, Request::Write { .. } | Request::Settle { .. })
                 && shared.is_member(address)
@@ -162,16 +165,16 @@ impl Requests {
             match Inspection::of(shared, &asker.peer.key, request, lacks_mark, knows_roster) {
                 Ok(inspection) if shared.signatures.want(inspection.claims()) => {
                     let verified = inspection.verified(|_| true);
-                    serve_sealed(shared, spends, inboxes, arrival, group, verified)?;
+                    serve_sealed(shared, spends, inboxes, arrival, abridged, group, verified)?;
                 }
-                Ok(inspection) => self.unverified.push((arrival, group, inspection)),
+                Ok(inspection) => self.unverified.push((arrival, abridged, group, inspection)),
                 Err(refusal) => shared.refuse(asker, group, refusal),
             }
         }
         let forged = shared.signatures.check_wanted();
-        for (arrival, group, inspection) in self.unverified.drain(..) {
+        for (arrival, abridged, group, inspection) in self.unverified.drain(..) {
             let verified = inspection.verified(|claim| forged.binary_search(claim).is_err());
-            serve_sealed(shared, spends, inboxes, arrival, group, verified)?;
+            serve_sealed(shared, spends, inboxes, arrival, abridged, group, verified)?;
         }
         Ok(())
     }
@@ -339,6 +342,7 @@ fn serve_sealed(
     spends: &mut Spends,
     inboxes: &mut Inboxes,
     Arrival { asker, address, request }: Arrival,
+    abridged: Option<Abridgement>,
     group: GroupId,
     verified: std::result::Result<Verified, Refusal>,
 ) -> Result {
@@ -401,7 +405,7 @@ fn serve_sealed(
         (Request::Clear(plain, keeper), _) => inboxes::clear(shared, *plain, keeper.as_deref())?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),
     };
-    match shared.within_share(&asker, reply) {
+    match shared.within_share(&asker, slots::abridge(reply, abridged)) {
         Reply::Refused(refusal) => shared.refuse(&asker, group, refusal),
         reply if is_read => shared.answer(&asker, &address, group, reply),
         reply => shared.reply(&asker, group, reply),

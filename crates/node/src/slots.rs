@@ -2,8 +2,8 @@
 
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
-use thistle_protocol::Reply;
-use thistle_protocol::slot::{Slot, base_work, toll_subject};
+use thistle_protocol::slot::{Ballot, Known, Slot, base_work, toll_subject};
+use thistle_protocol::{Reply, Request};
 
 use crate::shared::Shared;
 use crate::{Result, toll};
@@ -14,6 +14,48 @@ pub(crate) fn peek(shared: &Shared, owner: PublicKey) -> Result<Reply> {
     let slot = shared.records.slot(&address)?.unwrap_or_else(|| Slot::empty(owner));
     let spent = shared.records.spend(&address)?.and_then(|record| record.signed());
     Ok(Reply::Slot { slot: Box::new(slot), spent })
+}
+
+/// What the reply to an abridged request needs to know of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Abridgement {
+    known: Known,
+    /// The ballot for which the member had voted when a `Prepare` came.
+    vote: Option<Ballot>,
+}
+
+/// Opens an abridged request. An `Accept` gets its whole value, before its signature is checked.
+/// If this member lacks the start, what is left is a `Peek`.
+pub(crate) fn unabridge(
+    shared: &Shared,
+    request: Request,
+) -> Result<(Request, Option<Abridgement>)> {
+    let Request::Abridged(known, mut request) = request else { return Ok((request, None)) };
+    let mut vote = None;
+    match &mut *request {
+        Request::Accept { owner, proposal, .. } => {
+            let held = shared.records.slot(&Address::of(owner))?.and_then(|slot| slot.accepted);
+            let Some(start) = held.as_ref().and_then(|held| known.within(&held.value)) else {
+                return Ok((Request::Peek(*owner), None));
+            };
+            proposal.value = [start, &proposal.value].concat();
+        }
+        Request::Prepare { owner, .. } => {
+            vote = shared.records.slot(&Address::of(owner))?.and_then(|slot| slot.vote());
+        }
+        _ => {}
+    }
+    Ok((*request, Some(Abridgement { known, vote })))
+}
+
+/// Leaves the known start out of a slot that has it.
+pub(crate) fn abridge(reply: Reply, abridgement: Option<Abridgement>) -> Reply {
+    let Some(Abridgement { known, vote }) = abridgement else { return reply };
+    let Reply::Slot { mut slot, spent: None } = reply else { return reply };
+    let had_voted = vote.is_some() && vote == slot.accepted_ballot();
+    let has_start = slot.accepted.as_mut().filter(|it| known.within(&it.value).is_some());
+    let is_cut = has_start.map(|it| drop(it.value.drain(..usize::from(known.bytes)))).is_some();
+    Reply::Abridged { slot, is_cut, had_voted }
 }
 
 /// Takes a promise or a proposal, unless a higher ballot is known.

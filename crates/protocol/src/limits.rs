@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
 /// The largest value in a slot: enough for the intent of a transaction with 1,024 recipients.
 pub const MAX_SLOT_VALUE_BYTES: usize = 132 * 1024;
+/// The most of a slot's value that a request or a reply may leave out.
+pub const MAX_KNOWN_BYTES: usize = 16 * 1024;
 /// The most acknowledgements under one signature. Each doubling adds 32 bytes to all of them.
 pub const MAX_ACKNOWLEDGEMENT_BATCH: usize = 32;
 /// The most note ids in one listing, and in one clearance.

@@ -10,7 +10,7 @@ use thistle_ticket::{DrawReply, DrawRequest};
 
 use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::slot::{Promise, Proposal, Slot};
+use crate::slot::{Known, Promise, Proposal, Slot};
 use crate::{
     Acknowledgement, Level, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState,
     Stance, Unknown, handover, reach, replication, stalls, stream, trimmed,
@@ -214,6 +214,9 @@ pub enum Request {
     ReadBeside(Address, ShortId),
     /// Asks the group at this address for [`Reply::Date`].
     Date(Address),
+    /// A request for a slot, in which values leave out their known start. A slot is shown as a
+    /// [`Reply::Abridged`]. A member that lacks the start of an `Accept`'s value only shows its slot.
+    Abridged(Known, #[borsh(deserialize_with = "crate::slot::read_request")] Box<Request>),
 }
 
 impl Request {
@@ -222,10 +225,15 @@ impl Request {
         Self::Write { spend, parents: Vec::new(), has_settle: false }
     }
 
+    /// What it asks for, whether or not it is [abridged](Self::Abridged).
+    pub fn inner(&self) -> &Self {
+        if let Self::Abridged(_, inner) = self { inner } else { self }
+    }
+
     /// The level that brought it. A node that is still below that refuses it as unsupported.
     pub fn level(&self) -> Level {
         match self {
-            Self::Date(_) => Level::SECOND,
+            Self::Date(_) | Self::Abridged(..) => Level::SECOND,
             _ => Level::FIRST,
         }
     }
@@ -265,6 +273,7 @@ impl Request {
             | Self::StandingAside(_) => Address(Hash::default()),
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),
+            Self::Abridged(_, inner) => inner.address(),
         }
     }
 }
@@ -352,6 +361,15 @@ pub enum Reply {
     Spends(Vec<Compact>),
     /// The seconds since 1970, by the sender's clock.
     Date(u64),
+    /// A slot whose key has signed nothing, in answer to [`Request::Abridged`].
+    Abridged {
+        /// Its promise and value.
+        slot: Box<Slot>,
+        /// The value has the start that the request named, which is left out.
+        is_cut: bool,
+        /// The sender's vote for that value stood until this request, whose promise hides it.
+        had_voted: bool,
+    },
 }
 
 /// Why bytes are not a message.

@@ -3,9 +3,13 @@
 //! A slot lies at its owner key's address. The owner signs every ballot and value, so a lying
 //! member can hide them but not invent them, and any two majorities share an honest member.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, Signature, hash};
 use thistle_money::NetworkId;
+
+use crate::Request;
 
 /// Orders the attempts on one slot, field by field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -112,6 +116,11 @@ impl Slot {
         self.accepted.as_ref().map(|proposal| proposal.ballot)
     }
 
+    /// The same, unless the member may have been handed that proposal after it promised to refuse it.
+    pub fn vote(&self) -> Option<Ballot> {
+        self.accepted_ballot().filter(|_| self.promised.is_none())
+    }
+
     /// The ballot below which the member accepts nothing.
     pub fn highest(&self) -> Option<Ballot> {
         self.promised.map(|promise| promise.ballot).max(self.accepted_ballot())
@@ -122,6 +131,43 @@ impl Slot {
         self.promised.is_none_or(|promise| promise.verify(network, &self.owner))
             && self.accepted.as_ref().is_none_or(|proposal| proposal.verify(network, &self.owner))
     }
+}
+
+/// Names the start of a value, which both ends are thought to hold. It proves nothing: the owner's
+/// signature covers the whole value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Known {
+    /// Its length, which is at most [`MAX_KNOWN_BYTES`](crate::limits::MAX_KNOWN_BYTES).
+    pub bytes: u16,
+    digest: [u8; 8],
+}
+
+impl Known {
+    /// `None` if `start` is empty or too long.
+    pub fn of(start: &[u8]) -> Option<Self> {
+        (1..=crate::limits::MAX_KNOWN_BYTES).contains(&start.len()).then(|| {
+            let digest = hash("thistle/slot-known", start);
+            Self { bytes: start.len() as u16, digest: std::array::from_fn(|index| digest.0[index]) }
+        })
+    }
+
+    /// That start, if `value` has it.
+    pub fn within(self, value: &[u8]) -> Option<&[u8]> {
+        value.get(..self.bytes.into()).filter(|start| Self::of(start) == Some(self))
+    }
+}
+
+/// The tags of [`Request::Prepare`], [`Request::Accept`] and [`Request::Peek`].
+const REQUEST_TAGS: std::ops::RangeInclusive<u8> = 6..=8;
+
+/// Reads one of those three. To read any other would let requests nest without end.
+pub(crate) fn read_request(reader: &mut impl Read) -> io::Result<Box<Request>> {
+    let tag = [u8::deserialize_reader(reader)?];
+    if !REQUEST_TAGS.contains(&tag[0]) {
+        return Err(io::Error::other("only a request for a slot can be abridged"));
+    }
+    let mut whole: &mut dyn Read = &mut tag.as_slice().chain(reader);
+    Request::deserialize_reader(&mut whole).map(Box::new)
 }
 
 /// What the puzzle that pays for a Prepare or an Accept is about.

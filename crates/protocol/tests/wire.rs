@@ -385,7 +385,28 @@ impl Samples {
         messages.push(Message::request(1, group, beside));
         messages.push(Message::request(1, group, Request::Date(self.spend.address())));
         messages.push(Message::Reply { id: 1, group, body: Reply::Date(9) });
+        messages.push(Message::request(1, group, abridged(Request::Peek(self.slot.owner))));
+        let slot = Box::new(Slot::empty(self.slot.owner));
+        let body = Reply::Abridged { slot, is_cut: true, had_voted: false };
+        messages.push(Message::Reply { id: 1, group, body });
         messages
+    }
+}
+
+fn abridged(request: Request) -> Request {
+    Request::Abridged(thistle_protocol::slot::Known::of(b"start").unwrap(), Box::new(request))
+}
+
+#[test]
+fn only_the_requests_for_a_slot_can_be_abridged_and_only_once() {
+    for request in Samples::new().requests() {
+        let is_for_slot =
+            matches!(request, Request::Prepare { .. } | Request::Accept { .. } | Request::Peek(_));
+        let decodes =
+            |it: &Request| borsh::from_slice::<Request>(&borsh::to_vec(it).unwrap()).is_ok();
+        let once = abridged(request);
+        assert_eq!(decodes(&once), is_for_slot, "{once:?}");
+        assert!(!decodes(&abridged(once)));
     }
 }
 

@@ -45,7 +45,7 @@ pub fn count_from_outside(message: &Message) {
 impl Counts {
     fn add(&mut self, message: &Message) {
         let (part, name): (u64, &dyn Fn() -> String) = match message {
-            Message::Request { body, .. } => (tag(body), &|| variant(body)),
+            Message::Request { body, .. } => (tag(body.inner()), &|| variant(body.inner())),
             Message::Reply { body, .. } => (tag(body), &|| variant(body)),
             Message::Replication(replication::Message::Query(_, body)) => {
                 (tag(body), &|| variant(body))

@@ -20,6 +20,26 @@ pub(crate) struct Slots {
 impl Slots {
     /// A false answer to a request for a slot, chosen by `roll`.
     pub fn replay(&mut self, request: &Request, roll: u64) -> Option<Reply> {
+        let Request::Abridged(known, inner) = request else { return self.show(request, roll) };
+        let mut whole = Request::clone(inner);
+        if let Request::Accept { owner, proposal, .. } = &mut whole {
+            let mut held = self.offered.get(owner).into_iter().flat_map(|(_, proposals)| proposals);
+            let start = held.find_map(|it| known.within(&it.value));
+            proposal.value = [start.unwrap_or_default(), &proposal.value].concat();
+        }
+        match self.show(&whole, roll)? {
+            // The value that it shows may have another start.
+            Reply::Slot { mut slot, .. } if roll >> 63 == 0 => {
+                if let Some(Proposal { value, .. }) = &mut slot.accepted {
+                    value.drain(..value.len().min(known.bytes.into()));
+                }
+                Some(Reply::Abridged { slot, is_cut: true, had_voted: roll >> 61 != 0 })
+            }
+            reply => Some(reply),
+        }
+    }
+
+    fn show(&mut self, request: &Request, roll: u64) -> Option<Reply> {
         let (Request::Prepare { owner, .. } | Request::Accept { owner, .. } | Request::Peek(owner)) =
             request
         else {

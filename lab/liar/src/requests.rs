@@ -84,6 +84,7 @@ impl Scene<'_> {
             Request::Prepare { owner, promise, .. } => {
                 slot(Slot { promised: Some(*promise), ..Slot::empty(*owner) })
             }
+            Request::Abridged(_, inner) => return self.false_replies(id, group, inner),
             Request::Peek(owner) => slot(Slot::empty(*owner)),
             Request::Burn(_)
             | Request::Show { .. }

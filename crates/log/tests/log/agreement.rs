@@ -198,6 +198,33 @@ fn members_that_were_handed_a_head_after_a_promise_have_not_voted_for_it() {
 }
 
 #[test]
+fn nor_do_they_tell_a_later_bid_that_they_had() {
+    let world = &mut small_world();
+    let (first, second, third) = (Copy::new(world), Copy::new(world), Copy::new(world));
+    let (copying, holder, from) = (stop_copying(world), world.nodes()[0], first.id);
+    first.confirm(world).unwrap();
+    third.read(world).unwrap();
+    lose(world, move |sent| sent.from == from && sent.to != holder);
+    first.log.append(entry(0, 8)).unwrap();
+    world.run_for(millis(1500));
+    world.crash(first.id);
+    let from = second.id;
+    lose(world, move |sent| sent.from == from && (sent.to == holder || sent.is_accept()));
+    second.log.append(entry(1, 8)).unwrap();
+    world.run_for(millis(100));
+    world.crash(second.id);
+    world.lift(copying);
+    world.run_for(millis(10_000));
+    let heads = lose_heads_of(world, &third);
+    third.log.append(entry(2, 8)).unwrap();
+    world.run_for(millis(2000));
+    assert!(third.entries().is_empty(), "an open entry was folded");
+    world.lift(heads);
+    third.confirm(world).unwrap();
+    assert_eq!(third.entries()[0], entry(0, 8));
+}
+
+#[test]
 fn a_leader_that_was_outbid_decides_nothing() {
     let world = &mut small_world();
     let (first, second) = (Copy::new(world), Copy::new(world));
@@ -356,13 +383,13 @@ fn tamper(world: &mut World, slots: std::ops::Range<usize>, change: fn(&mut [u8]
         let (client, key): (_, SecretKey) =
             (world.client(copy.id), keys(true).signer.unwrap()(&tweak));
         world.block_on(copy.id, async move {
-            let old = client.read_register(key.public()).await.unwrap().proposal.unwrap();
+            let old = client.read_register(key.public(), &[]).await.unwrap().proposal.unwrap();
             let cipher = hash("thistle/log-cipher", &tweak);
             let mut plain = sealed::open(&cipher, &old.value).unwrap();
             change(&mut plain);
             let ballot = Ballot { nonce: old.ballot.nonce + 9, ..old.ballot };
             let value = sealed::seal(&cipher, &plain);
-            client.write_register(&key, (ballot, ballot), value).await.unwrap().unwrap();
+            client.write_register(&key, (ballot, ballot), value, &[]).await.unwrap().unwrap();
         });
     }
 }

@@ -149,6 +149,20 @@ fn a_copy_does_not_wait_for_one_that_ended_with_a_traceable_entry() {
 }
 
 #[test]
+fn a_bid_learns_that_another_copys_last_entry_is_decided() {
+    let (world, first) = &mut far_world();
+    let mut copies = [first.clone(), Copy::new(world)];
+    copies[1].learn_routes(world);
+    for number in 0..6 {
+        let copy = &mut copies[number as usize % 2];
+        let took = copy.append_traceable(world, entry(number, 50));
+        assert!(number < 2 || took < millis(220), "it had the entry decided again");
+        copy.restart(world);
+        world.run_for(millis(2000));
+    }
+}
+
+#[test]
 fn a_promise_that_hides_the_votes_for_an_entry_is_soon_followed_by_a_head() {
     let (world, copy) = &mut far_world();
     copy.append_traceable(world, entry(0, 50));

@@ -1,6 +1,7 @@
 //! The log, on simulated nodes.
 
 mod agreement;
+mod appending;
 mod basics;
 mod costs;
 mod pages;

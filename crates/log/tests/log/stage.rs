@@ -51,6 +51,7 @@ struct Folder {
     clock: Rc<Cell<Clock>>,
     /// The true time less the process's own.
     started_ms: u64,
+    appends: bool,
 }
 
 impl Owner for Folder {
@@ -60,6 +61,10 @@ impl Owner for Folder {
 
     fn unix_ms(&self) -> u64 {
         self.clock.get()(self.started_ms + own_ms(&self.client))
+    }
+
+    fn may_append(&self) -> bool {
+        self.appends
     }
 
     fn fold(&self, first: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted> {
@@ -86,11 +91,19 @@ pub struct Copy {
     pub end: Rc<RefCell<Option<Error>>>,
     observer: Rc<OnceCell<Observer>>,
     can_write: bool,
+    /// From its next start on.
+    pub appends: bool,
 }
 
 impl Copy {
     pub fn new(world: &mut World) -> Self {
         Self::add(world, true)
+    }
+
+    pub fn appender(world: &mut World) -> Self {
+        let mut copy = Self { appends: true, ..Self::new(world) };
+        copy.restart(world);
+        copy
     }
 
     pub fn watcher(world: &mut World) -> Self {
@@ -108,6 +121,7 @@ impl Copy {
             end: Rc::default(),
             observer: Rc::default(),
             can_write,
+            appends: false,
         };
         copy.start(world);
         copy
@@ -131,7 +145,7 @@ impl Copy {
         let (client, Self { log, disk, clock, end, observer, .. }) =
             (world.client(self.id), self.clone());
         let started_ms = (world.now().as_millis() as u64).saturating_sub(own_ms(&client));
-        let folder = Folder { observer, client, disk, clock, started_ms };
+        let folder = Folder { observer, client, disk, clock, started_ms, appends: self.appends };
         drop(world.spawn(self.id, async move { *end.borrow_mut() = Some(log.run(folder).await) }));
     }
 
@@ -223,10 +237,13 @@ pub fn quarter(address: &Address) -> u64 {
 pub fn judge(world: &mut World, mut judge: impl FnMut(Sent<'_>) -> Verdict + 'static) -> Filter {
     let homes = keys(false).homes();
     world.filter(move |envelope| match &envelope.message {
-        Message::Request {
-            body: request @ (Request::Prepare { .. } | Request::Accept { .. } | Request::Peek(_)),
-            ..
-        } => {
+        Message::Request { body, .. }
+            if matches!(
+                body.inner(),
+                Request::Prepare { .. } | Request::Accept { .. } | Request::Peek(_)
+            ) =>
+        {
+            let request = body.inner();
             let home = homes.iter().position(|home| *home == request.address());
             judge(Sent { from: envelope.from, to: envelope.to, request, home })
         }

@@ -115,7 +115,7 @@ struct Storm {
     no_copying: Option<Filter>,
     joiners: Vec<(Id, Admission)>,
     leavers: Vec<Id>,
-    /// Two entries in three are traceable.
+    /// Two entries in three are traceable, and most runs append to heads.
     is_terse: bool,
 }
 
@@ -145,8 +145,8 @@ impl Storm {
 
         let oracle = Rc::<RefCell<Oracle>>::default();
         let mut actor = |run| {
-            let copy =
-                if run < WRITERS { Copy::new(&mut world) } else { Copy::watcher(&mut world) };
+            let writer = if is_terse { Copy::appender } else { Copy::new };
+            let copy = if run < WRITERS { writer(&mut world) } else { Copy::watcher(&mut world) };
             let oracle = Rc::clone(&oracle);
             copy.observe(move |first, entries| oracle.borrow_mut().fold(first, entries));
             let (backup, appendings, tasks, fault) = Default::default();
@@ -243,6 +243,7 @@ impl Storm {
             _ => {}
         }
         actor.copy.clock.set(*CLOCKS.choose(&mut self.random).unwrap());
+        actor.copy.appends = self.is_terse && !self.runs.is_multiple_of(4);
         actor.copy.restart(&mut self.world);
         self.oracle.borrow_mut().dead_runs.insert(actor.run);
         (actor.run, actor.appendings, actor.tasks) = (self.runs, Vec::new(), Vec::new());
@@ -330,7 +331,7 @@ fn copies_agree_through_a_storm() {
 }
 
 #[test]
-fn copies_with_traceable_entries_agree_through_a_storm() {
+fn copies_that_append_traceable_entries_agree_through_a_storm() {
     weather(true);
 }
 

@@ -140,6 +140,10 @@ impl thistle_log::Owner for Owner {
         self.0.fold(entries, cursor).map_err(|error| self.halt(error))
     }
 
+    fn may_append(&self) -> bool {
+        self.0.may_upgrade().unwrap_or(false)
+    }
+
     fn use_fact(&self, entry: &[u8]) -> Result<(), Halted> {
         let used = Record::decode(entry).and_then(|record| self.0.take_open(&record));
         used.map(drop).map_err(|error| self.halt(error))

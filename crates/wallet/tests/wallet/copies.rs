@@ -285,7 +285,9 @@ fn a_spend_that_only_a_silent_witness_holds_is_finished_from_its_intent() {
         {
             Verdict::Drop
         }
-        Message::Reply { body: Reply::Slot { .. }, .. } if envelope.from != witness => {
+        Message::Reply { body: Reply::Slot { .. } | Reply::Abridged { .. }, .. }
+            if envelope.from != witness =>
+        {
             Verdict::Delay(ROUND_TRIP / 8)
         }
         Message::Reply { body: Reply::Record(_), .. } | Message::Replication(_)

@@ -103,7 +103,9 @@ fn under_overload_a_note_waits_for_its_intent_and_watches_are_renewed_rarely() {
     let (held, others) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
     let (accepts, counter) = (Rc::clone(&held), Rc::clone(&others));
     let filter = town.world.filter(move |envelope| match &envelope.message {
-        Message::Request { id, body: Request::Accept { .. } | Request::Prepare { .. }, .. } => {
+        Message::Request { id, body, .. }
+            if matches!(body.inner(), Request::Accept { .. } | Request::Prepare { .. }) =>
+        {
             accepts.borrow_mut().push((envelope.to, *id));
             Verdict::Drop
         }

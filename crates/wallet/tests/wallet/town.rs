@@ -45,7 +45,7 @@ pub fn seed(name: u32) -> Seed {
 
 pub fn request(envelope: &Envelope) -> Option<&Request> {
     match &envelope.message {
-        Message::Request { body, .. } => Some(body),
+        Message::Request { body, .. } => Some(body.inner()),
         _ => None,
     }
 }

@@ -95,7 +95,9 @@ impl Tap {
                 Word::Bulletin
             }
             Message::Notice(Notice::StandingBy { .. }) => Word::StandsBy(*to),
-            Message::Request { id, body, .. } => return self.note_request(*from, *id, body),
+            Message::Request { id, body, .. } => {
+                return self.note_request(*from, *id, body.inner());
+            }
             Message::Reply { id, body: Reply::Acknowledged(signed), .. } => {
                 return self.note_signed(*from, (*to, *id), signed);
             }

@@ -140,7 +140,7 @@ impl Trial {
     fn mute(&mut self, copy: usize, is_lost: fn(&Request) -> bool) -> Filter {
         let host = self.owners.copies[copy].host;
         self.world.filter(move |envelope| match &envelope.message {
-            Message::Request { body, .. } if envelope.from == host && is_lost(body) => {
+            Message::Request { body, .. } if envelope.from == host && is_lost(body.inner()) => {
                 Verdict::Drop
             }
             _ => Verdict::Pass,
