@@ -448,7 +448,19 @@ fn trustees_that_restart_between_their_stamp_and_the_escrow_still_finish_the_dra
 
 /// Three honest trustees reboot, of which one has yet to take the escrow.
 fn strand_a_draw() -> (Operator, Spend, Id) {
-    let (mut operator, draw, liar) = leak_a_draw(operator(4), last(3, World::reboot));
+    let mut operator = operator(4);
+    let laggard = operator.group()[6];
+    let untaken = operator.world.filter(move |it| {
+        if it.to == laggard && entrusted(&it.message).is_some() {
+            Verdict::Drop
+        } else {
+            Verdict::Pass
+        }
+    });
+    let (mut operator, draw, liar) = leak_a_draw(operator, |world, honest| {
+        last(3, World::reboot)(world, honest);
+        world.lift(untaken);
+    });
     assert!(!is_saved(&mut operator));
     (operator, draw, liar)
 }
