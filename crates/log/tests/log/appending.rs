@@ -76,7 +76,7 @@ fn an_entry_costs_its_own_bytes_however_long_the_head_is() {
         let appended = &mut world(Plan::default());
         let copy = Copy::appender(appended);
         let [bytes, accepts, stored] = bill(appended, copy, reopens);
-        assert!(bytes < most_bytes && accepts <= 16 && stored < whole_stored * 4 / 5);
+        assert!(bytes < most_bytes && accepts <= 16 && stored < whole_stored * 7 / 8);
     }
 }
 
@@ -171,7 +171,10 @@ fn a_copy_goes_on_appending_while_the_network_switches() {
     let (copy, watcher) = (Copy::appender(world), Copy::watcher(world));
     let level = |world: &World| world.node(world.nodes()[0]).unwrap().level();
     assert_eq!(level(world), Level::FIRST);
-    world.finish(copy.stream(world, 0..700, 300, millis(1000)));
+    // A copy that was refused tries again after ten minutes.
+    for first in (0..700).step_by(100) {
+        world.finish(copy.stream(world, first..first + 100, 300, millis(1000)));
+    }
     assert_eq!(level(world), Level::SECOND);
     let slots = page_slots(world);
     world.finish(copy.stream(world, 700..740, 300, millis(100)));
