@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_protocol::slot::Known;
-use thistle_protocol::{Refusal, Reply, Request};
+use thistle_protocol::{Refusal, Reply, Request, Time};
 
 use crate::Client;
 use crate::exchange::{Answer, Exchange};
@@ -14,10 +14,25 @@ use crate::exchange::{Answer, Exchange};
 /// After a group has refused an abridged request for its level, none is sent for this long.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(600);
 
+/// What witnesses of one group last did with an abridged request.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Verdict {
+    #[default]
+    Untried,
+    Served,
+    Refused(Time),
+}
+
 impl Client {
     /// False if the network has lately shown itself to be at a level without abridged requests.
     pub fn abridges(&self) -> bool {
-        self.shared.abridging_refused_at.get().is_none_or(|it| self.now() - it >= REFUSAL_MEMORY)
+        let verdict = self.shared.abridging.get();
+        !matches!(verdict, Verdict::Refused(time) if self.now() - time < REFUSAL_MEMORY)
+    }
+
+    /// Whether it has shown itself to be at a level with them.
+    pub fn has_abridged(&self) -> bool {
+        self.shared.abridging.get() == Verdict::Served
     }
 }
 
@@ -25,14 +40,14 @@ impl Client {
 pub(crate) struct Abridging<'a> {
     start: &'a [u8],
     known: Option<Known>,
-    /// The members that are at the level before.
-    refusers: RefCell<Vec<PublicKey>>,
+    /// The members that have refused the request, and those that have served it.
+    members: RefCell<[Vec<PublicKey>; 2]>,
 }
 
 impl<'a> Abridging<'a> {
-    pub fn new(client: &Client, start: &'a [u8]) -> Self {
-        let known = Known::of(start).filter(|_| client.abridges());
-        Self { start, known, refusers: RefCell::default() }
+    pub fn new(client: &Client, start: Option<&'a [u8]>) -> Self {
+        let known = start.and_then(Known::of).filter(|_| client.abridges());
+        Self { start: start.unwrap_or_default(), known, members: RefCell::default() }
     }
 
     /// The short form of `request`. An `Accept`'s value must have the start.
@@ -57,23 +72,28 @@ impl<'a> Abridging<'a> {
                 if let Some(proposal) = slot.accepted.as_mut().filter(|_| is_cut) {
                     proposal.value = [self.start, &proposal.value].concat();
                 }
+                self.count(exchange.client(), from.key, Verdict::Served);
                 Reply::Slot { slot, spent: None }
             }
             Reply::Refused(Refusal::Unsupported(_))
                 if self.fall_back(exchange, &from.key, whole) =>
             {
-                let (client, mut refusers) = (exchange.client(), self.refusers.borrow_mut());
-                if !refusers.contains(&from.key) {
-                    refusers.push(from.key);
-                }
-                if refusers.len() >= client.quorum().witnesses() {
-                    client.shared.abridging_refused_at.set(Some(client.now()));
-                }
+                self.count(exchange.client(), from.key, Verdict::Refused(exchange.client().now()));
                 return None;
             }
             other => other,
         };
         Some(Answer { from, group, reply })
+    }
+
+    fn count(&self, client: &Client, member: PublicKey, verdict: Verdict) {
+        let alike = &mut self.members.borrow_mut()[usize::from(verdict == Verdict::Served)];
+        if !alike.contains(&member) {
+            alike.push(member);
+        }
+        if alike.len() >= client.quorum().witnesses() {
+            client.shared.abridging.set(verdict);
+        }
     }
 
     /// Sends a member the `whole` request. False if that is what it was asked.

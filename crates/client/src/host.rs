@@ -40,7 +40,7 @@ pub(crate) struct Shared {
     pub watches: Cell<u32>,
     pub awaited_writes: RefCell<AwaitedWrites>,
     pub outdated: Cell<Option<Level>>,
-    pub abridging_refused_at: Cell<Option<Time>>,
+    pub abridging: Cell<crate::abridging::Verdict>,
     pub observers: RefCell<Vec<Observer>>,
 }
 
@@ -84,7 +84,7 @@ impl Host {
             watches: Cell::new(0),
             awaited_writes: RefCell::default(),
             outdated: Cell::new(None),
-            abridging_refused_at: Cell::new(None),
+            abridging: Cell::default(),
             observers: RefCell::default(),
         };
         Self { client: Client::new(Rc::new(shared)) }

@@ -3,7 +3,7 @@
 //! Unlike those of [`crate::slot`], these operations give no meaning to a ballot's fields, and leave
 //! retries to the caller. The owner's key never spends, so a member that says so is lying.
 //!
-//! Each takes the bytes with which the caller expects the members' value to start, and leaves those out.
+//! Each may take the bytes with which the caller expects the members' value to start, and leaves those out.
 //! A wrong guess costs only bytes, or for a write one more round trip.
 
 use futures_channel::oneshot;
@@ -69,7 +69,7 @@ impl Client {
         &self,
         owner: &SecretKey,
         ballot: Ballot,
-        known: &[u8],
+        known: Option<&[u8]>,
     ) -> Result<Result<Register, Outbid>, Error> {
         let promise = Promise::new(self.network().id(), owner, ballot);
         let owner = owner.public();
@@ -112,10 +112,11 @@ impl Client {
         owner: &SecretKey,
         (ballot, last): (Ballot, Ballot),
         value: Vec<u8>,
-        known: &[u8],
+        known: Option<&[u8]>,
     ) -> Result<Result<(), Outbid>, Error> {
         let work = base_work(value.len());
-        let abridging = Abridging::new(self, if value.starts_with(known) { known } else { &[] });
+        let abridging =
+            Abridging::new(self, known.filter(|it| !it.is_empty() && value.starts_with(it)));
         let (network, key) = (self.network().id(), owner.clone());
         let proposal =
             self.compute(move || Box::new(Proposal::new(network, &key, ballot, value))).await;
@@ -147,7 +148,11 @@ impl Client {
     }
 
     /// Looks at a register. If the first majority is divided, the rest get a moment to settle it.
-    pub async fn read_register(&self, owner: PublicKey, known: &[u8]) -> Result<Register, Error> {
+    pub async fn read_register(
+        &self,
+        owner: PublicKey,
+        known: Option<&[u8]>,
+    ) -> Result<Register, Error> {
         let (abridging, whole) = (Abridging::new(self, known), || Request::Peek(owner));
         let mut exchange = Exchange::start(self, abridging.shorten(whole())).await?;
         let (mut slots, started, mut grace_end) = (Tally::new(), self.now(), None);

@@ -67,7 +67,7 @@ impl Homes {
     }
 
     pub fn abridges(&self, client: &Client) -> bool {
-        self.may_abridge && client.abridges()
+        self.may_abridge && client.has_abridged()
     }
 
     pub fn latest(&self) -> Text {
@@ -94,7 +94,7 @@ impl Homes {
     pub async fn prepare(&self, client: &Client, bid: Bid) -> Result<(Text, bool), Stop> {
         let ask = |home: usize| async move {
             let known = self.known(home, &self.latest());
-            client.claim_register(&self.signing_keys[home], bid.ballot(0), &known).await
+            client.claim_register(&self.signing_keys[home], bid.ballot(0), known.as_deref()).await
         };
         let answers = self.gather(client, false, ask, |_| true).await?;
         let text = self.highest_text(&answers)?.map(|(_, text)| text).unwrap_or_default();
@@ -185,12 +185,14 @@ impl Homes {
     }
 
     /// What a request to `home` may leave out, if that holds `text`.
-    fn known(&self, home: usize, text: &Text) -> Vec<u8> {
-        if self.may_abridge { text.seal(&self.places[home].cipher) } else { Vec::new() }
+    fn known(&self, home: usize, text: &Text) -> Option<Vec<u8>> {
+        self.may_abridge.then(|| text.seal(&self.places[home].cipher))
     }
 
     async fn read(&self, client: &Client, home: usize) -> Result<Register, thistle_client::Error> {
-        client.read_register(self.places[home].owner, &self.known(home, &self.latest())).await
+        client
+            .read_register(self.places[home].owner, self.known(home, &self.latest()).as_deref())
+            .await
     }
 
     async fn write(
@@ -204,8 +206,9 @@ impl Homes {
         let held = Some(self.held.borrow()[home].clone()).filter(|held| head.starts_with(held));
         let known = self.known(home, &held.unwrap_or_default());
         let value = head.seal(&self.places[home].cipher);
-        let written =
-            client.write_register(&self.signing_keys[home], own_ballots, value, &known).await;
+        let written = client
+            .write_register(&self.signing_keys[home], own_ballots, value, known.as_deref())
+            .await;
         if written == Ok(Ok(())) {
             self.held.borrow_mut()[home] = head.clone();
             self.latest.replace(head.clone());

@@ -81,6 +81,10 @@ impl Pending {
         self.outcome.get().is_some()
     }
 
+    fn is_near(&self) -> bool {
+        self.item.get().is_some() || self.large.borrow().len() <= MAX_PAGE_BYTES
+    }
+
     fn end(&self, outcome: Result<Outcome, Error>) {
         self.outcome.get_or_init(|| outcome);
         self.large.take();
@@ -132,9 +136,13 @@ impl Outbox {
     /// Whether a turn would be of use. One piece is stored as soon as a turn is won.
     pub fn wants_turn(&mut self) -> bool {
         self.drop_ended();
-        let is_near =
-            |it: &Pending| it.item.get().is_some() || it.large.borrow().len() <= MAX_PAGE_BYTES;
-        self.queue.front().is_some_and(|first| is_near(first))
+        self.queue.front().is_some_and(|first| first.is_near())
+    }
+
+    /// Whether the next entry to propose lacks only its one piece.
+    pub fn awaits_piece(&self) -> bool {
+        let next = self.queue.get(self.taken).filter(|next| !next.has_ended());
+        next.is_some_and(|next| next.item.get().is_none() && next.is_near())
     }
 
     /// Begins a turn. What the adopted head has already is not proposed again.

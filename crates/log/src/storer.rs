@@ -84,7 +84,7 @@ async fn put(
         let plain = Arc::clone(&plain);
         async move {
             let value = client.compute(move || sealed::seal(&place.cipher, &plain)).await;
-            client.write_register(&key, (BALLOT, BALLOT), value, &[]).await == Ok(Ok(()))
+            client.write_register(&key, (BALLOT, BALLOT), value, None).await == Ok(Ok(()))
         }
     };
     let started = client.now();

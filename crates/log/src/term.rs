@@ -231,7 +231,9 @@ impl<'a> Term<'a> {
         let confirms = self.run.shared.confirms.take();
         let was_idle = self.flights.is_empty() && now >= self.rest_due;
         let has_only_facts = (self.facts_from..self.draft.end()).contains(&self.open.first);
-        if has_only_facts && self.draft.would_show_all() {
+        if self.stage == Stage::Starting && self.run.shared.outbox.borrow().awaits_piece() {
+            // What it came for is yet to be written, so this head must not use up its turn.
+        } else if has_only_facts && self.draft.would_show_all() {
             self.stage = Stage::Resting;
         } else if (was_idle || !matches!(self.stage, Stage::Working { .. }))
             && (self.draft.has_more_to_show() || confirms.any())
@@ -257,7 +259,10 @@ impl<'a> Term<'a> {
     fn is_busy(&self) -> bool {
         let has_heads =
             !self.open.entries.is_empty() || !self.flights.is_empty() || self.needs_head();
-        has_heads || !self.pages.is_empty() || self.draft.can_cut(self.run.storer.window_bytes())
+        has_heads
+            || self.run.shared.outbox.borrow().awaits_piece()
+            || !self.pages.is_empty()
+            || self.draft.can_cut(self.run.storer.window_bytes())
     }
 
     fn rest(&mut self, now: Time) -> Option<Time> {

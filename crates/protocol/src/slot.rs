@@ -143,9 +143,9 @@ pub struct Known {
 }
 
 impl Known {
-    /// `None` if `start` is empty or too long.
+    /// `None` if `start` is too long.
     pub fn of(start: &[u8]) -> Option<Self> {
-        (1..=crate::limits::MAX_KNOWN_BYTES).contains(&start.len()).then(|| {
+        (start.len() <= crate::limits::MAX_KNOWN_BYTES).then(|| {
             let digest = hash("thistle/slot-known", start);
             Self { bytes: start.len() as u16, digest: std::array::from_fn(|index| digest.0[index]) }
         })

@@ -383,13 +383,13 @@ fn tamper(world: &mut World, slots: std::ops::Range<usize>, change: fn(&mut [u8]
         let (client, key): (_, SecretKey) =
             (world.client(copy.id), keys(true).signer.unwrap()(&tweak));
         world.block_on(copy.id, async move {
-            let old = client.read_register(key.public(), &[]).await.unwrap().proposal.unwrap();
+            let old = client.read_register(key.public(), None).await.unwrap().proposal.unwrap();
             let cipher = hash("thistle/log-cipher", &tweak);
             let mut plain = sealed::open(&cipher, &old.value).unwrap();
             change(&mut plain);
             let ballot = Ballot { nonce: old.ballot.nonce + 9, ..old.ballot };
             let value = sealed::seal(&cipher, &plain);
-            client.write_register(&key, (ballot, ballot), value, &[]).await.unwrap().unwrap();
+            client.write_register(&key, (ballot, ballot), value, None).await.unwrap().unwrap();
         });
     }
 }

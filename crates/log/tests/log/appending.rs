@@ -129,8 +129,16 @@ fn a_member_whose_head_has_another_start_takes_and_shows_only_whole_ones() {
 /// Release 0.6.0 opens a value as one ciphertext, which is 16 bytes over a multiple of 256.
 #[test]
 fn a_copy_that_may_not_append_writes_only_what_the_release_before_reads() {
-    let world = &mut world(Plan::default());
-    let (copy, lengths) = (Copy::new(world), Rc::new(RefCell::new(Vec::new())));
+    expect_whole_heads(&mut world(Plan::default()), Copy::new);
+}
+
+#[test]
+fn no_copy_appends_at_the_first_level() {
+    expect_whole_heads(&mut first_level(), Copy::appender);
+}
+
+fn expect_whole_heads(world: &mut World, add: fn(&mut World) -> Copy) {
+    let (copy, lengths) = (add(world), Rc::new(RefCell::new(Vec::new())));
     let seen = Rc::clone(&lengths);
     world.filter(move |it| {
         if let Message::Request { body, .. } = &it.message
@@ -140,7 +148,9 @@ fn a_copy_that_may_not_append_writes_only_what_the_release_before_reads() {
         }
         Verdict::Pass
     });
-    world.finish(copy.stream(world, 0..20, 100, millis(100)));
+    for first in [0, 20] {
+        world.finish(copy.stream(world, first..first + 20, 100, millis(20_000)));
+    }
     assert!(lengths.take().iter().all(|rest| *rest == 16), "a head was appended to");
 }
 
@@ -160,7 +170,7 @@ fn at_the_first_level_a_folder_loses_one_round_trip_a_day() {
         assert!(took < millis(70), "it waited for a refusal to end: {took:?}");
         slow_runs.extend((took > millis(50)).then_some(number));
     }
-    assert_eq!(slow_runs, [1, 5]);
+    assert_eq!(slow_runs, [0, 5]);
     let watcher = Copy::watcher(world);
     assert!(watcher.read(world) == Ok(Reading::default()) && watcher.entries() == copy.entries());
 }
@@ -176,6 +186,7 @@ fn a_copy_goes_on_appending_while_the_network_switches() {
         world.finish(copy.stream(world, first..first + 100, 300, millis(1000)));
     }
     assert_eq!(level(world), Level::SECOND);
+    copy.read(world).unwrap();
     let slots = page_slots(world);
     world.finish(copy.stream(world, 700..740, 300, millis(100)));
     assert!(slots.take().len() <= 3 * 3, "its pages stayed small");
@@ -218,7 +229,7 @@ fn liars_cannot_make_a_copy_stop_abridging() {
             sent += 1;
         }
     }
-    assert!(world.client(client).abridges(), "two members spoke for the network");
+    assert!(world.client(client).has_abridged(), "two members spoke for the network");
     assert!((40..200).contains(&sent), "a liar was asked {sent} times");
 }
 

@@ -335,14 +335,11 @@ fn a_sync_with_one_receipt_takes_four_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 4.0);
-        // One head, which the third home is shown too. These entries fill a page, which a second names.
+        // One head, which the third home is shown too.
         let checks = 7 * coins;
-        let accepts = if id == "c" { 28 + 21 } else { 21 };
         assert_eq!(
             shown(&requests),
-            format!(
-                "Accept {accepts}, Check {checks}, Clear 7, List 14, Prepare 14, Settle 7, Take 1"
-            ),
+            format!("Accept 21, Check {checks}, Clear 7, List 14, Prepare 14, Settle 7, Take 1"),
             "for {id}"
         );
         assert_eq!(shop.balance(), settled((1..=coins).sum()));
