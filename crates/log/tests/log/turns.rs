@@ -8,7 +8,7 @@ use thistle_log::{Appending, Error, Log};
 use thistle_world::{Plan, Verdict, World};
 
 use crate::stage::{
-    Clock, Copy, EPOCH_MS, count, entry, longest, lose, millis, set_round_trip, world,
+    Clock, Copy, EPOCH_MS, count, entry, judge, longest, lose, millis, set_round_trip, world,
 };
 
 const TRUE: Clock = |ms| EPOCH_MS + ms;
@@ -228,6 +228,18 @@ fn nor_does_it_make_a_bid_that_the_leader_takes_for_long_over() {
         count(world, move |sent| sent.from == id && !sent.is_accept() && !sent.is_peek());
     late.append(world, entry(0, 30_000));
     assert_eq!(counter_bids.get(), 0, "its turn was cut short");
+}
+
+#[test]
+fn small_entries_do_not_give_away_the_turn_that_a_large_one_waits_for() {
+    let (world, [holder, rival]) = &mut copies(20, [TRUE, |ms| ms]);
+    judge(world, |it| if it.home.is_none() { Verdict::Delay(millis(500)) } else { Verdict::Pass });
+    holder.log.append_fact(entry(0, 8)).unwrap();
+    holder.log.append(entry(1, 10_000)).unwrap();
+    world.run_for(millis(100));
+    rival.read(world).unwrap();
+    rival.append(world, entry(2, 8));
+    assert!(rival.entries().len() == 3, "its turn was cut short");
 }
 
 #[test]

@@ -119,9 +119,12 @@ fn longest_payment(world_seed: u64, round_trips: u32) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
 fn copies_with_large_intents_get_their_turns_as_soon() {
-    expect_timely_turns(0..20, 800);
+    std::thread::scope(|scope| {
+        for first in (0..20).step_by(5) {
+            scope.spawn(move || expect_timely_turns(first..first + 5, 800));
+        }
+    });
 }
 
 #[test]
