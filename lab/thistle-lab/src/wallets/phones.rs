@@ -162,7 +162,8 @@ fn visit(
     let belongings = belongings.lock().map_err(|_| anyhow!("it failed when it was last open"))?;
     let (mut driver, mut host, player) = setting.player()?;
     host.client().load_routes(routes)?;
-    player.open(number, belongings.clone(), None)?;
+    // Its clock has gone on since the prologue, which began at 0.
+    player.open(number, belongings.clone(), None, thistle_runtime::now().0 / 1000)?;
     _ = driver.block_on(&mut host, player.obey(&mut cues))??;
     Ok(Usage::of_thread(&driver).ended())
 }

@@ -160,7 +160,7 @@ impl Player {
             match cue {
                 Cue::Open { wallet, seed, genesis_note } => {
                     let belongings = Belongings { seed, store: MemoryStore::new() };
-                    self.open(wallet, belongings, genesis_note.as_ref().map(|note| &*note.0))?
+                    self.open(wallet, belongings, genesis_note.as_ref().map(|note| &*note.0), 0)?
                 }
                 Cue::PayThemselves { wallets, coins } => {
                     stream::iter(wallets.into_iter().map(Ok))
@@ -218,7 +218,7 @@ impl Player {
                 }
                 Cue::PutAway => {
                     for (number, belongings) in self.phones.put_away().await {
-                        self.open(number, belongings, None)?;
+                        self.open(number, belongings, None, 0)?;
                     }
                     self.tell(Tidings::PutAway);
                 }
@@ -269,8 +269,10 @@ impl Player {
         number: u32,
         belongings: Belongings,
         genesis_note: Option<&Note>,
+        unix_ms_at_open: u64,
     ) -> Result<()> {
-        let config = Config { wait_for_funds: true, ..Config::default() };
+        let clock = thistle_wallet::Clock::Simulated { unix_ms_at_open };
+        let config = Config { wait_for_funds: true, clock, ..Config::default() };
         let (store, seed) = (Box::new(belongings.store.clone()), Seed(belongings.seed.0));
         let wallet = Wallet::open(self.client.clone(), store, &seed, config)?;
         genesis_note.map_or(Ok(()), |note| wallet.import(note))?;
