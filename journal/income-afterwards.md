@@ -30,6 +30,17 @@ In virtual time, by the tests in `busy_copies.rs`:
 | A round does not wait for its notes' credits | Not counted apart | Beside ceaseless commands, 22 and 30 of 40 looks were complete, but only 12 and 3 of 40 syncs, with up to 24 rounds. [That bug](bugs/ceaseless-commands-keep-a-copy-incomplete.md) stays open |
 | The sum in the intent | Eight chains of trade leave a reader no gap | Every answer is complete |
 
+On 100 real nodes at 80 ms and 400 payments a second, three runs of each in turn, with no violation. `experiments/income/rush.py` plays it, here with seed 4711.
+In the rush, the busiest shop also makes a tenth of the payments, and cheats send it notes. "After" also has [the cheaper opening](a-short-visit.md), which is what calm gains by.
+
+| ms | Before | After |
+|---|---|---|
+| Calm, p99 | 447 to 448 | 358 to 369 |
+| Rush, p99 | 696 to 744 | 356 to 362 |
+| Rush, p99.9 | 755 to 1,189 | 463 to 490 |
+
+The median is 270, so the p99 is still one round trip above it. We did not trace that.
+
 ## Wrong guesses
 
 - A reader first compared the sum with its *last* reading. It then had to wait for a new one after all its other checks, and a far copy was complete 8 times of 20. The first reading since the question is enough.

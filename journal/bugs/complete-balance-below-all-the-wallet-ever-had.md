@@ -20,6 +20,8 @@ Dates could order the two with no help, but a payer's slow clock would then make
 
 **Tests.** `a_complete_balance_has_the_income_that_came_before_its_spending` and the three after it, in `crates/wallet/tests/wallet/busy_copies.rs`.
 
-**Cost.** Under ceaseless trade a payment takes 5 round trips in place of 3, and up to 2 s more if an inbox or a note is silent. A reader takes two more whenever other spending came during its call.
+The flag has since given way to [a sum that is logged afterwards](../income-afterwards.md).
+
+**Cost in 0.6.0.** Under ceaseless trade a payment takes 5 round trips in place of 3, and up to 2 s more if an inbox or a note is silent. A reader takes two more whenever other spending came during its call.
 A ceaseless payer gives no help if it is a command, runs 0.5.0, or cannot list its inboxes in 2 s. Balances are incomplete while it is also paid without a pause.
 Beside a server that helps, two copies 100 ms away gave 40 complete balances in 30 s, against 18 to 20 before.
