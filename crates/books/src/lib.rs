@@ -7,6 +7,28 @@
 //! fold    what each does. Only this module can write the logged tables
 //! books   this copy's own tables, which may be ahead of the log
 //! ```
+//!
+//! The wallet can read what the log has said,
+//!
+//! ```
+//! # fn f(books: &mut thistle_books::Books, key: &thistle_money::OneTimeKey) {
+//! let _ = books.is_coin_used(key);
+//! # }
+//! ```
+//!
+//! but can neither say it nor reach the store:
+//!
+//! ```compile_fail,E0624
+//! # fn f(books: &mut thistle_books::Books, key: &thistle_money::OneTimeKey) {
+//! books.log_use(key);
+//! # }
+//! ```
+//!
+//! ```compile_fail,E0616
+//! # fn f(books: &mut thistle_books::Books) {
+//! let _ = &books.store;
+//! # }
+//! ```
 
 #![expect(missing_docs, reason = "only `thistle-wallet` uses it, and has the manual")]
 
@@ -30,7 +52,7 @@ pub use books::{
 pub use claim::{Claim, Finding};
 pub use error::{InvalidPayment, SendError, WalletError};
 pub use event::Event;
-pub use fold::{IdState, Stage};
+pub use fold::{IdState, Stage, old, payout};
 pub use history::{Cause, Direction, Entry, Kind, Posting};
 pub use keyring::{Keyring, Seed, address_of};
 pub use order::{Life, Refusal, Remark, Stop, cancel_of, is_derived, is_lookalike};
@@ -38,5 +60,3 @@ pub use payment::{
     Destination, Line, MAX_ID_BYTES, MAX_RECIPIENTS, Order, Payee, Payment, Receipt, Recipient,
 };
 pub use plan::{Built, Plan};
-
-pub use fold::{old, payout};

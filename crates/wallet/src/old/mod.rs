@@ -5,18 +5,13 @@
 //! records may repeat, and the first for a page, a coin or an id holds, so any copy may run it at any time.
 //! Silence is never taken for an empty slot.
 //!
+//! The other parts need it at four points, and for a new seed it does nothing at any of them:
+//!
 //! ```text
-//! slots        peeking
-//! progress     how far the archive has been read, and its gaps
-//! archive      reading it
-//! coins, ids   the look at an old slot, before a coin or an id is used
-//! intents      whether an intent in such slots may have been signed
-//! drafts       intents that an upgraded store had proposed
-//! spends       transactions whose plans are lost
-//! joins        those of them that bought a ticket
-//! letters      notes that were archived in place of being posted
-//! sales        payments that completed an invoice before any page had them
-//! hidden_sales those of them that a stalled cell may hide
+//! before any record    archive, which also finds sales and hidden_sales
+//! before a coin's use  coins, which also finishes drafts, spends and letters
+//! before an id's use   ids. Both go by intents, and peek at slots
+//! for an old payment   progress says what is in doubt; joins, spends and unsettled end a doubt
 //! ```
 //!
 //! A watch-only copy cannot log. It takes what is certain straight into its books, and leaves alone the

@@ -78,6 +78,27 @@ fn the_books_neither_send_nor_wait() {
     }
 }
 
+/// The compiler keeps all else in `fold` from its callers. A new way in needs a reason why every copy still agrees.
+#[test]
+fn the_fold_has_no_further_way_in() {
+    let logging = ["fold", "save_cursor", "upgrade", "load_fence"];
+    let ahead_of_the_log = ["preview_old", "preview_items", "explain_by_tickets"];
+    let rescuing = ["drop_for_rescue", "follow_for_rescue", "open_sweep", "enter_stage"];
+    let own_tables = ["log_old_later", "keep_hidden_facts", "end_draft", "log_posted", "see_final"];
+    let mut found = BTreeSet::new();
+    for (_, code) in sources(&folder("../books/src/fold")) {
+        for block in code.split("\nimpl ").filter(|it| it.starts_with("Books")) {
+            let methods =
+                ["pub fn ", "pub(crate) fn "].into_iter().flat_map(|it| block.split(it).skip(1));
+            for (name, rest) in methods.filter_map(|it| it.split_once('(')) {
+                found.extend(rest.trim_start().starts_with("&mut self").then(|| name.to_owned()));
+            }
+        }
+    }
+    let known = [&logging[..], &ahead_of_the_log, &rescuing, &own_tables].concat();
+    assert_eq!(found, known.into_iter().map(str::to_owned).collect());
+}
+
 #[test]
 fn each_table_has_one_name_and_all_are_in_one_list() {
     let mut numbers = BTreeSet::new();
