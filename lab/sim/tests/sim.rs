@@ -136,8 +136,16 @@ fn a_recent_rollback_is_seen_whoever_its_victim_is() {
 fn a_measured_fleet_keeps_its_promises_and_replays_on_any_number_of_threads() {
     let [one, other] = [1, 2].map(|threads| {
         let (burst, payments, threads) = (Some(30), Some(30), NonZeroUsize::new(threads));
-        scale::run(scale::Args { nodes: 200, burst, seconds: 20, payments, seed: 0, threads })
-            .unwrap()
+        scale::run(scale::Args {
+            nodes: 200,
+            burst,
+            seconds: 20,
+            payments,
+            blinks: 0,
+            seed: 0,
+            threads,
+        })
+        .unwrap()
     });
     assert_eq!((one.violations, one.payments_final), (0, 60), "{:#?}", one.examples);
     for event in ["leave", "join", "kill", "double_spend"] {

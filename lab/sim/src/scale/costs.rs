@@ -9,6 +9,7 @@ use serde::Serialize;
 use thistle_protocol::{Message, Reply, Request};
 use thistle_world::{Country, Id, Verdict, World};
 
+use super::link;
 use super::town::Town;
 
 const PURPOSES: [&str; 5] = ["lookups", "requests", "replication", "handover", "membership"];
@@ -40,6 +41,8 @@ pub struct Counts {
     by_purpose: [Sent; PURPOSES.len()],
     /// Since the last [`busiest_node_bytes`].
     bytes_by_sender: BTreeMap<Id, u64>,
+    /// Since the last [`membership_messages`].
+    membership: BTreeMap<&'static str, u64>,
 }
 
 /// Counts all that `world` sends from now on.
@@ -60,6 +63,9 @@ pub fn count(world: &mut World) -> Rc<RefCell<Counts>> {
         counts.by_purpose[purpose].messages += 1.0;
         counts.by_purpose[purpose].bytes += bytes as f64;
         *counts.bytes_by_sender.entry(envelope.from).or_default() += bytes as u64;
+        if PURPOSES[purpose] == "membership" {
+            *counts.membership.entry(link::kind(&envelope.message, false)).or_default() += 1;
+        }
         Verdict::Pass
     });
     counts
@@ -73,6 +79,16 @@ pub fn busiest_node_bytes(country: &mut Country<Town>) -> u64 {
         senders.into_values().max()
     });
     most.into_iter().flatten().max().unwrap_or_default()
+}
+
+/// The membership messages by kind since this was last called.
+pub fn membership_messages(country: &mut Country<Town>) -> BTreeMap<&'static str, u64> {
+    let of_towns = country.each(|_, town| std::mem::take(&mut town.counts.borrow_mut().membership));
+    let mut all = BTreeMap::new();
+    for (kind, count) in of_towns.into_iter().flatten() {
+        *all.entry(kind).or_default() += count;
+    }
+    all
 }
 
 impl Costs {

@@ -19,6 +19,8 @@ use super::town::{Order, Town};
 const LONGEST_ABSENCE: Duration = Duration::from_secs(90);
 /// A node counts as faulty for this long after it is hit.
 const TROUBLE: Duration = Duration::from_secs(180);
+/// Long enough for a quick eviction.
+const BLINK: Duration = Duration::from_secs(8);
 /// Fewer than `f` of this many nodes around a victim may be faulty already.
 const NEIGHBOURHOOD: usize = 32;
 
@@ -149,6 +151,13 @@ impl Town {
             self.leavers.push(id);
             let fare = world.purse(incident.number * Incident::PURSES + 1);
             self.buyers.push(world.buy_ticket(self.client, fare));
+        }
+    }
+
+    pub fn blink(&mut self, world: &mut World, position: Position) {
+        if let Some(id) = self.victim(world, position) {
+            self.troubled.insert(id, world.now() + 3 * BLINK);
+            self.lose(world, id, BLINK);
         }
     }
 

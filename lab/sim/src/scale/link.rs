@@ -154,7 +154,7 @@ impl Port {
     }
 }
 
-fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
+pub fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
     match message {
         Message::Request { body: Request::Locate(_), .. } => "lookups",
         Message::Reply { body: Reply::Zone(_), .. } => "zones",
@@ -182,7 +182,8 @@ fn membership_kind(message: wire::Message) -> &'static str {
             "comparisons"
         }
         Pong { .. } | Silent { .. } | Switched { .. } => "pings",
-        Ask { .. } | Holds { .. } | AskMembers(_) | Members(_) => "inquiries",
+        Ask { .. } | Holds { .. } => "inquiries",
+        AskMembers(_) | Members(_) => "polls",
         Stamp(_) | Recall { .. } | Recalled { .. } => "stamps",
         _ => "juries",
     }

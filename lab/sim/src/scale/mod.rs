@@ -20,13 +20,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use thistle_money::{Amount, Source, WalletKeys};
+use thistle_overlay::Position;
 use thistle_wallet::Seed;
 use thistle_world::{Country, Links, PATIENCE, Plan, Purse};
 
 pub use costs::{Costs, Sent};
 pub use verdict::Waits;
 
-use costs::{Meter, busiest_node_bytes};
+use costs::{Meter, busiest_node_bytes, membership_messages};
 use incidents::Incident;
 use town::{Order, Town};
 
@@ -61,6 +62,9 @@ pub struct Args {
     /// How many payments to make during the churn. The default is one an hour for each node.
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=10_000_000))]
     pub payments: Option<u32>,
+    /// How many more times during the churn a node is down for 8 s, which as a rule evicts it.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    pub blinks: u32,
     /// Decides everything that is left to chance.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -84,6 +88,10 @@ pub struct Report {
     pub per_payment: Costs,
     /// For one node and one second of the churn, everything included.
     pub churn_per_node_s: Costs,
+    /// The membership messages of the churn by kind, for one node.
+    pub churn_membership_per_node: BTreeMap<&'static str, f64>,
+    /// Why members left and why nodes asked about members, as the running nodes have counted.
+    pub roster_events: BTreeMap<String, u64>,
     /// What the honest node that sent most during the churn sent.
     pub busiest_node_bytes_per_s: u64,
     /// From an order to pay until its recipient shows the money.
@@ -184,6 +192,28 @@ impl Run {
         self.give(orders);
     }
 
+    fn order_blinks(&mut self, count: u32, within: Duration) {
+        let towns = self.country.each(|_, _| ()).len();
+        let order = |_| {
+            let position = Position(self.random.random());
+            let town = thistle_world::district_at(position, towns);
+            (town, self.some_time(within), Order::Blink(position))
+        };
+        let orders = (0..count).map(order).collect();
+        self.give(orders);
+    }
+
+    fn roster_events(&mut self) -> BTreeMap<String, u64> {
+        let of_towns = self.country.each(|world, _| {
+            Vec::from_iter(world.honest_nodes().flat_map(|(_, node)| node.causes().to_vec()))
+        });
+        let mut events = BTreeMap::new();
+        for (name, count) in of_towns.into_iter().flatten() {
+            *events.entry(name).or_default() += count;
+        }
+        events
+    }
+
     fn run_for(&mut self, duration: Duration, stage: &str) {
         const NOTE_EVERY: Duration = Duration::from_secs(300);
         let end = self.country.now() + duration;
@@ -218,8 +248,12 @@ pub fn run(args: Args) -> Result<Report> {
     let length = Duration::from_secs(args.seconds.into());
     run.order_payments(args.payments.unwrap_or((nodes * hours) as u32), length);
     run.order_incidents(incidents, length);
+    run.order_blinks(args.blinks, length);
     busiest_node_bytes(&mut run.country);
+    membership_messages(&mut run.country);
     run.run_for(length, "churn");
+    let (by_kind, roster_events) = (membership_messages(&mut run.country), run.roster_events());
+    let per_node = |(kind, count)| (kind, (count as f64 / nodes * 10.0).round() / 10.0);
     let busiest = busiest_node_bytes(&mut run.country);
     let (churn, _) = meter.lap(&mut run.country);
 
@@ -238,6 +272,8 @@ pub fn run(args: Args) -> Result<Report> {
         upkeep_per_node_s: calm.divided(nodes * CALM.as_secs_f64()).rounded(),
         per_payment: net.divided(burst.into()).rounded(),
         churn_per_node_s: churn.divided(nodes * f64::from(args.seconds.max(1))).rounded(),
+        churn_membership_per_node: by_kind.into_iter().map(per_node).collect(),
+        roster_events,
         busiest_node_bytes_per_s: busiest / u64::from(args.seconds.max(1)),
         burst_final_ms: Waits::of(&outcome.waits[..burst as usize]),
         churn_final_ms: Waits::of(&outcome.waits[burst as usize..]),

@@ -11,6 +11,7 @@ use thistle_client::Task;
 use thistle_crypto::hash;
 use thistle_history::{Event, Recorder};
 use thistle_money::{Amount, WalletAddress};
+use thistle_overlay::Position;
 use thistle_store::MemoryStore;
 use thistle_ticket::Admission;
 use thistle_wallet::{Config, Kind, Payment, Seed, Wallet};
@@ -38,6 +39,8 @@ pub enum Order {
     Cheat(Incident),
     Strike(Incident),
     Undo(Id, Undoing),
+    /// Kills a node near here for just long enough that it is evicted.
+    Blink(Position),
     /// Kills a node, and restarts it after this long.
     Lose(Id, Duration),
 }
@@ -169,6 +172,7 @@ impl Script for Town {
                 }
                 Order::Cheat(incident) => self.cheat(world, incident),
                 Order::Strike(incident) => self.strike(world, incident),
+                Order::Blink(position) => self.blink(world, position),
                 Order::Lose(id, absence) => self.lose(world, id, absence),
                 Order::Undo(id, undoing) => self.undo(world, id, undoing),
             }
