@@ -117,6 +117,11 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
             "1 if the loss of its provider would stall one of its cells.",
             matches!(node.room_at_provider, Some(Room::OthersGo | Room::CannotSpread)).into(),
         ),
+        (
+            "banned_seconds",
+            "Time until it may return, after it equivocated.",
+            node.banned_s.unwrap_or(0),
+        ),
         ("uptime_seconds", "Time since the store was opened.", status.uptime_s),
         ("silent_seconds", "Time since the last message came in.", status.traffic.silent_s),
         (

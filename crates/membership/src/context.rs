@@ -18,6 +18,7 @@ use crate::liveness::watch::GRACE_TICKS;
 use crate::message::Message;
 use crate::roster::book::Book;
 use crate::roster::fact::{Certificate, Fact, Vouch};
+use crate::voting::bans::Bans;
 use crate::{Action, Commons};
 
 /// A pending fact is dropped after this long. Comparisons find it again, if anyone has adopted it.
@@ -37,6 +38,7 @@ pub struct Context {
     pub company: Option<Position>,
     pub book: Book,
     pub pending: Pending,
+    pub bans: Bans,
     pub commons: Commons,
     pub now: Time,
     /// The time between two rounds of periodic work.
@@ -65,6 +67,11 @@ impl Context {
     /// This node's seat.
     pub fn seat(&self) -> Option<Seat> {
         self.book.roster().get(&self.key).copied()
+    }
+
+    /// For how much longer `key` may take no incarnation.
+    pub fn ban_of(&self, key: &PublicKey) -> Option<Duration> {
+        self.bans.left(self.now, self.book.roster(), key)
     }
 
     /// Whether this node is not where `own` says.

@@ -23,7 +23,7 @@ pub const DEPARTED_SYNCS: Table = Table(37);
 pub const OVERDUE_JURORS: Table = Table(41);
 /// The node's [`crate::roster::retention::Retention`], under the empty key.
 pub const RETENTION: Table = Table(40);
-/// How many [`crate::liveness::trials`] the node owes, under the empty key.
+/// How many [`crate::liveness::trials`] the node owes, under the empty key, and its [`crate::voting::bans`].
 pub const TRIALS: Table = Table(42);
 /// The active level, under the empty key, and the proof of its switch. A store without one is at the first.
 pub const LEVEL: Table = Table(43);

@@ -121,6 +121,9 @@ pub struct Status {
     /// It wants to go, but that could bring too many of these idle or silent members into one group.
     #[serde(default)]
     pub held_by: Vec<Peer>,
+    /// For how many more seconds it must stay out, since it has acknowledged two spends of one key.
+    #[serde(default)]
+    pub banned_s: Option<u64>,
     /// Cells still being compared, counted once for each neighbour.
     pub repair_backlog: usize,
     /// Keys with a write in progress.
@@ -195,6 +198,7 @@ impl Status {
             room_at_provider: duties.room_at_provider(),
             gives_way_to: gives_way_to.to_vec(),
             held_by: duties.held_by(shared),
+            banned_s: shared.membership.ban().map(|left| left.as_secs()),
             repair_backlog: duties.repair_backlog(),
             writes_in_flight,
             counters: shared.counters,

@@ -53,6 +53,7 @@ use crate::roster::retention::Retention;
 use crate::spreading::forgotten;
 use crate::spreading::gossip::Gossip;
 use crate::spreading::tree::Spread;
+use crate::voting::bans::Bans;
 use crate::voting::challenges::Challenges;
 use crate::voting::equivocation::Reports;
 use crate::voting::petitions::{Petitions, admit};
@@ -180,6 +181,7 @@ impl Membership {
             company: None,
             book,
             pending: Pending::default(),
+            bans: Bans::load(store, now)?,
             commons: config.commons,
             now,
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),
@@ -335,6 +337,11 @@ impl Membership {
         self.stamper.is_overdue(key)
     }
 
+    /// For how much longer its seat must stay out, since it has acknowledged two spends of one key.
+    pub fn ban(&self) -> Option<Duration> {
+        self.context.ban_of(&self.context.key)
+    }
+
     /// Whether the roster says that this node's seat was given up.
     pub fn is_retired(&self) -> bool {
         self.context.book.get(&self.context.key).is_some_and(|fact| fact.is_retired())
@@ -479,7 +486,7 @@ impl Membership {
     /// Has the signer of two conflicting acknowledgements evicted. Any other pair is ignored.
     pub fn report(&mut self, now: Time, first: Acknowledgement, second: Acknowledgement) {
         self.wake(now);
-        self.reports.file(&self.context, [first, second]);
+        self.reports.file(&mut self.context, [first, second]);
     }
 
     /// Writes the far facts and others' stamps, which otherwise wait for up to a tick: an idle node
@@ -588,6 +595,7 @@ impl Membership {
         self.votes.tick(self.context.now);
         self.context.pending.expire(self.context.now);
         self.petitions.tick(&self.context);
+        self.is_unsettled |= self.context.bans.expire(self.context.now);
         if self.challenges.tick(&mut self.context, &self.petitions) {
             self.is_unsettled |= self.life.outlive(&self.context);
         }

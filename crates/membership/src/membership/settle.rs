@@ -1,5 +1,6 @@
 //! What follows every message and timer.
 
+use thistle_protocol::Level;
 use thistle_store::Store;
 
 use super::{CATCH_UP_AFTER, Membership};
@@ -27,6 +28,9 @@ impl Membership {
             self.stamper.save(store);
         }
         self.ascent.save(store);
+        if self.level() > Level::FIRST {
+            self.context.bans.save(self.context.now, store);
+        }
         self.votes.save(&self.context, store);
         if self.context.book.must_save() || self.keeper.must_save() || store.is_dirty() {
             self.save_roster(store);

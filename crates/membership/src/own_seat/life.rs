@@ -243,13 +243,15 @@ impl Life {
         let is_needed = self.record.since.is_some()
             && !held.seat.stage.is_live()
             && context.book.roster().live().len() < context.quorum().size();
+        let is_banned = context.ban_of(&context.key).is_some();
         if may_change_stage && self.is_leaving() && !is_needed {
             // A move must not wait behind a departure that the jury will refuse.
             let has_no_spare = context.book.roster().live().len() <= context.quorum().size();
             if !(self.is_filling_in || has_no_spare && fact != held) {
                 fact = if self.keeps_seat { fact.left() } else { fact.retired() };
             }
-        } else if may_change_stage && (self.wants_incarnation || self.record.retiring) {
+        } else if may_change_stage && (self.wants_incarnation && !is_banned || self.record.retiring)
+        {
             if self.record.claim.is_none() {
                 let next = held.seat.stage.next(context.random.random());
                 self.record.claim = next.map(|next| next.dated(context.book.today()));

@@ -3,6 +3,7 @@
 
 mod ageing;
 mod agreement;
+mod bans;
 mod bursts;
 mod catching_up;
 mod departed;

@@ -192,6 +192,7 @@ fn reach_of_the_tree() {
     found(&mut store, &network, &secret(0), &seats, thistle_protocol::Levels::SPOKEN.highest);
     let mut context = Context {
         causes: Default::default(),
+        bans: Default::default(),
         company: None,
         small_fleet: crate::Config::default().small_fleet,
         network: network.id(),

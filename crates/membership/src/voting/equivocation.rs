@@ -1,4 +1,4 @@
-//! Evicts an incarnation that has acknowledged two transactions at one address.
+//! Evicts an incarnation that has acknowledged two transactions at one address, and [bans](super::bans) its seat.
 
 use std::time::Duration;
 
@@ -32,9 +32,9 @@ impl Reports {
         self.open.iter().any(|report| report.pair[0].signer == *key)
     }
 
-    pub fn file(&mut self, context: &Context, pair: [Acknowledgement; 2]) {
+    pub fn file(&mut self, context: &mut Context, pair: [Acknowledgement; 2]) {
         let [first, second] = &pair;
-        let seat = context.book.roster().get(&first.signer);
+        let seat = context.book.roster().get(&first.signer).copied();
         if first.conflicts_with(second)
             && seat.is_some_and(|seat| seat.stage == first.stage && seat.stage.is_live())
             && !self.pursues(&first.signer)
@@ -42,6 +42,9 @@ impl Reports {
             && pair.iter().all(|acknowledgement| acknowledgement.verify(context.network))
         {
             tracing::warn!(node = %first.signer, "a member acknowledged two conflicting spends");
+            if seat.is_some_and(|seat| context.book.is_near(seat.position)) {
+                context.bans.begin(context.now, first.signer);
+            }
             let mut retry = Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY);
             retry.due = context.now;
             self.open.push(Report { pair: Box::new(pair), retry });

@@ -1,5 +1,6 @@
 //! How a seat's jury makes a fact.
 
+pub mod bans;
 pub mod challenges;
 pub mod equivocation;
 pub mod jury;

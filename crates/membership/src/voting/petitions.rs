@@ -148,6 +148,9 @@ impl Petitions {
         // the incarnation that it asked for.
         let is_wanted = after.is_live() == context.book.is_short();
         let is_return = is_next && if fact.is_retired() { is_wanted } else { after.is_live() };
+        if is_return && after != before && context.ban_of(&fact.seat.key).is_some() {
+            return false;
+        }
         (is_return || after == before) && !self.backs_off(context.now, &fact.seat.key)
     }
 

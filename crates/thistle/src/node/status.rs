@@ -64,6 +64,11 @@ pub fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     match status.node.phase {
         Phase::Starting => advice
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
+        Phase::Joining if status.node.banned_s.is_some() => advice.push(format!(
+            "This node acknowledged two spends of one key, so its disk went back in time or its key \
+             is in other hands. Keep it running: it returns by itself in about {} minutes.",
+            status.node.banned_s.unwrap_or(0).div_ceil(60)
+        )),
         Phase::Joining if status.node.whereabouts.reach == Reach::Blocked => {}
         Phase::Joining if status.traffic.received_messages == 0 => {}
         _ if status.node.awaits_old_disk && status.node.is_on_copy => advice.push(
