@@ -90,6 +90,11 @@ impl Context {
             && self.pending.at(fact.position()).is_none_or(|known| fact.supersedes(&known))
     }
 
+    /// Whether `fact` is news, or is pending and nobody has named its surroundings.
+    pub fn lacks_surroundings(&self, fact: &Fact) -> bool {
+        self.is_news(fact) || self.pending.is_unplaced(fact)
+    }
+
     pub fn surroundings(&self, fact: &Fact) -> Surroundings {
         Surroundings::of(self.book.roster(), fact.position())
     }
@@ -98,17 +103,24 @@ impl Context {
         Vouch::new(&self.secret, self.network, fact, self.book.roster())
     }
 
-    /// Takes a proven fact. It `fits` if those who proved it have named this node's own
-    /// [surroundings](Self::surroundings). Otherwise it is pending, unless it changes no group.
-    pub fn learn(&mut self, fact: Fact, certificate: &Certificate, fits: bool, origin: Origin) {
+    /// Takes a proven fact, for which those who proved it have named the surroundings `among`. If this
+    /// node has [others](Self::surroundings) the fact is pending, unless it changes no group.
+    pub fn learn(
+        &mut self,
+        fact: Fact,
+        certificate: &Certificate,
+        among: Surroundings,
+        origin: Origin,
+    ) {
         let roster = self.book.roster();
         let was_live = roster.resident_at(fact.position()).is_some_and(|it| it.stage.is_live());
-        if fits || was_live == fact.seat.stage.is_live() {
+        if was_live == fact.seat.stage.is_live() || among == self.surroundings(&fact) {
             self.causes.count(&["adopted", origin.name()]);
             self.book.adopt(fact, certificate);
             self.pending.follow(&self.book, fact.position());
         } else {
             self.put_off(fact, certificate.clone(), true, origin);
+            self.pending.place(&fact, among);
         }
     }
 
@@ -119,10 +131,15 @@ impl Context {
 
     fn put_off(&mut self, fact: Fact, certificate: Certificate, is_proven: bool, origin: Origin) {
         if self.is_news(&fact) {
-            let expires = self.now + self.tick * PENDING_TICKS;
+            let (since, among) = (self.now, Surroundings::UNKNOWN);
             self.causes.count(&["pending", origin.name()]);
-            self.pending.add(Entry { fact, certificate, is_proven, origin, expires });
+            self.pending.add(Entry { fact, certificate, among, is_proven, origin, since });
         }
+    }
+
+    /// Drops what has been pending for too long.
+    pub fn expire_pending(&mut self) {
+        self.pending.expire(self.now, self.tick * PENDING_TICKS);
     }
 
     pub fn send(&mut self, to: Peer, message: &Message) {
@@ -144,6 +161,13 @@ impl Context {
 
     pub fn send_seats(&mut self, seats: &[Seat], message: &Message) {
         self.send_each(seats.iter().map(Seat::peer), message);
+    }
+
+    /// The same, for what is not worth waking them for.
+    pub fn send_seats_quietly(&mut self, seats: &[Seat], message: &Message) {
+        let bytes = message.encode();
+        let others = seats.iter().filter(|seat| seat.key != self.key);
+        self.actions.extend(others.map(|seat| Action::SendQuietly(seat.peer(), bytes.clone())));
     }
 
     pub fn any_of(&mut self, seats: &[Seat]) -> Option<Peer> {

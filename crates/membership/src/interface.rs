@@ -84,6 +84,8 @@ pub struct Setup {
 pub enum Action {
     /// Send these bytes, once the store is durable.
     Send(Peer, Vec<u8>),
+    /// The same, for what can wait until its recipient is awake anyway.
+    SendQuietly(Peer, Vec<u8>),
     /// The same, for a stamp. While the node writes, each of its jurors gets one every 2 seconds.
     Stamp(Peer, Vec<u8>),
     /// Send this to exactly that address.

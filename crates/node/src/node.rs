@@ -461,6 +461,9 @@ impl Node {
                 Action::Send(peer, bytes) => {
                     self.shared.outbox.send(peer, Message::Membership(bytes))
                 }
+                Action::SendQuietly(peer, bytes) => {
+                    self.shared.outbox.send_quietly(peer, Message::Membership(bytes))
+                }
                 Action::Stamp(peer, bytes) => {
                     self.shared.outbox.send_quietly(peer, Message::Membership(bytes));
                     self.duties.feed_along(&mut self.shared, &peer)?;

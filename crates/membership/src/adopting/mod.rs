@@ -6,3 +6,4 @@ pub mod proof;
 pub mod references;
 pub mod rumours;
 pub mod surroundings;
+pub mod upstream;

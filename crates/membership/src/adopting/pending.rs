@@ -2,11 +2,12 @@
 //! been. [`crate::adopting::polls`] let all those of one scope in at once.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use thistle_overlay::{Group, Peer, Position, Prefix, Roster, Seat};
 use thistle_protocol::Time;
 
-use crate::adopting::surroundings;
+use crate::adopting::surroundings::{self, Surroundings};
 use crate::causes::Origin;
 use crate::roster::book::Book;
 use crate::roster::fact::{Certificate, Fact};
@@ -17,11 +18,12 @@ const MAX_PENDING: usize = 128 * 1024;
 pub struct Entry {
     pub fact: Fact,
     pub certificate: Certificate,
+    /// The surroundings that are proven for it. It is adopted once the roster has those.
+    pub among: Surroundings,
     /// If not, it rests on a group that only other pending facts make, and is told to nobody.
     pub is_proven: bool,
     pub origin: Origin,
-    /// A fact that nobody else can prove must not hold its scope up for ever.
-    pub expires: Time,
+    pub since: Time,
 }
 
 #[derive(Default)]
@@ -59,6 +61,19 @@ impl Pending {
         }
     }
 
+    /// Whether `fact` is proven, but no surroundings of it are.
+    pub fn is_unplaced(&self, fact: &Fact) -> bool {
+        let entry = self.entries.get(&fact.position()).filter(|entry| entry.fact == *fact);
+        entry.is_some_and(|entry| entry.is_proven && entry.among == Surroundings::UNKNOWN)
+    }
+
+    /// Notes the surroundings that have been proven for `fact`.
+    pub fn place(&mut self, fact: &Fact, among: Surroundings) {
+        if self.is_unplaced(fact) {
+            self.entries.entry(fact.position()).and_modify(|entry| entry.among = among);
+        }
+    }
+
     /// Follows `book`, which has just adopted a fact at `position`.
     pub fn follow(&mut self, book: &Book, position: Position) {
         self.has_changed |= !self.entries.is_empty();
@@ -73,9 +88,10 @@ impl Pending {
         taken.map(|(_, entry)| (entry.fact, entry.certificate)).collect()
     }
 
-    pub fn expire(&mut self, now: Time) {
+    /// A fact that nobody else can prove must not hold its scope up for ever.
+    pub fn expire(&mut self, now: Time, limit: Duration) {
         let count = self.len();
-        self.entries.retain(|_, entry| now < entry.expires);
+        self.entries.retain(|_, entry| now < entry.since + limit);
         self.has_changed |= self.len() < count;
     }
 

@@ -18,7 +18,10 @@ use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
 
 use crate::adopting::proof;
+use crate::adopting::upstream::Upstream;
+use crate::causes::Origin;
 use crate::context::Context;
+use crate::debt::Debt;
 use crate::message::{MAX_FACTS, Message};
 use crate::roster::fact::Fact;
 use crate::spreading::gossip::{FEW_FACTS, Gossip, overlap};
@@ -32,6 +35,13 @@ const FIRST_NEAR_RETRY: Duration = Duration::from_millis(100);
 const FIRST_FAR_RETRY: Duration = Duration::from_secs(1);
 /// A question that nobody has answered is repeated only after this long.
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// Each message of a far poll that no request waits for adds this to a debt that time pays off.
+const DEBT_PER_FAR_MESSAGE: Duration = Duration::from_millis(500);
+/// With more debt than this all such polls wait, and then share their messages.
+const FAR_DEBT_ALLOWED: Duration = Duration::from_secs(10);
+const MAX_FAR_DEBT: Duration = Duration::from_secs(25);
+/// So many tries of a far poll that requests wait for go to the jury alone.
+const TRIES_AT_JURY: u32 = 3;
 /// The pause between two reviews of all scopes, for each pending fact. It bounds their share of a core.
 const PAUSE_PER_FACT: Duration = Duration::from_micros(20);
 
@@ -120,18 +130,87 @@ struct Poll {
     judged: Vec<Fact>,
     answers: BTreeMap<PublicKey, (Peer, Option<Agreement>)>,
     asked_at: Time,
+    /// It is far, and no request waits for it.
+    can_wait: bool,
+    begins_at: Time,
+    tries: u32,
     /// Absent until the first try.
     retry: Option<Retry>,
 }
 
+/// What the polls of one turn have in common.
+struct Round {
+    with_contacts: bool,
+    /// Any member. They share it, so that their questions share messages.
+    stranger: Option<Position>,
+}
+
+/// Whom to ask about the pending facts of `scope`, if all of them are far in a large fleet.
+fn upstream(context: &Context, scope: Prefix) -> Option<Upstream> {
+    let own = context.seat().filter(|_| !context.is_small_fleet())?;
+    let mut positions = context.pending.under(scope).map(|entry| entry.fact.position());
+    let is_near = positions.any(|position| context.book.is_near(position));
+    (!is_near).then(|| Upstream::of(context, own.position, scope.first()))
+}
+
+fn has_rumours(context: &Context, scope: Prefix) -> bool {
+    context.pending.under(scope).any(|entry| entry.origin == Origin::Rumour)
+}
+
+fn group_at(context: &Context, position: Position) -> Vec<Peer> {
+    context.book.roster().group(position).members().iter().map(Seat::peer).collect()
+}
+
 impl Poll {
+    /// `lag` is for how long a missing fact may still come by itself.
+    fn new(context: &Context, question: Question, lag: Duration) -> Self {
+        let scope = question.scope;
+        let since = context.pending.under(scope).map(|entry| entry.since).min();
+        // Those who confirmed a rumour can answer at once.
+        let upstream = upstream(context, scope);
+        let can_wait = upstream.is_some();
+        let upstream = upstream.filter(|_| !has_rumours(context, scope));
+        let begins_at = since.zip(upstream).map(|(since, upstream)| since + lag + upstream.wait);
+        Self {
+            question,
+            groups: Vec::new(),
+            judged: Vec::new(),
+            answers: BTreeMap::new(),
+            asked_at: context.now,
+            can_wait,
+            begins_at: begins_at.unwrap_or(context.now),
+            tries: 0,
+            retry: None,
+        }
+    }
+
+    fn due(&self, far_resumes_at: Time) -> Time {
+        let due = self.retry.map_or(self.begins_at, |retry| retry.due);
+        if self.can_wait { due.max(far_resumes_at) } else { due }
+    }
+
+    /// The groups of a far poll that no request waits for.
+    fn far_groups(&self, context: &Context, upstream: Position, round: &Round) -> Vec<Vec<Peer>> {
+        let (mut above, witnesses) = (group_at(context, upstream), &context.pending.witnesses);
+        match (self.tries, has_rumours(context, self.question.scope)) {
+            (0, true) => vec![witnesses.clone()],
+            (0, false) => {
+                let (turn, spare) = (context.run as usize % above.len().max(1), 1);
+                above.rotate_left(turn);
+                above.truncate(context.quorum().witnesses() + spare);
+                vec![above]
+            }
+            (1, false) => vec![above],
+            _ => {
+                let stranger = round.stranger.map(|position| group_at(context, position));
+                [above, witnesses.clone()].into_iter().chain(stranger).collect()
+            }
+        }
+    }
+
     /// Chooses whom to ask this time, and returns those that have yet to agree.
-    fn next_try(
-        &mut self,
-        context: &mut Context,
-        with_contacts: bool,
-        is_urgent: bool,
-    ) -> Vec<Peer> {
+    fn next_try(&mut self, context: &mut Context, round: &Round, is_urgent: bool) -> Vec<Peer> {
+        let with_contacts = round.with_contacts;
         // Silence may be a full link, which more questions would only keep full.
         let (scope, is_repeat) = (self.question.scope, self.retry.is_some());
         let has_answers = self.answers.values().any(|(_, answer)| answer.is_some());
@@ -139,26 +218,34 @@ impl Poll {
             return Vec::new();
         }
         self.asked_at = context.now;
-        let stranger = context.any_member().and_then(|peer| context.book.get(&peer.key));
         let proven = context.pending.under(scope).filter(|it| it.is_proven).map(|it| it.fact);
         let facts = proven.sample(&mut context.random, FEW_FACTS);
         let book = &context.book;
         let is_near = facts.iter().any(|fact| book.is_near(fact.position()));
 
-        // All nodes hear of a fact at once, and must not all turn to its jury.
-        let own = context.seat().map(|seat| seat.position);
-        let goes_further = is_repeat || own.is_none();
-        let positions = [
-            own.filter(|_| is_near || is_repeat || !is_urgent),
-            facts.first().filter(|_| goes_further || is_urgent).map(Fact::position),
-            stranger.filter(|_| goes_further && !is_urgent).map(|fact| fact.position()),
-            context.company.filter(|_| is_repeat && is_near),
-        ];
-        let group = |at| book.roster().group(at).members().iter().map(Seat::peer).collect();
-        self.groups = positions.into_iter().flatten().map(group).collect();
-        if is_repeat || with_contacts {
-            self.groups.push(context.pending.witnesses.clone());
+        let upstream = upstream(context, scope).filter(|_| !with_contacts);
+        self.can_wait = upstream.is_some() && !is_urgent;
+        if let Some(upstream) = upstream.as_ref().filter(|_| !is_urgent) {
+            self.groups = self.far_groups(context, upstream.position, round);
+        } else if let Some(fact) =
+            upstream.and(facts.first()).filter(|_| self.tries < TRIES_AT_JURY)
+        {
+            self.groups = vec![group_at(context, fact.position())];
+        } else {
+            let own = context.seat().map(|seat| seat.position);
+            let goes_further = is_repeat || own.is_none();
+            let positions = [
+                own.filter(|_| is_near || is_repeat || !is_urgent),
+                facts.first().filter(|_| goes_further || is_urgent).map(Fact::position),
+                round.stranger.filter(|_| goes_further && !is_urgent),
+                context.company.filter(|_| is_repeat && is_near),
+            ];
+            self.groups = positions.into_iter().flatten().map(|at| group_at(context, at)).collect();
+            if is_repeat || with_contacts {
+                self.groups.push(context.pending.witnesses.clone());
+            }
         }
+        self.tries = self.tries.saturating_add(1);
         self.groups.extend(context.contacts.iter().filter(|_| with_contacts).cloned());
         let judged = facts.iter().copied().filter(|_| is_near);
         self.judged = judged.sample(&mut context.random, MAX_JURIES);
@@ -216,11 +303,13 @@ pub struct Polls {
     /// By the id of the question.
     polls: BTreeMap<u64, Poll>,
     next_review: Time,
+    far_debt: Debt,
+    far_resumes_at: Time,
 }
 
 impl Polls {
     /// Keeps one poll for each widest scope with pending facts.
-    fn review(&mut self, context: &mut Context) {
+    fn review(&mut self, context: &mut Context, lag: Duration) {
         let mut scopes: Vec<Prefix> = Vec::new();
         for position in context.pending.under(Prefix::ROOT).map(|entry| entry.fact.position()) {
             if scopes.last().is_none_or(|last| !last.contains(position)) {
@@ -235,9 +324,7 @@ impl Polls {
             let kept = polls.remove(&scope).filter(|poll| poll.question.is_current(context));
             let poll = kept.or_else(|| {
                 let id = context.random.random();
-                let question = Question::new(context, id, scope)?;
-                let (groups, judged, answers) = Default::default();
-                Some(Poll { question, groups, judged, answers, asked_at: context.now, retry: None })
+                Some(Poll::new(context, Question::new(context, id, scope)?, lag))
             });
             self.polls.extend(poll.map(|poll| (poll.question.id, poll)));
         }
@@ -249,29 +336,40 @@ impl Polls {
         context: &mut Context,
         gossip: &Gossip,
         with_contacts: bool,
+        lag: Duration,
     ) -> Vec<(Peer, Prefix)> {
         let now = context.now;
         if now >= self.next_review && std::mem::take(&mut context.pending.has_changed) {
             self.next_review = now + PAUSE_PER_FACT * context.pending.len() as u32;
             proof::adopt_fitting(context);
-            self.review(context);
+            self.review(context, lag);
         }
         let (mut questions, mut informers) = (BTreeMap::<Peer, Vec<Question>>::new(), Vec::new());
-        let mut tried = Vec::new();
+        let (mut tried, mut round, mut far_messages) = (Vec::new(), None, 0);
         for poll in self.polls.values_mut() {
-            if poll.retry.as_mut().is_none_or(|retry| retry.fires(now)) {
+            let is_urgent = gossip.is_urgent(now, poll.question.scope);
+            let is_due = now >= poll.due(self.far_resumes_at) || is_urgent || with_contacts;
+            if is_due && poll.retry.as_mut().is_none_or(|retry| retry.fires(now)) {
+                let round = round.get_or_insert_with(|| {
+                    let member = context.any_member().and_then(|peer| context.book.get(&peer.key));
+                    Round { with_contacts, stranger: member.map(|fact| fact.position()) }
+                });
                 tried.push(poll.question.id);
                 let informer = poll.dissenters().choose(&mut context.random);
                 informers.extend(informer.map(|peer| (peer, poll.question.scope)));
-                let is_urgent = gossip.is_urgent(now, poll.question.scope);
                 let cause = poll.cause(context, is_urgent);
-                for peer in poll.next_try(context, with_contacts, is_urgent) {
+                for peer in poll.next_try(context, round, is_urgent) {
                     if peer.key != context.key && !questions.contains_key(&peer) {
                         context.causes.count(&cause);
+                        far_messages += u32::from(poll.can_wait);
                     }
                     questions.entry(peer).or_default().push(poll.question);
                 }
             }
+        }
+        if far_messages > 0 {
+            self.far_debt.add_up_to(now, DEBT_PER_FAR_MESSAGE * far_messages, MAX_FAR_DEBT);
+            self.far_resumes_at = now + self.far_debt.left(now).saturating_sub(FAR_DEBT_ALLOWED);
         }
         for (peer, questions) in questions {
             for chunk in questions.chunks(MAX_FACTS) {
@@ -286,8 +384,9 @@ impl Polls {
     /// Requests are waiting for the facts under `prefix`.
     pub fn hurry(&mut self, now: Time, prefix: Prefix) {
         let polls = self.polls.values_mut().filter(|poll| overlap(poll.question.scope, prefix));
-        for retry in polls.filter_map(|poll| poll.retry.as_mut()) {
-            retry.due = retry.due.min(now + FIRST_NEAR_RETRY);
+        for poll in polls {
+            (poll.can_wait, poll.begins_at) = (false, poll.begins_at.min(now));
+            poll.retry.iter_mut().for_each(|it| it.due = it.due.min(now + FIRST_NEAR_RETRY));
         }
     }
 
@@ -314,7 +413,7 @@ impl Polls {
     }
 
     pub fn next_deadline(&self, context: &Context) -> Option<Time> {
-        let retries = self.polls.values().filter_map(|poll| Some(poll.retry.as_ref()?.due));
+        let retries = self.polls.values().map(|poll| poll.due(self.far_resumes_at));
         retries
             .chain(context.pending.has_changed.then_some(self.next_review.max(context.now)))
             .min()

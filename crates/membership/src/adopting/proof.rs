@@ -11,7 +11,6 @@ use thistle_overlay::{Peer, Prefix, Quorum, Seat};
 
 use crate::adopting::pending::Entry;
 use crate::adopting::surroundings::Surroundings;
-use crate::causes::Origin;
 use crate::context::Context;
 use crate::message::Message;
 use crate::roster::fact::{Certificate, Fact, Vouch};
@@ -19,9 +18,9 @@ use crate::spreading::gossip::FEW_FACTS;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
-    /// It `fits` if a majority of the jury had this node's own members around the seat.
+    /// A majority of the jury had the members `among` around the seat.
     Valid {
-        fits: bool,
+        among: Surroundings,
     },
     Forged,
     /// It is incomplete, from a jury that this node does not know, or too old.
@@ -49,9 +48,9 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     let has_signed = |seat: &Seat| vouch(seat).is_some();
     let jury = book.deciders(fact, has_signed);
     if let Some(jury) = jury.as_ref().filter(|jury| context.commons.verify(items(jury))) {
-        let own = context.surroundings(fact);
-        let fits = jury.iter().filter_map(vouch).all(|vouch| vouch.surroundings == own);
-        return Verdict::Valid { fits };
+        let named = jury.iter().filter_map(vouch).map(|vouch| vouch.surroundings);
+        let among = Surroundings::agreed(named, jury.len());
+        return Verdict::Valid { among };
     }
     // Too few may have vouched to carry the jury, so only a node that will keep the certificate
     // may settle for witnesses.
@@ -65,24 +64,31 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     let is_genuine =
         |seat: &Seat| signers.iter().zip(&checks).any(|(it, ok)| *ok && it.key == seat.key);
     match book.witnesses(fact.position(), is_genuine) {
-        Some(_) => Verdict::Valid { fits: false },
+        Some(_) => Verdict::Valid { among: Surroundings::UNKNOWN },
         None if checks.contains(&false) => Verdict::Forged,
         None => Verdict::Unproven,
     }
 }
 
-/// Adopts the pending facts whose certificates have come to fit, since those before them have arrived.
+/// Adopts the pending facts that have come to fit, since those before them have arrived.
 pub fn adopt_fitting(context: &mut Context) {
     let may_fit = |entry: &&Entry| {
         let own = context.surroundings(&entry.fact);
         let naming = entry.certificate.iter().filter(|(_, vouch)| vouch.surroundings == own);
-        naming.count() >= context.quorum().witnesses()
+        entry.among == own || naming.count() >= context.quorum().witnesses()
     };
-    let certified = context.pending.under(Prefix::ROOT).filter(|it| !it.certificate.is_empty());
-    let found = certified.filter(may_fit).map(|it| (it.fact, it.certificate.clone()));
-    for (fact, certificate) in Vec::from_iter(found) {
-        if judge(context, &fact, &certificate) == (Verdict::Valid { fits: true }) {
-            context.learn(fact, &certificate, true, Origin::Certificate);
+    let is_named = |it: &&Entry| it.among != Surroundings::UNKNOWN || !it.certificate.is_empty();
+    let found = context.pending.under(Prefix::ROOT).filter(is_named).filter(may_fit);
+    let found = found.map(|it| (it.fact, it.certificate.clone(), it.among, it.origin));
+    for (fact, certificate, mut among, origin) in Vec::from_iter(found) {
+        // Its jury may have been unknown when the certificate came.
+        if among == Surroundings::UNKNOWN
+            && let Verdict::Valid { among: proven } = judge(context, &fact, &certificate)
+        {
+            among = proven;
+        }
+        if among == context.surroundings(&fact) && !context.book.may_revive(&fact) {
+            context.learn(fact, &certificate, among, origin);
         }
     }
 }

@@ -17,6 +17,12 @@ impl Surroundings {
     /// Those of no roster. Releases before 0.5.0 named none.
     pub const UNKNOWN: Self = Self(0);
 
+    /// Those that `needed` of `named` agree on, if any.
+    pub(crate) fn agreed(named: impl Iterator<Item = Self> + Clone, needed: usize) -> Self {
+        let is_agreed = |one: &Self| named.clone().filter(|it| it == one).count() >= needed;
+        named.clone().filter(|it| *it != Self::UNKNOWN).find(is_agreed).unwrap_or(Self::UNKNOWN)
+    }
+
     /// Those of the seat at `position`, whatever its own stage.
     pub fn of(roster: &Roster, position: Position) -> Self {
         let others = |prefix| {

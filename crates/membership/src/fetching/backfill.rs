@@ -5,6 +5,7 @@ use thistle_overlay::{Peer, Prefix, Seat};
 use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
+use crate::adopting::surroundings::Surroundings;
 use crate::causes::Origin;
 use crate::context::Context;
 use crate::fetching::pages::{Download, MAX_DOWNLOADS, Page, Source};
@@ -68,7 +69,7 @@ impl Backfill {
         self.facts.extend(page.facts);
         if rest.is_none() || self.facts.len() >= BATCH_FACTS {
             for fact in context.book.fill_in(std::mem::take(&mut self.facts), store)? {
-                context.learn(fact, &Certificate::new(), false, Origin::Pages);
+                context.learn(fact, &Certificate::new(), Surroundings::UNKNOWN, Origin::Pages);
             }
         }
         match rest {

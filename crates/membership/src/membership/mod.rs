@@ -51,7 +51,7 @@ use crate::roster::fact::Fact;
 use crate::roster::history::neighbourhood;
 use crate::roster::retention::Retention;
 use crate::spreading::forgotten;
-use crate::spreading::gossip::Gossip;
+use crate::spreading::gossip::{self, Gossip};
 use crate::spreading::tree::Spread;
 use crate::voting::bans::Bans;
 use crate::voting::challenges::Challenges;
@@ -558,8 +558,7 @@ impl Membership {
         }
         while let Some(news) = self.spread.pop_unproven(now) {
             if news.certificate.is_empty() {
-                let seat = Prefix::of(news.fact.position(), 64);
-                self.gossip.compare(&mut self.context, news.from, seat, Need::Urgent);
+                gossip::ask_certificate(&mut self.context, news.from, news.fact.position());
             } else {
                 self.inquire(news.from, vec![news.fact], false);
             }
@@ -593,7 +592,7 @@ impl Membership {
     fn tick(&mut self, store: &mut dyn Store) {
         self.catch_ups = self.catch_ups.saturating_sub(1);
         self.votes.tick(self.context.now);
-        self.context.pending.expire(self.context.now);
+        self.context.expire_pending();
         self.petitions.tick(&self.context);
         self.is_unsettled |= self.context.bans.expire(self.context.now);
         if self.challenges.tick(&mut self.context, &self.petitions) {
@@ -645,7 +644,9 @@ impl Membership {
 
     fn poll(&mut self) {
         let with_contacts = self.needs_contacts();
-        for (peer, scope) in self.polls.advance(&mut self.context, &self.gossip, with_contacts) {
+        let lag = self.spread.bulletins.lag(&self.context);
+        for (peer, scope) in self.polls.advance(&mut self.context, &self.gossip, with_contacts, lag)
+        {
             self.compare(Some(peer), scope);
         }
     }

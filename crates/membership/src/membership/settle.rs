@@ -48,8 +48,8 @@ impl Membership {
     /// Returns whether anything had been adopted.
     fn follow_adopted(&mut self) -> bool {
         let context = &mut self.context;
-        for (fact, certificate) in self.votes.take_certified() {
-            self.spread.certified(context, fact, certificate);
+        for (fact, certificate, among) in self.votes.take_certified() {
+            self.spread.certified(context, fact, certificate, among);
         }
         let adopted = context.book.take_adopted();
         if adopted.is_empty() {

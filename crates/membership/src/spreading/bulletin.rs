@@ -40,8 +40,8 @@ pub struct Bulletins {
     burst_until: Time,
     crowded_until: Time,
     ticks: u32,
-    /// For each leaf, what this node was given to relay and when.
-    untold: BTreeMap<Prefix, Vec<(Fact, Time)>>,
+    /// For each leaf, what this node was given to relay, among which members, and when.
+    untold: BTreeMap<Prefix, Vec<(Fact, Surroundings, Time)>>,
     /// What each relay holds and this node lacks, and when that is forgotten.
     words: BTreeMap<PublicKey, BTreeMap<Fact, (Surroundings, Time)>>,
 }
@@ -69,11 +69,16 @@ impl Bulletins {
         now < self.burst_until
     }
 
-    /// Takes a fact that this node holds, and relays for `leaf`.
-    pub fn add(&mut self, now: Time, leaf: Prefix, fact: Fact) {
+    /// For how long a fact may trail a later one that came by other relays.
+    pub fn lag(&self, context: &Context) -> Duration {
+        if self.is_burst(context.now) { context.tick * GAP_TICKS } else { Duration::ZERO }
+    }
+
+    /// Takes a fact that this node relays for `leaf`, and the surroundings that its certificate proves.
+    pub fn add(&mut self, now: Time, leaf: Prefix, fact: Fact, among: Surroundings) {
         let untold = self.untold.entry(leaf).or_default();
         if untold.len() < MAX_FACTS {
-            untold.push((fact, now));
+            untold.push((fact, among, now));
         }
     }
 
@@ -86,20 +91,26 @@ impl Bulletins {
         let (now, is_burst) = (context.now, self.is_burst(context.now));
         self.untold.retain(|leaf, untold| {
             if is_burst {
-                let word = |(fact, _)| match context.book.holds(&fact) {
-                    true => (fact, context.surroundings(&fact)),
-                    false => (fact, Surroundings::UNKNOWN),
+                // Today's surroundings may hold later changes, which the leaf has yet to hear of.
+                let word = |(fact, among, _)| match among {
+                    Surroundings::UNKNOWN if context.book.holds(&fact) => {
+                        (fact, context.surroundings(&fact))
+                    }
+                    among => (fact, among),
                 };
                 let facts = untold.drain(..).map(word).collect();
                 let members = context.book.roster().live_under(*leaf).to_vec();
-                context.send_seats(&members, &Message::Bulletin { depth: leaf.depth(), facts });
+                context.send_seats_quietly(
+                    &members,
+                    &Message::Bulletin { depth: leaf.depth(), facts },
+                );
             }
             // This node may be the last to notice a burst.
-            untold.retain(|(_, given_at)| now < *given_at + context.tick * GAP_TICKS);
+            untold.retain(|(.., given_at)| now < *given_at + context.tick * GAP_TICKS);
             !untold.is_empty()
         });
         self.words.retain(|_, words| {
-            words.retain(|fact, (_, end)| now < *end && context.is_news(fact));
+            words.retain(|fact, (_, end)| now < *end && context.lacks_surroundings(fact));
             !words.is_empty()
         });
     }
@@ -121,8 +132,8 @@ impl Bulletins {
         }
         for (fact, surroundings) in facts {
             let words = self.words.entry(from).or_default();
-            let is_news = context.is_news(fact) && !context.book.may_revive(fact);
-            if words.len() >= MAX_FACTS || !is_news {
+            let is_wanted = context.lacks_surroundings(fact) && !context.book.may_revive(fact);
+            if words.len() >= MAX_FACTS || !is_wanted {
                 continue;
             }
             words.insert(*fact, (*surroundings, context.now + context.tick * LASTS_TICKS));
@@ -131,10 +142,11 @@ impl Bulletins {
             let words = group.members().iter().filter_map(word);
             let holders = words.clone().count();
             if holders >= context.quorum().witnesses() {
-                let own = context.surroundings(fact);
-                let fits = words.filter(|it| *it == own).count() >= context.quorum().witnesses();
-                context.learn(*fact, &Certificate::new(), fits, Origin::Bulletin);
-                self.count(context);
+                let among = Surroundings::agreed(words, context.quorum().witnesses());
+                if context.is_news(fact) {
+                    self.count(context);
+                }
+                context.learn(*fact, &Certificate::new(), among, Origin::Bulletin);
             }
         }
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Prefix};
+use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::Time;
 
 use crate::context::Context;
@@ -32,6 +32,14 @@ const _: () = assert!(FEW_FACTS <= MAX_FACTS && BULK_PARTS <= 1 << STEP_BITS);
 
 pub fn overlap(one: Prefix, other: Prefix) -> bool {
     one.contains(other.first()) || other.contains(one.first())
+}
+
+/// Has the relay `peer` send the certificate of its fact at `position`. No comparison is noted, so the bare
+/// fact that comes with it is no rumour, and nothing there counts as urgent: all of a leaf may be asking.
+pub fn ask_certificate(context: &mut Context, peer: Peer, position: Position) {
+    let (extent, prefix) = (Extent::Current, Prefix::of(position, 64));
+    let sum = context.book.sum(extent, prefix);
+    context.send(peer, &Message::Compare { extent, prefix, sum, need: Need::Urgent });
 }
 
 struct Comparison {

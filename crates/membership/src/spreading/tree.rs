@@ -13,6 +13,7 @@ use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
 use thistle_protocol::Time;
 
 use crate::adopting::proof::{Verdict, judge};
+use crate::adopting::surroundings::Surroundings;
 use crate::causes::Origin;
 use crate::context::Context;
 use crate::message::Message;
@@ -38,6 +39,8 @@ const STAND_BY: Duration = Duration::from_secs(1);
 struct Recent {
     fact: Fact,
     certificate: Certificate,
+    /// The surroundings that it proves.
+    among: Surroundings,
     /// One bit for each depth at which this node has relayed it.
     relayed: u64,
     /// Until when this node starts to spread it, should it become one of the closest jurors.
@@ -56,7 +59,7 @@ pub struct News {
 pub struct Spread {
     recent: VecDeque<Recent>,
     parked: VecDeque<(Time, News)>,
-    put_off: BTreeMap<(Time, Fact), Certificate>,
+    put_off: BTreeMap<(Time, Fact), (Certificate, Surroundings)>,
     pub bulletins: Bulletins,
 }
 
@@ -126,23 +129,30 @@ impl Recent {
         rank: usize,
     ) {
         let fact = self.fact;
-        bulletins.add(context.now, leaf, fact);
+        bulletins.add(context.now, leaf, fact, self.among);
         if rank < 2 && !bulletins.is_crowded(context.now) {
             let members = context.book.roster().live_under(leaf).to_vec();
             let certificate = if rank == 0 { self.certificate.clone() } else { Certificate::new() };
-            context.send_seats(&members, &Message::News { fact, certificate, relay: None });
+            let send = if rank == 0 { Context::send_seats } else { Context::send_seats_quietly };
+            send(context, &members, &Message::News { fact, certificate, relay: None });
         }
     }
 }
 
 impl Spread {
     /// Takes a fact that this node has just learnt on `certificate`.
-    pub fn certified(&mut self, context: &mut Context, fact: Fact, certificate: Certificate) {
+    pub fn certified(
+        &mut self,
+        context: &mut Context,
+        fact: Fact,
+        certificate: Certificate,
+        among: Surroundings,
+    ) {
         if self.recent.len() == MAX_RECENT {
             self.recent.pop_front();
         }
         let stands_by_until = Some(context.now + STAND_BY);
-        let mut recent = Recent { fact, certificate, relayed: 0, stands_by_until };
+        let mut recent = Recent { fact, certificate, among, relayed: 0, stands_by_until };
         if !context.is_small_fleet() {
             self.bulletins.count(context);
         }
@@ -167,9 +177,11 @@ impl Spread {
         };
         recent.tell(context, &context.book.nearest_others(fact.position(), count), None);
         if !is_small && is_put_off {
-            // The fact picks the time too, so that its jurors agree.
-            let delay = context.tick * BURST_TICKS * u32::from(fact.summand() as u8) / 256;
-            self.put_off.insert((context.now + delay, fact), recent.certificate.clone());
+            // The position picks the time, so that jurors agree, and neighbours' facts keep their order.
+            let share = (fact.position().0 >> 56) as u32;
+            let delay = context.tick * BURST_TICKS * share / 256;
+            let proof = (recent.certificate.clone(), recent.among);
+            self.put_off.insert((context.now + delay, fact), proof);
         } else if !is_small {
             recent.relay(context, &mut self.bulletins, Prefix::ROOT, rank);
         }
@@ -178,8 +190,8 @@ impl Spread {
     /// Starts the trees that were put off until now.
     pub fn advance(&mut self, context: &mut Context) {
         while let Some(next) = self.put_off.first_entry().filter(|it| it.key().0 <= context.now) {
-            let ((_, fact), certificate) = next.remove_entry();
-            let recent = Recent { fact, certificate, relayed: 0, stands_by_until: None };
+            let ((_, fact), (certificate, among)) = next.remove_entry();
+            let recent = Recent { fact, certificate, among, relayed: 0, stands_by_until: None };
             recent.relay(context, &mut self.bulletins, Prefix::ROOT, 0);
         }
     }
@@ -195,15 +207,19 @@ impl Spread {
 
     /// Gives `news` back if it may be true but proves nothing yet.
     fn try_news(&mut self, context: &mut Context, news: News) -> Option<News> {
-        if context.is_news(&news.fact) {
+        let is_news = context.is_news(&news.fact);
+        // A rumour may have come first, which names no surroundings and is passed on to nobody.
+        let is_rumour = context.pending.is_unplaced(&news.fact)
+            && self.recent.iter().all(|recent| recent.fact != news.fact);
+        if is_news || is_rumour {
             match judge(context, &news.fact, &news.certificate) {
-                Verdict::Valid { fits } => {
-                    context.learn(news.fact, &news.certificate, fits, Origin::Certificate)
+                Verdict::Valid { among } => {
+                    context.learn(news.fact, &news.certificate, among, Origin::Certificate);
+                    self.certified(context, news.fact, news.certificate, among);
                 }
                 Verdict::Forged => return None,
-                Verdict::Unproven => return Some(news),
+                Verdict::Unproven => return is_news.then_some(news),
             }
-            self.certified(context, news.fact, news.certificate);
         }
         let depth = news.relay.filter(|depth| (1..64).contains(depth))?;
         let prefix = Prefix::of(context.seat()?.position, depth);

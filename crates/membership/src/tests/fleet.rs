@@ -335,9 +335,9 @@ impl Fleet {
         membership.progress(now, node.counter);
         while let Some(action) = membership.poll_action() {
             match action {
-                Action::Send(to, bytes) | Action::Stamp(to, bytes) => {
-                    self.wire.send(node.peer, to, bytes)
-                }
+                Action::Send(to, bytes)
+                | Action::SendQuietly(to, bytes)
+                | Action::Stamp(to, bytes) => self.wire.send(node.peer, to, bytes),
                 Action::SendAside(to, message) => {
                     self.wire.launch(Event::Aside { from: node.peer, to, message });
                 }

@@ -9,6 +9,7 @@ mod catching_up;
 mod departed;
 mod eviction;
 mod false_order;
+mod far_facts;
 mod fleet;
 mod formats;
 mod helpers;

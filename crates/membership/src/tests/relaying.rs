@@ -40,7 +40,9 @@ fn sent_to(
             node.handle(now, *from, &message.encode(), &mut disk).unwrap();
         }
         while let Some(action) = node.poll_action() {
-            if let Action::Send(to, _) | Action::SendAside(to, _) = action {
+            if let Action::Send(to, _) | Action::SendQuietly(to, _) | Action::SendAside(to, _) =
+                action
+            {
                 count += usize::from(to.address == target);
             }
         }

@@ -172,11 +172,13 @@ fn spread_once(
         trips.entry(peer.key).or_insert(trip);
         let spread = nodes.entry(peer.key).or_insert_with(|| {
             let mut spread = Spread::default();
-            spread.certified(context, fact, certificate.clone());
+            spread.certified(context, fact, certificate.clone(), Surroundings::UNKNOWN);
             spread
         });
         spread.receive(context, News { from: peer, fact, certificate: Vec::new(), relay });
-        while let Some(Action::Send(to, bytes)) = context.actions.pop_front() {
+        while let Some(Action::Send(to, bytes) | Action::SendQuietly(to, bytes)) =
+            context.actions.pop_front()
+        {
             let Some(Message::News { relay, .. }) = Message::decode(&bytes) else { unreachable!() };
             queue.push_back((to, relay, trip + 1));
             copies += 1;

@@ -16,6 +16,7 @@ use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 
+use crate::adopting::surroundings::Surroundings;
 use crate::causes::{Ground, Origin};
 use crate::context::Context;
 use crate::message::Message;
@@ -55,7 +56,7 @@ pub struct Votes {
     leavers: BTreeMap<Position, Time>,
     /// Pledges to write (true) or to delete (false).
     unsaved: Vec<(Fact, bool)>,
-    certified: Vec<(Fact, Certificate)>,
+    certified: Vec<(Fact, Certificate, Surroundings)>,
 }
 
 fn lapse(context: &Context) -> Time {
@@ -208,17 +209,17 @@ impl Votes {
             let Some(forged) = verify_batch(&items).iter().position(|is_valid| !is_valid) else {
                 let signatures = signers.iter().map(|seat| (seat.position, vouches[&seat.key].0));
                 let certificate: Certificate = signatures.collect();
-                let own = context.surroundings(&fact);
-                let fits = certificate.iter().all(|(_, vouch)| vouch.surroundings == own);
-                context.learn(fact, &certificate, fits, Origin::Votes);
-                return self.certified.push((fact, certificate));
+                let named = certificate.iter().map(|(_, vouch)| vouch.surroundings);
+                let among = Surroundings::agreed(named, certificate.len());
+                context.learn(fact, &certificate, among, Origin::Votes);
+                return self.certified.push((fact, certificate, among));
             };
             vouches.remove(&signers[forged].key);
         }
     }
 
     /// The facts that this node has proven by its own count, since the last call.
-    pub fn take_certified(&mut self) -> Vec<(Fact, Certificate)> {
+    pub fn take_certified(&mut self) -> Vec<(Fact, Certificate, Surroundings)> {
         std::mem::take(&mut self.certified)
     }
 

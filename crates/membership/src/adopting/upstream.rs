@@ -1,0 +1,41 @@
+//! Whom a node of a large fleet polls about a far fact.
+//!
+//! A fact that is pending at one far node is pending at nearly all, and they must not all turn to its jury.
+//! So each asks one group near itself, whose members ask a group in a wider prefix, and so on up to the jury.
+
+use std::time::Duration;
+
+use thistle_overlay::{Position, Prefix};
+
+use crate::context::Context;
+
+/// A group is asked by the members of up to 32 groups below it.
+const STEP_BITS: u8 = 5;
+/// Long enough for the step above to have had its answer, and for an earlier fact to arrive by its tree.
+const WAIT_PER_STEP: Duration = Duration::from_millis(300);
+
+pub struct Upstream {
+    /// Where the group lies.
+    pub position: Position,
+    /// How long after the fact it can answer.
+    pub wait: Duration,
+}
+
+impl Upstream {
+    /// That of the member at `own`, for a fact at `subject`.
+    pub fn of(context: &Context, own: Position, subject: Position) -> Self {
+        let roster = context.book.roster();
+        let is_leaf =
+            |depth: &u8| roster.live_under(Prefix::of(own, *depth)).len() <= context.leaf_members();
+        let mut depth = (0..64).find(is_leaf).unwrap_or(0);
+        loop {
+            let position =
+                Position(Prefix::of(own, depth).first().0 | subject.0 & u64::MAX >> depth);
+            if depth == 0 || !roster.group(position).contains(&context.key) {
+                let wait = WAIT_PER_STEP * (1 + u32::from(depth.div_ceil(STEP_BITS)));
+                return Self { position, wait };
+            }
+            depth = depth.saturating_sub(STEP_BITS);
+        }
+    }
+}
