@@ -39,7 +39,8 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 const DEBT_PER_FAR_MESSAGE: Duration = Duration::from_millis(500);
 /// With more debt than this all such polls wait, and then share their messages.
 const FAR_DEBT_ALLOWED: Duration = Duration::from_secs(10);
-const MAX_FAR_DEBT: Duration = Duration::from_secs(25);
+/// That and a round which asks a whole leaf. A fact stays pending for about twice as long.
+const MAX_FAR_DEBT: Duration = Duration::from_secs(50);
 /// So many tries of a far poll that requests wait for go to the jury alone.
 const TRIES_AT_JURY: u32 = 3;
 /// The pause between two reviews of all scopes, for each pending fact. It bounds their share of a core.

@@ -39,7 +39,8 @@ fn a_certificate_that_fits_nowhere_costs_a_few_polls_each_and_few_turn_to_its_ju
     fleet.forge(jury[6], jury[0], &Message::News { fact, certificate, relay: None });
     fleet.run_until(seconds(3), |it| it.all_see(leaver, |stage| !stage.is_live()));
     assert!(fleet.counted("pending.certificate") >= NODES as u64 * 9 / 10);
-    let (all, most) = (polls.borrow().iter().sum::<usize>(), polls.take().into_iter().max());
+    let polls = polls.take();
+    let (all, most) = (polls.iter().sum::<usize>(), polls.into_iter().max());
     assert!(all <= 6 * NODES && most <= Some(NODES / 3), "{all} polls, {most:?} at one node");
 }
 
@@ -92,9 +93,10 @@ fn far_polls_that_go_unanswered_keep_to_their_rate() {
         fleet.forge(jury[0], asker, &Message::News { fact, certificate, relay: None });
         fleet.run_for(millis(400));
     }
-    fleet.run_for(seconds(36));
+    fleet.run_for(seconds(76));
     assert_eq!(fleet.counted("pending.certificate"), 10);
-    assert!((20..=150).contains(&*sent.borrow()), "{} polls in 40 s", sent.borrow());
+    // Two a second, the debt that is allowed, and a last round.
+    assert!((20..=160 + 20 + 80).contains(&*sent.borrow()), "{} polls in 80 s", sent.borrow());
 }
 
 #[test]
