@@ -11,6 +11,7 @@ use thistle_overlay::{Peer, Position, Seat, Stage};
 use thistle_protocol::{Levels, Network, reach};
 use thistle_ticket::Admission;
 
+use crate::voting::bans;
 use crate::{Commons, Departed, Providers};
 
 /// What an operator may choose.
@@ -34,6 +35,9 @@ pub struct Config {
     /// How many seats take an incarnation on one date. All nodes must agree on it. A simulator
     /// lowers it, to grow old with few changes.
     pub seats_per_date: usize,
+    /// For how long a seat that has equivocated stays out. A simulator lowers it, so that its few liars
+    /// can strike again.
+    pub ban: Duration,
     /// Says whose each address is.
     pub providers: Providers,
     /// This node's autonomous system, if that table lacks its address.
@@ -53,6 +57,7 @@ impl Default for Config {
             departed: None,
             small_fleet: 256,
             seats_per_date: 4096,
+            ban: bans::TERM,
             providers: Providers::default(),
             own_provider: None,
             levels: Levels::SPOKEN,

@@ -79,6 +79,10 @@ impl Trial {
         if shape.acts_large {
             config.membership.small_fleet = 0;
         }
+        // A liar that is out can break no rule, so most seeds let it return at once.
+        if shape.script.is_some() || seed % 8 != 3 {
+            config.membership.ban = Duration::ZERO;
+        }
         if shape.is_flooded {
             (config.lone_allowance, config.lone_entries) = (0, 4);
         }

@@ -181,7 +181,7 @@ impl Membership {
             company: None,
             book,
             pending: Pending::default(),
-            bans: Bans::load(store, now)?,
+            bans: Bans::load(store, now, config.ban)?,
             commons: config.commons,
             now,
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),

@@ -26,21 +26,22 @@ const ROW: &[u8] = b"bans";
 /// The bans of this node's own seat, and of those that it judges.
 #[derive(Default)]
 pub struct Bans {
+    term: Duration,
     ends: BTreeMap<PublicKey, Time>,
     /// The steps that were left of each. Time in which the node is down counts for nothing.
     saved: Vec<(PublicKey, u32)>,
 }
 
 impl Bans {
-    pub fn load(store: &dyn Store, now: Time) -> Result<Self, StoreError> {
+    pub fn load(store: &dyn Store, now: Time, term: Duration) -> Result<Self, StoreError> {
         let saved: Vec<(PublicKey, u32)> = store.load(tables::TRIALS, ROW)?.unwrap_or_default();
-        let end = |(key, steps): &(PublicKey, u32)| (*key, now + (STEP * *steps).min(TERM));
-        Ok(Self { ends: saved.iter().map(end).collect(), saved })
+        let end = |(key, steps): &(PublicKey, u32)| (*key, now + (STEP * *steps).min(term));
+        Ok(Self { term, ends: saved.iter().map(end).collect(), saved })
     }
 
     pub fn begin(&mut self, now: Time, key: PublicKey) {
         if self.ends.len() < MAX_BANS {
-            self.ends.insert(key, now + TERM);
+            self.ends.insert(key, now + self.term);
         }
     }
 
