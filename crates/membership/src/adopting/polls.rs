@@ -39,8 +39,8 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 const DEBT_PER_FAR_MESSAGE: Duration = Duration::from_millis(500);
 /// With more debt than this all such polls wait, and then share their messages.
 const FAR_DEBT_ALLOWED: Duration = Duration::from_secs(10);
-/// That and a round which asks a whole leaf. A fact stays pending for about twice as long.
-const MAX_FAR_DEBT: Duration = Duration::from_secs(50);
+/// That and a round which asks three groups.
+const MAX_FAR_DEBT: Duration = Duration::from_secs(21);
 /// So many tries of a far poll that requests wait for go to the jury alone.
 const TRIES_AT_JURY: u32 = 3;
 /// The pause between two reviews of all scopes, for each pending fact. It bounds their share of a core.
@@ -131,7 +131,7 @@ struct Poll {
     judged: Vec<Fact>,
     answers: BTreeMap<PublicKey, (Peer, Option<Agreement>)>,
     asked_at: Time,
-    /// It is far, and no request waits for it.
+    /// It is far, and neither a request waits for it nor a whole part of the fleet.
     can_wait: bool,
     begins_at: Time,
     tries: u32,
@@ -163,15 +163,14 @@ fn group_at(context: &Context, position: Position) -> Vec<Peer> {
 }
 
 impl Poll {
-    /// `lag` is for how long a missing fact may still come by itself.
-    fn new(context: &Context, question: Question, lag: Duration) -> Self {
+    fn new(context: &Context, question: Question) -> Self {
         let scope = question.scope;
         let since = context.pending.under(scope).map(|entry| entry.since).min();
         // Those who confirmed a rumour can answer at once.
         let upstream = upstream(context, scope);
-        let can_wait = upstream.is_some();
+        let can_wait = upstream.as_ref().is_some_and(|it| !it.is_jury);
         let upstream = upstream.filter(|_| !has_rumours(context, scope));
-        let begins_at = since.zip(upstream).map(|(since, upstream)| since + lag + upstream.wait);
+        let begins_at = since.zip(upstream).map(|(since, upstream)| since + upstream.wait);
         Self {
             question,
             groups: Vec::new(),
@@ -225,7 +224,7 @@ impl Poll {
         let is_near = facts.iter().any(|fact| book.is_near(fact.position()));
 
         let upstream = upstream(context, scope).filter(|_| !with_contacts);
-        self.can_wait = upstream.is_some() && !is_urgent;
+        self.can_wait = upstream.as_ref().is_some_and(|it| !it.is_jury) && !is_urgent;
         if let Some(upstream) = upstream.as_ref().filter(|_| !is_urgent) {
             self.groups = self.far_groups(context, upstream.position, round);
         } else if let Some(fact) =
@@ -310,7 +309,7 @@ pub struct Polls {
 
 impl Polls {
     /// Keeps one poll for each widest scope with pending facts.
-    fn review(&mut self, context: &mut Context, lag: Duration) {
+    fn review(&mut self, context: &mut Context) {
         let mut scopes: Vec<Prefix> = Vec::new();
         for position in context.pending.under(Prefix::ROOT).map(|entry| entry.fact.position()) {
             if scopes.last().is_none_or(|last| !last.contains(position)) {
@@ -325,7 +324,7 @@ impl Polls {
             let kept = polls.remove(&scope).filter(|poll| poll.question.is_current(context));
             let poll = kept.or_else(|| {
                 let id = context.random.random();
-                Some(Poll::new(context, Question::new(context, id, scope)?, lag))
+                Some(Poll::new(context, Question::new(context, id, scope)?))
             });
             self.polls.extend(poll.map(|poll| (poll.question.id, poll)));
         }
@@ -337,13 +336,12 @@ impl Polls {
         context: &mut Context,
         gossip: &Gossip,
         with_contacts: bool,
-        lag: Duration,
     ) -> Vec<(Peer, Prefix)> {
         let now = context.now;
         if now >= self.next_review && std::mem::take(&mut context.pending.has_changed) {
             self.next_review = now + PAUSE_PER_FACT * context.pending.len() as u32;
             proof::adopt_fitting(context);
-            self.review(context, lag);
+            self.review(context);
         }
         let (mut questions, mut informers) = (BTreeMap::<Peer, Vec<Question>>::new(), Vec::new());
         let (mut tried, mut round, mut far_messages) = (Vec::new(), None, 0);

@@ -35,8 +35,6 @@ const MAX_PER_INFORMER: usize = 16;
 /// The same for an informer that may send in bulk: a whole roster of 40,000.
 const MAX_PER_BULK_INFORMER: usize = 256;
 const MAX_INQUIRIES: usize = 512;
-/// A few far facts that a routine comparison finds are as a rule on their way, and come within this time.
-const TREE_TAKES: Duration = Duration::from_secs(1);
 /// A list of this many rumours is not asked about twice at once.
 const LONG_LIST: usize = 8;
 
@@ -217,16 +215,7 @@ impl Inquiries {
             groups,
             deadline: context.now,
         };
-        let is_far = |(fact, _): &(Fact, usize)| !context.book.is_near(fact.position());
-        if inquiry.can_wait
-            && !context.is_small_fleet()
-            && inquiry.rumours.len() < LONG_LIST
-            && inquiry.rumours.iter().all(is_far)
-        {
-            inquiry.deadline = context.now + TREE_TAKES;
-        } else {
-            inquiry.ask_next(context, &mut self.pace);
-        }
+        inquiry.ask_next(context, &mut self.pace);
         self.open.push(inquiry);
     }
 

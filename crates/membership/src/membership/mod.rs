@@ -644,9 +644,7 @@ impl Membership {
 
     fn poll(&mut self) {
         let with_contacts = self.needs_contacts();
-        let lag = self.spread.bulletins.lag(&self.context);
-        for (peer, scope) in self.polls.advance(&mut self.context, &self.gossip, with_contacts, lag)
-        {
+        for (peer, scope) in self.polls.advance(&mut self.context, &self.gossip, with_contacts) {
             self.compare(Some(peer), scope);
         }
     }

@@ -69,11 +69,6 @@ impl Bulletins {
         now < self.burst_until
     }
 
-    /// For how long a fact may trail a later one that came by other relays.
-    pub fn lag(&self, context: &Context) -> Duration {
-        if self.is_burst(context.now) { context.tick * GAP_TICKS } else { Duration::ZERO }
-    }
-
     /// Takes a fact that this node relays for `leaf`, and the surroundings that its certificate proves.
     pub fn add(&mut self, now: Time, leaf: Prefix, fact: Fact, among: Surroundings) {
         let untold = self.untold.entry(leaf).or_default();

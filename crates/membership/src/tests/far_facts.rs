@@ -74,7 +74,7 @@ fn neighbours_facts_that_bulletins_bring_in_the_wrong_order_need_no_poll() {
 fn far_polls_that_go_unanswered_keep_to_their_rate() {
     let mut fleet = Fleet::found_patient(NODES, 3);
     let members = fleet.numbers_of(fleet.roster().live());
-    let (asker, sent) = (members[0], Rc::new(RefCell::new(0)));
+    let (asker, sent) = (members[20], Rc::new(RefCell::new(0)));
     let counted = sent.clone();
     fleet.filter = Some(Box::new(move |from, _, message| match message {
         Message::AskMembers(_) if from == asker => {
@@ -96,7 +96,7 @@ fn far_polls_that_go_unanswered_keep_to_their_rate() {
     fleet.run_for(seconds(76));
     assert_eq!(fleet.counted("pending.certificate"), 10);
     // Two a second, the debt that is allowed, and a last round.
-    assert!((20..=160 + 20 + 80).contains(&*sent.borrow()), "{} polls in 80 s", sent.borrow());
+    assert!((20..=160 + 20 + 21).contains(&*sent.borrow()), "{} polls in 80 s", sent.borrow());
 }
 
 #[test]
