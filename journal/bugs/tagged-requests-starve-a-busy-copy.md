@@ -1,6 +1,6 @@
 # tagged-requests-starve-a-busy-copy
 
-**Fixed** before 0.7.0 was released.
+**Open** in part.
 
 **Found by** an independent tester (a model) of the fixes to wallets.
 
@@ -15,5 +15,7 @@
 **The second fix.** A head with the small records ahead of a large intent said that its writer was working or resting, so a rival took the turn before the piece was stored.
 The turn now stays *starting* until then. In six worlds the longest wait was 3.0 to 3.5 s. One of them had given 17.7 s just before, though with an older wallet.
 
-**Tests.** `copies_with_large_intents_get_their_turns_as_soon` in `crates/wallet/tests/wallet/turns.rs`, and
+**What is left.** In 20 longer worlds one wait was 9.4 s, where the test allows 8.2. Its cause was not traced.
+
+**Tests.** `copies_with_large_intents_get_their_turns_as_soon` in `crates/wallet/tests/wallet/turns.rs`, which is expected to fail and runs only with `--ignored`, and
 `small_entries_do_not_give_away_the_turn_that_a_large_one_waits_for` in `crates/log/tests/log/turns.rs`.

@@ -101,9 +101,13 @@ fn a_head_that_one_member_holds_is_open_until_a_leader_has_it_decided() {
 #[test]
 fn a_reader_that_bids_is_shown_what_is_open() {
     let world = &mut small_world();
-    let (first, second) = (Copy::new(world), Copy::new(world));
+    let (mut first, second) = (Copy::new(world), Copy::new(world));
     first.append_traceable(world, entry(0, 8));
     world.run_for(millis(2000));
+    // Its promise hides the votes.
+    first.restart(world);
+    first.timed(world, async |log| log.lead_early().await.unwrap());
+    world.crash(first.id);
     lose_heads_of(world, &second);
     let (reading, _) = second.timed(world, async |log| {
         let _appending = log.append(entry(1, 8));

@@ -166,6 +166,8 @@ fn a_bid_learns_that_another_copys_last_entry_is_decided() {
 fn a_promise_that_hides_the_votes_for_an_entry_is_soon_followed_by_a_head() {
     let (world, copy) = &mut far_world();
     copy.append_traceable(world, entry(0, 50));
+    // Within the same second its bid would keep the last one's rank, and be followed by a head for that.
+    world.run_for(millis(2000));
     copy.restart(world);
     copy.timed(world, async |log| log.lead_early().await.unwrap());
     world.run_for(millis(5500));
