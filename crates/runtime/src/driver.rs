@@ -250,10 +250,8 @@ impl Driver {
             self.open(machine, start, arrival);
         }
         let end = now() + STRANGER_TIME.max(self.last_work / 2);
-        let earlier = self.statistics.messages_received;
         for _ in 0..STRANGERS_PER_TURN {
-            let messages = self.statistics.messages_received - earlier;
-            let Some(arrival) = self.intake.pop_stranger(start, messages) else { break };
+            let Some(arrival) = self.intake.pop_stranger(start) else { break };
             self.open(machine, start, arrival);
             if now() >= end {
                 break;

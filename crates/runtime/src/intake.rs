@@ -25,10 +25,6 @@ pub(crate) const TRUSTED_PER_TURN: usize = 2_048;
 pub(crate) const STRANGERS_PER_TURN: usize = 2_048;
 /// The most that it takes from one bucket, so that a flood does not make every turn long.
 const BUCKET_PER_TURN: usize = 128;
-/// It takes more while the turn has few messages, since a spend and its settle can each be two datagrams. Otherwise
-/// an overload would queue here, where members drop different requests, and not in the machine, where they choose alike.
-const BUCKET_PER_SHORT_TURN: usize = 4 * BUCKET_PER_TURN;
-const SHORT_TURN_MESSAGES: u64 = 384;
 /// The most datagrams that wait, from each kind of peer: about 10 MiB each.
 const TRUSTED_WAITING: usize = 8_192;
 const STRANGERS_WAITING: usize = 8_192;
@@ -43,7 +39,7 @@ const STALE: Duration = Duration::from_millis(250);
 const BUCKETS: usize = u64::BITS as usize;
 const SPARE_BUFFERS: usize = 256;
 
-const _: () = assert!(BUCKET_PER_SHORT_TURN < STRANGERS_PER_TURN);
+const _: () = assert!(BUCKET_PER_TURN < STRANGERS_PER_TURN);
 
 pub(crate) struct Arrival {
     /// The key is only claimed.
@@ -175,11 +171,8 @@ impl Intake {
         self.trusted.pop_front()
     }
 
-    /// The next for a turn that has had so many `messages`.
-    pub fn pop_stranger(&mut self, now: Time, messages: u64) -> Option<Arrival> {
-        let rounds =
-            if messages < SHORT_TURN_MESSAGES { BUCKET_PER_SHORT_TURN } else { BUCKET_PER_TURN };
-        while self.busy_buckets != 0 && self.rounds < rounds {
+    pub fn pop_stranger(&mut self, now: Time) -> Option<Arrival> {
+        while self.busy_buckets != 0 && self.rounds < BUCKET_PER_TURN {
             let skipped = self.busy_buckets.rotate_right(self.next_bucket).trailing_zeros();
             let bucket = (self.next_bucket + skipped) % u64::BITS;
             let arrival = self.pop_bucket(bucket as usize, Bucket::pop_in_turn)?;
@@ -235,7 +228,7 @@ mod tests {
     fn strangers(intake: &mut Intake, now: Time) -> Vec<Arrival> {
         from_fn(|| {
             intake.begin_turn(now);
-            intake.pop_stranger(now, 0)
+            intake.pop_stranger(now)
         })
         .collect()
     }
@@ -247,11 +240,8 @@ mod tests {
             let address = ([0x2001, 0xdb8, 1, number, 0, 0, 0, number], 1).into();
             intake.push(Peer { address, ..peer(1) }, false, None, Time(0), b"flood");
         }
-        for (messages, most) in [(SHORT_TURN_MESSAGES, BUCKET_PER_TURN), (0, BUCKET_PER_SHORT_TURN)]
-        {
-            intake.begin_turn(Time(0));
-            assert_eq!(from_fn(|| intake.pop_stranger(Time(0), messages)).count(), most);
-        }
+        intake.begin_turn(Time(0));
+        assert_eq!(from_fn(|| intake.pop_stranger(Time(0))).count(), BUCKET_PER_TURN);
         assert_eq!(intake.next_deadline(), Some(Time(0)));
     }
 
