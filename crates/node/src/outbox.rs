@@ -1,7 +1,9 @@
 //! Messages on their way out, and the rule that nothing is promised before it is durable.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
+use foldhash::HashMap;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_overlay::{GroupId, Peer};
@@ -68,7 +70,7 @@ pub(crate) struct Outbox {
     quiet: VecDeque<(Peer, Message)>,
     quiet_ready: usize,
     unsigned: Vec<(Asker, Unsigned)>,
-    signed: Recent<(Statement, bool), Box<Acknowledgement>>,
+    signed: Recent<(Statement, bool), Rc<Acknowledgement>>,
 }
 
 impl Outbox {
@@ -142,7 +144,7 @@ impl Outbox {
         let unsigned = std::mem::take(&mut self.unsigned);
         let signed =
             self.sign(network, secret, own, unsigned.iter().flat_map(|(_, it)| it.pledges()));
-        let sign = |pledge: Pledge| signed[&name(&pledge)].clone();
+        let sign = |pledge: Pledge| Box::new(Acknowledgement::clone(&signed[&name(&pledge)]));
         for (asker, unsigned) in unsigned {
             let (group, body) = match unsigned {
                 Unsigned::Acknowledged(it) => (it.statement().group, Reply::Acknowledged(sign(it))),
@@ -161,22 +163,23 @@ impl Outbox {
         secret: &SecretKey,
         own: &mut Signatures,
         pledges: impl Iterator<Item = Pledge>,
-    ) -> BTreeMap<(Statement, bool), Box<Acknowledgement>> {
-        let (mut all, mut new) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    ) -> HashMap<(Statement, bool), Rc<Acknowledgement>> {
+        let (mut all, mut new) = (HashMap::default(), BTreeMap::<_, Vec<_>>::new());
         for pledge in pledges {
             if let Some(earlier) = self.signed.get(&name(&pledge)) {
                 all.insert(name(&pledge), earlier.clone());
             } else {
-                new.entry(pledge.stage()).or_default().insert(name(&pledge));
+                new.entry(pledge.stage()).or_default().push(name(&pledge));
             }
         }
-        for (stage, names) in new {
-            let names = Vec::from_iter(names);
+        for (stage, mut names) in new {
+            names.sort_unstable();
+            names.dedup();
             let signed = Acknowledgement::sign_with_vouches(network, secret, stage, &names);
             for batch in signed.chunk_by(|one, next| one.signature == next.signature) {
                 own.note_own(batch[0].batch_item(network));
             }
-            for (name, signed) in names.into_iter().zip(signed.into_iter().map(Box::new)) {
+            for (name, signed) in names.into_iter().zip(signed.into_iter().map(Rc::new)) {
                 self.signed.insert(name, signed.clone());
                 all.insert(name, signed);
             }
