@@ -99,6 +99,7 @@ impl Records {
     }
 
     pub fn save_case(&mut self, case: Case) {
+        self.has_cases = Some(true);
         self.store.save(HEARSAY, &encode(&case.spend), &case.unsaved_before);
     }
 
@@ -200,6 +201,13 @@ impl Records {
         view: Option<Hash>,
         but: Option<ShortId>,
     ) -> Result<bool> {
+        if self.has_cases.is_none() {
+            let first = (Address(Hash::default()), ShortId([0; 16]));
+            self.has_cases = Some(!self.cases(first, |_, _| true)?.is_empty());
+        }
+        if self.has_cases == Some(false) {
+            return Ok(false);
+        }
         let is_here = |case: &Case| case.spend.0 == *address;
         let cases = self.cases((*address, ShortId([0; 16])), |case, _| !is_here(case))?;
         let mut is_open = false;
@@ -212,5 +220,31 @@ impl Records {
             }
         }
         Ok(is_open)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::hash;
+    use thistle_money::NetworkId;
+    use thistle_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn a_case_is_seen_after_a_time_without_any_and_after_a_restart() {
+        let disk = MemoryStore::new();
+        let open = || Records::open(Box::new(disk.clone()), NetworkId(hash("net", &0))).unwrap();
+        let (mut records, address) = (open(), Address(hash("key", &0)));
+        let abstains = |records: &mut Records| {
+            records.question_cases(&address, Some(hash("view", &0)), None).unwrap()
+        };
+        assert!(!abstains(&mut records) && records.has_cases == Some(false));
+        records.save_case(Case { spend: (address, ShortId([1; 16])), unsaved_before: None });
+        assert!(abstains(&mut records));
+        records.age_cache();
+        assert!(abstains(&mut records));
+        records.sync().unwrap();
+        assert!(abstains(&mut open()));
     }
 }

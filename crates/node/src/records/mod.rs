@@ -92,6 +92,8 @@ pub(crate) struct Records {
     in_chunk: Option<Entry>,
     tickets: admissions::Tickets,
     pub news: hearsay::News,
+    /// Whether [`HEARSAY`] has rows, if that is known. A scan for each denial would read a block of each run.
+    has_cases: Option<bool>,
     witnesses: Witnesses,
 }
 
@@ -114,6 +116,7 @@ impl Records {
             in_chunk: None,
             tickets: Default::default(),
             news: Default::default(),
+            has_cases: None,
             witnesses: Witnesses::default(),
         };
         records.load_tickets()?;
@@ -256,6 +259,7 @@ impl Records {
     }
 
     pub fn age_cache(&mut self) {
+        self.has_cases = None;
         self.memo.get_mut().age();
         self.log.forget_newest();
     }
