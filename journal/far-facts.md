@@ -49,7 +49,7 @@ No run had a violation. Any change reshuffles such a run, so differences of a fa
 
 Work takes no time there, so the run shows neither a crowd at a jury nor the last three changes. Tests in `far_facts.rs` count those. The same run on 4,096 nodes did not end within 20 minutes of CPU.
 
-`thistle-lab outage --nodes 1024 --machines 16 --absent-s 90 --after-s 40 --seed 1` loses 64 nodes. Datagrams of polls for each node fell from 80 to 8, as first built, and the p99 stayed near 425 ms.
+`thistle-lab outage --nodes 1024 --machines 16 --absent-s 90 --after-s 40 --seed 1` loses 64 nodes. Datagrams of polls for each node fell from 80 to 23 (8 as first built), and the p99 was 427 and 411 ms.
 With `--machines 32 --absent-s 3`, 32 nodes restart together. Nobody is evicted, so that makes no fact, and costs 2 datagrams of juries for each node both before and after.
 
 ## What lost
