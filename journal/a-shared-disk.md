@@ -48,6 +48,8 @@ syncs over 60 times a second. We did not measure that price. A node at the full 
 
 Both designs are in `experiments/turns/quiet-gate-and-syncs.patch`, as `DISK=1` and `DISK=2` with `CAP=16`. It applies to `7efa01d`.
 
+[A later model](the-folders-sync.md) timed each step of a commit.
+
 ## Not built
 
 | Idea | Why not |
