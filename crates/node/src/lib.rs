@@ -58,8 +58,8 @@ pub use counters::Counters;
 pub use holdings::STANDBY_SLACK;
 pub use node::{Node, found};
 pub use records::{
-    ITEMS as RECORDS, holds_foreign_spends, is_anothers, is_of_earlier_release, stored_item,
-    stored_row,
+    Growth, ITEMS as RECORDS, holds_foreign_spends, is_anothers, is_of_earlier_release,
+    stored_item, stored_row,
 };
 pub use replication::{NEXT_IN_LINE_HASTE, planned_copy_time};
 pub use status::{Crowding, Phase, Stall, Status};

@@ -182,6 +182,11 @@ impl Node {
         self.stalls.listed()
     }
 
+    /// How much its records have grown.
+    pub fn growth(&self) -> crate::Growth {
+        self.shared.records.growth
+    }
+
     /// The level whose rules it follows.
     pub fn level(&self) -> Level {
         self.shared.membership.level()

@@ -172,7 +172,9 @@ impl Hooks for Lab {
         if now - self.dialled >= LOOK_PERIOD || kinds::take_news_from_outside() {
             self.dialled = now;
             let (fsyncs, agreements) = (thistle_store::syncs(), thistle_crypto::agreements());
-            let totals = Totals { turns: self.turns, fsyncs, agreements, ..Totals::of(driver) };
+            let thistle_node::Growth { added_bytes, freed_bytes } = Self::node(machine).growth();
+            let (turns, sent) = (self.turns, Totals::of(driver));
+            let totals = Totals { turns, fsyncs, agreements, added_bytes, freed_bytes, ..sent };
             self.dial.set(totals, Self::node(machine).causes());
         }
         let is_calm = self.told.is_sealed && version == self.looked.1;

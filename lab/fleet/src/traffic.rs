@@ -32,7 +32,7 @@ pub struct Traffic {
     pub causes: Kinds,
 }
 
-/// The last three count only for nodes.
+/// The last five count only for nodes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Totals {
     /// Messages, of which several may share a datagram.
@@ -51,6 +51,10 @@ pub struct Totals {
     pub fsyncs: u64,
     /// Diffie-Hellman secrets that were computed.
     pub agreements: u64,
+    /// Bytes of records that were stored.
+    pub added_bytes: u64,
+    /// Bytes of records that were replaced or deleted.
+    pub freed_bytes: u64,
 }
 
 impl Totals {
@@ -91,6 +95,8 @@ impl Traffic {
                 turns: total(|it| it.turns),
                 fsyncs: total(|it| it.fsyncs),
                 agreements: total(|it| it.agreements),
+                added_bytes: total(|it| it.added_bytes),
+                freed_bytes: total(|it| it.freed_bytes),
             },
             kinds: by_kind(&self.kinds, &other.kinds),
             from_outside: by_kind(&self.from_outside, &other.from_outside),

@@ -112,6 +112,8 @@ fn phones_are_billed_for_all_of_a_payment() {
         let sent = price["messages_by_kind"][kind].as_f64().unwrap_or_default();
         assert!(sent >= f64::from(groups * 7), "{kind} lacks some of {cause}: {price}");
     }
+    // Two spends and their settles take over 500 bytes at each member.
+    assert!(price["disk_bytes"].as_f64().unwrap() > 7.0 * 500.0, "{price}");
     // Each of two new keys meets at least one whole group.
     assert!(price["key_agreements"].as_f64().unwrap() >= 14.0, "{price}");
 }

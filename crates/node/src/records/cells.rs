@@ -172,7 +172,9 @@ impl Records {
                     }
                 }
                 Item::Spend(record) if record.is_marked() => {
-                    self.backing.count(&mut *self.store, -1)
+                    self.backing.count(&mut *self.store, -1);
+                    let row_bytes = encode(key).len() + row::write(self.network, item).len();
+                    self.growth.freed_bytes += row_bytes as u64;
                 }
                 Item::Spend(_) | Item::Slot(_) | Item::Admission(_) | Item::Word(_) => {}
             }

@@ -8,6 +8,7 @@ mod backing;
 mod cells;
 mod chunks;
 mod foreign;
+mod growth;
 mod hearsay;
 mod log;
 mod memo;
@@ -31,6 +32,7 @@ use self::backing::Backing;
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
 pub use self::foreign::is_anothers;
+pub use self::growth::Growth;
 pub(crate) use self::hearsay::{Case, MAX_QUESTIONED, SpendName};
 use self::log::Log;
 use self::memo::Memo;
@@ -81,6 +83,7 @@ pub(crate) struct Records {
     totals: Totals,
     saved_totals: Totals,
     backing: Backing,
+    pub growth: Growth,
     is_retiring: bool,
     /// The node runs on a copy, whose counter must stay where a juror's stamp can expose it.
     pub is_provisional: bool,
@@ -105,6 +108,7 @@ impl Records {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),
             is_provisional: false,
             backing: Backing::load(&*store)?,
+            growth: Growth::default(),
             store,
             network,
             totals,
@@ -212,18 +216,24 @@ impl Records {
         }
     }
 
-    fn put(&mut self, key: Key, item: &Item) {
-        self.store.put(ITEMS, &encode(&key), row::write(self.network, item));
+    /// Returns the size of its row, with the key.
+    fn put(&mut self, key: Key, item: &Item) -> u64 {
+        let (name, row) = (encode(&key), row::write(self.network, item));
+        let row_bytes = (name.len() + row.len()) as u64;
+        self.store.put(ITEMS, &name, row);
         let entry = Entry { key, version: item.version() };
         self.memo.get_mut().change(key, Some(entry.version));
         self.unsynced.insert(key.address);
         self.changes.push(entry);
-        self.totals.unbacked_bytes += unbacked_bytes(item);
+        let unbacked = unbacked_bytes(item);
+        self.totals.unbacked_bytes += unbacked;
+        self.growth.added_bytes += growth::lasting(key.kind, unbacked);
         if self.in_chunk != Some(entry) {
             self.memo.get_mut().note_held(&entry);
             self.append_to_log(entry);
         }
         self.note_progress();
+        row_bytes
     }
 
     /// Deletes an item of a released cell, which may have to be copied again one day.
@@ -237,11 +247,12 @@ impl Records {
         self.store.delete(ITEMS, &encode(key));
         self.memo.get_mut().change(*key, None);
         self.unsynced.insert(key.address);
-        self.refund(unbacked_bytes(item));
+        self.refund(key.kind, unbacked_bytes(item));
     }
 
-    fn refund(&mut self, bytes: u64) {
+    fn refund(&mut self, kind: Kind, bytes: u64) {
         self.totals.unbacked_bytes = self.totals.unbacked_bytes.saturating_sub(bytes);
+        self.growth.freed_bytes += growth::lasting(kind, bytes);
     }
 
     /// Has those who wait on an item look at it again, as if it had changed.

@@ -49,7 +49,7 @@ impl Records {
         let highest = promises.min_by_key(|promise| std::cmp::Reverse(promise.ballot));
         slot.promised = highest.filter(|promise| Some(promise.ballot) > slot.accepted_ballot());
         if ballots(&slot) != before {
-            self.refund(bytes);
+            self.refund(Kind::Slot, bytes);
             self.put(key(address), &Item::Slot(slot));
         }
     }

@@ -89,7 +89,8 @@ impl Records {
         if known == Some(SpendVersion::of(&record)) {
             return Ok(());
         }
-        if record.is_marked() && !known.is_some_and(|known| known.is_marked()) {
+        let is_newly_marked = record.is_marked() && !known.is_some_and(|known| known.is_marked());
+        if is_newly_marked {
             // A settle has no key, and so no slot.
             if !record.held.is_settle() {
                 self.drop_slot(&key.address)?;
@@ -97,7 +98,10 @@ impl Records {
             self.backing.count(&mut *self.store, 1);
         }
         self.note_ticket(&key.address, &record);
-        self.put(key, &Item::Spend(record));
+        let row_bytes = self.put(key, &Item::Spend(record));
+        if is_newly_marked {
+            self.growth.added_bytes += row_bytes;
+        }
         Ok(())
     }
 
