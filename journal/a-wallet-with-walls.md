@@ -23,7 +23,8 @@ no message's contents. The format pins moved to `books`, byte for byte. No step 
 
 The last step cannot keep every history. Waiters of different signals wake in another order, and one that reads the books now wakes at the
 write, not at the next notice. Five of the six tests send the same number of messages and bytes. The sixth, an old wallet's stored order, sends 4% more.
-To find a missing signal, a build also woke every waiter at every signal, and reported any that this set free. It reported none.
+To find a missing signal, a build also woke every waiter at every signal, and reported any that this set free. It reported none in 479 tests.
+In that build, one test of handovers failed with a payment of 22.5 round trips, so that test depends on the order of wakes.
 
 ## What the design had wrong
 
