@@ -28,6 +28,8 @@ pub(crate) struct Holdings {
     pub close: Vec<Cell>,
     /// Their present members.
     pub neighbours: BTreeSet<PublicKey>,
+    /// The same cells, cut by their present groups, each with its members.
+    pub groups: Vec<(Cell, Vec<PublicKey>)>,
     /// The cells in which it is a standby. Nobody waits for those.
     pub spare: Vec<Cell>,
     /// The parts of those in which it is next in line.
@@ -76,8 +78,10 @@ impl Holdings {
             chosen.acquaintances.extend(keys);
         }
         chosen.spare.truncate(MAX_CELLS.saturating_sub(chosen.close.len()));
-        for (_, group) in chosen.close.iter().flat_map(|cell| present_groups(shared, *cell)) {
-            chosen.neighbours.extend(group.members().iter().map(|seat| seat.key));
+        for (cell, group) in chosen.close.iter().flat_map(|cell| present_groups(shared, *cell)) {
+            let members = Vec::from_iter(group.members().iter().map(|seat| seat.key));
+            chosen.neighbours.extend(&members);
+            chosen.groups.push((cell, members));
         }
         chosen.neighbours.remove(&shared.key);
         chosen.acquaintances.retain(|key| *key != shared.key && !chosen.neighbours.contains(key));
@@ -129,7 +133,7 @@ fn positions_with<'a>(seats: impl Iterator<Item = &'a Seat>, me: Position) -> Ve
 }
 
 /// The addresses of `cells` that are not in `taken`, as few disjoint cells.
-fn merged(cells: impl Iterator<Item = Cell>, taken: &[Cell]) -> Vec<Cell> {
+pub(crate) fn merged(cells: impl Iterator<Item = Cell>, taken: &[Cell]) -> Vec<Cell> {
     let mut whole: Vec<Cell> = Vec::new();
     for cell in cells {
         for mut piece in cell.without(taken.iter().chain(&whole).copied()) {

@@ -51,6 +51,13 @@ impl Pacer {
         let cost = Duration::from_secs(units as u64) / self.units_per_s;
         self.free_at = self.free_at.max(earliest) + cost;
     }
+
+    /// For work that does not wait for its turn. It adds to no debt, or enough of it would stop all that does wait.
+    pub fn charge_unpaced(&mut self, now: Time, units: usize) {
+        if self.is_free(now) {
+            self.charge(now, units);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -70,6 +77,19 @@ mod tests {
             }
         }
         pieces
+    }
+
+    #[test]
+    fn unpaced_work_beyond_the_budget_leaves_paced_work_its_turns() {
+        let (mut pacer, mut pieces) = (Pacer::new(4000), 0);
+        for now in (1..=1000).map(|step| Time(step * 100_000)) {
+            pacer.charge_unpaced(now, 1024);
+            if pacer.is_free(now + Duration::from_millis(99)) {
+                pacer.charge(pacer.free_at(), 1024);
+                pieces += 1;
+            }
+        }
+        assert!(pieces > 300, "{pieces}");
     }
 
     #[test]

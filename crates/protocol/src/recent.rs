@@ -48,6 +48,11 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.new.remove(key).or(old)
     }
 
+    /// How many it has taken since it last forgot any.
+    pub fn newer_count(&self) -> usize {
+        self.new.len()
+    }
+
     /// Forgets the older half. Twice over, this gives the memory of a burst back.
     pub fn age(&mut self) {
         self.old = std::mem::take(&mut self.new);

@@ -211,6 +211,41 @@ pub struct Entry {
     pub version: Version,
 }
 
+impl Entry {
+    /// Stands for all of it.
+    pub fn digest(&self) -> Hash {
+        hash("thistle/entry", self)
+    }
+}
+
+/// Makes one reader's tags. Whoever lacks it cannot aim two entries at one tag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Salt(pub u64);
+
+impl Salt {
+    /// Names the entry with `digest` among those that the reader has lately held.
+    pub fn tag(self, digest: &Hash) -> u32 {
+        (Position::of(digest).0.wrapping_mul(self.0 | 1) >> 32) as u32
+    }
+}
+
+/// Entries in 4 bytes each. A tag only finds an entry, and the digest proves that it is the right one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tagged {
+    /// By the reader's [`Salt`].
+    pub tags: Vec<u32>,
+    /// Of the entries' digests, in the same order.
+    pub digest: Hash,
+}
+
+impl Tagged {
+    /// Names the entries that have `digests`.
+    pub fn of(salt: Salt, digests: &[Hash]) -> Self {
+        let tags = digests.iter().map(|digest| salt.tag(digest)).collect();
+        Self { tags, digest: hash("thistle/tagged", digests) }
+    }
+}
+
 /// A place in one node's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
@@ -303,6 +338,34 @@ pub enum Query {
     Keep(Vec<Record>),
     /// Asks whether spends can have been saved in earlier views. Gets [`Answer::Recalled`].
     Recall(Vec<Question>),
+    /// From level 2: as [`Self::Tail`], but it may get [`Answer::Brief`].
+    Brief {
+        /// Where to go on from.
+        after: Cursor,
+        /// Only entries in these cells.
+        cells: Vec<Cell>,
+        /// As in [`Self::Tail`].
+        is_urgent: bool,
+        /// As in [`Self::Tail`].
+        wants_feed: bool,
+        /// Clients write to the asker too in these cells, so a tag will do for any but the newest entries.
+        served: Vec<Cell>,
+        /// For the tags.
+        salt: Salt,
+    },
+    /// From level 2: the page of an [`Answer::Brief`] again, since the asker lacks some of its tags. Gets [`Answer::Tail`].
+    Rest {
+        /// Where the page began.
+        after: Cursor,
+        /// How many entries lay before its end.
+        until: u64,
+        /// Only entries in these cells.
+        cells: Vec<Cell>,
+        /// What to leave out, if its digest is right.
+        held: Tagged,
+        /// For the tags.
+        salt: Salt,
+    },
 }
 
 /// Whether one spend can have been saved before the asker's view.
@@ -394,5 +457,18 @@ pub enum Answer {
         /// `None` where it has another view than the asker.
         #[borsh(deserialize_with = "crate::bounded::first::<MAX_PAGE_ENTRIES, _>")]
         spends: Vec<Option<Recollection>>,
+    },
+    /// From level 2: as [`Self::Tail`], with tags for the entries that the asker most likely holds.
+    Brief {
+        /// Those.
+        tagged: Tagged,
+        /// The other entries.
+        entries: Vec<Entry>,
+        /// As in [`Self::Tail`].
+        chunks: Vec<Chunk>,
+        /// Where it ends.
+        end: Cursor,
+        /// The page was full, so ask again at once.
+        more: bool,
     },
 }

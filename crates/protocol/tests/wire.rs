@@ -329,6 +329,23 @@ impl Samples {
         answers.into_iter().chain([query]).collect()
     }
 
+    fn tags(&self) -> Vec<replication::Message> {
+        let key = Key { address: self.spend.address(), kind: Kind::Spend };
+        let entry = Entry { key, version: Item::Spend(self.record.clone()).version() };
+        let (after, salt) =
+            (Cursor { log: 3, entries: 4 }, replication::Salt(0x0123_4567_89ab_cdef));
+        let cells = || vec![thistle_overlay::Cell::new(5 << 60, 1 << 60)];
+        let tagged = || replication::Tagged::of(salt, &[entry.digest()]);
+        let (is_urgent, wants_feed) = (true, false);
+        let poll =
+            Query::Brief { after, cells: cells(), is_urgent, wants_feed, served: cells(), salt };
+        let rest = Query::Rest { after, until: 5, cells: cells(), held: tagged(), salt };
+        let (entries, chunks) = (vec![entry], Vec::new());
+        let body = Answer::Brief { tagged: tagged(), entries, chunks, end: after, more: true };
+        let page = replication::Message::Answer { id: 1, log: 3, drops: 2, body };
+        vec![replication::Message::Query(1, poll), page, replication::Message::Query(1, rest)]
+    }
+
     fn messages(&self) -> Vec<Message> {
         let group = self.acknowledgement.statement.group;
         let mut messages = Vec::new();
@@ -370,6 +387,7 @@ impl Samples {
         let (requests, replies) = self.settles();
         messages.extend(requests.into_iter().map(|body| Message::request(1, group, body)));
         messages.extend(replies.into_iter().map(|body| Message::Reply { id: 1, group, body }));
+        messages.extend(self.tags().into_iter().map(Message::Replication));
         messages.extend(self.hearsay().into_iter().map(Message::Replication));
         messages.push(Message::request(1, group, Request::SeatAt(Position(2))));
         messages.push(Message::Reply { id: 1, group, body: Reply::SeatAt(None) });

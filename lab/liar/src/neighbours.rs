@@ -81,13 +81,19 @@ impl Scene<'_> {
     fn false_answer(&self, id: u64, query: &Query) -> Answer {
         let end = self.log_end();
         match query {
-            Query::Tail { after: Some(after), cells, .. } if after.log == end.log => {
+            Query::Tail { after: Some(after), cells, .. }
+            | Query::Brief { after, cells, .. }
+            | Query::Rest { after, cells, .. }
+                if after.log == end.log =>
+            {
                 let more = self.tactic == Tactic::Stall;
                 let mut entries = self.false_entries(after.entries, cells);
                 entries.extend(self.junk_entries(id));
                 Answer::Tail { entries, chunks: Vec::new(), end, more }
             }
-            Query::Tail { .. } => Answer::Start(Cursor { entries: 0, ..end }),
+            Query::Tail { .. } | Query::Brief { .. } | Query::Rest { .. } => {
+                Answer::Start(Cursor { entries: 0, ..end })
+            }
             Query::Range { .. } => Answer::Range { entries: Vec::new(), through: None },
             &Query::Chunk { cell, after, wants_items } => {
                 let chunk = Chunk { cell, after, through: None, digest: Chunk::digest_of(&[]) };

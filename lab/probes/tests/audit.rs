@@ -59,17 +59,19 @@ fn vouch(world: &mut World, forged: &Spend) {
         assert!(world.step() && world.now() < PATIENCE, "the lie did not take");
         for (asker, liar, id, query) in queries.take() {
             // An answer counts only if it names the log that its asker follows.
-            if let Query::Tail { after: Some(end), .. } = &query {
+            if let Query::Tail { after: Some(end), .. } | Query::Brief { after: end, .. } = &query {
                 logs.insert(liar, end.log);
             }
             let Some(&log) = logs.get(&liar) else { continue };
             let body = match query {
-                Query::Tail { after: Some(end), .. } => Answer::Tail {
-                    chunks: Vec::new(),
-                    entries: vec![Entry { key, version: Version::Spend(version) }],
-                    end,
-                    more: false,
-                },
+                Query::Tail { after: Some(end), .. } | Query::Brief { after: end, .. } => {
+                    Answer::Tail {
+                        chunks: Vec::new(),
+                        entries: vec![Entry { key, version: Version::Spend(version) }],
+                        end,
+                        more: false,
+                    }
+                }
                 Query::Fetch(_) => Answer::Items(vec![Some(Item::Spend(record.clone()))]),
                 Query::Describe(_) => Answer::Versions(vec![Some(version)]),
                 _ => continue,

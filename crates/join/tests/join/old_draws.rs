@@ -94,7 +94,10 @@ impl OldJoin {
         let page = caught.clone();
         let filter = world.filter(move |envelope| match &envelope.message {
             Message::Replication(
-                it @ replication::Message::Answer { body: Answer::Tail { .. }, .. },
+                it @ replication::Message::Answer {
+                    body: Answer::Tail { .. } | Answer::Brief { .. },
+                    ..
+                },
             ) if (envelope.from, envelope.to) == (liar, reader) => {
                 page.replace(Some(it.clone()));
                 Verdict::Drop
@@ -104,7 +107,10 @@ impl OldJoin {
         assert!(world.run_until(SCENE, |_| caught.borrow().is_some()));
         world.lift(filter);
         let mut page = caught.take().unwrap();
-        let replication::Message::Answer { body: Answer::Tail { entries, .. }, .. } = &mut page
+        let replication::Message::Answer {
+            body: Answer::Tail { entries, .. } | Answer::Brief { entries, .. },
+            ..
+        } = &mut page
         else {
             unreachable!()
         };

@@ -190,7 +190,7 @@ impl Rulings {
     }
 
     fn start_round(&mut self, shared: &mut Shared, open_cases: Vec<OpenCase>) -> Result {
-        shared.pacer.charge(shared.now, COST * open_cases.len());
+        shared.pacer.charge_unpaced(shared.now, COST * open_cases.len());
         let questions = Vec::from_iter(open_cases.iter().map(|open_case| open_case.question));
         let (id, (since, own)) = (shared.request_id(), recall(shared, &questions)?);
         let (open_cases, asked) =

@@ -4,14 +4,15 @@
 //! counts as one entry, and has a row of its own, whose key ends in [`CHUNK_ROW`].
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::slice;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use thistle_crypto::Hash;
 use thistle_overlay::Cell;
 use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
-use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Kind};
+use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Kind, Salt, Tagged};
 use thistle_protocol::{Time, position_of};
 use thistle_store::{StoreExt, decode};
 
@@ -24,6 +25,8 @@ const FAR_BEHIND_ENTRIES: u64 = KEPT_ENTRIES / 32;
 const TRIM_STEP_ENTRIES: u64 = 1024;
 const MAX_ROW_ENTRIES: usize = 128;
 const CHUNK_ROW: u8 = 1;
+/// Their tags go without a stream.
+const BRIEF_PAGE_ENTRIES: usize = 2 * MAX_PAGE_ENTRIES;
 /// The most entries read for one page, in or out of the asker's cells.
 const MAX_READ_ENTRIES: u64 = 8192;
 /// Younger entries are most likely on their way to the neighbour anyway.
@@ -38,15 +41,49 @@ const _: () = assert!(NEWEST_ENTRIES as u64 <= KEPT_ENTRIES);
 #[derive(Default)]
 pub(super) struct Log {
     unwritten: Vec<Entry>,
-    /// A copy of the log's end, back to the last chunk at most.
-    newest: VecDeque<Entry>,
+    /// A copy of the log's end, back to the last chunk at most, with each entry's digest.
+    newest: VecDeque<(Entry, Hash)>,
+    /// How many entries have come since it was last aged.
+    young: usize,
     /// Where the log ended at some recent times.
     marks: VecDeque<(Time, u64)>,
 }
 
 impl Log {
-    pub fn forget_newest(&mut self) {
-        self.newest = VecDeque::new();
+    /// Forgets the entries that were there when it was last aged.
+    pub fn age(&mut self) {
+        self.newest.drain(..self.newest.len().saturating_sub(std::mem::take(&mut self.young)));
+        self.newest.shrink_to(2 * self.newest.len());
+    }
+}
+
+/// How a page names its entries.
+#[derive(Clone, Copy)]
+pub(crate) enum Form<'a> {
+    Whole,
+    /// By tags in `served`, but for the newest.
+    Brief {
+        served: &'a [Cell],
+        salt: Salt,
+    },
+    /// It ends at `until`, and leaves out those that are `held`.
+    Rest {
+        until: u64,
+        held: &'a Tagged,
+        salt: Salt,
+    },
+}
+
+struct Listed {
+    entry: Entry,
+    /// Where its row ends in the log.
+    number: u64,
+    digest: Option<Hash>,
+}
+
+impl Listed {
+    fn digest(&self) -> Hash {
+        self.digest.unwrap_or_else(|| self.entry.digest())
     }
 }
 
@@ -54,7 +91,7 @@ impl Log {
 /// says it all, so the others take no room.
 #[derive(Default)]
 struct Latest {
-    entries: Vec<Option<Entry>>,
+    entries: Vec<Option<Listed>>,
     places: HashMap<Key, usize>,
     has_slots: bool,
 }
@@ -64,19 +101,28 @@ impl Latest {
         self.places.len()
     }
 
-    fn push(&mut self, entry: Entry) {
-        let Entry { key, version } = entry;
+    fn push(&mut self, listed: Listed) {
+        let Entry { key, version } = listed.entry;
         self.has_slots |= key.kind == Kind::Slot;
         let ends_slot = self.has_slots && version.spend().is_some_and(|spend| spend.is_marked());
         let slot = ends_slot.then(|| self.places.remove(&Key { kind: Kind::Slot, ..key }));
         for place in self.places.insert(key, self.entries.len()).into_iter().chain(slot.flatten()) {
             self.entries[place] = None;
         }
-        self.entries.push(Some(entry));
+        self.entries.push(Some(listed));
     }
 
-    fn newest_first(self) -> Vec<Entry> {
-        self.entries.into_iter().rev().flatten().collect()
+    /// The entries that are not tagged, and the digests of those that are. The newest come first.
+    fn split(&self, is_tagged: impl Fn(&Listed) -> bool) -> (Vec<Entry>, Vec<Hash>) {
+        let (mut entries, mut digests) = (Vec::new(), Vec::new());
+        for listed in self.entries.iter().rev().flatten() {
+            if is_tagged(listed) {
+                digests.push(listed.digest())
+            } else {
+                entries.push(listed.entry)
+            }
+        }
+        (entries, digests)
     }
 }
 
@@ -86,7 +132,10 @@ impl Records {
         if self.log.newest.len() == NEWEST_ENTRIES {
             self.log.newest.pop_front();
         }
-        self.log.newest.push_back(entry);
+        let digest = entry.digest();
+        self.known.insert(digest);
+        self.log.newest.push_back((entry, digest));
+        self.log.young += 1;
         self.log.unwritten.push(entry);
         if self.log.unwritten.len() == MAX_ROW_ENTRIES {
             self.flush_log();
@@ -95,7 +144,7 @@ impl Records {
 
     pub(super) fn append_chunk_to_log(&mut self, chunk: &Chunk) {
         self.flush_log();
-        self.log.forget_newest();
+        self.log.newest.clear();
         self.totals.log_end += 1;
         let key = [&self.totals.log_end.to_be_bytes()[..], &[CHUNK_ROW]].concat();
         self.store.save(LOG, &key, chunk);
@@ -156,7 +205,7 @@ impl Records {
     pub fn newest_entries(&self, after: &mut u64) -> impl Iterator<Item = &Entry> + use<'_> {
         let count = self.totals.log_end.saturating_sub(*after) as usize;
         *after = self.totals.log_end;
-        self.log.newest.range(self.log.newest.len().saturating_sub(count)..)
+        self.log.newest.range(self.log.newest.len().saturating_sub(count)..).map(|(entry, _)| entry)
     }
 
     /// The next page of the log for a neighbour that has read up to `after`.
@@ -165,6 +214,7 @@ impl Records {
         after: Option<Cursor>,
         cells: &[Cell],
         is_urgent: bool,
+        form: Form,
     ) -> Result<Answer> {
         let end = self.log_end();
         let kept = self.totals.log_start..=end.entries;
@@ -173,50 +223,89 @@ impl Records {
         else {
             return Ok(Answer::Start(end));
         };
-        let settled = self.log.marks.front().filter(|_| !is_urgent);
-        let goal = settled.map_or(end.entries, |(_, entries)| *entries);
-        let (mut entries, mut chunks, mut reached) = (Latest::default(), Vec::new(), after.entries);
+        let settled = self.log.marks.front().map_or(end.entries, |(_, entries)| *entries);
+        let goal = match form {
+            Form::Rest { until, .. } => until.min(end.entries),
+            _ if is_urgent => end.entries,
+            _ => settled,
+        };
         // Saturated nodes write more than a page in each round trip. The reader would fall off the
         // log, and then compare all its cells when it can least afford to.
         let is_far_behind = goal.saturating_sub(after.entries) > FAR_BEHIND_ENTRIES;
         // A quiet log is read rarely, so a hearing early in a burst finds seconds of it unread.
-        let most =
-            if is_far_behind || is_urgent { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
-        let mut take = |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
+        let most = match form {
+            Form::Whole if !is_far_behind && !is_urgent => MAX_PAGE_ENTRIES,
+            Form::Brief { .. } if !is_far_behind && !is_urgent => BRIEF_PAGE_ENTRIES,
+            _ => MAX_LONG_PAGE_ENTRIES,
+        };
+        let (listed, chunks, reached) = self.read_log(after.entries..goal, cells, most)?;
+        let (end, more) = (Cursor { entries: reached, ..end }, reached < goal);
+        let (entries, digests) = match form {
+            Form::Whole => listed.split(|_| false),
+            Form::Brief { served, .. } => {
+                listed.split(|it| it.number <= settled && is_in(served, &it.entry))
+            }
+            Form::Rest { held, salt, .. } => {
+                let tags = HashSet::from_iter(&held.tags);
+                let parts = listed.split(|it| tags.contains(&salt.tag(&it.digest())));
+                if Tagged::of(salt, &parts.1) == *held { parts } else { listed.split(|_| false) }
+            }
+        };
+        Ok(match form {
+            Form::Brief { salt, .. } if !digests.is_empty() => {
+                Answer::Brief { tagged: Tagged::of(salt, &digests), entries, chunks, end, more }
+            }
+            _ => Answer::Tail { entries, chunks, end, more },
+        })
+    }
+
+    /// Up to `most` of the entries and chunks in `cells` that follow the start of `span`, and how far that got.
+    fn read_log(
+        &mut self,
+        Range { start, end: goal }: Range<u64>,
+        cells: &[Cell],
+        most: usize,
+    ) -> Result<(Latest, Vec<Chunk>, u64)> {
+        let (mut listed, mut chunks, mut reached) = (Latest::default(), Vec::new(), start);
+        let mut take = |row_end: u64, row: &[Entry], digest: Option<Hash>, chunk: Option<Chunk>| {
             let seen = row.len().saturating_sub((row_end - reached) as usize);
-            for entry in &row[seen..] {
-                if cells.iter().any(|cell| cell.contains(position_of(&entry.key.address))) {
-                    entries.push(*entry);
-                }
+            for entry in row[seen..].iter().filter(|entry| is_in(cells, entry)) {
+                listed.push(Listed { entry: *entry, number: row_end, digest });
             }
             let is_wanted =
                 |chunk: &Chunk| cells.iter().any(|cell| cell.intersection(chunk.cell).is_some());
             chunks.extend(chunk.filter(is_wanted));
             reached = row_end;
             // Chunks are larger than entries, and a long page of them would not fit a message.
-            let has_room = entries.len() + chunks.len() + MAX_ROW_ENTRIES <= most
+            let has_room = listed.len() + chunks.len() + MAX_ROW_ENTRIES <= most
                 && chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES;
-            has_room && reached < goal && reached - after.entries < MAX_READ_ENTRIES
+            has_room && reached < goal && reached - start < MAX_READ_ENTRIES
         };
-        if after.entries < goal {
+        if start < goal {
             self.flush_log();
             let newest = &self.log.newest;
-            match (newest.len() as u64).checked_sub(end.entries - after.entries) {
+            match (newest.len() as u64).checked_sub(self.totals.log_end - start) {
                 Some(first) => {
-                    let mut rows = (after.entries + 1..).zip(newest.range(first as usize..));
-                    rows.all(|(row_end, entry)| take(row_end, slice::from_ref(entry), None));
+                    let mut rows = (start + 1..).zip(newest.range(first as usize..));
+                    rows.all(|(end, (it, digest))| {
+                        take(end, slice::from_ref(it), Some(*digest), None)
+                    });
                 }
-                None => self.scan_log(after.entries, |row_end, key, row| {
+                None => self.scan_log(start, |row_end, key, row| {
                     Ok(match key.get(8) {
-                        Some(&CHUNK_ROW) => take(row_end, &[], Some(decode(LOG, row)?)),
-                        _ => take(row_end, &decode::<Vec<Entry>>(LOG, row)?, None),
+                        Some(&CHUNK_ROW) => take(row_end, &[], None, Some(decode(LOG, row)?)),
+                        _ => take(row_end, &decode::<Vec<Entry>>(LOG, row)?, None, None),
                     })
                 })?,
             }
         }
-        let end = Cursor { entries: reached, ..end };
-        Ok(Answer::Tail { entries: entries.newest_first(), chunks, end, more: reached < goal })
+        Ok((listed, chunks, reached))
     }
+}
+
+fn is_in(cells: &[Cell], entry: &Entry) -> bool {
+    let position = position_of(&entry.key.address);
+    cells.iter().any(|cell| cell.contains(position))
 }
 
 #[cfg(test)]
@@ -232,6 +321,7 @@ mod tests {
     use thistle_protocol::Mark;
 
     use super::*;
+    use crate::records::Known;
 
     const NETWORK: thistle_money::NetworkId =
         thistle_money::NetworkId(thistle_crypto::Hash([1; 32]));
@@ -258,7 +348,37 @@ mod tests {
             end: records.log_end(),
             more: false,
         };
-        assert_eq!(records.tail(Some(start), &[Cell::ALL], true), Ok(whole));
+        assert_eq!(records.tail(Some(start), &[Cell::ALL], true, Form::Whole), Ok(whole));
+    }
+
+    #[test]
+    fn an_entry_with_the_tag_of_a_known_one_is_not_taken_for_it() {
+        let (salt, mut seen) = (Salt(0x9e37_79b9_7f4a_7c15), HashMap::default());
+        let note = |number: u32| {
+            let (address, kind) = (Address(hash("entry", &number)), Kind::Note(NoteId([0; 16])));
+            Entry { key: Key { address, kind }, version: Version::Fixed }
+        };
+        let twin_of = |it: Entry| Some([seen.insert(salt.tag(&it.digest()), it)?, it]);
+        let ([held, twin], other) = ((1..).map(note).find_map(twin_of).unwrap(), note(0));
+        let mut known = Known::new(salt);
+        known.insert(held.digest());
+
+        let mut records = Records::open(Box::new(MemoryStore::new()), NETWORK).unwrap();
+        let mut rest_of = |entries: [Entry; 2]| {
+            let (start, all) = (Some(records.log_end()), &[Cell::ALL]);
+            entries.into_iter().for_each(|entry| records.append_to_log(entry));
+            let page = records.tail(start, all, false, Form::Brief { served: all, salt });
+            let Ok(Answer::Brief { tagged, end, .. }) = page else { panic!("{page:?}") };
+            let held = &known.find(&tagged.tags);
+            assert_ne!(*held, tagged);
+            let rest =
+                records.tail(start, all, false, Form::Rest { until: end.entries, held, salt });
+            let Ok(Answer::Tail { entries, .. }) = rest else { panic!("{rest:?}") };
+            entries
+        };
+        assert_eq!(rest_of([held, other]), [other]);
+        assert_eq!(rest_of([twin, other]), [other, twin]);
+        assert_eq!(rest_of([twin, twin]), [twin]);
     }
 
     #[test]
@@ -272,7 +392,7 @@ mod tests {
         }
         let mut page_after = |skipped, is_urgent| {
             let after = Cursor { entries: start.entries + skipped, ..start };
-            let page = records.tail(Some(after), &[Cell::ALL], is_urgent).unwrap();
+            let page = records.tail(Some(after), &[Cell::ALL], is_urgent, Form::Whole).unwrap();
             assert!(borsh::object_length(&page).unwrap() < MAX_MESSAGE_BYTES);
             let Answer::Tail { entries, .. } = page else { panic!("{page:?}") };
             entries.len()

@@ -1,21 +1,17 @@
 //! What a node remembers of its latest items, so that a payment reads the disk once or twice.
 
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hasher};
 
 use thistle_crypto::Hash;
 use thistle_money::Address;
 use thistle_protocol::Recent;
 use thistle_protocol::inbox::NoteId;
-use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
+use thistle_protocol::replication::{Key, Kind, SpendVersion, Version};
 
 /// Enough for the writes in flight and their parents, and small enough for a processor's cache.
 const VERSIONS: usize = 3584;
 /// Enough for the last four seconds of a saturated node, so that a backlog's parents need no disk.
 const SAVED: usize = 56 * 1024;
-/// Enough for the changes of a saturated node's last seven seconds, which its neighbours' logs repeat.
-/// A reader that is further behind asks the disk about each entry, and so falls further behind.
-const ENTRIES: usize = 224 * 1024;
 
 /// Enough for the chunks that neighbours ask about in several seconds, which their logs then name.
 const CHUNKS: usize = 7168;
@@ -33,15 +29,11 @@ pub(super) struct Memo {
     /// Spends that were saved here lately. It is too large for a processor's cache, so it comes second.
     saved: Recent<Address, SpendVersion>,
     others: Recent<Key, Option<Version>>,
-    /// Entries that this node has held, by a hash that nobody else can compute.
-    held: Recent<u64, ()>,
     /// The digests of chunks that it has held.
     chunks: Recent<Hash, ()>,
     /// All the ids in some inboxes.
     small_inboxes: Recent<Address, BTreeSet<NoteId>>,
     large_inboxes: Recent<Address, BTreeSet<NoteId>>,
-    hasher: DefaultHasher,
-    encoded: Vec<u8>,
 }
 
 impl Memo {
@@ -50,12 +42,9 @@ impl Memo {
             spends: Recent::new(VERSIONS),
             saved: Recent::new(SAVED),
             others: Recent::new(VERSIONS),
-            held: Recent::new(ENTRIES),
             chunks: Recent::new(CHUNKS),
             small_inboxes: Recent::new(SMALL_INBOXES),
             large_inboxes: Recent::new(LARGE_INBOXES),
-            hasher: std::hash::BuildHasher::build_hasher(&std::hash::RandomState::new()),
-            encoded: Vec::new(),
         }
     }
 
@@ -114,28 +103,6 @@ impl Memo {
         }
     }
 
-    fn fingerprint(&mut self, entry: &Entry) -> u64 {
-        self.encoded.clear();
-        borsh::to_writer(&mut self.encoded, entry).expect("encoding into memory cannot fail");
-        let mut hasher = self.hasher.clone();
-        hasher.write(&self.encoded);
-        hasher.finish()
-    }
-
-    pub fn note_held(&mut self, entry: &Entry) {
-        let fingerprint = self.fingerprint(entry);
-        self.held.insert(fingerprint, ());
-    }
-
-    /// Items only merge upward, so an entry once held has nothing to teach until its cell is dropped.
-    pub fn remove_held(&mut self, entries: &mut Vec<Entry>) {
-        // In a loop of their own, the lookups wait for memory together and not in turn.
-        let fingerprints: Vec<u64> = entries.iter().map(|entry| self.fingerprint(entry)).collect();
-        let is_new: Vec<bool> = fingerprints.iter().map(|it| self.held.get(it).is_none()).collect();
-        let mut is_new = is_new.into_iter();
-        entries.retain(|_| is_new.next() == Some(true));
-    }
-
     pub fn note_chunk(&mut self, digest: Hash) {
         self.chunks.insert(digest, ());
     }
@@ -144,16 +111,14 @@ impl Memo {
         self.chunks.get(digest).is_some()
     }
 
-    pub fn forget_held(&mut self) {
+    pub fn forget_chunks(&mut self) {
         self.chunks = Recent::new(CHUNKS);
-        self.held = Recent::new(ENTRIES);
     }
 
     pub fn age(&mut self) {
         self.spends.age();
         self.saved.age();
         self.others.age();
-        self.held.age();
         self.chunks.age();
         self.small_inboxes.age();
         self.large_inboxes.age();

@@ -10,6 +10,7 @@ mod chunks;
 mod foreign;
 mod growth;
 mod hearsay;
+mod known;
 mod log;
 mod memo;
 pub(crate) mod migrate;
@@ -34,6 +35,8 @@ pub(crate) use self::foreign::claim;
 pub use self::foreign::is_anothers;
 pub use self::growth::Growth;
 pub(crate) use self::hearsay::{Case, MAX_QUESTIONED, SpendName};
+pub(crate) use self::known::Known;
+pub(crate) use self::log::Form;
 use self::log::Log;
 use self::memo::Memo;
 pub use self::migrate::{holds_foreign_spends, is_of_earlier_release};
@@ -89,6 +92,7 @@ pub(crate) struct Records {
     pub is_provisional: bool,
     log: Log,
     memo: RefCell<Memo>,
+    pub known: Known,
     unsynced: HashSet<Address>,
     changes: Vec<Entry>,
     /// What the chunk that is being taken says of the item that is being merged.
@@ -115,6 +119,7 @@ impl Records {
             saved_totals: totals,
             log: Log::default(),
             memo: RefCell::new(Memo::new()),
+            known: Known::new(Default::default()),
             unsynced: HashSet::default(),
             changes: Vec::new(),
             in_chunk: None,
@@ -191,11 +196,6 @@ impl Records {
         Ok(version)
     }
 
-    /// Removes the entries that this node remembers having held, which needs no disk.
-    pub fn remove_held(&mut self, entries: &mut Vec<Entry>) {
-        self.memo.get_mut().remove_held(entries);
-    }
-
     /// Whether a neighbour that holds `entry` has something that this node lacks.
     pub fn lacks(&self, entry: &Entry) -> Result<bool> {
         let Entry { key, version } = entry;
@@ -229,7 +229,6 @@ impl Records {
         self.totals.unbacked_bytes += unbacked;
         self.growth.added_bytes += growth::lasting(key.kind, unbacked);
         if self.in_chunk != Some(entry) {
-            self.memo.get_mut().note_held(&entry);
             self.append_to_log(entry);
         }
         self.note_progress();
@@ -238,7 +237,8 @@ impl Records {
 
     /// Deletes an item of a released cell, which may have to be copied again one day.
     fn delete(&mut self, key: &Key, item: &Item) {
-        self.memo.get_mut().forget_held();
+        self.memo.get_mut().forget_chunks();
+        self.known.forget();
         self.retire(key, item);
     }
 
@@ -272,7 +272,8 @@ impl Records {
     pub fn age_cache(&mut self) {
         self.has_cases = None;
         self.memo.get_mut().age();
-        self.log.forget_newest();
+        self.known.age();
+        self.log.age();
     }
 
     pub fn sync(&mut self) -> Result {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use thistle_crypto::{PublicKey, hash};
 use thistle_overlay::{Cell, Peer, Position};
 use thistle_protocol::Time;
-use thistle_protocol::replication::Cursor;
+use thistle_protocol::replication::{Cursor, Salt};
 
 use super::MAX_LINKS;
 use crate::Config;
@@ -41,12 +41,20 @@ pub(super) fn next_id(id: u64, end: Cursor) -> u64 {
     Position::of(&hash("thistle/next-page", &(id, end))).0
 }
 
+/// The id of the question for the rest of the page with `id`.
+pub(super) fn rest_id(id: u64) -> u64 {
+    Position::of(&hash("thistle/rest-of-page", &id)).0
+}
+
 /// A question that a neighbour would ask next.
 pub(super) struct Feed {
     pub to: Peer,
     pub id: u64,
     pub after: Cursor,
     pub cells: Vec<Cell>,
+    /// Where tags will do.
+    pub served: Vec<Cell>,
+    pub salt: Salt,
     sent_at: Time,
     pages_left: u8,
     /// The last page went with a stamp, so the next one probably can too.
@@ -55,9 +63,26 @@ pub(super) struct Feed {
 
 impl Feed {
     /// Follows the answer to a question.
-    pub fn new(now: Time, to: Peer, id: u64, end: Cursor, cells: Vec<Cell>) -> Self {
-        let id = next_id(id, end);
-        Self { to, id, after: end, cells, sent_at: now, pages_left: PAGES, has_ridden: false }
+    pub fn new(
+        now: Time,
+        to: Peer,
+        id: u64,
+        end: Cursor,
+        cells: Vec<Cell>,
+        (served, salt): (Vec<Cell>, Salt),
+    ) -> Self {
+        let (id, pages_left) = (next_id(id, end), PAGES);
+        Self {
+            to,
+            id,
+            after: end,
+            cells,
+            served,
+            salt,
+            sent_at: now,
+            pages_left,
+            has_ridden: false,
+        }
     }
 
     /// Pages that are not likely to find a stamp all go at the same moments, and so in one turn.

@@ -155,6 +155,11 @@ impl Link {
         self.page_copies[0].ask_now(now);
     }
 
+    /// Has the next page of the log asked for, since the question has changed.
+    pub fn end_feed(&mut self) {
+        self.page_copies[0].end_feed();
+    }
+
     pub fn poll_by(&mut self, time: Time) {
         self.page_copies[0].rest_until_at_most(time);
     }
@@ -317,7 +322,7 @@ impl Link {
         if let Some(waited) = page_copy.waited(shared) {
             shared.strain.answered(shared.now, waited);
         }
-        let progress = page_copy.hear(shared, id, self.coverage.cursor, answer);
+        let progress = page_copy.hear(shared, common, id, self.coverage.cursor, answer);
         self.hear_drops(drops);
         let Some(Progress::Restart(cursor)) = progress else { return };
         self.start_afresh(common, cursor, drops);

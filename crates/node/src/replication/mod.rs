@@ -18,6 +18,7 @@ mod lone;
 mod page;
 mod page_copy;
 mod retries;
+mod sayings;
 mod scan;
 mod schedule;
 mod serve;
@@ -27,11 +28,13 @@ mod sweep;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use thistle_crypto::PublicKey;
 use thistle_handover::{Copies, Need};
-use thistle_overlay::{Cell, Peer};
-use thistle_protocol::Time;
-use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query};
+use thistle_overlay::{Cell, Peer, Position};
+use thistle_protocol::limits::MAX_CELLS;
+use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query, Salt};
+use thistle_protocol::{Level, Time};
 use thistle_store::decode;
 
 use self::arrears::{Arrears, Rounds, is_in};
@@ -40,16 +43,17 @@ pub use self::chunk_copies::NEXT_IN_LINE_HASTE;
 use self::intake::Intake;
 use self::link::Link;
 use self::retries::Retries;
+use self::sayings::Sayings;
 pub use self::schedule::planned_copy_time;
 use self::serve::Server;
 pub(crate) use self::strays::Strays;
 pub(crate) use self::sweep::Sweeper;
 use crate::Result;
-use crate::holdings::Holdings;
+use crate::holdings::{Holdings, merged};
 use crate::marks::doubts::Doubts;
 use crate::marks::rulings::Rulings;
 use crate::pacer::Pacer;
-use crate::records::{LINKS, Records};
+use crate::records::{Known, LINKS, Records};
 use crate::shared::Shared;
 
 /// How long a link to a node that shares no group with this one outlasts its last use.
@@ -72,6 +76,10 @@ struct Common {
     held: Vec<Cell>,
     /// Those of them that someone may wait for. In the others it is a standby.
     close: Vec<Cell>,
+    /// Those in which clients have been writing to it, so that the logs there tell it little. None at level 1.
+    served: Vec<Cell>,
+    /// The members of the other close cells.
+    sources: BTreeSet<PublicKey>,
     /// The nodes whose logs are read only once a round.
     acquaintances: BTreeSet<PublicKey>,
     /// Until when a hearing may wait for each node.
@@ -83,7 +91,8 @@ struct Common {
     /// For arrears that nobody waits for.
     round_pacer: Pacer,
     /// What some link is fetching, so that six neighbours do not all send it.
-    fetching: BTreeSet<Key>,
+    fetching: HashSet<Key>,
+    sayings: Sayings,
     doubts: Doubts,
     /// A link has got further since this was last taken.
     has_grown: bool,
@@ -100,13 +109,16 @@ impl Default for Common {
         Self {
             held: Vec::new(),
             close: Vec::new(),
+            served: Vec::new(),
+            sources: BTreeSet::new(),
             acquaintances: BTreeSet::new(),
             awaited: BTreeMap::new(),
             arrears: Arrears::default(),
             intake: Intake::default(),
             idle_pacer: Pacer::new(IDLE_ENTRIES_PER_S),
             round_pacer: Pacer::new(ROUND_ITEMS_PER_S),
-            fetching: BTreeSet::new(),
+            fetching: HashSet::default(),
+            sayings: Sayings::default(),
             doubts: Doubts::default(),
             has_grown: false,
             has_fetched: false,
@@ -118,6 +130,32 @@ impl Default for Common {
 }
 
 impl Common {
+    /// Whether a hearing is near that would wait for what `peer` logs now.
+    fn expects_hearing(&self, now: Time, peer: &PublicKey) -> bool {
+        now < self.hearing_by && self.sources.contains(peer)
+    }
+
+    /// Returns whether it serves a cell that it did not before.
+    fn choose_served(&mut self, shared: &Shared, holdings: &Holdings) -> bool {
+        let mut served = Vec::new();
+        let (has_tags, mut has_grown) = (shared.membership.level() >= Level::SECOND, false);
+        self.sources.clear();
+        for (cell, members) in &holdings.groups {
+            let was_served = cell.without(self.served.iter().copied()).is_empty();
+            let is_sealed =
+                shared.handover.as_ref().is_some_and(|it| it.is_sealed_throughout(*cell));
+            let has_room = has_tags && served.len() < MAX_CELLS;
+            if has_room && members.contains(&shared.key) && (was_served || is_sealed) {
+                served.push(*cell);
+                has_grown |= !was_served;
+            } else {
+                self.sources.extend(members);
+            }
+        }
+        self.served = merged(served.into_iter(), &[]);
+        has_grown
+    }
+
     /// Whether a seal could wait for the comparison of `cell` with `peer`.
     fn is_pressing(&self, peer: &PublicKey, cell: Cell) -> bool {
         touches(&self.close, cell)
@@ -152,6 +190,8 @@ impl Replicator {
             rows.push((decode(LINKS, key), decode(LINKS, value)));
             std::ops::ControlFlow::Continue(())
         })?;
+        let salt = Salt(Position::of(&shared.secret.derive("thistle/tag-salt", &())).0);
+        shared.records.known = Known::new(salt);
         let rounds = Rounds::new(shared);
         let mut replicator = Self { saved_at: shared.now, rounds, ..Self::default() };
         replicator.common.last_copied = shared.now;
@@ -208,10 +248,14 @@ impl Replicator {
             self.link(shared.now, *key);
         }
         let common = &mut self.common;
+        let serves_more = common.choose_served(shared, holdings);
         let before = std::mem::replace(&mut common.acquaintances, acquaintances.clone());
         for (key, link) in &mut self.links {
             if is_changed || link.is_new() {
                 link.follow_held(shared, common);
+            }
+            if serves_more {
+                link.end_feed();
             }
             if before.contains(key) && !acquaintances.contains(key) {
                 link.poll_now(shared.now);
@@ -260,10 +304,12 @@ impl Replicator {
         }
     }
 
-    /// Follows the logs closely for a while, since this node is about to enter a group.
+    /// Follows the logs closely for a while in the cells that this node may be about to enter.
     pub fn expect_hearing(&mut self, now: Time) {
         if std::mem::replace(&mut self.common.hearing_by, now + HEARING_WITHIN) <= now {
-            self.links.values_mut().for_each(|link| link.poll_now(now));
+            let sources =
+                self.links.iter_mut().filter(|(key, _)| self.common.sources.contains(key));
+            sources.for_each(|(_, link)| link.poll_now(now));
             self.due = Some(now);
         }
     }
@@ -277,7 +323,7 @@ impl Replicator {
                 _ => matches!(body, Answer::Items(_) | Answer::Chunk { items: Some(_), .. }),
             };
             shared.pipelines.answered(shared.now, &from.key, *id, is_page);
-            self.retries.hear(shared, from.key, *id, body);
+            self.retries.hear(shared, &self.common, from.key, *id, body);
             if let Some(link) = self.links.get_mut(&from.key) {
                 link.answered_at = Some(shared.now);
             }
@@ -425,6 +471,7 @@ impl Replicator {
     /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
         self.save_after(shared, SAVE_INTERVAL);
+        self.common.sayings.age();
         shared.pipelines.forget_old(shared.now);
         self.common.intake.allowances.forget_unused(shared.now);
         self.retries.start(shared, &mut self.common)?;

@@ -1,8 +1,9 @@
 //! Entries that a neighbour listed, and the fetches that fetch those which are lacking.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use thistle_crypto::PublicKey;
+use thistle_crypto::{Hash, PublicKey};
 use thistle_money::NOTE_BYTES;
 use thistle_overlay::{Cell, Prefix};
 use thistle_protocol::replication::{Cursor, Entry, Kind, Version};
@@ -11,27 +12,54 @@ use thistle_protocol::{Time, position_of};
 use super::Common;
 use super::arrears::is_in;
 use super::costs::ANSWER_BYTES;
-use super::fetch::{self, Fetch};
+use super::fetch::{self, Fetch, Haste};
 use super::intake::{self, Grounds, Intake};
 use crate::Result;
 use crate::shared::Shared;
 
 /// All members list the same items, so on a slow or full link they would otherwise be fetched from each.
 const LONG_PATIENCE: Duration = Duration::from_secs(10);
+/// A full answer takes a new stream several round trips, and then waits for its turn to be stored.
+const BULK_PATIENCE: Duration = Duration::from_secs(1);
+/// What a newcomer to a busy cell lacks at its hearing, if it has copied ahead.
+const FEW: usize = 32;
+/// A head of a wallet's log.
+const LIKELY_SLOT_BYTES: usize = 1024;
 /// How long entries wait that there was no room to put off, unless room is made.
 const OVERFLOW_PAUSE: Duration = Duration::from_secs(30);
 /// Storing one item costs about as much as looking up this many.
 const LOOKUPS_PER_ITEM: usize = 16;
 
+/// An entry that the page is not done with.
+struct Open {
+    entry: Entry,
+    digest: Hash,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unsifted,
+    /// Its item has come, and there were no grounds to store it.
+    Lone,
+    Wanted,
+    /// It may be stored only if others turn out to hold it.
+    WantedIfHeld,
+}
+
 pub(super) struct Page {
-    entries: Vec<Entry>,
+    /// As the neighbour listed them, until the first sifting.
+    listed: Vec<Entry>,
+    open: VecDeque<Open>,
+    /// So many of the first of those have just been found wanted.
+    sifted: usize,
+    /// So much is lacking that no seal can hope for it in one round trip.
+    pub is_bulk: bool,
     /// Lone entries that there was no room to put off, and since when.
     overflow: Vec<Entry>,
     overflowed_at: Time,
     /// How many lone entries it has had.
     pub lone: usize,
-    /// Some of the entries may be stored only if others turn out to hold them.
-    needs_holders: bool,
     pub fetch: Option<Fetch>,
     patient_since: Time,
     /// It holds arrears that nobody waits for.
@@ -43,11 +71,13 @@ pub(super) struct Page {
 impl Page {
     pub fn new(now: Time, entries: Vec<Entry>) -> Self {
         Self {
-            entries,
+            listed: entries,
+            open: VecDeque::new(),
+            sifted: 0,
+            is_bulk: false,
             overflow: Vec::new(),
             overflowed_at: now,
             lone: 0,
-            needs_holders: false,
             fetch: None,
             patient_since: now,
             is_idle: false,
@@ -58,7 +88,7 @@ impl Page {
     /// Leaves to the next round what this page of `peer`'s log lists in a standby's cells.
     pub fn put_off(&mut self, now: Time, common: &mut Common, peer: PublicKey, after: Cursor) {
         let Common { held, close, arrears, .. } = common;
-        self.entries.retain(|entry| {
+        self.listed.retain(|entry| {
             let is_spare = !is_in(close, &entry.key) && is_in(held, &entry.key);
             !(is_spare && arrears.add(now, peer, after.entries, entry))
         });
@@ -67,13 +97,18 @@ impl Page {
     /// How long it waits for another page copy that is fetching the same items, perhaps from a liar.
     pub fn patient_until(&self, shared: &Shared, peer: &PublicKey) -> Time {
         let is_crowded = !self.is_awaited && shared.strain.is_strained(shared.now);
-        let least = if self.is_idle || is_crowded { LONG_PATIENCE } else { Duration::ZERO };
+        let least = match self.is_idle || is_crowded {
+            true => LONG_PATIENCE,
+            false if self.is_bulk => BULK_PATIENCE,
+            false => Duration::ZERO,
+        };
         self.patient_since + shared.pipelines.resend_after(shared.now, peer, 0).max(least)
     }
 
     /// What [`Self::sift`] is about to cost, in items stored.
     pub fn work(&self) -> usize {
-        self.fetch.as_ref().map_or(0, Fetch::size) + self.entries.len() / LOOKUPS_PER_ITEM
+        let entries = self.listed.len() + self.open.len();
+        self.fetch.as_ref().map_or(0, Fetch::size) + entries / LOOKUPS_PER_ITEM
     }
 
     /// Where the entries lie that could be neither copied nor put off.
@@ -82,50 +117,95 @@ impl Page {
         places.reduce(Prefix::hull).map(Prefix::cell)
     }
 
-    /// Stores what the fetch brought, and returns how many entries are still to be fetched from `peer`.
+    fn take_listed(&mut self, shared: &Shared, common: &mut Common, peer: PublicKey) {
+        let others = shared.records.known.others(std::mem::take(&mut self.listed));
+        others.iter().for_each(|(entry, _)| common.sayings.note(peer, entry));
+        let open = |(entry, digest)| Open { entry, digest, stage: Stage::Unsifted };
+        self.open.extend(others.into_iter().map(open));
+    }
+
+    /// Stores what the fetch brought, and returns how many entries may still have to be fetched from `peer`.
+    ///
+    /// It looks only as far as the next fetch needs, since other pages bring most of the rest meanwhile.
+    /// With `counts_all`, a new page is looked at to its end.
     pub fn sift(
         &mut self,
         shared: &mut Shared,
         common: &mut Common,
         peer: PublicKey,
+        counts_all: bool,
     ) -> Result<usize> {
+        let most_bytes =
+            if counts_all && !self.listed.is_empty() { usize::MAX } else { ANSWER_BYTES };
         if common.intake.has_room(shared, &peer)
             || shared.now >= self.overflowed_at + OVERFLOW_PAUSE
         {
-            self.entries.append(&mut self.overflow);
+            self.listed.append(&mut self.overflow);
         }
-        let mut lone = Vec::new();
+        self.take_listed(shared, common, peer);
         if let Some(fetch) = self.fetch.take() {
-            self.entries.extend(fetch.finish(shared, common, &mut lone)?);
+            let mut lone = Vec::new();
+            let unsent = fetch.finish(shared, common, &mut lone)?;
+            for (entries, stage) in [(unsent, Stage::Unsifted), (lone, Stage::Lone)] {
+                for entry in entries.into_iter().rev() {
+                    self.open.push_front(Open { entry, digest: entry.digest(), stage });
+                }
+            }
             self.patient_since = shared.now;
         }
-        shared.records.remove_held(&mut self.entries);
-        shared.records.look_ahead(self.entries.iter().map(|entry| entry.key.address))?;
-        let unasked = std::mem::take(&mut self.entries).into_iter().map(|entry| (entry, false));
-        self.needs_holders = false;
-        for (entry, was_asked) in unasked.chain(lone.into_iter().map(|entry| (entry, true))) {
-            let is_wanted = is_in(&common.held, &entry.key) && intake::is_well_formed(&entry);
-            if !is_wanted || !shared.records.lacks(&entry)? {
-                continue;
-            }
-            let intake = &mut common.intake;
-            match (intake.grounds(shared, peer, &entry, Vec::new())?, entry.version) {
-                (Some(Grounds::Needed), _) if intake.is_early(shared.now, &peer) => {
-                    self.leave(shared, intake, peer, entry)
-                }
-                (Some(grounds), Version::Word(word)) => {
-                    shared.add_word(entry.key.address, word)?;
-                    intake.charge(shared, peer, grounds, intake::spend_of(&entry), 1)?;
-                }
-                (Some(_), _) => self.entries.push(entry),
-                (None, _) if !was_asked && intake.is_worth_asking(shared, peer, &entry) => {
-                    self.entries.push(entry);
-                    self.needs_holders = true;
-                }
-                (None, _) => self.leave(shared, intake, peer, entry),
-            }
+        if most_bytes == usize::MAX {
+            shared.records.look_ahead(self.open.iter().map(|it| it.entry.key.address))?;
         }
-        Ok(self.entries.len())
+        let is_patient = shared.now < self.patient_until(shared, &peer);
+        let (mut wanted, mut bytes) = (Vec::new(), 0);
+        while bytes <= most_bytes
+            && let Some(mut open) = self.open.pop_front()
+        {
+            let is_coming = is_patient && common.fetching.contains(&open.entry.key);
+            if !(is_coming && matches!(open.stage, Stage::Wanted | Stage::WantedIfHeld)) {
+                let Some(stage) = self.sift_one(shared, common, peer, &open)? else { continue };
+                open.stage = stage;
+            }
+            bytes += if is_coming { 0 } else { likely_bytes(&open.entry) };
+            wanted.push(open);
+        }
+        self.sifted = wanted.len();
+        self.is_bulk |= self.sifted > FEW;
+        wanted.into_iter().rev().for_each(|open| self.open.push_front(open));
+        Ok(self.open.len())
+    }
+
+    /// How `open` is wanted, unless the page is done with it.
+    fn sift_one(
+        &mut self,
+        shared: &mut Shared,
+        common: &mut Common,
+        peer: PublicKey,
+        &Open { entry, digest, stage }: &Open,
+    ) -> Result<Option<Stage>> {
+        let is_wanted = is_in(&common.held, &entry.key) && intake::is_well_formed(&entry);
+        if !is_wanted || shared.records.known.contains(&digest) {
+            return Ok(None);
+        } else if !shared.records.lacks(&entry)? {
+            shared.records.known.insert(digest);
+            return Ok(None);
+        }
+        let intake = &mut common.intake;
+        match (intake.grounds(shared, peer, &entry, Vec::new())?, entry.version) {
+            (Some(Grounds::Needed), _) if intake.is_early(shared.now, &peer) => {
+                self.leave(shared, intake, peer, entry)
+            }
+            (Some(grounds), Version::Word(word)) => {
+                shared.add_word(entry.key.address, word)?;
+                intake.charge(shared, peer, grounds, intake::spend_of(&entry), 1)?;
+            }
+            (Some(_), _) => return Ok(Some(Stage::Wanted)),
+            (None, _) if stage != Stage::Lone && intake.is_worth_asking(shared, peer, &entry) => {
+                return Ok(Some(Stage::WantedIfHeld));
+            }
+            (None, _) => self.leave(shared, intake, peer, entry),
+        }
+        Ok(None)
     }
 
     fn leave(&mut self, shared: &mut Shared, intake: &mut Intake, peer: PublicKey, entry: Entry) {
@@ -136,7 +216,7 @@ impl Page {
         }
     }
 
-    /// Starts the next fetch, unless other page copies are fetching all that is lacking.
+    /// Starts the next fetch, unless other page copies are fetching all that is lacking. It follows [`Self::sift`].
     pub fn fetch(
         &mut self,
         shared: &mut Shared,
@@ -146,19 +226,25 @@ impl Page {
     ) -> Result {
         // Another page copy's source may lie, or hold a different version, and each such turn would
         // cost a seal one more round trip.
-        let is_one_answer = self.entries.iter().map(likely_bytes).sum::<usize>() <= ANSWER_BYTES;
         let is_patient =
-            shared.now < self.patient_until(shared, &peer) && !(is_urgent && is_one_answer);
-        let mut bytes = 0;
-        let is_taken = |entry: &mut Entry| {
-            let is_free = !is_patient || !common.fetching.contains(&entry.key);
-            bytes += if is_free { likely_bytes(entry) } else { 0 };
-            is_free && bytes <= ANSWER_BYTES
-        };
-        let batch: Vec<Entry> = self.entries.extract_if(.., is_taken).collect();
+            shared.now < self.patient_until(shared, &peer) && (self.is_bulk || !is_urgent);
+        let (mut batch, mut left, mut bytes, mut needs_holders) =
+            (Vec::new(), Vec::new(), 0, false);
+        for open in self.open.drain(..std::mem::take(&mut self.sifted)) {
+            let is_free = !is_patient || !common.fetching.contains(&open.entry.key);
+            bytes += if is_free { likely_bytes(&open.entry) } else { 0 };
+            if is_free && bytes <= ANSWER_BYTES {
+                needs_holders |= open.stage == Stage::WantedIfHeld;
+                batch.push(open.entry);
+            } else {
+                left.push(open);
+            }
+        }
+        left.into_iter().rev().for_each(|open| self.open.push_front(open));
         if !batch.is_empty() {
-            self.fetch =
-                Some(Fetch::start(shared, common, peer, batch, is_urgent, self.needs_holders)?);
+            let reads_all_logs = self.is_bulk || is_urgent && !self.is_awaited;
+            let haste = Haste { is_urgent, reads_all_logs };
+            self.fetch = Some(Fetch::start(shared, common, peer, batch, haste, needs_holders)?);
         }
         Ok(())
     }
@@ -167,6 +253,7 @@ impl Page {
 fn likely_bytes(entry: &Entry) -> usize {
     match entry.key.kind {
         Kind::Note(_) => NOTE_BYTES,
+        Kind::Slot => LIKELY_SLOT_BYTES,
         _ => ANSWER_BYTES / fetch::MAX_ENTRIES,
     }
 }

@@ -6,7 +6,9 @@ use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
 use thistle_protocol::Time;
 use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
-use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, SpendVersion};
+use thistle_protocol::replication::{
+    Answer, Chunk, Cursor, Entry, Key, Query, SpendVersion, Tagged,
+};
 
 use super::fetch::Fetch;
 use super::page::Page;
@@ -25,11 +27,13 @@ const RECONSIDER_TRIES: u32 = 3;
 const ROOM_TRIES: u32 = 4;
 /// After a page this long, or when a hearing is near, the log is read again sooner. What is not
 /// copied before a hearing must be copied while the cell pauses.
-const LONG_PAGE_ENTRIES: u64 = MAX_PAGE_ENTRIES as u64 / 3;
+const LONG_PAGE_ENTRIES: usize = MAX_PAGE_ENTRIES / 3;
+/// So many tags count as one entry. They take a twentieth of its room, but a page holds only twice as many.
+const TAGS_PER_ENTRY: usize = 6;
 const CLOSE_POLL: Duration = Duration::from_millis(100);
 /// Members get a payment from its client, so a log seldom shows them anything new. One that shows
-/// nothing, and grows by an entry no more often than this, is read as rarely as an idle one.
-const QUIET_ENTRY_GAP: Duration = Duration::from_millis(100);
+/// nothing, and lists an entry no more often than this, is read as rarely as an idle one.
+const QUIET_ENTRY_GAP: Duration = Duration::from_millis(25);
 /// Nobody waits for a quiet log, so its question is repeated as if it had been lost twice already.
 const QUIET_TRIES: u32 = 2;
 /// How often a page that waits for room among the lone entries looks for it.
@@ -62,14 +66,56 @@ pub(super) enum Progress {
 
 /// What holds once a page is copied.
 enum Goal {
-    Tail { end: Cursor, chunks: Vec<Chunk>, more: bool, is_urgent: bool, entries_read: u64 },
+    Tail { end: Cursor, chunks: Vec<Chunk>, more: bool, is_urgent: bool, length: usize },
     Scan { through: Option<Key> },
     None,
 }
 
+/// What a page of the log answers.
+#[derive(Clone, Copy)]
+struct Poll {
+    after: Option<Cursor>,
+    is_urgent: bool,
+    wants_feed: bool,
+}
+
+impl Poll {
+    fn of(query: &Query) -> Option<Self> {
+        match *query {
+            Query::Tail { after, is_urgent, wants_feed, .. } => {
+                Some(Self { after, is_urgent, wants_feed })
+            }
+            Query::Brief { after, is_urgent, wants_feed, .. } => {
+                Some(Self { after: Some(after), is_urgent, wants_feed })
+            }
+            _ => None,
+        }
+    }
+
+    fn query(self, shared: &Shared, common: &Common) -> Query {
+        let (Self { after, is_urgent, wants_feed }, cells) = (self, common.held.clone());
+        let Some(after) = after.filter(|_| !common.served.is_empty()) else {
+            return Query::Tail { after, cells, is_urgent, wants_feed };
+        };
+        let (served, salt) = (common.served.clone(), shared.records.known.salt());
+        Query::Brief { after, cells, is_urgent, wants_feed, served, salt }
+    }
+}
+
 enum Step {
     Resting,
-    Asking { id: u64, query: Query },
+    Asking {
+        id: u64,
+        query: Query,
+    },
+    /// For the entries of a brief page that it has no tags for.
+    Completing {
+        id: u64,
+        query: Query,
+        poll: Poll,
+        end: Cursor,
+        more: bool,
+    },
     Copying(Box<Page>, Goal),
 }
 
@@ -145,10 +191,14 @@ impl PageCopy {
     /// How long the page of the log that has just come was waited for, if this is one.
     pub fn waited(&self, shared: &Shared) -> Option<Duration> {
         match self.step {
-            Step::Asking { query: Query::Tail { .. }, .. } => Some(shared.now - self.polled_at),
             Step::Resting => is_calm(shared).then_some(Duration::ZERO),
-            _ => None,
+            _ => self.poll().map(|_| shared.now - self.polled_at),
         }
+    }
+
+    /// The question for a page of the log that is under way.
+    fn poll(&self) -> Option<Poll> {
+        if let Step::Asking { query, .. } = &self.step { Poll::of(query) } else { None }
     }
 
     /// Whether it has yet to copy most of what the log gained before this run.
@@ -181,7 +231,7 @@ impl PageCopy {
 
     fn awaited_id(&self) -> Option<u64> {
         match &self.step {
-            Step::Asking { id, .. } => Some(*id),
+            Step::Asking { id, .. } | Step::Completing { id, .. } => Some(*id),
             Step::Copying(page, _) => page.fetch.as_ref().map(|fetch| fetch.id),
             Step::Resting => self.fed_id,
         }
@@ -192,7 +242,8 @@ impl PageCopy {
         match &self.step {
             Step::Copying(..) if self.is_awaited => {}
             Step::Copying(..) => self.due = now,
-            Step::Asking { .. } if self.is_awaited && self.tries <= 1 => {}
+            Step::Asking { .. } | Step::Completing { .. } if self.is_awaited && self.tries <= 1 => {
+            }
             _ => (self.step, self.due, self.tries) = (Step::Resting, now, 0),
         }
     }
@@ -210,10 +261,14 @@ impl PageCopy {
         }
     }
 
+    pub fn end_feed(&mut self) {
+        self.fed_id = None;
+    }
+
     /// Forgets the question that is under way, and returns whether it was awaited.
     pub fn ask_afresh(&mut self, now: Time) -> bool {
         self.fed_id = None;
-        let Step::Asking { .. } = &self.step else { return false };
+        let (Step::Asking { .. } | Step::Completing { .. }) = &self.step else { return false };
         (self.step, self.due) = (Step::Resting, now);
         self.is_awaited
     }
@@ -243,27 +298,39 @@ impl PageCopy {
     pub fn hear(
         &mut self,
         shared: &Shared,
+        common: &Common,
         id: u64,
         cursor: Option<Cursor>,
         answer: Answer,
     ) -> Option<Progress> {
-        let now = shared.now;
+        let (now, poll) = (shared.now, self.poll());
+        let is_completing = matches!(self.step, Step::Completing { .. });
         match (&mut self.step, answer) {
-            (Step::Asking { query: Query::Tail { .. }, .. }, Answer::Start(cursor)) => {
+            (_, Answer::Start(cursor)) if poll.is_some() || is_completing => {
+                self.fed_id = None;
                 self.due = now + shared.config.poll_interval / 3;
                 (self.step, self.tries, self.ends_wanted) = (Step::Resting, 0, 0);
                 return Some(Progress::Restart(cursor));
             }
+            (_, page) if poll.is_some() => self.hear_page(shared, common, id, poll?, page),
             (
-                &mut Step::Asking {
-                    query: Query::Tail { after: Some(after), is_urgent, wants_feed, .. },
-                    ..
-                },
-                page,
-            ) => self.hear_page(shared, wants_feed.then_some(id), after, is_urgent, page),
+                &mut Step::Completing { poll, end: until, more, .. },
+                Answer::Tail { entries, chunks, end, .. },
+            ) => {
+                // The next fed page starts where the brief one ended.
+                let (fed_id, more) = (self.fed_id.filter(|_| end == until), more || end != until);
+                self.begin_tail(
+                    shared,
+                    poll,
+                    fed_id,
+                    0,
+                    Answer::Tail { entries, chunks, end, more },
+                );
+            }
             (Step::Resting, page) if is_calm(shared) && now < self.due => {
                 self.is_awaited = false;
-                self.hear_page(shared, Some(id), cursor?, false, page);
+                let poll = Poll { after: cursor, is_urgent: false, wants_feed: true };
+                self.hear_page(shared, common, id, poll, page);
             }
             (
                 &mut Step::Asking { query: Query::Range { after, .. }, .. },
@@ -283,23 +350,50 @@ impl PageCopy {
         None
     }
 
-    /// `feed` is the page's id, if more are to follow it.
-    fn hear_page(
+    /// Takes the page with `id`, or asks for the rest of a brief one.
+    fn hear_page(&mut self, shared: &Shared, common: &Common, id: u64, poll: Poll, page: Answer) {
+        let (tagged, page) = match page {
+            Answer::Brief { tagged, entries, chunks, end, more } => {
+                (Some(tagged), Answer::Tail { entries, chunks, end, more })
+            }
+            page => (None, page),
+        };
+        let (&Answer::Tail { end, more, .. }, Some(after)) = (&page, poll.after) else { return };
+        let tags = tagged.as_ref().map_or(&[][..], |tagged| &tagged.tags);
+        if tags.len() > MAX_LONG_PAGE_ENTRIES {
+            return;
+        }
+        let fed_id = poll.wants_feed.then(|| feeds::next_id(id, end));
+        let known = &shared.records.known;
+        let find = |tagged: &Tagged| Some(known.find(&tagged.tags)).filter(|held| held != tagged);
+        let Some(held) = tagged.as_ref().and_then(find) else {
+            return self.begin_tail(shared, poll, fed_id, tags.len(), page);
+        };
+        let cells = common.held.clone();
+        let query = Query::Rest { after, until: end.entries, cells, held, salt: known.salt() };
+        self.step = Step::Completing { id: feeds::rest_id(id), query, poll, end, more };
+        (self.due, self.tries, self.fed_id) = (shared.now, 0, fed_id);
+    }
+
+    /// Starts on a page of the log, which also had so many `tags` of known entries.
+    fn begin_tail(
         &mut self,
         shared: &Shared,
-        feed: Option<u64>,
-        after: Cursor,
-        is_urgent: bool,
+        poll: Poll,
+        fed_id: Option<u64>,
+        tags: usize,
         page: Answer,
     ) {
-        let Answer::Tail { entries, mut chunks, end, more } = page else { return };
+        let (Answer::Tail { entries, mut chunks, end, more }, Some(after)) = (page, poll.after)
+        else {
+            return;
+        };
         if entries.len() + chunks.len() <= MAX_LONG_PAGE_ENTRIES && end.log == after.log {
-            let entries_read = end.entries.saturating_sub(after.entries);
             chunks.retain(|chunk| !shared.records.has_held_chunk(chunk));
-            let more = more && entries_read > 0;
-            self.heard_at = shared.now;
-            self.fed_id = feed.map(|id| feeds::next_id(id, end));
-            let goal = Goal::Tail { end, chunks, more, is_urgent, entries_read };
+            let more = more && end.entries > after.entries;
+            let length = entries.len() + tags.div_ceil(TAGS_PER_ENTRY);
+            (self.heard_at, self.fed_id) = (shared.now, fed_id);
+            let goal = Goal::Tail { end, chunks, more, is_urgent: poll.is_urgent, length };
             self.begin_page(shared.now, entries, goal);
         }
     }
@@ -363,10 +457,9 @@ impl PageCopy {
             (Step::Resting, _) => {
                 self.is_awaited = std::mem::take(is_hurried);
                 (self.polled_at, self.fed_id) = (shared.now, None);
-                let is_urgent = self.is_awaited || shared.now < common.hearing_by;
+                let is_urgent = self.is_awaited || common.expects_hearing(shared.now, &peer);
                 let wants_feed = is_calm(shared) && !common.acquaintances.contains(&peer);
-                let cells = common.held.clone();
-                let query = Query::Tail { after: cursor, cells, is_urgent, wants_feed };
+                let query = Poll { after: cursor, is_urgent, wants_feed }.query(shared, common);
                 self.step = Step::Asking { id: shared.request_id(), query };
             }
             // The last send has had time to pass any queue. Were its loss to count as lateness, a
@@ -374,16 +467,13 @@ impl PageCopy {
             (Step::Asking { .. }, _) if !least_wait(shared, self.is_awaited).is_zero() => {
                 self.polled_at = shared.now;
             }
-            (Step::Asking { .. }, _) => {}
+            (Step::Asking { .. } | Step::Completing { .. }, _) => {}
         }
-        if let Step::Asking { id, query } = &self.step {
+        if let Step::Asking { id, query } | Step::Completing { id, query, .. } = &self.step {
             shared.query(&peer, *id, query.clone());
         }
         let is_quiet = shared.now >= self.busy_until
-            && matches!(
-                self.step,
-                Step::Asking { query: Query::Tail { after: Some(_), is_urgent: false, .. }, .. }
-            );
+            && self.poll().is_some_and(|poll| poll.after.is_some() && !poll.is_urgent);
         if is_quiet && !*is_hurried {
             self.tries = self.tries.max(QUIET_TRIES);
         }
@@ -415,8 +505,15 @@ impl PageCopy {
             self.await_answer(shared, &peer);
             return Ok(None);
         }
+        if let Some(fetch) = &mut page.fetch
+            && fetch.ask_late(shared, common)?
+            && let Some(ready_at) = fetch.ready_at(shared).filter(|at| *at > now)
+        {
+            self.due = ready_at;
+            return Ok(None);
+        }
         let is_urgent = matches!(goal, Goal::Tail { is_urgent: true, .. });
-        if !is_urgent
+        if (!is_urgent || page.is_bulk)
             && page.fetch.as_ref().is_some_and(Fetch::is_bulk)
             && !shared.pacer.is_free(now)
         {
@@ -432,7 +529,7 @@ impl PageCopy {
             }
             common.round_pacer.charge(now, page.work());
         }
-        let lacking = page.sift(shared, common, peer)?;
+        let lacking = page.sift(shared, common, peer, matches!(self.task, Task::Scan(_)))?;
         if let (Task::Scan(scan), Goal::Scan { through: Some(_) }) = (self.task, goal)
             && lacking + std::mem::take(&mut page.lone) >= FEWEST_FOR_CHUNKS
             && scan.copy_in_chunks(&mut common.chunk_copies)
@@ -469,17 +566,16 @@ impl PageCopy {
     ) -> Option<Progress> {
         self.tries = 0;
         match (std::mem::replace(&mut self.step, Step::Resting), self.task) {
-            (Step::Copying(page, Goal::Tail { end, chunks, more, is_urgent, entries_read }), _) => {
+            (Step::Copying(page, Goal::Tail { end, chunks, more, is_urgent, length }), _) => {
                 *is_hurried |= more && self.is_awaited;
                 if !more {
                     self.ends_wanted =
-                        u8::from(self.ends_wanted > 1 && entries_read >= LONG_PAGE_ENTRIES);
+                        u8::from(self.ends_wanted > 1 && length >= LONG_PAGE_ENTRIES);
                 }
                 let since = shared.now - std::mem::replace(&mut self.read_at, shared.now);
-                let is_fast =
-                    u128::from(entries_read) * QUIET_ENTRY_GAP.as_micros() > since.as_micros();
+                let is_fast = QUIET_ENTRY_GAP * length as u32 > since;
                 let has_news = std::mem::take(&mut self.has_news) || !chunks.is_empty();
-                if entries_read > 0 && (has_news || is_fast || is_urgent) {
+                if has_news || is_fast || length > 0 && is_urgent && common.sources.contains(peer) {
                     self.busy_until = shared.now + shared.config.poll_interval / 2;
                 }
                 let is_at_once = more || *is_hurried;
@@ -489,7 +585,7 @@ impl PageCopy {
                     // The next round comes sooner.
                     shared.now + shared.config.standby_interval * 2
                 } else {
-                    self.next_poll(shared, common, entries_read)
+                    self.next_poll(shared, common.expects_hearing(shared.now, peer), length)
                 };
                 Some(Progress::Followed(end, chunks, page.overflow()))
             }
@@ -502,12 +598,12 @@ impl PageCopy {
         }
     }
 
-    fn next_poll(&self, shared: &Shared, common: &Common, entries_read: u64) -> Time {
+    fn next_poll(&self, shared: &Shared, expects_hearing: bool, length: usize) -> Time {
         let interval = shared.config.poll_interval;
         if shared.now < self.busy_until {
-            let is_close = entries_read >= LONG_PAGE_ENTRIES || shared.now < common.hearing_by;
+            let is_close = length >= LONG_PAGE_ENTRIES || expects_hearing;
             let pause = if is_close { CLOSE_POLL.min(interval / 3) } else { interval / 3 };
-            return shared.now + pause.max(least_wait(shared, shared.now < common.hearing_by));
+            return shared.now + pause.max(least_wait(shared, expects_hearing));
         }
         if self.fed_id.is_some() {
             return self.heard_at + feeds::patience(&shared.config);

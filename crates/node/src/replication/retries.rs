@@ -34,13 +34,22 @@ impl Retries {
         Ok(())
     }
 
-    pub fn hear(&mut self, shared: &Shared, from: PublicKey, id: u64, answer: &Answer) {
+    pub fn hear(
+        &mut self,
+        shared: &Shared,
+        common: &Common,
+        from: PublicKey,
+        id: u64,
+        answer: &Answer,
+    ) {
         for (peer, page_copy) in
             self.page_copies.iter_mut().filter(|(_, page_copy)| page_copy.awaits(id))
         {
             match answer {
                 Answer::Versions(versions) => page_copy.hear_versions(shared, from, versions),
-                _ if *peer == from => drop(page_copy.hear(shared, id, None, answer.clone())),
+                _ if *peer == from => {
+                    drop(page_copy.hear(shared, common, id, None, answer.clone()))
+                }
                 _ => {}
             }
         }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use thistle_crypto::PublicKey;
+use thistle_money::Lock;
 use thistle_overlay::{Cell, Peer, Position};
-use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
+use thistle_protocol::limits::{MAX_CELLS, MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{self, Answer, Cursor, Item, Key, Kind, Query};
 use thistle_protocol::{Held, Message, Time};
 
@@ -15,6 +16,7 @@ use super::scan::digest;
 use super::strays;
 use crate::Result;
 use crate::marks::recollection;
+use crate::records::Form;
 use crate::shared::Shared;
 
 /// A node may list a zone if it lies within this many bits of it. Farther ones have no use for
@@ -48,8 +50,17 @@ impl Server {
             return Ok(());
         };
         let may_list = |cell: &Cell| may_list(shared, asker, *cell);
+        let may_follow = |cells: &[Cell]| cells.len() <= MAX_CELLS && cells.iter().all(may_list);
         let size = match &query {
-            Query::Tail { cells, .. } if cells.len() <= MAX_CELLS && cells.iter().all(may_list) => {
+            Query::Tail { cells, .. } if may_follow(cells) => 0,
+            Query::Brief { cells, served, .. }
+                if may_follow(cells) && served.len() <= MAX_CELLS =>
+            {
+                0
+            }
+            Query::Rest { cells, held, .. }
+                if may_follow(cells) && held.tags.len() <= MAX_LONG_PAGE_ENTRIES =>
+            {
                 0
             }
             Query::Range { cell, .. } | Query::Chunk { cell, .. } if may_list(cell) => {
@@ -60,6 +71,8 @@ impl Server {
             Query::Recall(spends) if spends.len() <= recollection::MAX_ASKED => spends.len(),
             Query::Keep(records) if records.len() <= strays::MAX_OFFERED => MAX_PAGE_ENTRIES,
             Query::Tail { .. }
+            | Query::Brief { .. }
+            | Query::Rest { .. }
             | Query::Range { .. }
             | Query::Chunk { .. }
             | Query::Keep(_)
@@ -67,7 +80,10 @@ impl Server {
                 return Ok(());
             }
         };
-        if matches!(query, Query::Tail { is_urgent: true, .. }) {
+        if matches!(
+            query,
+            Query::Tail { is_urgent: true, .. } | Query::Brief { is_urgent: true, .. }
+        ) {
             self.urgent.push((from, id, query));
             return Ok(());
         } else if size <= SMALL_QUERY {
@@ -98,7 +114,11 @@ impl Server {
     }
 
     fn feed(&mut self, shared: &mut Shared, feed: Feed) -> Result {
-        let page = shared.records.tail(Some(feed.after), &feed.cells, false)?;
+        let form = match feed.served.is_empty() {
+            true => Form::Whole,
+            false => Form::Brief { served: &feed.served, salt: feed.salt },
+        };
+        let page = shared.records.tail(Some(feed.after), &feed.cells, false, form)?;
         let end = last_page_end(&page);
         shared.outbox.send_quietly(feed.to, message(shared, feed.id, page));
         if let Some(next) = end.and_then(|end| feed.next(shared.now, end)) {
@@ -109,10 +129,17 @@ impl Server {
 
     fn answer(&mut self, shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
         let body = answer(shared, &mut self.offers, to.key, &query)?;
-        if let Query::Tail { cells, wants_feed, .. } = query {
+        let poll = match query {
+            Query::Tail { cells, wants_feed, .. } => Some((cells, wants_feed, Default::default())),
+            Query::Brief { cells, wants_feed, served, salt, .. } => {
+                Some((cells, wants_feed, (served, salt)))
+            }
+            _ => None,
+        };
+        if let Some((cells, wants_feed, tags)) = poll {
             self.feeds.remove(&shared.config, &to.key);
             if let Some(end) = last_page_end(&body).filter(|_| wants_feed) {
-                self.feeds.insert(&shared.config, Feed::new(shared.now, to, id, end, cells));
+                self.feeds.insert(&shared.config, Feed::new(shared.now, to, id, end, cells, tags));
             }
         }
         shared.outbox.send(to, message(shared, id, body));
@@ -138,7 +165,12 @@ fn may_list(shared: &Shared, asker: Position, cell: Cell) -> bool {
 
 /// Where a page ends, if its reader has no reason to ask for the next at once.
 fn last_page_end(page: &Answer) -> Option<Cursor> {
-    if let Answer::Tail { end, more: false, .. } = page { Some(*end) } else { None }
+    match page {
+        Answer::Tail { end, more: false, .. } | Answer::Brief { end, more: false, .. } => {
+            Some(*end)
+        }
+        _ => None,
+    }
 }
 
 fn answer(
@@ -149,7 +181,13 @@ fn answer(
 ) -> Result<Answer> {
     let (body, cost) = match *query {
         Query::Tail { after, ref cells, is_urgent, .. } => {
-            (shared.records.tail(after, cells, is_urgent)?, 0)
+            (shared.records.tail(after, cells, is_urgent, Form::Whole)?, 0)
+        }
+        Query::Brief { after, ref cells, is_urgent, ref served, salt, .. } => {
+            (shared.records.tail(Some(after), cells, is_urgent, Form::Brief { served, salt })?, 0)
+        }
+        Query::Rest { after, until, ref cells, ref held, salt } => {
+            (shared.records.tail(Some(after), cells, false, Form::Rest { until, held, salt })?, 0)
         }
         Query::Range { cell, after, until, digest: theirs } => {
             let (mut entries, through) =
@@ -181,7 +219,8 @@ fn answer(
             (Answer::Kept(strays::keep(shared, offers, asker, records)?), 2 * records.len())
         }
     };
-    shared.pacer.charge(shared.now, cost);
+    // A question from the queue always finds the pacer free.
+    shared.pacer.charge_unpaced(shared.now, cost);
     Ok(body)
 }
 
@@ -200,9 +239,11 @@ fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
         if item.is_none() && key.kind == Kind::Slot {
             item = shared.records.get(&Key { kind: Kind::Spend, ..*key })?;
         }
-        // The asker has the mark from the log. With the witness it does not depend on others' words.
+        // The asker has the mark from the log. With the witness it does not depend on others' words,
+        // which it is sure to get once the settle is marked.
         if let Some(Item::Spend(record)) = &mut item
             && let Some(spend) = shared.records.witness_of(record)?
+            && !shared.records.is_marked(&Lock { key: spend.key, tx: record.tx }.address())?
         {
             record.held = Held::Whole(spend);
         }

@@ -39,6 +39,7 @@ fn meter(scene: &mut Scene, node: Id) -> Rc<Cell<usize>> {
                         Answer::Tail { entries, .. } | Answer::Range { entries, .. } => {
                             entries.len()
                         }
+                        Answer::Brief { tagged, entries, .. } => tagged.tags.len() + entries.len(),
                         Answer::Items(items) => items.len(),
                         Answer::Chunk { items, .. } => items.as_ref().map_or(0, Vec::len),
                         Answer::Start(_)
@@ -154,7 +155,9 @@ fn a_wiped_neighbour_cannot_finish_the_copy_of_its_old_disk() {
             if envelope.from == source && !wiped.get() =>
         {
             match body {
-                Answer::Tail { entries, end, .. } if !entries.is_empty() => {
+                Answer::Tail { entries, end, .. } | Answer::Brief { entries, end, .. }
+                    if !entries.is_empty() =>
+                {
                     end_seen.set(Some(*end))
                 }
                 Answer::Items(_) => return Verdict::Drop,
@@ -164,6 +167,10 @@ fn a_wiped_neighbour_cannot_finish_the_copy_of_its_old_disk() {
         }
         Message::Replication(replication::Message::Query(_, Query::Tail { after, .. })) => {
             assert!(after.is_none() || *after != end_seen.get(), "the spend was never copied");
+            Verdict::Pass
+        }
+        Message::Replication(replication::Message::Query(_, Query::Brief { after, .. })) => {
+            assert!(Some(*after) != end_seen.get(), "the spend was never copied");
             Verdict::Pass
         }
         Message::Request { .. } if envelope.from == source => Verdict::Drop,

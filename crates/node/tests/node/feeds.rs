@@ -16,12 +16,21 @@ const FOUND_WITHIN: Duration = Duration::from_millis(6_520);
 
 fn is_poll(envelope: &Envelope) -> bool {
     let Message::Replication(message) = &envelope.message else { return false };
-    matches!(message, replication::Message::Query(_, Query::Tail { .. }))
+    matches!(
+        message,
+        replication::Message::Query(
+            _,
+            Query::Tail { .. } | Query::Brief { .. } | Query::Rest { .. }
+        )
+    )
 }
 
 fn is_page(envelope: &Envelope) -> bool {
     let Message::Replication(message) = &envelope.message else { return false };
-    matches!(message, replication::Message::Answer { body: Answer::Tail { .. }, .. })
+    matches!(
+        message,
+        replication::Message::Answer { body: Answer::Tail { .. } | Answer::Brief { .. }, .. }
+    )
 }
 
 fn quiet_scene() -> Scene {

@@ -38,13 +38,14 @@ fn list_to_each(scene: &mut Scene, liar: Id, listed: BTreeMap<Id, &Items>) {
     let (catch, readers) = (caught.clone(), Vec::from_iter(listed.keys().copied()));
     let filter = scene.world.filter(move |envelope| {
         let Message::Replication(message) = &envelope.message else { return Verdict::Pass };
-        let reader = match message {
-            Replication::Answer { body: Answer::Tail { .. }, .. } if envelope.from == liar => {
-                envelope.to
-            }
-            Replication::Query(_, Query::Fetch(_)) if envelope.to == liar => envelope.from,
-            _ => return Verdict::Pass,
-        };
+        let reader =
+            match message {
+                Replication::Answer {
+                    body: Answer::Tail { .. } | Answer::Brief { .. }, ..
+                } if envelope.from == liar => envelope.to,
+                Replication::Query(_, Query::Fetch(_)) if envelope.to == liar => envelope.from,
+                _ => return Verdict::Pass,
+            };
         if !readers.contains(&reader) {
             return Verdict::Pass;
         }
@@ -59,7 +60,10 @@ fn list_to_each(scene: &mut Scene, liar: Id, listed: BTreeMap<Id, &Items>) {
         for (reader, message) in caught.take() {
             let (id, body) = match message {
                 Replication::Answer { id, log, drops, mut body } => {
-                    let Answer::Tail { entries, .. } = &mut body else { unreachable!() };
+                    let (Answer::Tail { entries, .. } | Answer::Brief { entries, .. }) = &mut body
+                    else {
+                        unreachable!()
+                    };
                     let page = unread.get_mut(&reader).unwrap().take(MAX_PAGE_ENTRIES);
                     entries
                         .extend(page.map(|(key, it)| Entry { key: *key, version: it.version() }));
@@ -379,11 +383,10 @@ fn nor_does_it_crowd_out_a_mark_or_a_burn_that_one_member_has() {
     // It passes none on, so that it does not come to have three holders.
     let (relay, others) = (nodes[1], nodes[3..].to_vec());
     scene.world.filter(move |envelope| match &envelope.message {
-        Message::Replication(Replication::Answer { body: Answer::Tail { .. }, .. })
-            if others.contains(&envelope.to) =>
-        {
-            Verdict::Drop
-        }
+        Message::Replication(Replication::Answer {
+            body: Answer::Tail { .. } | Answer::Brief { .. },
+            ..
+        }) if others.contains(&envelope.to) => Verdict::Drop,
         _ => Verdict::Pass,
     });
     list_to_each(&mut scene, nodes[0], [(relay, &marked_settles(0..100))].into());
@@ -612,7 +615,8 @@ fn a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_
             if (envelope.from, envelope.to) == (holder, reader) =>
         {
             seen.borrow_mut().push(answer.clone());
-            let is_held = matches!(body, Answer::Tail { .. }) && holds.take();
+            let is_held =
+                matches!(body, Answer::Tail { .. } | Answer::Brief { .. }) && holds.take();
             if is_held { Verdict::Drop } else { Verdict::Pass }
         }
         _ => Verdict::Pass,
@@ -628,7 +632,11 @@ fn a_chunk_in_a_neighbours_log_is_compared_although_that_neighbour_lately_named_
     holds_tails.replace(true);
     assert!(scene.world.run_until(SOON, |_| !*holds_tails.borrow()));
     let mut tail = answers.take().pop().unwrap();
-    let Replication::Answer { body: Answer::Tail { chunks, .. }, .. } = &mut tail else {
+    let Replication::Answer {
+        body: Answer::Tail { chunks, .. } | Answer::Brief { chunks, .. },
+        ..
+    } = &mut tail
+    else {
         unreachable!()
     };
     chunks.push(named.expect("the holder named a chunk"));

@@ -7,6 +7,7 @@ mod burnt_tickets;
 mod certificates;
 mod congestion;
 mod copied_stores;
+mod copy_costs;
 mod copying;
 mod disks;
 mod false_departures;

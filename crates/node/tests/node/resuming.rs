@@ -7,8 +7,8 @@ use std::time::Duration;
 use thistle_liar::{Plot, Tactic};
 use thistle_overlay::GroupId;
 use thistle_protocol::replication::{self, Answer};
-use thistle_protocol::{Message, Refusal, Reply, Request, handover, position_of};
-use thistle_world::{Verdict, World};
+use thistle_protocol::{Level, Message, Refusal, Reply, Request, handover, position_of};
+use thistle_world::{Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
@@ -101,16 +101,17 @@ fn a_liars_word_does_not_release_a_leaver_while_the_newcomer_is_hearing_it() {
 }
 
 /// After `load`, node 1 reads node 0's log twice more within about two seconds.
-fn assert_log_is_busy_after(load: impl FnOnce(&mut Scene)) {
-    let mut scene = Scene::new(7);
+fn assert_log_is_busy_after(mut scene: Scene, load: impl FnOnce(&mut Scene)) {
     let nodes = scene.world.nodes();
     let pages = Rc::new(RefCell::new(Vec::new()));
     let seen = Rc::clone(&pages);
     scene.world.filter(move |envelope| {
         if let Message::Replication(replication::Message::Answer { body, .. }) = &envelope.message
-            && let Answer::Tail { entries, .. } = body
+            && let Answer::Tail { entries, .. } | Answer::Brief { entries, .. } = body
             && [envelope.from, envelope.to] == nodes[..2]
-            && !(entries.is_empty() && seen.borrow().is_empty())
+            && !(entries.is_empty()
+                && matches!(body, Answer::Tail { .. })
+                && seen.borrow().is_empty())
         {
             seen.borrow_mut().push(envelope.sent_at);
         }
@@ -123,9 +124,13 @@ fn assert_log_is_busy_after(load: impl FnOnce(&mut Scene)) {
 
 #[test]
 fn one_empty_page_does_not_make_a_busy_log_quiet() {
-    assert_log_is_busy_after(|scene| {
-        // Over ten entries for each second of a quiet log's rest.
-        for coin in 0..40 {
+    // At the first level, where each entry counts whole.
+    let mut plan =
+        Plan { nodes: 7, level: Level::FIRST, outputs: Purse::outputs(64), ..Plan::default() };
+    plan.config.membership.levels.highest = Level::FIRST;
+    assert_log_is_busy_after(Scene::of(plan), |scene| {
+        // Over forty entries for each second of a quiet log's rest.
+        for coin in 0..64 {
             let (spend, next) = scene.world.purse(coin).pay(100 + u64::from(coin));
             scene.write(&spend).unwrap();
             scene.write(&next.pay(1000).0).unwrap();
@@ -135,9 +140,9 @@ fn one_empty_page_does_not_make_a_busy_log_quiet() {
 
 #[test]
 fn one_entry_that_the_reader_lacks_makes_a_log_busy() {
-    assert_log_is_busy_after(|scene| {
+    assert_log_is_busy_after(Scene::new(7), |scene| {
         let nodes = scene.world.nodes();
         scene.world.partition(&nodes[..2], &nodes[2..]);
-        crate::slots::prepare(scene, &thistle_world::Purse::secret(0), 1);
+        crate::slots::prepare(scene, &Purse::secret(0), 1);
     });
 }
