@@ -10,6 +10,7 @@ mod arrears;
 mod chunk_copies;
 mod chunk_copy;
 mod costs;
+mod fair_queue;
 mod feeds;
 mod fetch;
 mod intake;

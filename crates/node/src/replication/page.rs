@@ -11,7 +11,7 @@ use thistle_protocol::{Time, position_of};
 
 use super::Common;
 use super::arrears::is_in;
-use super::costs::ANSWER_BYTES;
+use super::costs::{ANSWER_BYTES, SMALL_QUERY};
 use super::fetch::{self, Fetch, Haste};
 use super::intake::{self, Grounds, Intake};
 use crate::Result;
@@ -119,7 +119,10 @@ impl Page {
 
     fn take_listed(&mut self, shared: &Shared, common: &mut Common, peer: PublicKey) {
         let others = shared.records.known.others(std::mem::take(&mut self.listed));
-        others.iter().for_each(|(entry, _)| common.sayings.note(peer, entry));
+        // A few are soon asked about, and an answer is newer than a log.
+        if others.len() > SMALL_QUERY || common.expects_hearing(shared.now, &peer) {
+            others.iter().for_each(|(entry, _)| common.sayings.note(peer, entry));
+        }
         let open = |(entry, digest)| Open { entry, digest, stage: Stage::Unsifted };
         self.open.extend(others.into_iter().map(open));
     }

@@ -12,7 +12,7 @@ use thistle_protocol::replication::{
 
 use super::fetch::Fetch;
 use super::page::Page;
-use super::scan::{Extent, Scan};
+use super::scan::Scan;
 use super::{Common, feeds};
 use crate::Result;
 use crate::shared::Shared;
@@ -592,7 +592,7 @@ impl PageCopy {
             (Step::Copying(_, Goal::Scan { through }), Task::Scan(scan)) => {
                 let Some(rest) = scan.beyond(through) else { return Some(Progress::Finished) };
                 self.task = Task::Scan(rest);
-                (rest.extent == Extent::Whole).then_some(Progress::Deferred(rest))
+                scan.is_long(through).then_some(Progress::Deferred(rest))
             }
             _ => Some(Progress::Finished),
         }

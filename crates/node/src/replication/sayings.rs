@@ -1,4 +1,4 @@
-//! The marks that pages have lately listed, and this node did not know.
+//! The marks that long pages, or those before a hearing, have lately listed, and this node did not know.
 //!
 //! A node that is behind reads the logs of a whole group at once. They give it the words that a mark
 //! needs, so nobody has to be asked.

@@ -7,11 +7,14 @@ use thistle_protocol::replication::{Chunk, Entry, Key, Query};
 
 use super::chunk_copies::ChunkCopies;
 use super::costs::LISTING_COST;
+use super::schedule::share;
 use crate::Result;
 use crate::shared::Shared;
 
 /// A long cell is copied in parts, since one stream of pages mostly waits for round trips.
 const PART_BITS: usize = 5;
+/// The parts take this many round trips anyway, and a question each.
+const MOST_PAGES_IN_TURN: f64 = PART_BITS as f64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Extent {
@@ -65,6 +68,13 @@ impl Scan {
     pub fn beyond(self, through: Option<Key>) -> Option<Self> {
         let is_left = through.is_some() && self.end().is_none_or(|end| through < Some(end));
         is_left.then_some(Self { after: through, ..self })
+    }
+
+    /// Whether it had better go on in parts, now that its page `through` there has shown how dense the cell is.
+    pub fn is_long(&self, through: Option<Key>) -> bool {
+        let [page, left] =
+            [(self.after, through), (through, None)].map(|(from, to)| share(self.cell, from, to));
+        self.extent == Extent::Whole && left > page * MOST_PAGES_IN_TURN
     }
 
     /// Grows to take in the chunk that follows, and returns whether `next` is that.

@@ -65,7 +65,8 @@ impl Schedule {
     }
 }
 
-fn share(cell: Cell, after: Option<Key>, through: Option<Key>) -> f64 {
+/// The share of all addresses that lie in `cell` between two keys.
+pub(super) fn share(cell: Cell, after: Option<Key>, through: Option<Key>) -> f64 {
     let below = |key: Key| cell.share_below(position_of(&key.address));
     through.map_or(cell.share(), below) - after.map_or(0.0, below)
 }

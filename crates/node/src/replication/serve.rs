@@ -1,7 +1,5 @@
 //! Answers neighbours that copy from this node.
 
-use std::collections::VecDeque;
-
 use thistle_crypto::PublicKey;
 use thistle_money::Lock;
 use thistle_overlay::{Cell, Peer, Position};
@@ -11,6 +9,7 @@ use thistle_protocol::{Held, Message, Time};
 
 use super::allowance::Allowances;
 use super::costs::{ANSWER_BYTES, LISTING_COST, SMALL_QUERY, cut_to_fit};
+use super::fair_queue::FairQueue;
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
 use super::strays;
@@ -24,15 +23,10 @@ use crate::shared::Shared;
 const LISTING_BITS: u8 = 5;
 /// Reading and hashing this much takes about a microsecond, and so does sending it.
 const BYTES_READ_PER_UNIT: usize = 96;
-const MAX_QUEUED_PER_PEER: usize = 160;
-const MAX_QUEUED: usize = 512;
-
-// One peer leaves room for others.
-const _: () = assert!(MAX_QUEUED_PER_PEER < MAX_QUEUED);
 
 #[derive(Default)]
 pub(super) struct Server {
-    queue: VecDeque<(Peer, u64, Query)>,
+    queue: FairQueue<(Peer, u64, Query)>,
     /// This turn's questions for the newest page of the log.
     urgent: Vec<(Peer, u64, Query)>,
     feeds: Feeds,
@@ -87,20 +81,17 @@ impl Server {
             self.urgent.push((from, id, query));
             return Ok(());
         } else if size <= SMALL_QUERY {
-            return self.answer(shared, from, id, query);
+            return self.answer(shared, from, id, query).map(drop);
         }
-        let theirs = || self.queue.iter().filter(|(peer, ..)| peer.key == from.key);
-        let has_room = self.queue.len() < MAX_QUEUED && theirs().count() < MAX_QUEUED_PER_PEER;
-        let is_same = |(_, other, asked): &(Peer, u64, Query)| *other == id && *asked == query;
-        if size <= MAX_PAGE_ENTRIES && has_room && !theirs().any(is_same) {
-            self.queue.push_back((from, id, query));
+        if size <= MAX_PAGE_ENTRIES {
+            self.queue.push(from.key, (from, id, query));
         }
         Ok(())
     }
 
     pub fn answer_urgent(&mut self, shared: &mut Shared) -> Result {
         let mut urgent = std::mem::take(&mut self.urgent).into_iter();
-        urgent.try_for_each(|(from, id, query)| self.answer(shared, from, id, query))
+        urgent.try_for_each(|(from, id, query)| self.answer(shared, from, id, query).map(drop))
     }
 
     pub fn feed_due(&mut self, shared: &mut Shared) -> Result {
@@ -127,8 +118,11 @@ impl Server {
         Ok(())
     }
 
-    fn answer(&mut self, shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
-        let body = answer(shared, &mut self.offers, to.key, &query)?;
+    /// Returns what that cost.
+    fn answer(&mut self, shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result<usize> {
+        let (body, cost) = answer(shared, &mut self.offers, to.key, &query)?;
+        // A question from the queue always finds the pacer free.
+        shared.pacer.charge_unpaced(shared.now, cost);
         let poll = match query {
             Query::Tail { cells, wants_feed, .. } => Some((cells, wants_feed, Default::default())),
             Query::Brief { cells, wants_feed, served, salt, .. } => {
@@ -143,13 +137,15 @@ impl Server {
             }
         }
         shared.outbox.send(to, message(shared, id, body));
-        Ok(())
+        Ok(cost)
     }
 
-    /// Answers the oldest bulk question, and returns whether there was one.
+    /// Answers the next bulk question, and returns whether there was one.
     pub fn answer_next(&mut self, shared: &mut Shared) -> Result<bool> {
-        let Some((from, id, query)) = self.queue.pop_front() else { return Ok(false) };
-        self.answer(shared, from, id, query).map(|()| true)
+        let Some((from, id, query)) = self.queue.pop() else { return Ok(false) };
+        let cost = self.answer(shared, from, id, query)?;
+        self.queue.charge(&from.key, cost);
+        Ok(true)
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
@@ -178,8 +174,8 @@ fn answer(
     offers: &mut Allowances,
     asker: PublicKey,
     query: &Query,
-) -> Result<Answer> {
-    let (body, cost) = match *query {
+) -> Result<(Answer, usize)> {
+    Ok(match *query {
         Query::Tail { after, ref cells, is_urgent, .. } => {
             (shared.records.tail(after, cells, is_urgent, Form::Whole)?, 0)
         }
@@ -218,10 +214,7 @@ fn answer(
         Query::Keep(ref records) => {
             (Answer::Kept(strays::keep(shared, offers, asker, records)?), 2 * records.len())
         }
-    };
-    // A question from the queue always finds the pacer free.
-    shared.pacer.charge_unpaced(shared.now, cost);
-    Ok(body)
+    })
 }
 
 fn message(shared: &Shared, id: u64, body: Answer) -> Message {

@@ -236,6 +236,19 @@ fn a_member_that_stays_reads_no_log_early_for_a_change() {
     assert!(bill.of("Query").messages < 2500, "{bill:?}");
 }
 
+#[test]
+fn a_cell_of_a_few_pages_is_compared_page_by_page() {
+    let mut market = Market::new(Plan { nodes: 7, ..Plan::default() }, 40);
+    let world = &mut market.scene.world;
+    let node = world.nodes()[0];
+    world.run_for(Duration::from_secs(2));
+    crate::long_cells::crash_and_lose_cursors(world, node);
+    world.restart(node);
+    let bill = market.bill(move |it| it.from == node, |it| it.scene.world.settle());
+    // The 1,360 items take three pages for each neighbour, where parts would take 33.
+    assert!((12..60).contains(&bill.of("Query.Range").messages), "{bill:?}");
+}
+
 /// The figures of `journal/cheap-copying.md`.
 #[test]
 #[ignore = "prints an account"]
