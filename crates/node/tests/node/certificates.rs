@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thistle_client::Error;
 use thistle_money::Spend;
-use thistle_protocol::{Message, Refusal, Reply, Request, ShortCertificate};
+use thistle_protocol::{Message, Refusal, Reply, Request, ShortCertificate, position_of};
 use thistle_world::{Purse, Verdict};
 
 use crate::{SOON, Scene, is_burnt, lock};
@@ -76,8 +76,10 @@ fn neither_vouches_nor_a_forgery_pass_for_the_certificate_of_a_settle() {
 fn the_certificate_of_a_past_group_has_the_settle_read() {
     let mut scene = Scene::assured();
     let (parent, coin) = scene.world.purse(0).pay(100);
-    let (certificate, leaver) =
-        (scene.certificate(&parent), scene.world.group(parent.address())[0]);
+    let certificate = scene.certificate(&parent);
+    let signer = certificate.as_ref().unwrap().signatures[0].place();
+    let group = scene.world.roster().group(position_of(&parent.address()));
+    let leaver = scene.world.id_of(&group.members()[signer].key).unwrap();
     scene.world.retire(leaver);
     assert!(scene.world.run_until(10 * SOON, |world| world.has_retired(leaver)));
     assert_eq!(scene.carry(&coin.pay(101).0, &[certificate]), (Ok(()), true));
