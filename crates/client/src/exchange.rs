@@ -96,6 +96,8 @@ pub(crate) struct Exchange {
     /// When to ask the silent again, since only one answer is lacking. That happens once.
     stragglers_at: Option<Time>,
     has_lacked_one: bool,
+    /// A majority has answered, in names that do not count together.
+    has_been_split: bool,
     tick: Retry,
     search: Retry,
     timer: Option<(Time, Sleep)>,
@@ -175,6 +177,7 @@ impl Exchange {
             doubts_at: None,
             stragglers_at: None,
             has_lacked_one: false,
+            has_been_split: false,
             tick: Retry::new(now, tick, LONGEST_TICK),
             search,
             timer: None,
@@ -481,6 +484,13 @@ impl Exchange {
 
     fn weigh_answers(&mut self) {
         let (answered, majority) = (self.answered(), self.client.quorum().majority());
+        // One who began on a request before the change does not answer it again when it seals.
+        let named = || self.members.iter().filter(|member| self.group.is_named(member.named));
+        if answered < majority && !self.has_been_split && named().count() >= majority {
+            let bridged = named().filter(|member| member.named != self.group.id());
+            bridged.for_each(|member| member.call.repeat_now());
+            self.has_been_split = true;
+        }
         if answered == majority {
             self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
         } else if answered + 1 == majority && !std::mem::replace(&mut self.has_lacked_one, true) {
