@@ -13,6 +13,12 @@ use crate::operator::{FUNDS, Operator, PRICE};
 #[test]
 fn a_join_beside_a_listed_cell_gets_its_seat_or_ends_unpaid() {
     let mut operator = Operator::new(Plan { seed: 1, nodes: 30, ..Plan::default() });
+    // A coin in the stalled cell could pay for no seat.
+    let coin = operator.world.group(operator.world.genesis().output(0).unwrap().0.key.address());
+    let mut secrets = (100..).map(|seed| SecretKey::from_seed(&[seed; 32]));
+    while operator.group()[..3].iter().all(|member| coin.contains(member)) {
+        operator.secret = secrets.next().unwrap();
+    }
     operator.group()[..3].iter().for_each(|member| operator.world.crash(*member));
     operator.world.run_for(Duration::from_secs(100));
     let (mut seats, mut refusals) = (0, 0);

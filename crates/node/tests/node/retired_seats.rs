@@ -1,23 +1,41 @@
 //! A seat that retired long ago, whose old ticket comes before jurors that were then far away.
 
+use std::time::Duration;
+
 use thistle_overlay::Position;
-use thistle_protocol::Message;
+use thistle_protocol::{Message, position_of};
 use thistle_world::{Id, PATIENCE, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
-/// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
-/// Returns whether it is a member again, unless the far half has not forgotten it.
-fn returns_among_strangers(purse: u32, is_unheard: bool, go: fn(&mut World, Id)) -> Option<bool> {
+/// A network with one more node, and whether its seat was drawn in the other half than its ticket lies.
+fn seated(purse: u32, wait: Duration) -> (World, Id, bool) {
     let positions = (0..48).map(|place| Position(place * (u64::MAX / 48 + 1))).collect();
     let outputs = Purse::outputs(purse + 1);
     let mut plan =
         Plan { nodes: 48, faults: 1, positions, outputs, shelves: true, ..Plan::default() };
     plan.config.membership.seats_per_date = 1;
     let Scene { mut world, client } = Scene::of(plan);
-    let founders = world.nodes();
-    let leaver = world.join(client, world.purse(purse));
+    world.run_for(wait);
+    let (leaver, purchase) = world.buy_ticket(client, world.purse(purse));
+    let (admission, network) = (world.finish(purchase), world.network().clone());
+    let ticket =
+        admission.verify(network.genesis(), network.quorum(), network.rules().ticket_price);
+    world.start_with(leaver, admission);
     world.settle();
+    let seat = world.roster().get(&world.peer(leaver).key).unwrap().position;
+    let is_apart = (seat.0 ^ position_of(&ticket.unwrap().address).0) >> 63 == 1;
+    (world, leaver, is_apart)
+}
+
+/// The seat's half of the network goes after it. Then a backup of its key and ticket is started.
+/// Returns whether it is a member again, unless the far half has not forgotten it.
+fn returns_among_strangers(
+    (mut world, leaver, _): (World, Id, bool),
+    is_unheard: bool,
+    go: fn(&mut World, Id),
+) -> Option<bool> {
+    let founders = Vec::from_iter(world.nodes().into_iter().filter(|id| *id != leaver));
     let key = world.peer(leaver).key;
     let seat_at = |world: &World, id: Id| world.node(id).unwrap().roster().get(&key).copied();
     let (low, high) = founders.split_at(24);
@@ -69,19 +87,25 @@ fn returns_among_strangers(purse: u32, is_unheard: bool, go: fn(&mut World, Id))
 
 #[test]
 fn a_retired_seat_stays_out_although_all_its_jurors_had_forgotten_it() {
-    assert_eq!(returns_among_strangers(0, false, World::retire), Some(false));
+    assert_eq!(
+        returns_among_strangers(seated(0, Duration::ZERO), false, World::retire),
+        Some(false)
+    );
 }
 
 #[test]
 fn a_retired_seat_stays_out_although_all_who_knew_of_it_crash_unheard() {
-    assert_eq!(returns_among_strangers(0, true, World::retire), Some(false));
+    assert_eq!(
+        returns_among_strangers(seated(0, Duration::ZERO), true, World::retire),
+        Some(false)
+    );
 }
 
 /// The half that has lost its old facts is stalled, and keeps anybody out whose ticket or tombstone is there.
-/// This purse has both in the other half.
+/// This purse has both in one half, and the seat must be drawn in the other.
 #[test]
 fn a_retired_seat_stays_out_where_one_that_only_left_returns() {
-    let purse = 2;
-    assert_eq!(returns_among_strangers(purse, true, World::leave), Some(true));
-    assert_eq!(returns_among_strangers(purse, true, World::retire), Some(false));
+    let apart = || (0..20).map(|step| seated(2, step * SOON)).find(|it| it.2).unwrap();
+    assert_eq!(returns_among_strangers(apart(), true, World::leave), Some(true));
+    assert_eq!(returns_among_strangers(apart(), true, World::retire), Some(false));
 }
