@@ -143,7 +143,7 @@ fn a_coin_whose_parent_is_in_a_silent_stall_takes_no_healthy_coin_with_it_and_th
 
 #[test]
 fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
-    // Keys fall at random, and the scene is a stall that has the coin, and no inbox.
+    // Keys fall at random, and the scene is a stall that has the coin, and no inbox or change.
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000)]);
         let (payer, owner) = (town.create(1), town.create(2));
@@ -151,15 +151,16 @@ fn a_spent_coin_in_a_stall_is_never_counted_as_unspent() {
         town.send(&payer, plain(&owner, 100)).unwrap();
         town.sync(&owner);
         let (coin, inbox) = (keys_of(&owner)[0], owner.wallet.address().inbox_key());
+        town.send(&owner, plain(&payer, 40)).unwrap();
+        town.sync(&owner);
         let lost = town.world.group(coin.address())[..3].to_vec();
         let falls_in = |at: Address| lost.iter().all(|it| town.world.group(at).contains(it));
         let inboxes = [inbox, thistle_client::spare_inbox(&inbox).1].map(|it| Address::of(&it));
-        let is_apart = !inboxes.into_iter().chain([parent.address()]).any(falls_in);
-        is_apart.then_some((town, payer, owner, coin))
+        let coins = keys_of(&owner).into_iter().chain([parent]).map(|key| key.address());
+        let is_apart = !inboxes.into_iter().chain(coins).any(falls_in);
+        is_apart.then_some((town, owner, coin))
     };
-    let (mut town, payer, owner, coin) = (1..40).find_map(scene).unwrap();
-    town.send(&owner, plain(&payer, 40)).unwrap();
-    town.sync(&owner);
+    let (mut town, owner, coin) = (1..40).find_map(scene).unwrap();
     town.crash(&owner);
     let (lost, _) = town.make_stall(coin.address());
 
