@@ -4,8 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use thistle_log::{Cursor, Reading};
+use thistle_protocol::limits::MAX_KNOWN_BYTES;
 use thistle_protocol::{Level, Message, Reply, Request};
-use thistle_world::{Plan, Verdict, World};
+use thistle_world::{Plan, Purse, Verdict, World};
 
 use crate::stage::{
     Copy, count, entry, keys, longest, lose, members, millis, page_slots, set_round_trip,
@@ -244,4 +245,110 @@ fn a_cursor_of_the_release_before_opens_and_a_damaged_one_does_not() {
     copy.restart_with(world, thistle_log::Log::new(keys(true), old));
     copy.append(world, entry(1, 8));
     assert_eq!(copy.entries(), [entry(0, 8), entry(1, 8)]);
+}
+
+/// What is left of a value without its last addition is an earlier head, which opens.
+#[test]
+fn a_head_that_liars_have_cut_back_is_not_adopted() {
+    let world = &mut world(Plan { nodes: 7, ..Plan::default() });
+    let (first, liars) = (Copy::appender(world), world.nodes()[..2].to_vec());
+    (0..3).for_each(|number| _ = first.append_traceable(world, entry(number, 8)));
+    world.crash(first.id);
+    let (second, lies) = (Copy::appender(world), Rc::new(RefCell::new(Vec::new())));
+    let (owed, client) = (Rc::clone(&lies), second.id);
+    world.filter(move |it| match it.message.clone() {
+        Message::Reply { id, group, body: Reply::Abridged { mut slot, is_cut, .. } }
+            if it.to == client && liars.contains(&it.from) =>
+        {
+            let value = slot.accepted.as_mut().map(|it| &mut it.value).unwrap();
+            value.truncate(value.len().saturating_sub(128 + 16 + 2));
+            let body = Reply::Abridged { slot, is_cut, had_voted: true };
+            owed.borrow_mut().push((it.from, Message::Reply { id, group, body }));
+            Verdict::Drop
+        }
+        Message::Reply { .. } if it.to == client => Verdict::Delay(millis(10)),
+        _ => Verdict::Pass,
+    });
+    let (stream, mut told) = (second.stream(world, 3..4, 8, millis(0)), 0);
+    while !stream.is_finished() {
+        world.run_for(millis(1));
+        for (liar, reply) in lies.take() {
+            world.deliver(liar, client, reply);
+            told += 1;
+        }
+    }
+    assert!(told >= 4, "the liars were not asked");
+    assert_eq!(second.entries(), [0, 1, 2, 3].map(|it| entry(it, 8)), "the copies differ");
+}
+
+#[test]
+fn members_whose_disks_went_back_to_a_start_of_the_head_lose_no_entry() {
+    let world = &mut world(Plan { nodes: 7, ..Plan::default() });
+    let (first, second, nodes) = (Copy::appender(world), Copy::appender(world), world.nodes());
+    first.append_traceable(world, entry(0, 8));
+    let (copying, disks) = (stop_copying(world), [0, 1].map(|it| world.snapshot(nodes[it])));
+    let (late, sound) = (nodes[5..].to_vec(), nodes[2..4].to_vec());
+    let filter = lose(world, move |sent| late.contains(&sent.to));
+    first.append_traceable(world, entry(1, 8));
+    world.pause(first.id);
+    nodes.iter().zip(disks).for_each(|(node, disk)| world.rollback(*node, disk));
+    [filter, copying].into_iter().for_each(|filter| world.lift(filter));
+    lose(world, move |sent| sound.contains(&sent.to));
+    second.append_traceable(world, entry(2, 8));
+    world.resume(first.id);
+    first.append(world, entry(3, 8));
+    assert_eq!(first.entries(), [0, 1, 2, 3].map(|it| entry(it, 8)), "the copies differ");
+}
+
+#[test]
+fn an_appended_head_outlives_all_its_first_members() {
+    let world = &mut world(Plan { nodes: 7, outputs: Purse::outputs(7), ..Plan::default() });
+    let (copies, buyer) = ([Copy::appender(world), Copy::appender(world)], world.add_client());
+    copies[0].confirm(world).unwrap();
+    let founders = world.nodes();
+    let joiners = Vec::from_iter((0..7).map(|purse| world.join(buyer, world.purse(purse))));
+    for (number, founder) in (0..).zip(founders) {
+        let streams = [0, 1].map(|it| {
+            let first = number * 10 + it as u64 * 5;
+            copies[it].stream(world, first..first + 5, 20, millis(700))
+        });
+        world.settle();
+        world.retire(founder);
+        streams.into_iter().for_each(|stream| drop(world.finish(stream)));
+        assert!(world.run_until(millis(60_000), |world| world.has_retired(founder)));
+    }
+    world.set_seeds(&joiners);
+    let watcher = Copy::watcher(world);
+    assert_eq!(watcher.read(world), Ok(Reading::default()));
+    assert_eq!(watcher.entries().len(), 70);
+    assert!(copies.iter().all(|copy| watcher.entries().starts_with(&copy.entries())));
+}
+
+/// No page can be stored, so each head is as long as one can be.
+#[test]
+fn the_longest_head_can_be_abridged_and_a_copy_that_may_not_append_takes_it_over() {
+    for bytes in [8, 60, 105, 240, 4000] {
+        let world = &mut world(Plan { nodes: 7, ..Plan::default() });
+        let (first, second) = (Copy::appender(world), Copy::new(world));
+        first.confirm(world).unwrap();
+        let (pages, most) = (lose(world, |sent| sent.home.is_none()), Rc::new(Cell::new(0)));
+        let seen = Rc::clone(&most);
+        world.filter(move |it| {
+            if let Message::Request { body: Request::Abridged(known, inner), .. } = &it.message
+                && let Request::Accept { proposal, .. } = &**inner
+            {
+                seen.update(|most| most.max(usize::from(known.bytes) + proposal.value.len()));
+            }
+            Verdict::Pass
+        });
+        for number in 0..9000 / bytes as u64 {
+            first.log.append(entry(number, bytes)).unwrap();
+            world.run_for(millis(30));
+        }
+        assert!((8000..MAX_KNOWN_BYTES).contains(&most.get()), "{} of {bytes}", most.get());
+        world.crash(first.id);
+        world.lift(pages);
+        second.append(world, entry(u64::MAX, 8));
+        assert_eq!(second.entries(), [first.entries(), vec![entry(u64::MAX, 8)]].concat());
+    }
 }

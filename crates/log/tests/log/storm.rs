@@ -115,6 +115,9 @@ struct Storm {
     no_copying: Option<Filter>,
     joiners: Vec<(Id, Admission)>,
     leavers: Vec<Id>,
+    /// The honest founders that stay, and those of them that are to die before a sync.
+    steady: Vec<Id>,
+    shaken: BTreeSet<Id>,
     /// Two entries in three are traceable, and most runs append to heads.
     is_terse: bool,
 }
@@ -141,7 +144,7 @@ impl Storm {
         };
         let plot = Plot { seed, colluders, tactics, junk: 0 };
         liars.into_iter().for_each(|liar| world.corrupt(liar, plot.clone()));
-        nodes.truncate(spare.min(2));
+        let (steady, shaken) = (nodes.split_off(spare.min(2)), BTreeSet::new());
 
         let oracle = Rc::<RefCell<Oracle>>::default();
         let mut actor = |run| {
@@ -154,7 +157,20 @@ impl Storm {
         };
         let actors = Vec::from_iter((0..=WRITERS).map(&mut actor));
         let (stall, no_copying, runs, leavers) = (None, None, WRITERS + 1, nodes);
-        Self { world, random, oracle, actors, runs, stall, no_copying, joiners, leavers, is_terse }
+        Self {
+            world,
+            random,
+            oracle,
+            actors,
+            runs,
+            stall,
+            no_copying,
+            joiners,
+            leavers,
+            steady,
+            shaken,
+            is_terse,
+        }
     }
 
     fn event(&mut self) {
@@ -190,6 +206,21 @@ impl Storm {
         }
         let most = *[3, 30, 300, 1500].choose(&mut self.random).unwrap();
         self.world.run_for(millis(self.random.random_range(0..most)));
+    }
+
+    /// Cuts a node's power, now or before its next sync. Those that have died return.
+    fn shake(&mut self) {
+        for node in self.world.nodes() {
+            if !self.world.is_running(node) && self.shaken.remove(&node) {
+                self.world.restart(node);
+            }
+        }
+        let node = *self.steady.choose(&mut self.random).unwrap();
+        match self.random.random_range(0..12) {
+            0 => self.world.restart(node),
+            1 if self.shaken.insert(node) => self.world.crash_before_commit(node),
+            _ => {}
+        }
     }
 
     fn append(&mut self, index: usize) {
@@ -291,6 +322,10 @@ impl Storm {
         let faults = self.actors.iter_mut().filter_map(|actor| actor.fault.take());
         faults.chain(self.no_copying.take()).for_each(|filter| self.world.lift(filter));
         self.world.set_links(Links::default());
+        for node in std::mem::take(&mut self.shaken) {
+            self.world.spare(node);
+            self.world.restart(node);
+        }
         self.stall_quarters(1);
         // A traceable entry may stay open for a reader, so the last are plain.
         self.is_terse = false;
@@ -311,12 +346,16 @@ impl Storm {
     }
 }
 
-fn blow(seeds: impl Iterator<Item = u64>, is_terse: bool) -> BTreeMap<&'static str, u64> {
+fn blow(
+    seeds: impl Iterator<Item = u64>,
+    is_terse: bool,
+    event: fn(&mut Storm),
+) -> BTreeMap<&'static str, u64> {
     let mut counts = BTreeMap::new();
     for seed in seeds {
         println!("seed {seed}");
         let mut storm = Storm::new(seed, is_terse);
-        (0..EVENTS).for_each(|_| storm.event());
+        (0..EVENTS).for_each(|_| event(&mut storm));
         storm.aftermath();
         for (what, count) in &storm.oracle.borrow().counts {
             *counts.entry(*what).or_default() += count;
@@ -327,18 +366,26 @@ fn blow(seeds: impl Iterator<Item = u64>, is_terse: bool) -> BTreeMap<&'static s
 
 #[test]
 fn copies_agree_through_a_storm() {
-    weather(false);
+    weather(false, Storm::event);
 }
 
 #[test]
 fn copies_that_append_traceable_entries_agree_through_a_storm() {
-    weather(true);
+    weather(true, Storm::event);
 }
 
-fn weather(is_terse: bool) {
+#[test]
+fn and_through_a_storm_in_which_members_lose_their_power() {
+    weather(true, |storm| {
+        storm.shake();
+        storm.event();
+    });
+}
+
+fn weather(is_terse: bool, event: fn(&mut Storm)) {
     let seeds = std::env::var("THISTLE_LOG_SEEDS").unwrap_or("0..16".into());
     let (first, end) = seeds.split_once("..").expect("THISTLE_LOG_SEEDS is FIRST..END");
-    let counts = blow(first.parse().unwrap()..end.parse().unwrap(), is_terse);
+    let counts = blow(first.parse().unwrap()..end.parse().unwrap(), is_terse, event);
     println!("{counts:?}");
     assert_eq!(counts.len(), 5, "the storm is too mild or too wild to check everything");
 }

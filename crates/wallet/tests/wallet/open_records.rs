@@ -9,7 +9,7 @@ use crate::completeness::look;
 use crate::copies::kill_after;
 use crate::ending_notes::fresh_address;
 use crate::restoring::watch_only;
-use crate::town::{Town, named, seeds, settled};
+use crate::town::{ROUND_TRIP, Town, named, seeds, settled, silence};
 use crate::undecided::leave_a_promise;
 
 /// One command gives out an address and is killed at once. The next is killed at each of its messages.
@@ -54,7 +54,7 @@ fn and_whichever_home_stalls_afterwards() {
         town.crash(&owner);
         town.send(&payer, Payment::to(address, Amount(7))).unwrap();
         let (watcher, home) = (watch_only(&mut town, 2), town.homes(2)[home]);
-        crate::town::silence(&mut town, &watcher, vec![home]);
+        silence(&mut town, &watcher, vec![home]);
         assert!(town.try_sync(&watcher).is_ok(), "it is blind");
         assert_eq!(watcher.balance(), settled(7));
     }
@@ -85,4 +85,33 @@ fn an_open_cancel_leaves_no_invoice_in_doubt() {
     leave_a_promise(&mut town, &owner);
     let watcher = watch_only(&mut town, 1);
     assert_eq!(town.read_archive(&watcher), Ok(()), "it is blind");
+}
+
+/// No head counts a last intent, and a reader that lacks a home cannot hear all its votes.
+#[test]
+fn and_what_its_wallet_has_paid_last_in_turn_or_at_once() {
+    for (home, is_at_once) in (0..3).flat_map(|home| [(home, false), (home, true)]) {
+        let mut town = Town::new(1, 7, &[(1, 1000); 2]);
+        let (mut payer, payee) = (town.create(1), town.create(2));
+        let (follower, home) = (watch_only(&mut town, 1), town.homes(1)[home]);
+        silence(&mut town, &follower, vec![home]);
+        let mut spent = 0;
+        for count in [1, 3, 6] {
+            let mut sends = Vec::new();
+            for _ in 0..count {
+                spent += 1;
+                sends.push(town.start(&payer, named(&spent.to_string(), &payee, 1)));
+                town.world.run_for(if is_at_once { ROUND_TRIP / 4 } else { ROUND_TRIP * 20 });
+            }
+            sends.into_iter().for_each(|it| drop(town.world.finish(it).unwrap()));
+            payer = town.run_again(&payer);
+            let newcomer = watch_only(&mut town, 1);
+            silence(&mut town, &newcomer, vec![home]);
+            for watcher in [&follower, &newcomer] {
+                assert_eq!(town.try_sync(watcher).map(|it| it.unfinished), Ok(0), "it is blind");
+                assert_eq!(look(&mut town, watcher), settled(2000 - spent));
+                assert_eq!(watcher.history().len(), payer.history().len());
+            }
+        }
+    }
 }
