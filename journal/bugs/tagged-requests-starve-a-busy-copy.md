@@ -15,7 +15,10 @@
 **The second fix.** A head with the small records ahead of a large intent said that its writer was working or resting, so a rival took the turn before the piece was stored.
 The turn now stays *starting* until then. In six worlds the longest wait was 3.0 to 3.5 s. One of them had given 17.7 s just before, though with an older wallet.
 
-**What is left.** In 20 longer worlds one wait was 9.4 s, where the test allows 8.2. Its cause was not traced.
+**What is left.** In one of 58 longer worlds a wait was 9.4 s, where the test allows 8.2. In the others it was at most 5.7 s. If pieces take 1.5 s longer to store, it reaches 20 s.
 
-**Tests.** `copies_with_large_intents_get_their_turns_as_soon` in `crates/wallet/tests/wallet/turns.rs`, which is expected to fail and runs only with `--ignored`, and
-`small_entries_do_not_give_away_the_turn_that_a_large_one_waits_for` in `crates/log/tests/log/turns.rs`.
+**Its cause,** from a trace of that world. The copy won a turn every 2 s, but each time late in the second. Its first head went out before it had drafted the large intent, and so claimed only the rest of that second.
+A rival had bid by the time that the piece was stored, and the copy drafted the intent again in its next turn.
+
+**Tests.** `also_if_their_pieces_are_slow_to_store` in `crates/wallet/tests/wallet/turns.rs` is expected to fail. So is `copies_with_large_intents_get_their_turns_as_soon`, which runs only with `--ignored`.
+The second fix has `small_entries_do_not_give_away_the_turn_that_a_large_one_waits_for` in `crates/log/tests/log/turns.rs`.

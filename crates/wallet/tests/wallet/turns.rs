@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_protocol::Request;
 use thistle_wallet::{Payment, WalletError};
 use thistle_world::Verdict;
 
-use crate::town::{Holder, ROUND_TRIP, Town, recipient};
+use crate::town::{Holder, ROUND_TRIP, Town, recipient, request};
 
 impl Town {
     /// Returns how long it took until the log had the name, or 30 s.
@@ -94,12 +95,19 @@ fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
     }
 }
 
-/// Three far copies pay for 20 callers each, with long ids and full memos.
-fn longest_payment(world_seed: u64, round_trips: u32) -> Duration {
+/// Three far copies pay for 20 callers each, with long ids and full memos. Pieces and pages take `lag` longer to store.
+fn longest_payment(world_seed: u64, round_trips: u32, lag: Duration) -> Duration {
     let mut town = Town::new(world_seed, 7, &[(1, 1_000_000); 12]);
     let founder = town.create(1);
     town.crash(&founder);
     let (copies, to) = ([(); 3].map(|()| town.served()), town.create(2).wallet.address());
+    let homes = town.homes(1);
+    town.world.filter(move |it| match request(it) {
+        Some(it @ Request::Accept { .. }) if !lag.is_zero() && !homes.contains(&it.address()) => {
+            Verdict::Delay(ROUND_TRIP + lag)
+        }
+        _ => Verdict::Pass,
+    });
     copies.iter().for_each(|copy| town.move_away(copy, 2));
     let mut callers = Vec::new();
     for (caller, copy) in (0..60).zip(copies.iter().cycle()) {
@@ -119,21 +127,27 @@ fn longest_payment(world_seed: u64, round_trips: u32) -> Duration {
 }
 
 #[test]
-#[ignore = "it shows in about one world of 20, and finding one takes many minutes"]
+#[ignore = "it shows in about one world of 60, and the next test shows it at once"]
 #[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
 fn copies_with_large_intents_get_their_turns_as_soon() {
-    expect_timely_turns(0..100, 800);
+    expect_timely_turns(0..100, 800, Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "was kept out")] // Known bug: tagged-requests-starve-a-busy-copy
+fn also_if_their_pieces_are_slow_to_store() {
+    expect_timely_turns(0..30, 400, Duration::from_millis(1500));
 }
 
 #[test]
 fn they_do_in_one_short_run() {
-    expect_timely_turns(1..2, 400);
+    expect_timely_turns(1..2, 400, Duration::ZERO);
 }
 
-fn expect_timely_turns(world_seeds: std::ops::Range<u64>, round_trips: u32) {
-    // A turn is due within 5 s, and a payment takes far fewer than 10 round trips.
-    let most = Duration::from_secs(5) + ROUND_TRIP * 2 * 10;
-    for longest in world_seeds.map(|seed| longest_payment(seed, round_trips)) {
+fn expect_timely_turns(world_seeds: std::ops::Range<u64>, round_trips: u32, lag: Duration) {
+    // A turn is due within 5 s, and a payment takes far fewer than 10 round trips and 3 pieces.
+    let most = Duration::from_secs(5) + ROUND_TRIP * 2 * 10 + lag * 3;
+    for longest in world_seeds.map(|seed| longest_payment(seed, round_trips, lag)) {
         assert!(longest < most, "a payment was kept out for {longest:?}");
     }
 }
