@@ -43,7 +43,9 @@ is_over = threading.Event()
 
 def wallet(program: str, folder: str, *words: str, stdin: str = "") -> Any:
     command = [program, "wallet", "--dir", folder, "--json", *words]
-    done = subprocess.run(command, input=stdin, capture_output=True, text=True, check=False)
+    done = subprocess.run(
+        command, input=stdin, capture_output=True, text=True, check=False
+    )
     assert done.returncode == 0, (command, done.stdout, done.stderr)
     return json.loads(done.stdout)
 
@@ -56,7 +58,9 @@ def start_network(program: str) -> subprocess.Popen[str]:
 
 
 def level() -> int:
-    status = subprocess.check_output([NEW, "node", "status", "--dir", "net/nodes/0", "--json"])
+    status = subprocess.check_output(
+        [NEW, "node", "status", "--dir", "net/nodes/0", "--json"]
+    )
     return int(json.loads(status)["level"]["active"])
 
 
@@ -68,13 +72,20 @@ def keep_busy(folder: str, payee: str) -> None:
             name = f"{owner}-{number}"
             words = ["send", payee, "1", "--id", name, "--memo", name]
         command = [FOLDERS[folder], "wallet", "--dir", folder, "--json", *words]
-        run = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        run = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
         try:
             run.wait(random.uniform(0.005, 0.15) if random.random() < 0.3 else 90)
         except subprocess.TimeoutExpired:
             run.kill()
         said = run.communicate()[0]
-        answer = {"folder": folder, "words": words, "code": run.returncode, "said": said}
+        answer = {
+            "folder": folder,
+            "words": words,
+            "code": run.returncode,
+            "said": said,
+        }
         record.append(answer | {"phase": phase})
         if run.returncode == 0 and words[0] == "send":
             unpaid[owner] = max(unpaid[owner], min(number + 1, FUNDS - 1))
@@ -84,7 +95,9 @@ def freeze_nodes(network: subprocess.Popen[str], seconds: float) -> None:
     end = time.monotonic() + seconds
     while time.monotonic() < end:
         nodes = subprocess.check_output(["pgrep", "-P", str(network.pid)]).split()
-        frozen = [int(node) for node in random.sample(nodes, random.choice([1, 2, 2, 3]))]
+        frozen = [
+            int(node) for node in random.sample(nodes, random.choice([1, 2, 2, 3]))
+        ]
         for sent in (signal.SIGSTOP, signal.SIGCONT):
             for node in frozen:
                 os.kill(node, sent)
@@ -110,24 +123,34 @@ def make_wallets() -> dict[str, str]:
 
 
 def check() -> None:
-    for key, count in sorted(Counter((a["folder"], a["phase"], a["code"]) for a in record).items()):
+    for key, count in sorted(
+        Counter((a["folder"], a["phase"], a["code"]) for a in record).items()
+    ):
         print(*key, count)
-    errors = Counter((a["folder"], a["said"].splitlines()[-1]) for a in record if a["code"] > 0)
+    errors = Counter(
+        (a["folder"], a["said"].splitlines()[-1]) for a in record if a["code"] > 0
+    )
     for error, count in errors.items():
         print(count, *error)
-    working = [folder for folder in FOLDERS if folder[:3] == "old" or FOLDERS[folder] == NEW]
+    working = [
+        folder for folder in FOLDERS if folder[:3] == "old" or FOLDERS[folder] == NEW
+    ]
     for folder in working:
         wallet(FOLDERS[folder], folder, "sync")
     wallet(NEW, "payee", "sync")
     paid = Counter(entry["memo"] for entry in wallet(NEW, "payee", "history"))
     assert set(paid.values()) == {1}, "an id paid twice"
     told = [a for a in record if a["code"] == 0 and a["words"][0] == "send"]
-    assert all(a["words"][-1] in paid for a in told), "a reported payment did not arrive"
+    assert all(a["words"][-1] in paid for a in told), (
+        "a reported payment did not arrive"
+    )
     for folder in working:
         spent = sum(memo.startswith(folder[:3]) for memo in paid)
         balance = wallet(FOLDERS[folder], folder, "sync")["spendable"]
         assert balance == (FUNDS - spent) * 10**6, f"{folder} has a wrong balance"
-        kinds = Counter(entry["kind"] for entry in wallet(FOLDERS[folder], folder, "history"))
+        kinds = Counter(
+            entry["kind"] for entry in wallet(FOLDERS[folder], folder, "history")
+        )
         assert kinds == {"received": 4, "sent": spent}, (folder, kinds)
     subprocess.run([NEW, "audit", *NETWORK], check=True)
     print(f"{len(paid)} payments, each once, from {len(record)} commands")
@@ -141,7 +164,9 @@ def main() -> None:
     try:
         seed_words = make_wallets()
         payee = wallet(NEW, "payee", "create", *NETWORK)["address"]
-        threads = [threading.Thread(target=keep_busy, args=(it, payee)) for it in FOLDERS]
+        threads = [
+            threading.Thread(target=keep_busy, args=(it, payee)) for it in FOLDERS
+        ]
         for thread in threads:
             thread.start()
         freeze_nodes(network, 25)
@@ -166,7 +191,9 @@ def main() -> None:
         check()
     finally:
         is_over.set()
-        Path("record.jsonl").write_text("".join(json.dumps(answer) + "\n" for answer in record))
+        Path("record.jsonl").write_text(
+            "".join(json.dumps(answer) + "\n" for answer in record)
+        )
         network.terminate()
 
 
