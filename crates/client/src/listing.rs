@@ -85,7 +85,6 @@ struct Cursor {
     has_advanced: bool,
     /// The name in which it is being read, from its first page on.
     name: Option<GroupId>,
-    is_redirected: bool,
 }
 
 /// How many notes the large inboxes had when they were last listed.
@@ -273,13 +272,9 @@ impl<S: Sink> Listing<'_, '_, S> {
                     continue;
                 }
                 // One that it leaves out may be needed, so it is read again once it has sealed.
-                let anew = Cursor { name: Some(whole), has_advanced: true, ..Cursor::default() };
-                if !std::mem::replace(cursor, anew).is_redirected {
-                    continue;
-                }
+                *cursor = Cursor { name: Some(whole), has_advanced: true, ..Cursor::default() };
                 Request::List { pass: self.pass, after: self.after, watch: false }
             };
-            cursor.is_redirected = true;
             self.exchange.redirect(member, &Rc::new(request));
         }
         if let Some(alarm) = alarm {

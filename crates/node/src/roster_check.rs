@@ -1,6 +1,6 @@
 //! Whether this node's roster is known to be current.
 //!
-//! A certificate counts only if it names the group that the roster has now. Former members' keys could forge
+//! A certificate counts only if its signers are in the roster's present group. Former members' keys could forge
 //! one for a node whose roster is old, and such a node would never notice, since it asks nobody. So it takes
 //! certificates only for a while after `f+1` members of its own group have shown the same whole roster.
 

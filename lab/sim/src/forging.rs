@@ -76,9 +76,9 @@ impl Trial {
             let best =
                 ShortCertificate::new(&Certificate { statement, acknowledgements }, quorum, group);
             if (1..quorum.majority()).contains(&best.signatures.len()) {
-                let others = (0..)
-                    .zip(group.members())
-                    .filter(|(place, _)| best.signatures.iter().all(|it| it.member != *place));
+                let others = (0..).zip(group.members()).filter(|(place, _)| {
+                    best.signatures.iter().all(|it| it.place() != usize::from(*place))
+                });
                 let invent = |(member, _)| ShortAcknowledgement {
                     member,
                     path: Vec::new(),
@@ -90,7 +90,7 @@ impl Trial {
                 ] {
                     let mut signatures = [best.signatures.clone(), filling].concat();
                     signatures.truncate(quorum.majority());
-                    signatures.sort_by_key(|it| it.member);
+                    signatures.sort_by_key(ShortAcknowledgement::place);
                     all.push(ShortCertificate { group: best.group, signatures });
                 }
             }

@@ -14,10 +14,10 @@ use thistle_world::{Filter, Id, Links, Plan, Purse, Verdict, World};
 use crate::inboxes::note;
 use crate::{SOON, Scene, lock, write};
 
-const ROUND_TRIP: Duration = Duration::from_millis(80);
+pub const ROUND_TRIP: Duration = Duration::from_millis(80);
 
 /// Twenty nodes, and a spend of a genesis coin.
-fn scene() -> (Scene, Spend) {
+pub fn scene() -> (Scene, Spend) {
     let links = Links { delay: ROUND_TRIP / 2, jitter: Duration::ZERO, ..Links::default() };
     let mut scene =
         Scene::of(Plan { nodes: 20, links, outputs: Purse::outputs(64), ..Plan::default() });
@@ -28,7 +28,7 @@ fn scene() -> (Scene, Spend) {
 
 impl Scene {
     /// Has the first `count` members at `address` crash and be evicted, and keeps everyone from sealing.
-    fn change_group(&mut self, address: Address, count: usize) -> Filter {
+    pub fn change_group(&mut self, address: Address, count: usize) -> Filter {
         let lost = self.world.group(address)[..count].to_vec();
         // The client believes in the old group.
         self.timed(async move |client| client.locate(address).await.map(drop)).0.unwrap();
@@ -74,7 +74,7 @@ impl Scene {
 }
 
 /// A key that has the same group as `address`, before and after two members go.
-fn key_beside(address: Address) -> SecretKey {
+pub fn key_beside(address: Address) -> SecretKey {
     let is_near = |key: &SecretKey| {
         position_of(&Address::of(&key.public())).distance(position_of(&address)) >> 54 == 0
     };

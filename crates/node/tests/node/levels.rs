@@ -12,13 +12,13 @@ use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
-const NEXT: Level = Level(Levels::SPOKEN.highest.0 + 1);
+pub const NEXT: Level = Level(Levels::SPOKEN.highest.0 + 1);
 
-fn has_switched(world: &World, node: Id) -> bool {
+pub fn has_switched(world: &World, node: Id) -> bool {
     world.node(node).unwrap().status().level.unwrap().active == NEXT
 }
 
-fn says_due(message: &Message) -> bool {
+pub fn says_due(message: &Message) -> bool {
     let Message::Membership(bytes) = message else { return false };
     match wire::Message::decode(bytes) {
         Some(wire::Message::Pong { levels, .. }) => levels.due == NEXT,

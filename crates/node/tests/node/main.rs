@@ -2,6 +2,7 @@
 
 mod accusing;
 mod answered_halves;
+mod bridge_faults;
 mod bridges;
 mod burnt_tickets;
 mod certificates;

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Lock, TxId};
-use thistle_overlay::{Group, GroupId};
+use thistle_node::Node;
+use thistle_overlay::GroupId;
 use thistle_protocol::{Acknowledgement, Statement, position_of};
 use thistle_store::Store;
 use thistle_world::Id;
 
 use super::grounds::is_burnt;
 use super::names::{Speakers, have_majority, stem};
-use super::{Oracle, Sight, Subject, members};
+use super::{Oracle, Sight, Subject};
 use crate::failure::{Checked, require};
 
 /// What has become of the settle of one spend.
@@ -50,18 +51,15 @@ impl Oracle {
 
     pub(super) fn note_first_sending(&mut self, sight: Sight, lock: Lock) {
         let (world, parent) = (sight.world, lock.key.address());
-        let shows_burn_in = |id: Id| {
-            let node =
-                world.node(id).filter(|it| !world.disk(id).is_dirty() && is_burnt(it, parent));
-            node?.sealed_group(position_of(&parent)).map(|group| &**group)
+        // A settle's answers show a burn over a bridge too.
+        let shows_burn = |(id, node): (Id, &Node)| {
+            let mandate = node.mandate(position_of(&parent))?;
+            (!world.disk(id).is_dirty() && is_burnt(node, parent)).then_some((id, mandate))
         };
-        let reads_burnt = |group: &Group| {
-            let shows = |id: &Id| sight.premise.is_liar(*id) || shows_burn_in(*id) == Some(group);
-            members(world, group).into_iter().filter(shows).count()
-                >= world.network().quorum().majority()
-        };
+        let shown = Vec::from_iter(world.honest_nodes().filter_map(shows_burn));
+        let speakers = Speakers::from_iter(shown.iter().map(|(id, it)| (*id, it.name())));
         self.backings.entry((parent, lock.tx)).or_default().is_late =
-            world.honest_nodes().filter_map(|(id, _)| shows_burn_in(id)).any(reads_burnt);
+            shown.iter().any(|(_, it)| have_majority(sight, it.group(), &speakers));
     }
 
     pub(super) fn hear_vouch(
