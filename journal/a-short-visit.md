@@ -38,12 +38,13 @@ The wallet in a browser asks for its balance as it opens, so it still pays for t
 
 | Change | Round trips |
 |---|---|
-| `send` leaves once its last head is on its way to two homes | 5 to 4 |
+| `send` leaves once its last head is on its way to two homes. Taken back | 5 to 4 |
 | A sync asks one member for the first notes beside its listing | 6 to 5 |
 | It asks after up to 64 coins beside its clearing | 5 to 4 |
 
 To leave early [had failed before](bugs/watch-only-lacks-receipt-after-send.md), by guessing when the head had gone. We guessed again, with a pause of 1 ms, and that bug's test failed on a busy machine.
-The client now says when a write has left. The next command logs the `Ended` once more, which keeps 34 bytes. If a link loses that head at nearly all members, a view key lacks the receipt until then.
+We then had the client say when a write has left. But a link that lost that one head left a view key without the receipt until the seed ran again,
+where 0.6.0 sent it again. [A tester](testing-income-after-0.6.0.md) showed that, so `send` waits for the answer as before.
 
 A `Take` with no ids needs no level: a member of 0.6.0 answers it with no notes, and the listing goes on as before.
 

@@ -51,6 +51,6 @@ The median is 270, so the p99 is still one round trip above it. We did not trace
 ## The price
 
 - A balance at the paying server takes two round trips more, since its own intents no longer say that they follow their income.
-- A listing that outlasts a whole payment, as with many addresses, cannot place the notes that come late in it. The server leaves out those that were pushed only then.
-  If all pushes of a note were slower than a payment of three round trips, the sum is too low. It is never too high.
-- A copy that runs 0.6.0 is seldom complete beside a newer server's ceaseless trade. It gives no wrong answer.
+- A listing cannot place a note that is heard after the server's next proposal. We first judged those by the time of their pushes, and [sums were both too low and too high](testing-income-after-0.6.0.md).
+  Such a round is now dropped, and after several the server holds new payments back for one listing. The figures above are from before that.
+- A copy that runs 0.6.0 can be incomplete beside a newer server's ceaseless trade. It gives no wrong answer.

@@ -6,7 +6,7 @@
 
 **Cause.** Under ceaseless trade, each order waited up to 2 s for a listing of both inboxes of every address.
 
-**Fix.** No order waits. The server lists [beside its payments](../income-afterwards.md).
+**Fix.** The server lists [beside its payments](../income-afterwards.md). They wait for a listing only after they have spoilt others, which takes denser trade.
 
 **Test.** `no_order_waits_for_the_inboxes_however_silent_or_many`, in `crates/wallet/tests/wallet/busy_copies.rs`.
 

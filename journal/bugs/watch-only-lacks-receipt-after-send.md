@@ -6,6 +6,6 @@
 
 **Cause.** To save a round trip, `send` left once no task was ready, and took that to mean that its last head was on its way. It often was not.
 
-**Fix.** `send` waited until that head was decided, which cost a round trip. It now waits until the client says that the head [has left for two homes](../a-short-visit.md#commands).
+**Fix.** `send` waits until that head is decided, which costs a round trip. To wait only until it has left [failed too](../a-short-visit.md#commands).
 
 **Test.** `a_view_key_has_the_receipt_of_every_send_that_has_ended`, in `crates/thistle/tests/commands/cold.rs`. The bug was a race, so the test was never marked as expected to fail.

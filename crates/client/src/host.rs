@@ -16,7 +16,6 @@ use crate::listing::InboxSizes;
 use crate::mailbox::Delivery;
 use crate::path::Path;
 use crate::queues::Queues;
-use crate::register::AwaitedWrites;
 use crate::signatures::Signatures;
 use crate::toll::Prices;
 use crate::{Client, Report};
@@ -38,7 +37,6 @@ pub(crate) struct Shared {
     pub queues: RefCell<Queues>,
     pub path: RefCell<Path>,
     pub watches: Cell<u32>,
-    pub awaited_writes: RefCell<AwaitedWrites>,
     pub outdated: Cell<Option<Level>>,
     pub abridging: Cell<crate::abridging::Verdict>,
     pub observers: RefCell<Vec<Observer>>,
@@ -82,7 +80,6 @@ impl Host {
             queues: RefCell::default(),
             path: RefCell::default(),
             watches: Cell::new(0),
-            awaited_writes: RefCell::default(),
             outdated: Cell::new(None),
             abridging: Cell::default(),
             observers: RefCell::default(),

@@ -6,8 +6,6 @@
 //! Each may take the bytes with which the caller expects the members' value to start, and leaves those out.
 //! A wrong guess costs only bytes, or for a write one more round trip.
 
-use futures_channel::oneshot;
-use futures_util::FutureExt;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::Address;
 use thistle_protocol::pace::straggler_due;
@@ -51,19 +49,7 @@ impl Register {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outbid(pub Ballot);
 
-/// Who waits for a write to which register. Dropping the sender tells them.
-pub(crate) type AwaitedWrites = Vec<(Address, oneshot::Sender<()>)>;
-
 impl Client {
-    /// Ends once the next write to the register at `address` is on its way to the members.
-    pub fn next_write(&self, address: Address) -> impl Future<Output = ()> + use<> {
-        let (sender, sent) = oneshot::channel();
-        let mut awaited = self.shared.awaited_writes.borrow_mut();
-        awaited.retain(|(_, sender)| !sender.is_canceled());
-        awaited.push((address, sender));
-        sent.map(drop)
-    }
-
     /// Gets a majority's promise for `ballot`, and what they held before it.
     pub async fn claim_register(
         &self,
@@ -125,7 +111,6 @@ impl Client {
         let request = |nonce| abridging.shorten(whole(nonce));
         let subject = toll_subject(&owner, ballot);
         let mut tolled = Tolled::start(self, Address::of(&owner), subject, work, request).await?;
-        self.shared.awaited_writes.borrow_mut().retain(|(it, _)| *it != Address::of(&owner));
         let mut progress = Progress::new();
         loop {
             let (answer, nonce) = (tolled.next().await?, tolled.nonce());

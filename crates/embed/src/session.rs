@@ -221,13 +221,6 @@ impl Session {
             .map(drop)
     }
 
-    /// The same for a command that has paid, and exits next. See [`Wallet::leave`].
-    pub fn try_to_leave(&mut self) -> Result<()> {
-        let (wallet, client) = (self.wallet.clone(), self.client());
-        self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), wallet.leave()))
-            .map(drop)
-    }
-
     /// See [`Wallet::end_turn`].
     pub fn end_turn(&mut self) -> Result<()> {
         let (wallet, patience) = (self.wallet.clone(), self.directory.at_most(ARCHIVE_PATIENCE));

@@ -183,7 +183,7 @@ fn pay(
         }
         Ok(receipt) => {
             print(request, &this.id, &receipt, was_under_way, format)?;
-            session.try_to_leave()?;
+            session.try_to_archive()?;
             // This payment is made, so nothing that follows may fail the command.
             match pass_on() {
                 Ok(()) => this.release(session),

@@ -14,22 +14,17 @@ use super::{Context, Result};
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum News {
     /// An inbox has shown the note of this claim.
-    Note {
-        claim: Hash,
-        is_pushed: bool,
-    },
+    Note(Hash),
     /// The log has the note of this claim.
     Parked(Hash),
     /// A claim for this key has ended, and has not been found to be junk here.
-    Ended {
-        claim: Hash,
-        key: OneTimeKey,
-    },
+    Ended { claim: Hash, key: OneTimeKey },
     /// The payment to this key is credited by its note, and not by the log.
     Credited(OneTimeKey),
-    /// A payment of this run is decided, and then final.
+    /// This run has given the log a payment. From then on it may be final, unknown to this run.
+    Proposed,
+    /// A payment of this run is decided.
     Decided(TxId),
-    Final(TxId),
     /// Somebody else has spent, at a time that this copy cannot know.
     Spent,
 }

@@ -5,13 +5,11 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join, select};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::future::join;
 use thistle_books::WalletError;
-use thistle_books::log::{Chore, Record};
+use thistle_books::log::Chore;
 use thistle_client::NoteId;
 use thistle_client::sync::Notify;
 use thistle_log::Log;
@@ -37,9 +35,6 @@ pub(crate) struct Chores {
     /// Batches whose notes are not cleared yet.
     batches: Cell<u64>,
     due_at: Cell<Option<Time>>,
-    /// This run has cleared a note, or begun to.
-    has_cleared: Cell<bool>,
-    has_left: Cell<bool>,
     /// Notified when a batch is logged, and when its notes are cleared.
     signal: Notify,
 }
@@ -65,31 +60,7 @@ impl Context {
     }
 
     pub fn end_turn(&self) -> Option<impl Future<Output = ()>> {
-        (self.log.has_turn() && !self.chores.has_left.get()).then(|| self.log.finish())
-    }
-
-    pub async fn leave(&self) -> Result<()> {
-        let chores = &self.chores;
-        let only_ends = self.read(|books| {
-            for serial in books.totals.first_chore..books.totals.next_chore {
-                let chore = books.chore(serial)?;
-                if !matches!(chore, Chore::Log(Record::Ended { is_burnt: false, .. })) {
-                    return Ok(false);
-                }
-            }
-            Ok(books.totals.first_chore < books.totals.next_chore)
-        })?;
-        if !only_ends || chores.has_cleared.get() || !self.log.is_leading() {
-            return self.archive().await;
-        }
-        let writes = self.keys.log_keys().homes().map(|home| self.client().next_write(home));
-        // Readers ask two homes of the three.
-        let sent = FuturesUnordered::from_iter(writes).take(2).count();
-        match select(sent, pin!(self.archive())).await {
-            Either::Left(_) => chores.has_left.set(true),
-            Either::Right((archived, _)) => archived?,
-        }
-        Ok(())
+        self.log.has_turn().then(|| self.log.finish())
     }
 
     pub async fn await_archive(&self) -> Result<()> {
@@ -173,7 +144,6 @@ impl Context {
             }
         }
         chores.sent.set(end);
-        chores.has_cleared.update(|it| it || !notes.is_empty());
         chores.batches.update(|count| count + 1);
         self.spawn(async move |this| {
             // The last says nothing of the others, since it may equal another copy's entry.

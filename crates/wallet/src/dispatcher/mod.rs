@@ -24,7 +24,7 @@ pub use balance::{Balance, LastBalance};
 pub(crate) use probe::CoinSurvey;
 pub(crate) use tending::MAX_MERGES;
 
-use crate::context::{Notice, Result, STALL, part};
+use crate::context::{News, Notice, Result, STALL, part};
 use crate::old::Old;
 use crate::receiving::Receiving;
 use crate::transfers::{Transfers, Waiting};
@@ -34,6 +34,7 @@ use pool::{Pool, SILENT_AFTER};
 /// Payments that come closer together than this share a transaction. The first never waits.
 const TRANSACTION_GAP: Duration = Duration::from_millis(4);
 const MAX_GAP_STRETCH: u64 = 16;
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How far a payment that can go may be behind ones that cannot.
 const MAX_OVERTAKEN: usize = 1024;
 /// The coins that an online wallet keeps ready when nothing is in flight, and at most.
@@ -99,6 +100,8 @@ part! {
         pool: RefCell<Pool>,
         /// What the next intent tells other copies.
         untold: Cell<Option<Sum>>,
+        /// No payment is proposed before then.
+        paused_until: Cell<Time>,
     }
 }
 
@@ -170,10 +173,29 @@ impl Dispatcher {
             if !this.queue.borrow().requests.is_empty() {
                 place = Some(this.client().await_place().await);
                 this.lead().await?;
+                this.await_end_of_pause().await?;
             }
             this.queue.borrow_mut().dispatch_is_due = false;
             place.map_or_else(|| this.tend_coins(), |place| this.dispatch(place))
         });
+    }
+
+    /// Proposes no payment during `work`, or for [`MAX_PAUSE`] if that takes longer.
+    pub async fn pause_for<T>(&self, work: impl Future<Output = T>) -> T {
+        self.paused_until.set(self.now() + MAX_PAUSE);
+        let result = work.await;
+        self.paused_until.set(self.now());
+        self.signal.notify_all();
+        result
+    }
+
+    async fn await_end_of_pause(&self) -> Result<()> {
+        let is_over = || self.paused_until.get() <= self.now();
+        if !is_over() {
+            let end = self.until([&self.signal], || Ok(is_over()));
+            self.client().timeout(self.paused_until.get() - self.now(), end).await.transpose()?;
+        }
+        Ok(())
     }
 
     /// Nothing happens at the moment when a coin counts as silent or a lull begins, so it needs a timer.
@@ -348,6 +370,7 @@ impl Dispatcher {
             replies.into_iter().for_each(|reply| drop(reply.send(Err(Refusal::Stalled))));
             return Ok(());
         };
+        self.notice(Notice::Heard(News::Proposed));
         let pay = async move |this: Rc<Dispatcher>| {
             let built = this.conduct(proposed).await?;
             this.notice(Notice::Proposed);

@@ -101,6 +101,12 @@ impl Dispatcher {
         Ok(())
     }
 
+    /// What each undecided intent would pay, and so adds to the pending balance besides its change.
+    pub fn proposed_units(&self) -> Vec<(TxId, u64)> {
+        let units = |it: &Built| it.plan.orders.iter().map(Order::total).sum();
+        self.pool.borrow().proposals().map(|it| (it.built.id(), units(&it.built))).collect()
+    }
+
     pub fn proposed_ids(&self) -> HashSet<String> {
         let pool = self.pool.borrow();
         pool.proposals().flat_map(|it| it.built.plan.ids()).map(str::to_owned).collect()

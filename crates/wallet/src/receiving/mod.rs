@@ -169,7 +169,7 @@ impl Receiving {
     pub async fn take(&self, receiver: &Arc<Receiver>, claim: Claim, cue: Cue) -> Result<()> {
         self.meet(&claim);
         let id = claim.id();
-        self.notice(Notice::Heard(News::Note { claim: id, is_pushed: cue == Cue::Push }));
+        self.notice(Notice::Heard(News::Note(id)));
         self.step(id, Some((receiver, claim)), cue).await
     }
 

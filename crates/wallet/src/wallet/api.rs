@@ -94,10 +94,6 @@ forward! {
     /// most, it shows readers that its entries are decided, and other copies that they need not wait for it.
     pub fn end_turn(&self) -> Option<impl Future<Output = ()>>;
 
-    /// [Archives](Wallet::archive), for a program that exits next. If only the ends of its payments are left, it waits
-    /// until they are sent, and for no answer. The next run sends them again, and any copy with the seed can find them out.
-    pub async fn leave(&self) -> Result<(), WalletError>;
-
     /// Waits until what has happened so far would outlive this disk, however long that takes.
     pub async fn await_archive(&self) -> Result<(), WalletError>;
 

@@ -83,7 +83,6 @@ impl Above for Parts {
                 self.transfers.on_decided(open);
             }
             Event::Saved(id) => {
-                self.watching.moments().hear(News::Final(id));
                 self.transfers.on_saved(&id);
                 self.coins_changed();
             }

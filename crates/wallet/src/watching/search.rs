@@ -185,7 +185,7 @@ impl<'a> Search<'a> {
     pub async fn begin_new_notes(&self) -> Result<impl Future<Output = Result<()>>> {
         let listed = self.list_new_notes(&Vec::from_iter(self.watching.address_numbers()?)).await?;
         let take = |(receiver, claim): (_, Claim)| {
-            self.watching.moments.hear(News::Note { claim: claim.id(), is_pushed: false });
+            self.watching.moments.hear(News::Note(claim.id()));
             take_listed(self.watching, receiver, claim)
         };
         Ok(try_join_all(listed.into_iter().map(take)).map_ok(drop))

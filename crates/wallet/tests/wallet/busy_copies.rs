@@ -1,5 +1,8 @@
 //! What a copy says while another goes on paying.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_money::Amount;
@@ -201,6 +204,111 @@ fn so_is_a_server_whose_listing_takes_longer_than_its_payments() {
     (0..4).for_each(|_| expect_between(look(&mut town, &shop), 10_000, 10_800));
 }
 
+#[track_caller]
+fn expect_all_between(town: &mut Town, copies: [&Holder; 2], least: u64, most: u64) {
+    for copy in copies.repeat(4) {
+        let balance = town.ask(copy, async |it| it.checked_balance(Duration::from_secs(10)).await);
+        expect_between(balance, least, most);
+    }
+}
+
+#[test]
+fn late_pushes_make_no_balance_too_low() {
+    let mut town = Town::new(1, 7, &[(1, 10_000), (2, 10_000)]);
+    let (shop, bank, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 1));
+    [&shop, &bank, &watcher].into_iter().for_each(|it| town.serve(it));
+    let (id, mut fetches) = (shop.id, BTreeSet::new());
+    town.world.filter(move |it| match &it.message {
+        Message::Request { id, .. } if matches!(request(it), Some(Request::Take { .. })) => {
+            fetches.insert((it.from, it.to, *id));
+            Verdict::Pass
+        }
+        Message::Reply { id: call, body: Reply::Notes(_), .. }
+            if it.to == id && !fetches.contains(&(it.to, it.from, *call)) =>
+        {
+            Verdict::Delay(ROUND_TRIP * 9)
+        }
+        Message::Reply { body: Reply::NoteIds { .. }, .. } if it.to == id => {
+            Verdict::Delay(ROUND_TRIP * 10)
+        }
+        _ => Verdict::Pass,
+    });
+    trade_without_gaps(&mut town, &shop, &bank);
+    expect_all_between(&mut town, [&shop, &watcher], 10_000, 10_800);
+}
+
+/// The shop pays, and the bank pays back what it has seen to be final. The shop is the last to know that it is.
+#[test]
+fn nor_do_late_settles_make_one_too_high() {
+    let mut town = Town::new(1, 7, &[[(1, 100); 100], [(2, 100); 100]].concat());
+    let (shop, bank, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 1));
+    [&shop, &bank, &watcher].into_iter().for_each(|it| town.serve(it));
+    let (id, mut own) = (shop.id, BTreeSet::new());
+    town.world.filter(move |it| match request(it) {
+        Some(Request::List { watch: false, .. }) if it.from == id => {
+            Verdict::Delay(ROUND_TRIP * 20)
+        }
+        Some(Request::Write { spend, .. }) if it.from == id => {
+            own.insert(spend.key);
+            Verdict::Pass
+        }
+        Some(Request::Settle { lock, .. }) if it.from == id && own.contains(&lock.key) => {
+            Verdict::Delay(ROUND_TRIP * 30)
+        }
+        _ => Verdict::Pass,
+    });
+    let (payer, payee, client) = (shop.wallet.clone(), bank.wallet.clone(), town.world.client(id));
+    let (there, back) = (plain(&bank, 100), plain(&shop, 100));
+    let _trade = town.world.spawn(id, async move {
+        loop {
+            let (payer, there) = (payer.clone(), there.clone());
+            drop(client.spawn(async move { payer.send(there).await.unwrap() }));
+            while payee.balance().spendable <= Amount(10_000) {
+                client.sleep(ROUND_TRIP / 8).await;
+            }
+            payee.send(back.clone()).await.unwrap();
+        }
+    });
+    expect_all_between(&mut town, [&shop, &watcher], 9_900, 10_000);
+}
+
+/// Each of the chains is as in [`trade_without_gaps`], but rests at random. Returns how long the shop's payments took.
+fn trade_at_random(chains: u64) -> Vec<Duration> {
+    let grants = [[(1, 10_000); 200], [(2, 10_000); 200]].concat();
+    let mut town = Town::new(1, 7, &grants);
+    let (shop, bank, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 1));
+    [&shop, &bank, &watcher].into_iter().for_each(|it| town.serve(it));
+    let times = Rc::new(RefCell::new(Vec::new()));
+    for _ in 0..chains {
+        let (payer, payee) = (bank.wallet.clone(), shop.wallet.clone());
+        let (there, back) = (plain(&shop, 100), plain(&bank, 100));
+        let (client, times) = (town.world.client(shop.id), Rc::clone(&times));
+        drop(town.world.spawn(shop.id, async move {
+            loop {
+                client.sleep(Duration::from_millis(client.random_u64() % 1000)).await;
+                payer.send(there.clone()).await.unwrap();
+                let start = client.now();
+                payee.send(back.clone()).await.unwrap();
+                times.borrow_mut().push(client.now() - start);
+            }
+        }));
+    }
+    town.world.run_for(Duration::from_secs(2));
+    times.take();
+    for copy in [&shop, &watcher].repeat(3) {
+        expect_between(look(&mut town, copy), 2_000_000, 2_000_000 + 100 * chains);
+    }
+    times.take()
+}
+
+#[test]
+fn dense_trade_leaves_copies_complete_and_holds_few_payments_back_for_a_round_trip() {
+    let mut times = trade_at_random(40);
+    times.sort();
+    let [usual, rare] = [90, 99].map(|percent| times[times.len() * percent / 100]);
+    assert!(usual < ROUND_TRIP * 7 / 2 && rare < ROUND_TRIP * 9 / 2, "{usual:?}, {rare:?}");
+}
+
 #[test]
 fn a_view_key_takes_no_servers_word_for_a_coin_that_it_knows_to_be_spent() {
     let mut town = Town::new(1, 7, &[(1, 1_000_000), (1, 10_000), (2, 10_000)]);
@@ -241,8 +349,7 @@ fn no_order_waits_for_the_inboxes_however_silent_or_many() {
     for _ in 0..300 {
         fresh_address(&mut town, &shop);
     }
-    let trips = trips_under_trade(&mut town, &shop, &bank);
-    assert!(trips[3..].iter().all(|it| *it <= 5), "it lists them all: {trips:?}");
+    assert_eq!(trips_under_trade(&mut town, &shop, &bank), [3; 6]);
 }
 
 /// The shop has 1,000, pays 900, is paid 100 and only then pays the 100 that has waited for the change.

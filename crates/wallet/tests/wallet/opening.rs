@@ -5,10 +5,11 @@ use std::time::Duration;
 use thistle_wallet::{Clock, Config};
 
 use crate::completeness::look;
+use crate::freshness::drop_requests;
 use crate::moments::pay_into_the_spare;
 use crate::restoring::watch_only;
-use crate::round_trips::{count_requests, in_round_trips, pay, shown};
-use crate::town::{Holder, Town, named, settled};
+use crate::round_trips::{count_requests, pay, shown};
+use crate::town::{Holder, ROUND_TRIP, Town, named, settled};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -69,13 +70,11 @@ fn the_end_of_a_payment_goes_with_the_next_record_or_within_a_minute() {
 }
 
 #[test]
-fn a_server_logs_it_at_once_and_a_command_as_it_leaves_without_waiting() {
+fn a_server_logs_it_at_once_and_a_command_before_it_leaves() {
     let (mut town, payer, shop) = reopened();
     let watcher = watch_only(&mut town, 1);
     town.send(&payer, named("a", &shop, 1)).unwrap();
-    let start = town.world.now();
-    town.ask(&payer, async |wallet| wallet.leave().await).unwrap();
-    assert!(payer.wallet.end_turn().is_none() && in_round_trips(town.world.now() - start) == 0.0);
+    town.ask(&payer, async |wallet| wallet.archive().await).unwrap();
     let payer = town.run_again(&payer);
     assert!(has_receipt(&mut town, &watcher, "a"));
     town.serve(&payer);
@@ -111,4 +110,53 @@ fn one_that_stays_watches_its_spare_and_takes_the_turn() {
     town.world.run_for(10 * SECOND);
     assert_eq!(person.balance(), settled(100));
     assert_eq!(pay(&mut town, &person, &shop, "a"), 3.0);
+}
+
+#[test]
+fn a_command_logs_it_although_its_last_head_is_lost() {
+    let (mut town, payer, shop) = reopened();
+    let watcher = watch_only(&mut town, 1);
+    town.send(&payer, named("a", &shop, 1)).unwrap();
+    let loss = drop_requests(&mut town, &payer, |_| true);
+    let wallet = payer.wallet.clone();
+    let exit = town.world.spawn(payer.id, async move {
+        wallet.archive().await.unwrap();
+        wallet.close();
+    });
+    let _ = town.world.run_until(ROUND_TRIP, |_| exit.is_finished());
+    town.world.lift(loss);
+    town.world.finish(exit);
+    town.crash(&payer);
+    assert!(has_receipt(&mut town, &watcher, "a"));
+}
+
+#[test]
+fn one_that_does_not_stay_counts_and_spends_what_its_spare_has() {
+    for spent in [0, 60] {
+        let (mut town, payer, shop) = reopened();
+        let person = town.open(3, thistle_store::MemoryStore::new());
+        town.go_online(&person);
+        let start = town.world.now();
+        pay_into_the_spare(&mut town, &payer, &person);
+        if spent > 0 {
+            town.send(&person, named("a", &shop, spent)).unwrap();
+        }
+        assert_eq!(look(&mut town, &person), settled(100 - spent));
+        assert!(town.world.now() - start < 5 * SECOND, "it has stayed");
+    }
+}
+
+#[test]
+fn the_words_end_a_payment_whose_end_was_put_off_and_lost() {
+    let (mut town, payer, shop) = reopened();
+    let watcher = watch_only(&mut town, 1);
+    town.go_online(&payer);
+    let receipt = town.send(&payer, named("a", &shop, 100)).unwrap();
+    town.crash(&payer);
+    assert_eq!(town.try_sync(&watcher).unwrap().balance, settled(900));
+    let heir = town.restore(1);
+    assert_eq!(town.send(&heir, named("a", &shop, 100)).unwrap().outputs, receipt.outputs);
+    assert!(has_receipt(&mut town, &watcher, "a"));
+    town.drain(&heir, 900);
+    assert_eq!(look(&mut town, &shop), settled(100));
 }

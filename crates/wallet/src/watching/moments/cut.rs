@@ -6,10 +6,12 @@
 //!
 //! The listing has all income that came before the spending. It may also have some that came after later
 //! spending, which would make the sum too high. A [`Cut`] tells from the order of the news whether that can be so.
+//! It trusts no message to be quick: a note may be old however late it is heard, and a payee may be the first to know.
 
 use std::collections::BTreeSet;
 
 use thistle_crypto::Hash;
+use thistle_money::TxId;
 
 use crate::context::News;
 
@@ -29,33 +31,36 @@ pub(super) struct Cut {
     pub claims: BTreeSet<Hash>,
     /// Those that may have come after later spending. The cut holds only if none brings money.
     pub doubtful: BTreeSet<Hash>,
+    /// This run's payments that have been decided since. Those proposed before the instant count as made.
+    pub decided: BTreeSet<TxId>,
+    /// Whether this run has proposed a payment during the listing.
+    pub is_overtaken: bool,
 }
 
 impl Round<'_> {
     /// `None` if income and spending have both changed, in an order that nothing shows.
     pub fn cut(&self) -> Option<Cut> {
-        let (mut cut, mut later, mut is_overtaken) = (Cut::default(), BTreeSet::new(), false);
+        let (mut cut, mut is_overtaken) = (Cut::default(), false);
         let listing = self.listing.iter().map(|news| (news, true));
         let mut has_others_spent = false;
         for (news, is_listing) in listing.chain(self.after.iter().map(|news| (news, false))) {
             let claim = match *news {
                 News::Decided(transaction) => {
-                    later.insert(transaction);
+                    cut.decided.insert(transaction);
                     continue;
                 }
-                News::Final(transaction) => {
-                    is_overtaken |= later.contains(&transaction);
+                News::Proposed => {
+                    is_overtaken = true;
+                    cut.is_overtaken |= is_listing;
                     continue;
                 }
                 News::Spent => {
                     has_others_spent = true;
                     continue;
                 }
-                // Members push a note as they take it, and this copy has made a whole payment since the instant.
-                News::Note { is_pushed: true, .. } if is_overtaken => continue,
-                News::Note { claim, .. } if is_listing => claim,
+                News::Note(claim) if is_listing => claim,
                 News::Parked(claim) => claim,
-                News::Note { .. } | News::Ended { .. } | News::Credited(_) => continue,
+                News::Note(_) | News::Ended { .. } | News::Credited(_) => continue,
             };
             if cut.claims.insert(claim) && is_overtaken {
                 cut.doubtful.insert(claim);
@@ -63,7 +68,7 @@ impl Round<'_> {
         }
         if has_others_spent {
             let note = |news: &News| match news {
-                News::Note { claim, .. } => Some(*claim),
+                News::Note(claim) => Some(*claim),
                 _ => None,
             };
             let (earlier, reading) = self.before?;
@@ -77,14 +82,10 @@ impl Round<'_> {
 
 #[cfg(test)]
 mod tests {
-    use thistle_money::TxId;
-
     use super::*;
 
     const NOTE: Hash = Hash([1; 32]);
-    const OWN: TxId = TxId(Hash([2; 32]));
-    const PUSHED: News = News::Note { claim: NOTE, is_pushed: true };
-    const LISTED: News = News::Note { claim: NOTE, is_pushed: false };
+    const HEARD: News = News::Note(NOTE);
 
     /// Whether the note belongs to the instant, and whether it is doubtful.
     fn judge(before: &[News], listing: &[News], after: &[News]) -> (bool, bool) {
@@ -94,25 +95,23 @@ mod tests {
     }
 
     #[test]
-    fn a_note_counts_until_a_later_payment_of_this_run_is_final() {
-        let (decided, done) = (News::Decided(OWN), News::Final(OWN));
-        assert_eq!(judge(&[], &[decided, PUSHED, done, LISTED], &[]), (true, false));
-        assert_eq!(judge(&[decided], &[done, LISTED], &[]), (true, false));
-        assert_eq!(judge(&[], &[decided, done, PUSHED], &[]), (false, false));
-        assert_eq!(judge(&[], &[decided, done, LISTED], &[]), (true, true));
-        assert_eq!(judge(&[], &[], &[PUSHED]), (false, false));
+    fn a_note_is_doubtful_once_this_run_has_proposed_a_later_payment() {
+        assert_eq!(judge(&[], &[HEARD, News::Proposed, HEARD], &[]), (true, false));
+        assert_eq!(judge(&[News::Proposed], &[HEARD], &[News::Proposed]), (true, false));
+        assert_eq!(judge(&[], &[News::Proposed, HEARD], &[]), (true, true));
+        assert_eq!(judge(&[], &[], &[HEARD]), (false, false));
     }
 
     #[test]
     fn the_spending_of_others_puts_all_income_since_the_first_reading_began_in_doubt() {
-        assert_eq!(judge(&[], &[PUSHED], &[News::Spent]), (true, true));
-        assert_eq!(judge(&[PUSHED], &[], &[News::Spent]), (false, true));
-        assert_eq!(judge(&[], &[], &[PUSHED, News::Spent]), (false, false));
-        assert_eq!(judge(&[PUSHED, News::Spent], &[], &[]), (false, false));
+        assert_eq!(judge(&[], &[HEARD], &[News::Spent]), (true, true));
+        assert_eq!(judge(&[HEARD], &[], &[News::Spent]), (false, true));
+        assert_eq!(judge(&[], &[], &[HEARD, News::Spent]), (false, false));
+        assert_eq!(judge(&[HEARD, News::Spent], &[], &[]), (false, false));
         let cut = |before, has_logged_income| {
             Round { before, listing: &[], after: &[News::Spent], has_logged_income }.cut()
         };
         assert_eq!([cut(None, false), cut(Some((&[], &[])), true)], [None, None]);
-        assert_eq!(cut(Some((&[LISTED], &[LISTED])), false), Some(Cut::default()));
+        assert_eq!(cut(Some((&[HEARD], &[HEARD])), false), Some(Cut::default()));
     }
 }

@@ -1,10 +1,11 @@
-//! Adding up income and spending of one moment. No payment waits for any of this.
+//! Adding up income and spending of one moment.
 //!
 //! Income comes from the inboxes and spending from the log, which cannot be read at once. The log is always read
 //! last, so no balance is too high. If that shows spending, the two are read in turn until a [cut](cut) holds.
 //!
-//! Under ceaseless trade that happens only at the paying copy, which knows when its own payments end. So it looks
-//! for moments beside its work, and tells the other copies of each in its next intent.
+//! Under ceaseless trade that happens only at the paying copy, which knows when its own payments begin. So it looks
+//! for moments beside its work, and tells the other copies of each in its next intent. If its payments keep spoiling
+//! the look, it holds them back for one listing.
 
 mod cut;
 
@@ -18,7 +19,7 @@ use futures_util::future::select;
 use thistle_books::Cause;
 use thistle_books::log::Sum;
 use thistle_crypto::Hash;
-use thistle_money::{Amount, OneTimeKey};
+use thistle_money::{Amount, OneTimeKey, TxId};
 use thistle_protocol::Time;
 
 use super::Watching;
@@ -31,6 +32,9 @@ use cut::{Cut, Round};
 const MAX_ROUNDS: usize = 16;
 /// One round in so many waits to see whether its doubtful notes are junk.
 const PATIENT_EVERY: usize = 5;
+/// Payments pause for a listing once they have spoilt so many rounds, or rounds that took this long.
+const MAX_SPOILT_ROUNDS: usize = 5;
+const MAX_SPOILT_TIME: Duration = Duration::from_millis(800);
 /// Trade is ceaseless once an order has followed income so many times, with no pause this long.
 const CEASELESS_FROM: u32 = 4;
 const PAUSE: Duration = Duration::from_secs(2);
@@ -136,6 +140,8 @@ struct Instant {
     entries: u64,
     footing: Footing,
     claims: Vec<Hash>,
+    /// The payments that the log had yet to decide, and their units.
+    proposed: Vec<(TxId, u64)>,
 }
 
 /// If any of this changes, new income cannot simply be added to what was spendable.
@@ -273,9 +279,17 @@ impl Watching {
     /// A moment after `time`. It is whole only if the copy is then up to date.
     async fn find_moment(&self, time: Time) -> Result<Option<Moment>> {
         let (search, news, mut before) = (Search::new(self), self.moments.listen(), None);
+        let mut spoilt = Vec::new();
         for round in 1..=MAX_ROUNDS {
-            let (instant, start) = (self.instant()?, news.borrow().len());
-            let attempts = search.begin_new_notes().await?;
+            let (instant, start, began) = (self.instant()?, news.borrow().len(), self.now());
+            let attempts = if spoilt.len() >= MAX_SPOILT_ROUNDS
+                || spoilt.iter().sum::<Duration>() >= MAX_SPOILT_TIME
+            {
+                spoilt.clear();
+                self.dispatcher.pause_for(search.begin_new_notes()).await?
+            } else {
+                search.begin_new_notes().await?
+            };
             let listed = news.borrow().len();
             // Another copy may have moved a note to the log, so an empty listing shows nothing by itself.
             self.catch_up(Interest::Money).await?;
@@ -286,6 +300,9 @@ impl Watching {
                 let (listing, after) = (&news[start..listed], &news[listed..]);
                 Round { before, listing, after, has_logged_income }.cut()
             };
+            if cut.as_ref().is_some_and(|it| it.is_overtaken) {
+                spoilt.push(self.since(began));
+            }
             let heard = self.heard_since(time)?;
             let is_patient = heard.is_none() && round % PATIENT_EVERY == 0;
             if let Some(cut) = cut.filter(|it| it.doubtful.is_empty() || is_patient) {
@@ -307,6 +324,7 @@ impl Watching {
             entries: self.entries_made(),
             footing: self.footing()?,
             claims: self.receiving.open_claims()?,
+            proposed: self.dispatcher.proposed_units(),
         })
     }
 
@@ -334,11 +352,14 @@ impl Watching {
     async fn add_up(
         &self,
         instant: Instant,
-        Cut { mut claims, doubtful }: Cut,
+        Cut { mut claims, doubtful, decided, .. }: Cut,
         mut keys: BTreeSet<OneTimeKey>,
         news: &RefCell<Vec<News>>,
     ) -> Result<Option<Moment>> {
-        let Instant { mut moment, entries, footing, claims: open } = instant;
+        let Instant { mut moment, entries, footing, claims: open, proposed } = instant;
+        let Amount(pending) = &mut moment.balance.pending;
+        let made = proposed.iter().filter(|(transaction, _)| decided.contains(transaction));
+        made.for_each(|(_, units)| *pending = pending.saturating_sub(*units));
         claims.extend(open);
         self.receiving.retry(claims.iter().copied().collect()).await?;
         for news in news.borrow().iter() {
