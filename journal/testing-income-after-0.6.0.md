@@ -7,8 +7,9 @@ An independent tester (a model) checked [that change](income-afterwards.md) and 
 | A complete 10,200, where the wallet never had over 10,000 | The server took its payment for unpaid until it heard the settle. The payee knew sooner, and paid back during a slow listing | `nor_do_late_settles_make_one_too_high` |
 | A complete 9,300, where it never had under 10,000 | A note that was pushed late was taken for new | `late_pushes_make_no_balance_too_low` |
 | After `send` exited 0, a view key had no receipt | `send` left without an answer to its last head, which was lost | `a_command_logs_it_although_its_last_head_is_lost` |
+| The same after a browser's tab was closed within a minute of paying. Found by reading | It put off `Ended`, and has no closing in which to log it | `a_tab_logs_it_at_once` |
 
-The last gave no wrong answer, but 0.6.0 allowed it only for a `send` that was killed or cut off. So `send` takes that round trip again.
+The last two gave no wrong answer, but 0.6.0 allowed them only for a payer that was killed or cut off as it paid. So `send` takes that round trip again, and a tab that head.
 
 ## The fix for the sums
 
@@ -33,7 +34,5 @@ A server with hundreds of addresses and dense trade has long listings, and can h
 - A folder was deleted right after `sync` and `send`, and restored by the other release. Nothing was lost or paid twice.
 - A wallet that is open briefly counts and spends a note in its spare. The words end a payment whose `Ended` was put off and lost.
 - The tests that the author changed are as strict. That of many addresses now demands 3 round trips, not 5.
-
-A browser's wallet that is killed within a minute of paying leaves a view key without the receipt until the seed runs again. In 0.6.0 that window was about 0.2 s.
 
 Not tried: failing nodes beside the real servers, a real browser, and the rush on real nodes after the fix.

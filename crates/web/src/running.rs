@@ -60,6 +60,7 @@ impl Running {
         keep_cancels(&wallet, side.clone())?;
         drop(client.spawn(keep_routes(client.clone(), side.clone())));
         wallet.hold_orders(CANCEL_GRACE);
+        wallet.expect_sudden_close();
         wallet.go_online();
 
         let (handle, mut desk) = Desk::new(&wallet, &client);

@@ -35,6 +35,7 @@ pub(crate) struct Chores {
     /// Batches whose notes are not cleared yet.
     batches: Cell<u64>,
     due_at: Cell<Option<Time>>,
+    closes_without_warning: Cell<bool>,
     /// Notified when a batch is logged, and when its notes are cleared.
     signal: Notify,
 }
@@ -84,9 +85,14 @@ impl Context {
         }
     }
 
+    pub fn expect_sudden_close(&self) {
+        self.chores.closes_without_warning.set(true);
+    }
+
     /// Sees that the end of a transaction is logged. That of a person's payment waits for company.
     pub fn archive_end(&self, is_burnt: bool) {
-        match self.is_online() && !self.is_server() && !is_burnt {
+        let is_urgent = is_burnt || self.is_server() || self.chores.closes_without_warning.get();
+        match self.is_online() && !is_urgent {
             true => self.archive_soon(),
             false => self.archive_within(ENDED_WITHIN),
         }

@@ -94,6 +94,10 @@ forward! {
     /// most, it shows readers that its entries are decided, and other copies that they need not wait for it.
     pub fn end_turn(&self) -> Option<impl Future<Output = ()>>;
 
+    /// For a program that gets no chance to [archive](Wallet::archive) as it closes. The end of each payment is then
+    /// logged at once, since a view key has no receipt without it.
+    pub fn expect_sudden_close(&self);
+
     /// Waits until what has happened so far would outlive this disk, however long that takes.
     pub async fn await_archive(&self) -> Result<(), WalletError>;
 

@@ -70,6 +70,18 @@ fn the_end_of_a_payment_goes_with_the_next_record_or_within_a_minute() {
 }
 
 #[test]
+fn a_tab_logs_it_at_once() {
+    let (mut town, payer, shop) = reopened();
+    let watcher = watch_only(&mut town, 1);
+    payer.wallet.expect_sudden_close();
+    town.go_online(&payer);
+    town.send(&payer, named("a", &shop, 1)).unwrap();
+    town.world.run_for(SECOND / 4);
+    town.crash(&payer);
+    assert!(has_receipt(&mut town, &watcher, "a"));
+}
+
+#[test]
 fn a_server_logs_it_at_once_and_a_command_before_it_leaves() {
     let (mut town, payer, shop) = reopened();
     let watcher = watch_only(&mut town, 1);
