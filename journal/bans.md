@@ -7,7 +7,7 @@ departures. On 4,000 real nodes, jurors endorsed 2,206 departures for equivocati
 |---|---|
 | Retire the seat | Rejected on paper. A disk that goes back unseen signs twice too, and its honest owner would lose a ticket |
 | A bit in the left fact | Rejected on paper. `moves` has room, but a juror of 0.6.0 endorses the plain fact, so votes would split until level 2. A fact has no clock either, so each juror would still count the time itself |
-| Jurors remember the proof, and refuse the return for 6 hours | Chosen. No fact or message changes, so a mixed fleet agrees on its roster. A return takes 5 of 7, so 3 who remember are enough |
+| Jurors remember the proof, and refuse the return for 6 hours | Chosen. No fact or message changes, so a mixed fleet agrees on its roster. A return takes 5 of 8, with the seat's own vote, so 4 who remember are enough |
 | Jurors pass the proof to new jurors | Rejected on paper. Each would begin a term of its own, and a liar could replay the proof to keep an honest seat out for good |
 
 Six hours is about what a jury's memory lasts: at 3% churn an hour a third of it is new by then. The 800 liars of a fleet of 40,000 can then cause 0.07 facts a second,

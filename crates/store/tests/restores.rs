@@ -173,6 +173,28 @@ fn an_open_store_notices_a_backup_that_is_written_over_it_in_place() {
     }
 }
 
+/// It keeps its trace of progress open, and so can still write to one that has lost its name.
+#[test]
+fn a_store_reports_no_sync_after_a_backup_has_taken_the_place_of_its_trace() {
+    for way in [
+        "rm -r store; cp -a backup store",
+        "mv store aside; cp -a backup store",
+        "rm store/synced.*; cp -a backup/. store",
+    ] {
+        let site = Site::new();
+        let mut open = site.start();
+        sync(&mut open, 1);
+        site.shell("cp -a store backup");
+        sync(&mut open, 1);
+        site.shell(way);
+        open.put(Table(0), &[9], Vec::new());
+        assert!(open.sync().is_err(), "it goes on after: {way}");
+        drop(open);
+        let is_damaged = matches!(DiskStore::open(site.store()), Err(StoreError::Damaged(_)));
+        assert!(is_damaged || site.origin() == Origin::Copy, "{way}");
+    }
+}
+
 #[test]
 fn a_store_that_0_5_0_ran_last_is_a_copy_until_it_is_marked_again() {
     for (was_followed_before, syncs) in [(false, 2), (true, 2), (true, 0)] {

@@ -133,6 +133,8 @@ struct Poll {
     asked_at: Time,
     /// It is far, and neither a request waits for it nor a whole part of the fleet.
     can_wait: bool,
+    /// The last try went [upstream](Upstream), whose silence says nothing of the jury.
+    has_asked_upstream: bool,
     begins_at: Time,
     tries: u32,
     /// Absent until the first try.
@@ -178,6 +180,7 @@ impl Poll {
             answers: BTreeMap::new(),
             asked_at: context.now,
             can_wait,
+            has_asked_upstream: false,
             begins_at: begins_at.unwrap_or(context.now),
             tries: 0,
             retry: None,
@@ -225,6 +228,7 @@ impl Poll {
 
         let upstream = upstream(context, scope).filter(|_| !with_contacts);
         self.can_wait = upstream.as_ref().is_some_and(|it| !it.is_jury) && !is_urgent;
+        self.has_asked_upstream = upstream.is_some() && !is_urgent;
         if let Some(upstream) = upstream.as_ref().filter(|_| !is_urgent) {
             self.groups = self.far_groups(context, upstream.position, round);
         } else if let Some(fact) =
@@ -347,6 +351,9 @@ impl Polls {
         let (mut tried, mut round, mut far_messages) = (Vec::new(), None, 0);
         for poll in self.polls.values_mut() {
             let is_urgent = gossip.is_urgent(now, poll.question.scope);
+            if is_urgent && poll.has_asked_upstream {
+                poll.retry = None;
+            }
             let is_due = now >= poll.due(self.far_resumes_at) || is_urgent || with_contacts;
             if is_due && poll.retry.as_mut().is_none_or(|retry| retry.fires(now)) {
                 let round = round.get_or_insert_with(|| {

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use thistle_overlay::Prefix;
+use thistle_overlay::{Position, Prefix};
 
 use super::fleet::Fleet;
 use super::wire::{millis, seconds};
@@ -125,4 +125,53 @@ fn a_node_whose_certificate_is_late_asks_the_relay_for_it_and_nobody_else() {
     fleet.filter = None;
     fleet.forge(relay, late, &Message::News { fact, certificate: Vec::new(), relay: None });
     fleet.run_until(millis(800), |it| !it.stage_at(late, leaver).is_live());
+}
+
+/// Has a far node hold a true fact pending, which all others have adopted. So many of the group that it polls are
+/// `deaf`. Gives that node, and the leaver.
+fn pending_behind(fleet: &mut Fleet, deaf: usize) -> (usize, usize) {
+    let members = fleet.numbers_of(fleet.roster().live());
+    let (asker, leaver) = (members[20], members[NODES - 20]);
+    let upstream = fleet.numbers_of(fleet.roster().group(Position(0)).members());
+    let (fact, jury) = (fleet.fact(leaver).left(), fleet.jury(leaver));
+    let signers = Vec::from_iter(jury[..5].iter().map(|juror| fleet.seat(*juror)));
+    let fitting = fleet.certificate(&signers, &fact);
+    let mut other = fleet.roster().clone();
+    other.merge(fleet.fact(jury[1]).left().seat);
+    let mut misfit = fitting.clone();
+    misfit[0] = fleet.certificate_among(&other, &signers, &fact)[0];
+    fleet.kill(leaver);
+    fleet.filter = Some(Box::new(move |from, to, message| match message {
+        Message::News { fact, relay, .. } if to == asker => {
+            Some(Message::News { fact, certificate: misfit.clone(), relay })
+        }
+        Message::Members(_) if to == asker && upstream[..deaf].contains(&from) => None,
+        message => Some(message),
+    }));
+    fleet.forge(jury[6], jury[0], &Message::News { fact, certificate: fitting, relay: None });
+    fleet.run_until(seconds(2), |fleet| fleet.counted("asked.certificate.far") > 0);
+    fleet.run_for(millis(200));
+    (asker, leaver)
+}
+
+#[test]
+fn a_far_fact_is_adopted_although_the_polled_group_is_silent() {
+    for (deaf, within_s) in [(2, 3), (7, 20)] {
+        let mut fleet = Fleet::found_patient(NODES, 5);
+        let (asker, leaver) = pending_behind(&mut fleet, deaf);
+        assert!(deaf < 7 || fleet.stage_at(asker, leaver).is_live());
+        fleet.run_until(seconds(within_s), |it| !it.stage_at(asker, leaver).is_live());
+    }
+}
+
+#[test]
+fn a_request_that_needs_a_far_fact_does_not_wait_for_that_silent_group() {
+    let mut fleet = Fleet::found_patient(NODES, 5);
+    let (asker, leaver) = pending_behind(&mut fleet, 7);
+    assert!(fleet.stage_at(asker, leaver).is_live());
+    let peer = fleet.nodes[fleet.jury(leaver)[0]].peer;
+    let prefix = Prefix::of(fleet.seat(leaver).position, 5);
+    fleet.act(asker, |node, now| node.reconcile(now, peer, prefix));
+    let took = fleet.run_until(seconds(20), |it| !it.stage_at(asker, leaver).is_live());
+    assert!(took < millis(500), "{took:?}");
 }

@@ -1,14 +1,14 @@
 //! Keeps a seat out for hours once it has [equivocated](super::equivocation).
 //!
-//! A return takes `2f+1` of its jury, so `f+1` jurors who remember are enough. The roster says nothing of a
-//! ban, and so jurors who disagree about one still agree on every fact. It ends by itself, since a disk that
-//! went back unseen equivocates too.
+//! A return takes `2f+1` of its jury, in which the seat itself still counts, so `f+2` jurors who remember are enough.
+//! The roster says nothing of a ban, and so jurors who disagree about one still agree on every fact.
+//! It ends by itself, since a disk that went back unseen equivocates too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::Roster;
+use thistle_overlay::{Roster, Stage};
 use thistle_protocol::Time;
 use thistle_store::{Store, StoreError, StoreExt};
 
@@ -27,38 +27,43 @@ const ROW: &[u8] = b"bans";
 #[derive(Default)]
 pub struct Bans {
     term: Duration,
-    ends: BTreeMap<PublicKey, Time>,
+    /// With the left stage of the incarnation that equivocated.
+    ends: BTreeMap<PublicKey, (Stage, Time)>,
     /// The steps that were left of each. Time in which the node is down counts for nothing.
-    saved: Vec<(PublicKey, u32)>,
+    saved: Vec<(PublicKey, Stage, u32)>,
 }
 
 impl Bans {
     pub fn load(store: &dyn Store, now: Time, term: Duration) -> Result<Self, StoreError> {
-        let saved: Vec<(PublicKey, u32)> = store.load(tables::TRIALS, ROW)?.unwrap_or_default();
-        let end = |(key, steps): &(PublicKey, u32)| (*key, now + (STEP * *steps).min(term));
+        let saved: Vec<_> = store.load(tables::TRIALS, ROW)?.unwrap_or_default();
+        let end =
+            |&(key, stage, steps): &(_, _, u32)| (key, (stage, now + (STEP * steps).min(term)));
         Ok(Self { term, ends: saved.iter().map(end).collect(), saved })
     }
 
-    pub fn begin(&mut self, now: Time, key: PublicKey) {
+    pub fn begin(&mut self, now: Time, key: PublicKey, stage: Stage) {
         if self.ends.len() < MAX_BANS {
-            self.ends.insert(key, now + self.term);
+            self.ends.insert(key, (stage.left(), now + self.term));
         }
     }
 
     /// For how much longer `key` must stay out. A fleet of one group has no member to spare, and bans nobody.
+    /// A seat that has come back all the same is free.
     pub fn left(&self, now: Time, roster: &Roster, key: &PublicKey) -> Option<Duration> {
-        let end = self.ends.get(key).filter(|end| now < **end)?;
-        (roster.live().len() > roster.quorum().size()).then(|| *end - now)
+        let (stage, end) = self.ends.get(key).filter(|(_, end)| now < *end)?;
+        let is_culprit = roster.get(key).is_some_and(|seat| seat.stage.left() == *stage);
+        (is_culprit && roster.live().len() > roster.quorum().size()).then(|| *end - now)
     }
 
     /// Returns whether a ban has ended.
     pub fn expire(&mut self, now: Time) -> bool {
-        self.ends.extract_if(.., |_, end| now >= *end).count() > 0
+        self.ends.extract_if(.., |_, (_, end)| now >= *end).count() > 0
     }
 
     pub fn save(&mut self, now: Time, store: &mut dyn Store) {
         let steps = |end: Time| (end.max(now) - now).as_secs().div_ceil(STEP.as_secs()) as u32;
-        let left = Vec::from_iter(self.ends.iter().map(|(key, end)| (*key, steps(*end))));
+        let left =
+            Vec::from_iter(self.ends.iter().map(|(key, (stage, end))| (*key, *stage, steps(*end))));
         if left != self.saved {
             store.save(tables::TRIALS, ROW, &left);
             self.saved = left;

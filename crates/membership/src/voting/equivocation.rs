@@ -43,7 +43,7 @@ impl Reports {
         {
             tracing::warn!(node = %first.signer, "a member acknowledged two conflicting spends");
             if seat.is_some_and(|seat| context.book.is_near(seat.position)) {
-                context.bans.begin(context.now, first.signer);
+                context.bans.begin(context.now, first.signer, first.stage);
             }
             let mut retry = Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY);
             retry.due = context.now;

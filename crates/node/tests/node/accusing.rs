@@ -62,3 +62,25 @@ fn acknowledgements_that_prove_nothing_evict_nobody() {
     scene.world.run_for(SOON);
     assert!(is_founder(&scene.world, group[0]));
 }
+
+#[test]
+fn a_stalled_cell_reopens_although_its_fifth_member_returns_banned() {
+    let mut scene = Scene::new(20);
+    let spend = scene.world.purse(0).pay(100).0;
+    let group = scene.world.group(spend.address());
+    let (banned, key) = (group[0], scene.world.peer(group[0]).key);
+    let pair = [100, 101].map(|to| {
+        let (address, tx) = (spend.address(), crate::lock(&scene.world.purse(0).pay(to).0).tx);
+        let statement = Statement { address, tx, group: thistle_overlay::GroupId::NONE };
+        let (network, secret) = (scene.world.network().id(), scene.world.secret(banned));
+        Acknowledgement::sign_all(network, secret, Stage::FOUNDER, &[statement]).remove(0)
+    });
+    [banned, group[5], group[6]].into_iter().for_each(|node| scene.world.crash(node));
+    assert_eq!(scene.ask(group[1], Request::Accuse(Box::new(pair))), Reply::Done);
+    scene.world.run_for(12 * SOON);
+    assert!(scene.write(&spend).is_err());
+    scene.world.restart(banned);
+    scene.world.run_for(6 * SOON);
+    assert!(scene.world.roster().get(&key).unwrap().stage.has_left());
+    scene.write(&spend).unwrap();
+}

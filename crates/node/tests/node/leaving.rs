@@ -1,5 +1,8 @@
 //! What must outlive a node's place in a group.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_money::Address;
@@ -248,4 +251,54 @@ fn a_leaver_that_still_answers_does_not_offer_itself_as_a_seed() {
     assert_eq!(scene.ask(leaver, Request::Introduce), says(false));
     let key = scene.world.peer(leaver).key;
     assert!(scene.world.roster().get(&key).unwrap().stage.is_live(), "the test needs its seat");
+}
+
+/// It would be banned for that.
+#[test]
+fn a_member_that_leaves_a_cell_and_regains_it_acknowledges_no_rival_of_its_lone_mark() {
+    for is_flooded in [false, true] {
+        let mut plan = Plan::default();
+        plan.config.standbys = 0;
+        if is_flooded {
+            (plan.config.lone_allowance, plan.config.lone_entries) = (0, 4);
+        }
+        let (mut scene, nodes) = in_a_row_at(Address::of(&Purse::secret(50).public()), 9, plan);
+        scene.paid(50);
+        let (marker, [first, rival]) = (nodes[5], [100, 101].map(|to| coin(&scene).pay(to).0));
+        for node in &nodes[..2] {
+            scene.world.crash(*node);
+            run_until_evicted(&mut scene, *node);
+            scene.world.run_for(SOON);
+        }
+        let acknowledged = Rc::new(RefCell::new(BTreeSet::new()));
+        let (seen, address) = (acknowledged.clone(), first.address());
+        scene.world.filter(move |envelope| {
+            if let Message::Reply { body: Reply::Acknowledged(it), .. } = &envelope.message
+                && (envelope.from, it.statement.address) == (marker, address)
+            {
+                seen.borrow_mut().insert(it.statement.tx);
+            }
+            Verdict::Pass
+        });
+        scene.hush(&[marker]);
+        scene.send_write(marker, &first);
+        scene.world.run_for(SOON);
+        assert_eq!(acknowledged.borrow().len(), 1);
+        nodes[..2].iter().for_each(|node| scene.world.restart(*node));
+        scene.world.run_for(6 * SOON);
+        for leaver in &nodes[2..4] {
+            assert!(!scene.world.group(address).contains(&marker));
+            scene.world.crash(marker);
+            scene.world.restart(marker);
+            scene.world.run_for(SOON);
+            scene.world.retire(*leaver);
+            scene.world.run_for(60 * SOON);
+            let is_dropped = record(&scene.world, marker, address).is_none();
+            assert!(is_dropped || scene.world.group(address).contains(&marker));
+        }
+        assert!(scene.world.group(address).contains(&marker));
+        scene.send_write(marker, &rival);
+        scene.world.run_for(SOON);
+        assert_eq!(acknowledged.borrow().len(), 1);
+    }
 }
