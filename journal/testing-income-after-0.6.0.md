@@ -29,10 +29,11 @@ A server with hundreds of addresses and dense trade has long listings, and can h
 ## What held
 
 - Six real servers shared a wallet made by 0.6.0: a payer, a standby and a view key of each release, on 8 nodes. Each payer traded for 15 s in four chains.
-  All 499 balances were complete and right, a sample of ids had receipts everywhere, and repeats paid nothing. That was before the fixes.
+  All 499 balances were complete and right, a sample of ids had receipts everywhere, and repeats paid nothing.
+  After the fixes, so were 490 on nodes of 0.6.0, and 600 on new nodes while two at a time were paused for 2.5 s.
 - The intent's sum needs no new format: 0.6.0 reads one flag of that list, and nothing after it.
 - A folder was deleted right after `sync` and `send`, and restored by the other release. Nothing was lost or paid twice.
 - A wallet that is open briefly counts and spends a note in its spare. The words end a payment whose `Ended` was put off and lost.
 - The tests that the author changed are as strict. That of many addresses now demands 3 round trips, not 5.
 
-Not tried: failing nodes beside the real servers, a real browser, and the rush on real nodes after the fix.
+Not tried: killed nodes or slow links beside the real servers, a real browser, and the rush on real nodes after the fix.
