@@ -88,6 +88,8 @@ pub(crate) struct Turns {
     shown: Option<Shown>,
     /// The term in which this copy began to wait, until it has written something or had time to.
     waits_since: Option<u32>,
+    /// The term in which it made its last bid. One that follows a claim may bear the term before.
+    last_bid_in: u32,
     /// Its last bid took the turn from a copy that had only just won it, or came after a wait.
     is_contested: bool,
 }
@@ -96,8 +98,9 @@ impl Turns {
     pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
         let own = |bid| Holder { bid, stage: Stage::Resting, is_own: true };
         let shown = last_bid.map(|bid| Shown { term: bid.term, seen_at: now });
-        let holder = last_bid.map(own);
-        Self { started: (now, unix_ms), holder, shown, waits_since: None, is_contested: false }
+        let (started, holder) = ((now, unix_ms), last_bid.map(own));
+        let last_bid_in = last_bid.map_or(0, |bid| bid.term);
+        Self { started, holder, shown, waits_since: None, last_bid_in, is_contested: false }
     }
 
     pub fn see(&mut self, now: Time, bid: Bid, stage: Option<Stage>) {
@@ -154,9 +157,8 @@ impl Turns {
     /// A copy that had its time to start and wrote nothing waits anew. Otherwise two on bad links would
     /// outrank all others for ever, and pass the turn between them.
     fn end_wasted_turn(&mut self, term: u32) {
-        let is_wasted =
-            |it: Holder| it.is_own && term.saturating_sub(it.bid.term) >= STARTING_TERMS;
-        if self.holder.is_some_and(is_wasted) {
+        let has_had_time = term.saturating_sub(self.last_bid_in) >= STARTING_TERMS;
+        if has_had_time && self.holder.is_some_and(|holder| holder.is_own) {
             self.stop_waiting();
         }
     }
@@ -198,6 +200,7 @@ impl Turns {
         self.is_contested = term > since || self.holder.is_some_and(is_rival);
         bid.tag |= random >> (u64::BITS - RANDOM_BITS);
         self.see(now, bid, None);
+        self.last_bid_in = term.max(bid.term);
         self.holder.iter_mut().for_each(|holder| holder.is_own = holder.bid == bid);
         Some(bid)
     }
@@ -248,6 +251,23 @@ mod tests {
             winners.extend(holder.filter(|it| winners.last() != Some(it)));
         }
         assert_eq!(winners, [0, 1, 2, 0, 1, 2, 0, 1, 2, 0]);
+    }
+
+    #[test]
+    fn a_bid_that_bears_an_earlier_term_wastes_its_turn_no_sooner() {
+        let at = |ms| Time(0) + Duration::from_millis(ms);
+        let rival = |term| Bid { term, rank: u8::MAX, tag: 0 };
+        for (outbid_in, waited) in [(4, 7), (5, 3)] {
+            let mut copy = Turns::new(at(0), 0, None);
+            copy.see(at(0), rival(0), Some(Stage::Working { next_term: 1 }));
+            assert_eq!(copy.bid(at(0), Duration::ZERO, true, 0), None);
+            assert_eq!(copy.bid(at(2900), Duration::ZERO, true, 0).unwrap().term, 1);
+            let outbid_at = u64::from(outbid_in) * 1000;
+            copy.see(at(outbid_at), rival(outbid_in), None);
+            assert_eq!(copy.bid(at(outbid_at), Duration::ZERO, true, 0), None);
+            let next = copy.bid(at(outbid_at + 3000), Duration::ZERO, true, 0).unwrap();
+            assert_eq!(next.rank, rank(waited, Duration::ZERO));
+        }
     }
 
     #[test]
