@@ -500,7 +500,13 @@ impl Storm {
 #[test]
 fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies() {
     let (mut rows_paid, mut cancels_held) = (0, 0);
-    for world_seed in seeds("PAYOUT_SEEDS", 0..8) {
+    let is_covered = |rows_paid, cancels_held| rows_paid > 20 && cancels_held > 5;
+    let worlds = seeds("PAYOUT_SEEDS", 0..8);
+    // Few commands outlive the storm, so more worlds follow until enough have.
+    for world_seed in worlds.start..worlds.end + 8 {
+        if world_seed >= worlds.end && is_covered(rows_paid, cancels_held) {
+            break;
+        }
         let (mut town, [first, second, _]) = scene(world_seed, 7);
         let copies = vec![first, second, town.restore(1)];
         let payees = (3..7).map(|name| town.create(name)).collect();
@@ -546,7 +552,7 @@ fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies
             }
         }
     }
-    assert!(rows_paid > 20 && cancels_held > 5, "{rows_paid} rows, {cancels_held} cancels");
+    assert!(is_covered(rows_paid, cancels_held), "{rows_paid} rows, {cancels_held} cancels");
 }
 
 #[test]
