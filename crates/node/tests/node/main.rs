@@ -13,6 +13,7 @@ mod copying;
 mod disks;
 mod false_departures;
 mod false_origins;
+mod false_pages;
 mod feeds;
 mod held_leavers;
 mod inboxes;
