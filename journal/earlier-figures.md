@@ -337,3 +337,29 @@ node CPU, upkeep included. The largest node took 48 MiB.
 
 All 390 were shops, whose sync merges small coins, and that build showed them as pending meanwhile. The lab's crowd of last syncs made 6,747 run out of time.
 For 173 of the shops the shortfall is exactly the merges that the history shows half written. For the rest such a cause is [likely, and not proved](full-size.md#390-balances-were-short).
+
+## The full size of 0.5.0
+
+**40,000 nodes held 6,000 payments a second for 10 minutes, through the loss of a machine of 500. Every goal for waits was missed, 7 burns were late, and the audit was not finished.**
+
+This is one run of [`trace target`](../docs/lab.md#the-full-size), a few commits before 0.5.0 and without link-time optimisation. It had 3 million wallets, coins with parents, 80 ms on every link, 3% churn an hour,
+400 liars at random places, and 30% of payments to one shop. Nodes ran 250 to each of 158 VMs of 8 cores, and 500 on the one that was destroyed. Wallets had 76 more.
+The VMs' speeds vary, and their tunnels and supervisor took about 2 cores of each. Before the loss the median VM was 92% busy.
+
+| Stage | Goal | Final a second | p50, ms | p99 | p99.9 | Waits over 5 s |
+|---|---|---|---|---|---|---|
+| 6,000 a second for 5 minutes, with a payout of 40,000 rows | p99 500, p99.9 1,000 | 5,994 | 384 | **4,891** | **8,509** | **16,868** |
+| 5 minutes more, in which the machine is destroyed | The same, and none over 5 s | 5,993 | 472 | **1,860** | **3,411** | **447**, 6 of them in groups with 3 faults |
+| 12,000 a second for a minute, and then 6,000 | The backlog clears in a minute | 9,716 | 3,454 | 116,583 | 132,694 | **It cleared after 2 minutes, once the load had ended** |
+
+| Check | Result |
+|---|---|
+| Payments | All 4,737,164 became final |
+| Balances and spends | All 2,552,844 balances were exact, and all 7,004,336 spends were read back |
+| Repair | 323 s at worst |
+| The history, 47.5 million events | **7 of 1,480 double spends were not shown as burnt by every member within 60 s.** No other rule was broken, but for the audit |
+| The audit | **Stopped after 4 minutes, with no verdict,** as the machines had to be returned |
+| Real served wallets, to a known shop | Median 381 ms, and 898 at worst, of 90 |
+
+Before the loss a node used 1.8% of a core, against a goal of 1%, and 10 fsyncs a second. Nodes and wallets sent 39 KB a second for each node. The largest node took 92 MiB, against 64, and the fullest 471 MiB of disk.
+[The journal](full-size.md#the-full-size-of-050) has what is known of the causes.

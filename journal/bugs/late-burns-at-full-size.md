@@ -8,7 +8,7 @@
 
 **What is known.** Real nodes that were paused one at a time for 5 s were each evicted, as designed. When four of 7 ran in turn for 0.15 s in every 2.2, the probe called all 3 burns late, although writes said burnt within 5 s. It wanted every member's answer within the same second, so it took a slow member for one that lacks the burn.
 
-**The probe is mended.** It now remembers each member's last answer since the network healed, and a denial undoes a proof. In the same scene, run once each, the old probe gave up on all 3 burns after 61 s, and the new one had every member's proof after 5.6 s. That this caused the failures at the full size is likely, but only another such run can show it.
+**The probe is mended.** It now remembers each member's last answer since the network healed, and a denial undoes a proof. In the same scene, run once each, the old probe gave up on all 3 burns after 61 s, and the new one had every member's proof after 5.6 s. That this caused the failures at the full size is likely, but not shown. In [a shorter run](../where-the-time-goes.md) on as many nodes, the slowest burn took 15 s.
 
 **Pauses alone do not show it.** `uneven_pauses_under_two_seconds_evict_nobody_and_delay_no_burn`, in `crates/node/tests/node/overload.rs`, pauses 1 to 7 members of a group for 1.5 to 2 s at a time, with 10 to 150 ms between. In virtual time, with 16 nodes, nobody is evicted and every member has the burn within 60 s. It models no other load, no lost datagrams and no blocked disk.
 
