@@ -41,8 +41,8 @@ every subset of facts that a laggard can be fed, and not only the rosters that t
 proofs are lost only before the healing. So 1 s is left, which the proofs' own round trip needs. The hunt for `only-newcomers-catch-up` had grown to 20,000 seeds, because a milder check ended most of them early. With that check switched
 off it has 2,000 again, and needs 2.
 
-Three new mutants keep the excuses narrow: `notice-for-ever` stays for `f` mute liars instead of `f+1`, `never-aside` never goes, and `stale-hole` never unlists. The first needs 50 to 80 seeds
-with machines. The last was caught by luck in a script for another rule, survived once that stalled less long, and now has its own.
+Three new mutants keep the excuses narrow: `notice-for-ever` stays for `f` mute liars instead of `f+1`, `never-aside` never goes, and `stale-hole` never unlists. The first needed 50 to 80 seeds
+with machines, and now has a directed test. The last was caught by luck in a script for another rule, survived once that stalled less long, and now has its own.
 
 ## The part that never ended
 

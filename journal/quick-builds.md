@@ -46,7 +46,7 @@ Authors had run only the tests near their changes, and the whole run failed in t
   and `return_disk`, which 0.6.0 met twice in seeds 0 to 40, no longer came. It comes 8 times in the next 80. The test now plays all 120. So it looks for violations in more seeds, but a rare event has more chances to occur.
 - Two mutants of handover survived, since [a displaced node now keeps its cell](bugs/returning-member-denies-its-spend.md).
 - The hunt for `impatient-empty-disk` had found nothing after about 15 minutes of CPU, and we stopped it. Five scripts catch that mutant at their first seed, so it now plays one of them.
-  `notice-for-ever` still takes a search, which caught it at its 117th seed.
+  A search caught `notice-for-ever` at its 117th seed, but after further changes it took too long. A directed test in `lab/sim/src/aside.rs` now catches it, with exactly `f` neighbours that get no notice.
 - The test of `rescue` on real nodes failed in 2 runs of 5, since it wanted a second rescue to report the same sum as the first. The second had moved more, and rightly: evictions
   go on meanwhile, and free coins that a stalled cell has paid. The test now holds each of its three reports to the new wallet's balance at that moment, and no sum may fall.
   That passed 20 runs, in one of which the sum grew. A reviewer (a model) found that it no longer showed that a rescue leaves nothing movable. It now works out from the groups which coins lie outside the stalled cells,

@@ -40,3 +40,36 @@ impl Trial {
             })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use thistle_node::Phase;
+    use thistle_protocol::{Message, Notice};
+    use thistle_world::{Plan, Verdict, World};
+
+    use super::*;
+
+    /// Groups of 4, so `f` is 1. Nodes 3, 4, 5 and 0 make up the lower one, and 0 and 5 share a
+    /// machine. Nodes 1 and 2 are next in line. Those in `deaf` get no leaver's notice.
+    fn one_stands_aside(deaf: &[usize]) -> bool {
+        let positions = (0..6).map(|node| Position(((node + 3) % 6) << 61)).collect();
+        let mut world =
+            World::found(Plan { nodes: 6, machines: 5, faults: 1, positions, ..Plan::default() });
+        let deaf = Vec::from_iter(deaf.iter().map(|node| world.nodes()[*node]));
+        world.filter(move |sent| match sent.message {
+            Message::Notice(Notice::Leaving) if deaf.contains(&sent.to) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        world.run_for(Duration::from_secs(400));
+        let aside = world.honest_nodes().filter(|(_, node)| node.status().phase == Phase::Aside);
+        aside.count() == 1
+    }
+
+    #[test]
+    fn a_member_stands_aside_unless_over_f_ignore_its_notice() {
+        for deaf in 1..=4 {
+            assert!(one_stands_aside(&[deaf]), "only f ignore its notice, and it stays: {deaf}");
+        }
+        assert!(!one_stands_aside(&[1, 3]), "it goes although over f ignore its notice");
+    }
+}
