@@ -21,4 +21,5 @@ The turn now stays *starting* until then. In six worlds the longest wait was 3.0
 A rival had bid by the time that the piece was stored, and the copy drafted the intent again in its next turn.
 
 **Tests.** `also_if_their_pieces_are_slow_to_store` in `crates/wallet/tests/wallet/turns.rs` is expected to fail. So is `copies_with_large_intents_get_their_turns_as_soon`, which runs only with `--ignored`.
+`meanwhile_none_waits_10_s_in_20_long_runs` fails if the bug gets worse than the README says.
 The second fix has `small_entries_do_not_give_away_the_turn_that_a_large_one_waits_for` in `crates/log/tests/log/turns.rs`.

@@ -500,13 +500,8 @@ impl Storm {
 #[test]
 fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies() {
     let (mut rows_paid, mut cancels_held) = (0, 0);
-    let is_covered = |rows_paid, cancels_held| rows_paid > 20 && cancels_held > 5;
-    let worlds = seeds("PAYOUT_SEEDS", 0..8);
-    // Few commands outlive the storm, so more worlds follow until enough have.
-    for world_seed in worlds.start..worlds.end + 8 {
-        if world_seed >= worlds.end && is_covered(rows_paid, cancels_held) {
-            break;
-        }
+    let worlds = seeds("PAYOUT_SEEDS", 0..64);
+    for world_seed in worlds.clone() {
         let (mut town, [first, second, _]) = scene(world_seed, 7);
         let copies = vec![first, second, town.restore(1)];
         let payees = (3..7).map(|name| town.create(name)).collect();
@@ -538,6 +533,7 @@ fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies
             "{world_seed}: {received:?}"
         );
         rows_paid += received.len();
+        println!("world {world_seed} paid {} rows", received.len());
         let id = |entry: thistle_wallet::Entry| match entry.kind {
             Kind::Sent { id, .. } => id,
             _ => None,
@@ -552,7 +548,13 @@ fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies
             }
         }
     }
-    assert!(is_covered(rows_paid, cancels_held), "{rows_paid} rows, {cancels_held} cancels");
+    assert!(rows_paid > 20 && cancels_held > 5, "{rows_paid} rows, {cancels_held} cancels");
+    // A world pays 3.3 rows on average, with a deviation of 2.5. Over 64 worlds that is 212 ± 20, so luck
+    // stays above this floor of 144, and half the progress falls below it.
+    let played = worlds.count();
+    println!("{played} worlds: {rows_paid} rows, {cancels_held} cancels");
+    assert!(rows_paid * 4 > played * 9, "progress fell: {rows_paid} rows in {played} worlds");
+    assert!(cancels_held * 8 > played * 5, "only {cancels_held} cancels in {played} worlds");
 }
 
 #[test]

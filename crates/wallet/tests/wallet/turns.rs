@@ -139,6 +139,24 @@ fn also_if_their_pieces_are_slow_to_store() {
     expect_timely_turns(0..30, 400, Duration::from_millis(1500));
 }
 
+/// The bug gets no worse than the README says.
+#[test]
+fn meanwhile_none_waits_10_s_in_20_long_runs() {
+    const THREADS: u64 = 4;
+    let play = |first: u64| {
+        for world_seed in (first..20).step_by(THREADS as usize) {
+            let longest = longest_payment(world_seed, 800, Duration::ZERO);
+            println!("world {world_seed}: {longest:?}");
+            assert!(longest < Duration::from_secs(10), "{world_seed}: waited for {longest:?}");
+        }
+    };
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            scope.spawn(move || play(first));
+        }
+    });
+}
+
 #[test]
 fn they_do_in_one_short_run() {
     expect_timely_turns(1..2, 400, Duration::ZERO);
