@@ -24,5 +24,9 @@ The check does not excuse a liar's bare word, since that would also pass members
 and a copy of another took a new incarnation in that group. The simulator removed the copy and restarted the original, which cannot say what the copy had marked, so the others abstain to the end.
 The amounts are exact, and the code that rules on marks is that of 0.6.0, where this seed plays another storm. By reading, the check fails because it does not count a removed copy's disk as lost. It is unchanged.
 
+**Seed 48 fails since the work on the tail,** which changed every storm's timing. It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
+Then two members lost their disks within a second, the second before the next ruling was complete, so the other members abstain to the end. The amounts are exact. The check is unchanged, and CI runs that seed as an expected failure.
+**Untried:** every member had seen the key burnt before that view began, so perhaps no mark could have been made in it, and the earlier ruling could stand.
+
 **Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer`, `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good` and `so_do_the_words_of_liars_beside_a_lost_disk`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
 The last is that seed's case. `so_do_the_words_of_liars` is the same without the lost disk, and passes.
