@@ -25,7 +25,8 @@ and a copy of another took a new incarnation in that group. The simulator remove
 The amounts are exact, and the code that rules on marks is that of 0.6.0, where this seed plays another storm. By reading, the check fails because it does not count a removed copy's disk as lost. It is unchanged.
 
 **Seed 48 fails since the work on the tail,** which changed every storm's timing. It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
-Then two members lost their disks within a second, the second before the next ruling was complete, so the other members abstain to the end. The amounts are exact. The check is unchanged, and CI runs that seed as an expected failure.
+Then two members lost their disks within a second, while the storm dropped the answers that the next ruling needed. The liar then fell silent, so the other members abstain to the end. A reviewer (a model) confirmed that from the trace; the rule is that of 0.6.0.
+The check is unchanged, and CI runs that seed as an expected failure. The amounts of that copy are exact, but the failure ends the seed before its later checks.
 **Untried:** every member had seen the key burnt before that view began, so perhaps no mark could have been made in it, and the earlier ruling could stand.
 
 **Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer`, `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good` and `so_do_the_words_of_liars_beside_a_lost_disk`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
