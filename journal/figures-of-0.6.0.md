@@ -1,6 +1,6 @@
 # The figures of 0.6.0
 
-Every run behind [the manual's page](../docs/performance.md), which has the method. Each cell has the runs in order, and none was dropped.
+Every run behind that release's figures. [The method](#method) is at the end. Each cell has the runs in order, and none was dropped.
 `087bc20b` lacks the last fixes of stores, payouts, gateways and the page, and the expiry of an intent's flag. None of those was timed alone.
 
 The VM's processors waited for the host's for 20 / 5 / 206 s in the runs of 0.5.0, and 26 / **897** / 12 s in the others. In the run with 897, `peak` broke the rule `progress` once, and its slowest payment took 21 s. That was not traced.
@@ -68,3 +68,22 @@ Messages on the path are counted [as before](cost-of-the-settle.md#messages).
 | | p99 | 9402 / 9115 / 8857 | 9613 / 12055 / 10757 |
 | | Node CPU, ms | 4.7 / 4.6 / 4.6 | 5.0 / 5.1 / 5.2 |
 | `idle` | CPU, ms a second | 0.36 / 0.39 / 0.43 | 0.44 / 0.51 / 0.55 |
+
+## Method
+
+The figures are of `087bc20b`, a few commits before the release. It ran alternately with 0.5.0 (`77ded164`), three times each, on a 32-core AMD EPYC VM that ran nothing else.
+The VM held all nodes and wallets, with fsync on [its one disk](a-shared-disk.md). Round trips took 80 ms unless a row says otherwise.
+A range covers all three runs. **The VM's host was short of processors in one run of each,** which gave most of the worst figures.
+Every payment became final. In that run of 0.6.0, `peak` broke the rule `progress` once.
+
+Both were built without link-time optimisation:
+
+    export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
+    cargo build --release --locked -p thistle -p thistle-lab
+    play="experiments/the-settle/measure.py target/release"
+    $play peak
+    $play real & sleep 12; $play coins+chain+change+sleepy+spread; wait
+    $play f2+f4
+    experiments/turns/measure.py target/release/thistle-lab sparse
+
+Loads joined by `+` run at once. The scripts hold each load's [`thistle-lab`](../docs/lab.md) command and seed.

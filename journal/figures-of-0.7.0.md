@@ -1,0 +1,96 @@
+# The figures of 0.7.0
+
+Every run behind [the manual's page](../docs/performance.md), which has the method. Each cell has seeds 7301, 7302 and 7303 in order, and no run was dropped.
+
+- "0.6.0" is `42397439` with two changes to the lab alone: the load [`phones`](an-honest-lab.md), and a phone's clock that goes on while it is closed. Both sides' phones have that clock.
+- A proven liar is now [banned](bans.md), so late in a run `peak` has fewer active liars than on 0.6.0. That part of the gain was not timed alone.
+- `calm` and `phones` ran side by side. The last sync of wallets and the reading back of spends were each cut off after 5 s, so not every balance was checked.
+- The VM's processors waited for the host's for 279 / 35 / 11 s in the runs of 0.6.0, and 120 / 131 / 207 s in the others.
+- Each run had 265 s, and `real` came last. **It finished only once,** for 0.7.0 with seed 7301. Its figures are in the manual.
+
+| Load | Figure | 0.6.0 | `e17d0876` |
+|---|---|---|---|
+| `peak` | Final, ms: p50 | 515 / 453 / 406 | 453 / 457 / 477 |
+| | p99 | 2681 / 2476 / 2342 | 750 / 747 / 829 |
+| | p99.9 | 3913 / 3712 / 2840 | 1128 / 1859 / 1270 |
+| | Slowest | 13393 / 10092 / 3892 | 2281 / 3606 / 2972 |
+| | Messages | 253 / 257 / 253 | 160 / 160 / 160 |
+| | KB | 226 / 231 / 227 | 159 / 160 / 162 |
+| | fsyncs | 8.3 / 7.9 / 8.8 | 6.0 / 5.3 / 5.1 |
+| | Node CPU, ms | 17.6 / 17.0 / 17.5 | 14.0 / 14.2 / 13.8 |
+| | Wallet CPU, ms | 5.0 / 5.6 / 5.6 | 5.1 / 5.2 / 5.2 |
+| | Slowest burn, s | 8.5 / 10.1 / 8.1 | 14.8 / 15.6 / 16.5 |
+| | Slowest repair, s | 23.2 / 28.4 / 26.5 | 30.3 / 33.7 / 36.4 |
+| `half` | Final, ms: p50 | 361 / 323 / 336 | 294 / 307 / 282 |
+| | p99 | 1453 / 1384 / 1347 | 443 / 432 / 399 |
+| | p99.9 | 2482 / 2542 / 2545 | 721 / 574 / 551 |
+| | Slowest | 2682 / 2721 / 2965 | 1681 / 731 / 1162 |
+| | Messages | 301 / 284 / 323 | 181 / 175 / 170 |
+| | KB | 231 / 227 / 238 | 144 / 139 / 133 |
+| | fsyncs | 21.5 / 24.3 / 24.3 | 26.1 / 25.0 / 28.3 |
+| | Node CPU, ms | 29.7 / 31.3 / 31.4 | 26.3 / 25.7 / 23.9 |
+| | Wallet CPU, ms | 9.5 / 8.9 / 8.8 | 7.0 / 7.3 / 6.6 |
+| `shop` | Final, ms: p50 | 819 / 1548 / 1602 | 378 / 401 / 338 |
+| | p99 | 3170 / 4192 / 3997 | 659 / 641 / 534 |
+| | p99.9 | 3533 / 4400 / 4328 | 705 / 672 / 579 |
+| | Slowest | 3602 / 4607 / 4514 | 724 / 700 / 612 |
+| | Messages | 158 / 159 / 159 | 102 / 102 / 102 |
+| | KB | 143 / 145 / 147 | 74 / 74 / 73 |
+| | fsyncs | 3.0 / 3.0 / 3.1 | 2.8 / 2.8 / 2.9 |
+| | Node CPU, ms | 7.2 / 7.6 / 7.7 | 6.1 / 6.1 / 6.1 |
+| | Wallet CPU, ms | 2.6 / 2.7 / 2.7 | 2.8 / 2.8 / 2.8 |
+| `calm` | Final, ms: p50 | 254 / 255 / 253 | 250 / 253 / 251 |
+| | p99 | 360 / 351 / 380 | 336 / 341 / 343 |
+| | p99.9 | 405 / 465 / 487 | 382 / 464 / 445 |
+| | Slowest | 405 / 465 / 487 | 382 / 464 / 445 |
+| | Messages | 293 / 302 / 292 | 199 / 211 / 201 |
+| | KB | 130 / 131 / 131 | 85 / 86 / 88 |
+| | fsyncs | 58.9 / 59.4 / 58.3 | 41.7 / 42.0 / 41.5 |
+| | Node CPU, ms | 49.8 / 51.2 / 49.0 | 31.2 / 37.4 / 32.3 |
+| | Wallet CPU, ms | 8.8 / 9.1 / 8.7 | 6.4 / 7.7 / 6.6 |
+| `phones` | Final, ms: p50 | 341 / 342 / 339 | 335 / 339 / 335 |
+| | p99 | 425 / 362 / 354 | 345 / 358 / 346 |
+| | p99.9 | 445 / 369 / 373 | 360 / 366 / 347 |
+| | Slowest | 445 / 369 / 373 | 360 / 366 / 347 |
+| | Messages | 946 / 966 / 960 | 514 / 520 / 514 |
+| | KB | 560 / 567 / 569 | 256 / 256 / 256 |
+| | fsyncs | 175.5 / 177.3 / 177.8 | 117.3 / 116.7 / 117.0 |
+| | Node CPU, ms | 145.3 / 148.1 / 144.6 | 85.0 / 96.7 / 87.3 |
+| | Wallet CPU, ms | 31.0 / 30.7 / 30.0 | 21.6 / 24.9 / 21.8 |
+
+**Three things got worse:** peak's slowest burn, its slowest repair, and the fsyncs of `half`. None was traced. Peak's median did not improve.
+In `half`, 0.6.0's p99 is far above the 534 ms from which the goal was set. That was not traced either.
+
+## Peak's p99 for each 5 s
+
+| Build | Seed | ms |
+|---|---|---|
+| 0.6.0 | 7301 | 1955, 3201, 3778, 1883, 2418, 2436, 2450, 2393, 2447, 2791, 2498, 1294 |
+| | 7302 | 1755, 2504, 3712, 2227, 2386, 2326, 2375, 2401, 2408, 2765, 2666, 1297 |
+| | 7303 | 1827, 2053, 2404, 1420, 2304, 2366, 2340, 2348, 2388, 2639, 2606, 1072 |
+| `e17d0876` | 7301 | 790, 824, 681, 520, 977, 831, 662, 464, 467, 715, 712, 746 |
+| | 7302 | 818, 617, 620, 618, 732, 1276, 655, 578, 892, 1204, 737, 743 |
+| | 7303 | 1151, 804, 694, 563, 542, 542, 517, 673, 519, 1052, 833, 842 |
+
+## Where the time went
+
+From the [report's `time`](../docs/lab.md#the-report-of-run), for `e17d0876`.
+
+| | | `peak` | `shop` |
+|---|---|---|---|
+| The mean of the slowest 1%, ms | Until the payer's thread takes the order | 9 / 2 / 4 | 1 / 1 / 0 |
+| | Intent | 386 / 474 / 438 | 105 / 106 / 102 |
+| | Spend | 284 / 418 / 308 | 105 / 104 / 103 |
+| | Settle | 223 / 227 / 261 | 470 / 444 / 350 |
+| A node's time, % | On a core | 6 / 6 / 6 | 11 / 12 / 11 |
+| | Awaiting a core | 15 / 13 / 15 | 12 / 12 / 11 |
+| | Committing, which overlaps those | 77 / 78 / 77 | 35 / 35 / 30 |
+| The machine's cores, % | Busy | 64 / 64 / 65 | 60 / 61 / 62 |
+| | Awaiting the disk | 31 / 31 / 31 | 15 / 15 / 13 |
+| | Idle | 5 / 5 / 5 | 24 / 25 / 25 |
+| | Stolen by the host, of the busy | 6 / 3 / 8 | 0 / 1 / 0 |
+
+The roofline is three round trips, or 240 ms. In `peak` all three steps are slow, and 200 nodes queue for [one disk](a-shared-disk.md). So the commit is the next bottleneck there, and [most of it is the folder's sync](the-folders-sync.md), in a model.
+
+One shop took only about 1,200 payments a second at [the full size](where-the-time-goes.md). Here it took 2,500 a second for 8 s with no wait over 0.73 s, where 0.6.0 fell seconds behind.
+So this release did not make a shop slower on 100 nodes. Its slowest payments wait in the last step, for the shop. A longer rush, and a shop among thousands of nodes, were not compared.
