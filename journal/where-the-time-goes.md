@@ -75,7 +75,7 @@ After the loss, the waits of over a minute were in 20 groups with three faults.
 
 **At the full size: more work than one wallet can do.** The shop was sent 1,800 payments a second, and credited 470 to 1,360. It stayed near 1,200 once all other load had ended.
 On the busiest wallet VM, presumably its own, one thread was full and two helpers took 140% more, with a quarter of the 3 cores stolen. Release 0.5.0 cleared about 2,500 a second on a VM of 8 cores.
-Whether the smaller VM or a later release halved that, this run cannot say. [The figures of one machine](figures-of-0.7.0.md) compare it with 0.6.0.
+Whether the smaller VM or a later release halved that, this run cannot say. On 100 nodes and [one machine](figures-of-0.7.0.md), a shop at 2,500 a second is quicker than in 0.6.0: a p99 of 0.5 to 0.7 s, against 3.2 to 4.2.
 
 Beside the shop, over 1% of orders waited 6 s for their own thread, so a few more threads of the lab were full. We did not find which. The median wallet VM was 63% busy, and 87% after the loss.
 Some payments waited up to 255 s for their intents, and 725 slow ones touched a group with three faults. Those were not traced.
