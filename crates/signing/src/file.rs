@@ -1,0 +1,119 @@
+//! The frame of both files: a line with the kind and the version, a length, the contents, and a checksum.
+
+use borsh::BorshSerialize;
+use thistle_crypto::{Hash, hash};
+
+use crate::plan::Unsigned;
+use crate::signed::Signed;
+
+/// Room for [`MAX_ROWS`](crate::MAX_ROWS) with the longest memos, and [`MAX_COINS`](crate::MAX_COINS).
+pub const MAX_FILE_BYTES: usize = 48 << 20;
+
+const UNSIGNED: &[u8] = b"thistle plan ";
+const SIGNED: &[u8] = b"thistle signed plan ";
+const VERSION: &[u8] = b"1\n";
+
+/// Why a file cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FileError {
+    /// It does not begin as ours do.
+    #[error("it is not a Thistle plan")]
+    Foreign,
+    /// A version that we do not know.
+    #[error(
+        "it is from a later release, or was copied as text; upgrade Thistle, or copy it as it is"
+    )]
+    Version,
+    /// It is over [`MAX_FILE_BYTES`].
+    #[error("it is over {} MiB, which no plan is", MAX_FILE_BYTES >> 20)]
+    TooLong,
+    /// It ends early.
+    #[error("it is cut short; copy it again")]
+    Cut,
+    /// Its checksum or its contents are wrong.
+    #[error("it is damaged, or was edited; copy it again")]
+    Damaged,
+    /// It needed to be signed.
+    #[error("it is a plan that is not signed yet")]
+    NotSigned,
+}
+
+/// Either file. Nothing in it is checked yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum File {
+    /// From a desk.
+    Unsigned(Box<Unsigned>),
+    /// From a signer.
+    Signed(Box<Signed>),
+}
+
+fn checksum(contents: &[u8]) -> Hash {
+    hash("thistle/plan-file", contents)
+}
+
+fn frame(kind: &[u8], contents: &impl BorshSerialize) -> Vec<u8> {
+    let contents = borsh::to_vec(contents).expect("memory takes any encoding");
+    let length = (contents.len() as u64).to_le_bytes();
+    [kind, VERSION, &length, &contents, &checksum(&contents).0].concat()
+}
+
+fn unframe<T: borsh::BorshDeserialize>(rest: &[u8]) -> Result<T, FileError> {
+    let lack = if VERSION.starts_with(rest) { FileError::Cut } else { FileError::Version };
+    let rest = rest.strip_prefix(VERSION).ok_or(lack)?;
+    let (length, rest) = rest.split_first_chunk().ok_or(FileError::Cut)?;
+    let (contents, sum) = rest.split_last_chunk().ok_or(FileError::Cut)?;
+    match (u64::from_le_bytes(*length), checksum(contents) == Hash(*sum)) {
+        (length, true) if length == contents.len() as u64 => {
+            borsh::from_slice(contents).map_err(|_| FileError::Damaged)
+        }
+        (length, false) if length > contents.len() as u64 => Err(FileError::Cut),
+        _ => Err(FileError::Damaged),
+    }
+}
+
+impl File {
+    /// Reads either kind.
+    pub fn from_bytes(bytes: &[u8]) -> Result<File, FileError> {
+        if bytes.len() > MAX_FILE_BYTES {
+            Err(FileError::TooLong)
+        } else if let Some(rest) = bytes.strip_prefix(UNSIGNED) {
+            unframe(rest).map(File::Unsigned)
+        } else if let Some(rest) = bytes.strip_prefix(SIGNED) {
+            unframe(rest).map(File::Signed)
+        } else if UNSIGNED.starts_with(bytes) || SIGNED.starts_with(bytes) {
+            Err(FileError::Cut)
+        } else {
+            Err(FileError::Foreign)
+        }
+    }
+
+    /// The plan, without any signatures.
+    pub fn into_plan(self) -> Unsigned {
+        match self {
+            File::Unsigned(plan) => *plan,
+            File::Signed(signed) => signed.plan().clone(),
+        }
+    }
+}
+
+impl Unsigned {
+    /// Its file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        frame(UNSIGNED, self)
+    }
+}
+
+impl Signed {
+    /// Its file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        frame(SIGNED, self)
+    }
+
+    /// Reads its file. See [`Signed::verify`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Signed, FileError> {
+        match File::from_bytes(bytes)? {
+            File::Signed(signed) => Ok(*signed),
+            File::Unsigned(_) => Err(FileError::NotSigned),
+        }
+    }
+}
