@@ -118,6 +118,8 @@ class Program:
         # A command may be killed after it has told its outcome.
         is_whole = process.returncode >= 0 or output.endswith(("}\n", "]\n"))
         answer = json.loads(output) if output and is_whole else None
+        if isinstance(answer, dict) and answer.keys() == {"code", "message"}:
+            answer = None
         return self.answered(kind, about, start_s, arguments, process.returncode, answer, error)
 
     def answered(

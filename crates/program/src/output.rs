@@ -1,12 +1,16 @@
 //! Printing results, for people or as JSON.
 
+use std::env;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 
 pub use crate::notice;
+
+static HAS_PRINTED: AtomicBool = AtomicBool::new(false);
 
 /// Like `eprintln!`, except that a log which cannot be written does not stop the work.
 #[macro_export]
@@ -45,29 +49,33 @@ impl Format {
 
 /// Like `println!`, except that a reader who has gone is an error and not a panic.
 pub fn line(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    Ok(writeln!(results(), "{text}")?)
 }
 
-/// A failure that the user has been told of.
-#[derive(Debug, thiserror::Error)]
-#[error("the command failed")]
-pub struct Told;
-
-/// Tells the user now why the command fails. It then ends with [`Told`].
-pub fn tell_failure(error: &anyhow::Error) -> io::Result<Told> {
-    writeln!(io::stderr(), "error: {}", explain(error)).map(|()| Told)
+/// Standard output, for a result that is written in parts.
+pub fn results() -> impl Write {
+    HAS_PRINTED.store(true, Ordering::Relaxed);
+    io::stdout().lock()
 }
 
-/// Tells the user why a command failed, unless that is done, or it is only that its reader has gone.
-pub fn complain(error: &anyhow::Error) {
-    let cause = error.downcast_ref::<io::Error>();
-    if !error.is::<Told>() && cause.is_none_or(|cause| cause.kind() != io::ErrorKind::BrokenPipe) {
-        let _ = tell_failure(error);
+/// Prints `failure` if the arguments have `--json`, which is so even where they do not parse. A second
+/// object would spoil a result, so it follows none.
+pub fn print_failure(failure: &impl Serialize) -> io::Result<()> {
+    let is_wanted = env::args_os().take_while(|it| it != "--").any(|it| it == "--json");
+    if !is_wanted || HAS_PRINTED.load(Ordering::Relaxed) {
+        return Ok(());
     }
+    writeln!(results(), "{}", serde_json::to_string(failure)?)
+}
+
+/// Tells why the command fails: `words` on standard error, and then [`print_failure`].
+pub fn tell_failure(failure: &impl Serialize, words: &str) -> io::Result<()> {
+    writeln!(io::stderr(), "error: {words}")?;
+    print_failure(failure)
 }
 
 /// The error and its causes, without those that its message already quotes.
-fn explain(error: &anyhow::Error) -> String {
+pub fn explain(error: &anyhow::Error) -> String {
     let causes = error.chain().skip(1).map(ToString::to_string);
     causes.fold(error.to_string(), |text, cause| {
         if text.contains(&cause) { text } else { format!("{text}: {cause}") }

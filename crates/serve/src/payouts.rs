@@ -10,11 +10,9 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_embed::local::for_programs;
-use thistle_embed::{
-    DecimalMark, Ended, Error, Line, Objection, Payout, PayoutFailure, Payouts, Sheet,
-};
+use thistle_embed::{DecimalMark, Ended, Error, Line, Payout, Payouts, Sheet};
 use thistle_money::NetworkId;
-use thistle_wallet::{SendError, WalletError};
+use thistle_wallet::WalletError;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
@@ -201,17 +199,15 @@ fn answer(report: impl serde::Serialize) -> Response {
 /// None is a 422, which says of a payment that nothing is paid, or will be.
 fn failure(error: Error, mode: Mode) -> Failure {
     let (code, refusal) = match (&error, mode) {
-        (Error::PayoutRefused { objection, refusal }, _) => (code_of(objection), refusal.clone()),
-        (Error::PayoutBlocked { objection, report }, _) => {
-            return code_of(objection).because(&error).listing(report.results.clone());
+        (Error::PayoutRefused { objection, refusal }, _) => {
+            (Code::from(&**objection), refusal.clone())
         }
-        (Error::PayoutUnfinished { cause, refusal, .. }, _) => match **cause {
-            PayoutFailure::Batch(SendError::Insufficient { .. } | SendError::Frozen { .. }) => {
-                (Code::PayoutUnfunded, refusal.clone())
-            }
-            PayoutFailure::Batch(ref error) if !error.is_refusal() => (Code::OutcomeUnknown, None),
-            PayoutFailure::Untold(_) | PayoutFailure::Silence => (Code::OutcomeUnknown, None),
-            _ => (Code::PayoutStopped, refusal.clone()),
+        (Error::PayoutBlocked { objection, report }, _) => {
+            return Code::from(&**objection).because(&error).listing(report.results.clone());
+        }
+        (Error::PayoutUnfinished { cause, refusal, .. }, _) => match Code::from(&**cause) {
+            Code::OutcomeUnknown => (Code::OutcomeUnknown, None),
+            code => (code, refusal.clone()),
         },
         (Error::Barred(_) | Error::Busy | Error::InvalidRequest(_), _)
         | (Error::Wallet(WalletError::WatchOnly), _)
@@ -228,20 +224,4 @@ fn failure(error: Error, mode: Mode) -> Failure {
         }
     };
     code.because(error).naming_payout_refusal(refusal)
-}
-
-fn code_of(objection: &Objection) -> Code {
-    match objection {
-        Objection::LongName
-        | Objection::NoName
-        | Objection::Invalid { .. }
-        | Objection::Expired { .. } => Code::Invalid,
-        Objection::Unknown(_) => Code::NotFound,
-        Objection::Cancelled(_) => Code::PayoutStopped,
-        Objection::Insufficient { .. }
-        | Objection::ChangeIsOut { .. }
-        | Objection::Frozen { .. }
-        | Objection::Promised { .. } => Code::PayoutUnfunded,
-        _ => Code::Conflict,
-    }
 }

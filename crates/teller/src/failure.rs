@@ -1,8 +1,8 @@
 //! Errors as the API reports them: a code for programs and a message for people.
 
 use serde::Serialize;
-use thistle_embed::{Error, RowResult};
-use thistle_wallet::WalletError;
+use thistle_embed::{Error, Objection, PayoutFailure, RowResult};
+use thistle_wallet::{SendError, WalletError};
 
 /// What went wrong, for programs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -128,6 +128,37 @@ impl Failure {
     /// The wallet did not take the request.
     pub fn busy() -> Self {
         Code::Busy.because("the server is overloaded or stopping; repeat the same request shortly")
+    }
+}
+
+impl From<&Objection> for Code {
+    fn from(objection: &Objection) -> Self {
+        match objection {
+            Objection::LongName
+            | Objection::NoName
+            | Objection::Invalid { .. }
+            | Objection::Expired { .. } => Code::Invalid,
+            Objection::Unknown(_) => Code::NotFound,
+            Objection::Cancelled(_) => Code::PayoutStopped,
+            Objection::Insufficient { .. }
+            | Objection::ChangeIsOut { .. }
+            | Objection::Frozen { .. }
+            | Objection::Promised { .. } => Code::PayoutUnfunded,
+            _ => Code::Conflict,
+        }
+    }
+}
+
+impl From<&PayoutFailure> for Code {
+    fn from(cause: &PayoutFailure) -> Self {
+        match cause {
+            PayoutFailure::Batch(SendError::Insufficient { .. } | SendError::Frozen { .. }) => {
+                Code::PayoutUnfunded
+            }
+            PayoutFailure::Batch(error) if !error.is_refusal() => Code::OutcomeUnknown,
+            PayoutFailure::Untold(_) | PayoutFailure::Silence => Code::OutcomeUnknown,
+            _ => Code::PayoutStopped,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use thistle_program::output;
+use thistle_wallet_cli::{exit_with, exit_with_usage};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -60,7 +61,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let program = Program::parse();
+    let program = Program::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
     if program.supervised {
         thistle_daemon::exit_when_input_closes();
     }
@@ -79,11 +80,5 @@ fn main() -> ExitCode {
             output::line(String::from_utf8_lossy(&script))
         }
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            output::complain(&error);
-            ExitCode::FAILURE
-        }
-    }
+    outcome.map_or_else(|error| exit_with(&error), |()| ExitCode::SUCCESS)
 }

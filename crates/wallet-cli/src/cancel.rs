@@ -4,12 +4,14 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_embed::local::{self, Directory};
 use thistle_program::output::{Format, notice};
+use thistle_teller::failure::Code;
 use thistle_wallet::payout::MAX_NAME_BYTES;
 use thistle_wallet::{
     Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, PaymentUri, Recipient, SendError,
     Wallet,
 };
 
+use crate::failure::because;
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
 use crate::untold::Untold;
@@ -57,7 +59,12 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let cancelled = cancel_in_time(session, id, patience)?;
     let batches = match cancelled {
         Cancelled::Paid => {
-            bail!("the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`")
+            bail!(because(
+                Code::Conflict,
+                format!(
+                    "the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`"
+                )
+            ))
         }
         _ if *payment => 0,
         Cancelled::Unpaid { batches } => batches,
@@ -67,23 +74,32 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
              until some copy can read them. In each copy that has run it, `cancel` the ids that `history` \
              shows as waiting"
         ),
-        Cancelled::MayBeOldPayout => bail!(
-            "{}. If you mean a single payment, add --payment",
-            thistle_embed::Error::MayBeOldPayout
-        ),
-        Cancelled::PayoutPaid { paid, batches } => bail!(
-            "it is too late to cancel {paid} of the {batches} batches of the payout with --id \
+        Cancelled::MayBeOldPayout => bail!(because(
+            Code::Conflict,
+            format!(
+                "{}. If you mean a single payment, add --payment",
+                thistle_embed::Error::MayBeOldPayout
+            )
+        )),
+        Cancelled::PayoutPaid { paid, batches } => bail!(because(
+            Code::Conflict,
+            format!(
+                "it is too late to cancel {paid} of the {batches} batches of the payout with --id \
              {id:?}, which have paid. All else of that name is stopped; `payout --status` with that --id lists the rows"
-        ),
+            )
+        )),
     };
     let is_send = earlier.iter().any(|untold| untold.id == *id);
     if !is_ordered
         && batches == 0
         && let Some(waiting) = waiting_payment_to(session, id)?
     {
-        bail!(
-            "this is an address, and the payment to it is NOT stopped. `cancel` its id, {waiting:?}"
-        );
+        bail!(because(
+            Code::Invalid,
+            format!(
+                "this is an address, and the payment to it is NOT stopped. `cancel` its id, {waiting:?}"
+            )
+        ));
     }
     if !is_ordered && !is_send && !payment {
         warn_of_spared_payouts(&session.wallet, id)?;

@@ -2,6 +2,7 @@
 
 mod cancel;
 pub mod decoders;
+mod failure;
 mod meanwhile;
 mod passphrase;
 mod patience;
@@ -24,6 +25,8 @@ use serde_json::json;
 pub use thistle_embed::local::{Passphrase, new_seed, seed_words};
 use thistle_program::output::Format;
 
+use crate::failure::of_payment;
+pub use crate::failure::{exit_with, exit_with_usage};
 pub use crate::passphrase::{choose_passphrase, passphrase_from_environment};
 pub use crate::session::Session;
 pub use crate::setup::{create_funded, how_to_see_words};
@@ -37,7 +40,8 @@ Examples:
   thistle wallet --dir alice payout operators.csv --dry-run
   thistle wallet --dir again restore --network network.toml < words.txt
 
-With --json, amounts are in base units. THISTLE_PASSPHRASE replaces the passphrase prompt.";
+With --json, amounts are in base units. THISTLE_PASSPHRASE replaces the passphrase prompt.
+A command that pays exits 1 if it was refused, and 3 if it may yet pay: then repeat it.";
 
 /// The arguments of `thistle wallet`.
 #[derive(clap::Args)]
@@ -123,8 +127,8 @@ pub fn run(args: Args) -> Result<()> {
             report::balance(&mut Session::open_in(directory?)?, &args, format)
         }
         Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
-        Command::Send(args) => send::run(directory?, args, format),
-        Command::Cancel(args) => cancel::run(directory?, &args, format),
+        Command::Send(args) => send::run(directory?, args, format).map_err(of_payment),
+        Command::Cancel(args) => cancel::run(directory?, &args, format).map_err(of_payment),
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Payouts(patience) => payout::list(directory?, &patience, format),
         Command::Upgrade(args) => upgrade::run(directory?, &args, format),

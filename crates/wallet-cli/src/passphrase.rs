@@ -4,7 +4,10 @@ use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, Result, bail, ensure};
 use thistle_embed::local::{Passphrase, composed};
+use thistle_teller::failure::Code;
 use zeroize::Zeroizing;
+
+use crate::failure::because;
 
 const PASSPHRASE_VARIABLE: &str = "THISTLE_PASSPHRASE";
 
@@ -26,7 +29,8 @@ pub fn ask_passphrase() -> Result<Passphrase> {
     if let Some(passphrase) = passphrase_from_environment()? {
         return Ok(passphrase);
     }
-    ensure!(stdin().is_terminal(), "the wallet has a passphrase; set {PASSPHRASE_VARIABLE}");
+    let advice = format!("the wallet has a passphrase; set {PASSPHRASE_VARIABLE}");
+    ensure!(stdin().is_terminal(), because(Code::Unauthorized, advice));
     prompt("Passphrase: ")
 }
 

@@ -3,15 +3,17 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_money::{OneTimeKey, PaymentUri};
 use thistle_program::files::{nobody_answers, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
+use thistle_teller::failure::Code;
 use thistle_wallet::{PaymentProof, ProofError};
 
 use crate::Session;
+use crate::failure::{because, print_before};
 use crate::report::STALLED_RECORDS;
 use crate::setup::NetworkFile;
 
@@ -64,22 +66,20 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
     let (coins, payers) = session.block_on(wallet.holdings())??;
     let verification = session
         .block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins, payers))??;
-    format.print(&verification, &verification)?;
-    if let Some(problem) = verification.problem() {
-        bail!(problem);
-    }
-    ensure!(
-        balance.complete,
-        "this copy is not up to date, so the wallet may have coins that were not checked; `sync` says why"
-    );
-    Ok(())
+    let stale = "this copy is not up to date, so the wallet may have coins that were not checked; `sync` says why";
+    let failure = match verification.problem() {
+        Some(problem) => Some(because(Code::Conflict, problem)),
+        None => (!balance.complete).then(|| because(Code::Unavailable, stale)),
+    };
+    print_before(failure.as_ref(), format, &verification, &verification)?;
+    failure.map_or(Ok(()), Err)
 }
 
 fn known<T>(session: &Session, of_payment: Option<T>) -> Result<T> {
     if of_payment.is_none() {
         session.wallet.check_archive().context("no payment with that key was found")?;
     }
-    of_payment.context(NO_SUCH_PAYMENT)
+    of_payment.ok_or_else(|| because(Code::NotFound, NO_SUCH_PAYMENT))
 }
 
 pub fn prove(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
@@ -131,10 +131,17 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
         true => "The payment is final.",
         false => "It is NOT final: the payer has not finished it, and can still destroy it.",
     };
-    format.print(
+    let failure = (!is_final).then(|| {
+        because(
+            Code::Unavailable,
+            "the payment is not final; check again once the recipient has synced",
+        )
+    });
+    print_before(
+        failure.as_ref(),
+        format,
         &json!({ "address": address, "amount": amount, "key": key, "memo": proof.memo, "final": is_final }),
         format_args!("{amount} tokens were paid to {address}\nPayment key: {key}\n{memo}\n{state}"),
     )?;
-    ensure!(is_final, "the payment is not final; check again once the recipient has synced");
-    Ok(())
+    failure.map_or(Ok(()), Err)
 }

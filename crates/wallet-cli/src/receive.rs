@@ -7,10 +7,12 @@ use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, Note, NoteError};
 use thistle_program::output::Format;
+use thistle_teller::failure::Code;
 use thistle_wallet::{
     Payee, PaymentProof, PaymentUri, Recipient, SyncReport, Waiting, WalletError,
 };
 
+use crate::failure::{print_before, unless_coded};
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
@@ -104,9 +106,15 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     value["stalled_notes"] = json!(report.map(|report| report.stalled_notes));
     batches.tell_unpaid(session, |_| true)?;
     crate::payout::tell_unfinished(&session.wallet)?;
-    format.print(&value, text)?;
+    let outcome = synced.and_then(|report| ensure_finished(session, &report));
+    let outcome = outcome.map_err(unless_coded(Code::Unavailable));
+    print_before(outcome.as_ref().err(), format, &value, text)?;
     tell_unpaid(session, &earlier)?;
-    let unfinished = synced?.unfinished;
+    outcome
+}
+
+fn ensure_finished(session: &Session, report: &SyncReport) -> Result<()> {
+    let SyncReport { balance, unfinished, .. } = *report;
     // Such a payment is unfinished too, but to sync again will not help it.
     if let Some(order) = session.wallet.orders()?.iter().find(|it| it.waiting == Waiting::Stalled) {
         bail!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 use thistle_money::Amount;
-use thistle_program::output::{Format, notice};
+use thistle_program::output::{Format, notice, results};
 use thistle_sheets::history::{CSV_HEADER, Reader, Row, csv};
 use thistle_wallet::Balance;
 
@@ -129,7 +129,7 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
     // The session's executor would also start the wallet's work on the network.
     let reader = futures_executor::block_on(Reader::new(&session.wallet, args.after))?;
     let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;
-    let mut out = BufWriter::new(io::stdout().lock());
+    let mut out = BufWriter::new(results());
     if args.csv {
         write!(out, "{CSV_HEADER}")?;
         each_page(session, &mut reader, |rows| write!(out, "{}", csv(rows)))?;

@@ -7,9 +7,11 @@ use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::output::Format;
+use thistle_teller::failure::Code;
 use thistle_wallet::RescueReport;
 
 use crate::Session;
+use crate::failure::{because, print_before};
 
 const WARNING: &str = "Go on only if no other copy of this wallet runs, or ever will: one that pays meanwhile \
     can burn its coins. This folder can then do nothing but `rescue` again.";
@@ -37,12 +39,10 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         "has_stalled_records": report.has_stalled_records, "lacks_records": report.lacks_records,
         "dropped_orders": report.dropped_orders,
     });
-    format.print(&value, describe(&report))?;
-    ensure!(
-        report.is_whole(),
-        "some money may be left in this wallet. Keep its folder and its words, and run this again later"
-    );
-    Ok(())
+    let left = "some money may be left in this wallet. Keep its folder and its words, and run this again later";
+    let failure = (!report.is_whole()).then(|| because(Code::Unavailable, left));
+    print_before(failure.as_ref(), format, &value, describe(&report))?;
+    failure.map_or(Ok(()), Err)
 }
 
 fn confirm() -> Result<()> {

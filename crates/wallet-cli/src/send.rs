@@ -1,17 +1,19 @@
 //! `send`.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_embed::Error;
 use thistle_embed::local::{Directory, unix_ms};
 use thistle_money::{Amount, NetworkId};
-use thistle_program::output::{Format, notice, tell_failure};
+use thistle_program::output::{Format, notice};
+use thistle_teller::failure::Code;
 use thistle_wallet::{
     Asking, Counted, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri,
     Receipt, Recipient, SendError, StopsHeard, Waiting,
 };
 
 use crate::Session;
+use crate::failure::{because, tell, unless_coded};
 use crate::meanwhile::Meanwhile;
 use crate::patience::Patience;
 use crate::report::STALLED_RECORDS;
@@ -106,7 +108,8 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began = directory.stops_heard();
-    let asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
+    let asked = asked(&args, directory.network()?.id()).map_err(unless_coded(Code::Invalid));
+    let asked = asked.context("this command paid nothing")?;
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
@@ -126,11 +129,15 @@ fn refuse_queued_repeat(meanwhile: &Meanwhile, asked: &Asked) -> Result<()> {
     for paid in meanwhile.read()? {
         ensure!(
             asked.has_id(&paid.id) || !(asked.is_alike(&paid) && asked.may_repeat(&paid)),
-            "another `send` of {} tokens to this address had not ended when this one began, and has \
+            because(
+                Code::Conflict,
+                format!(
+                    "another `send` of {} tokens to this address had not ended when this one began, and has \
              paid, with the id {:?}. This one was taken for its repeat. Nothing more was paid; to \
              pay a second time, run this again",
-            paid.amount,
-            paid.id
+                    paid.amount, paid.id
+                )
+            )
         );
     }
     Ok(())
@@ -195,7 +202,7 @@ fn pay(
         Err(short @ (SendError::Insufficient { .. } | SendError::Frozen { .. }))
             if session.wallet.balance().has_stalled_records =>
         {
-            anyhow!("{short}. But {STALLED_RECORDS}")
+            because(Code::InsufficientFunds, format!("{short}. But {STALLED_RECORDS}"))
         }
         Err(refusal) => refusal.into(),
     };
@@ -272,14 +279,17 @@ fn warn_of_stuck(session: &Session, twin: &Untold, id: &str) -> Result<()> {
     if twin.successor.as_deref() == Some(id) {
         return Ok(());
     }
-    let told = tell_failure(&anyhow!(
-        "an earlier payment of this amount to this address, with the id {:?}, is still under way, so \
+    let told = tell(&because(
+        Code::OutcomeUnknown,
+        format!(
+            "an earlier payment of this amount to this address, with the id {:?}, is still under way, so \
          this command began no other. That one waits for a stalled cell, and cannot be stopped. Both \
          are paid if that reopens; to pay all the same, run this again",
-        twin.id
+            twin.id
+        ),
     ))?;
     Untold { successor: Some(id.to_owned()), ..twin.clone() }.keep(session)?;
-    Err(told.into())
+    Err(told)
 }
 
 /// Release 0.3.0 did not record that an amount stood for `all`, so any send that it left untold may be meant.
@@ -310,10 +320,13 @@ fn refuse_old_twins(
 
 /// Fails once for a send that has ended, and that has no id by which to ask how.
 fn refuse_nameless(session: &Session, twin: &Untold) -> Result<()> {
-    let doubt = anyhow!(
-        "an earlier `send` of {} tokens to this address was cut short, and may have been paid since: \
+    let doubt = because(
+        Code::OutcomeUnknown,
+        format!(
+            "an earlier `send` of {} tokens to this address was cut short, and may have been paid since: \
          see `history`. Nothing more was paid; to pay all the same, run this again",
-        twin.amount
+            twin.amount
+        ),
     );
     ensure!(!twin.id.is_empty(), twin.fail(session, &doubt));
     Ok(())
@@ -414,10 +427,13 @@ fn refuse_other_terms(session: &Session, id: &str, request: &PaymentUri) -> Resu
     Ok(())
 }
 
-fn not_all(id: &str, amount: Amount) -> String {
-    format!(
-        "the id {id:?} belongs to a payment of {amount} tokens, which was given that amount, and not \
+fn not_all(id: &str, amount: Amount) -> anyhow::Error {
+    because(
+        Code::Conflict,
+        format!(
+            "the id {id:?} belongs to a payment of {amount} tokens, which was given that amount, and not \
          `all`. Nothing more was paid; to send the rest, use a new --id"
+        ),
     )
 }
 
@@ -436,8 +452,11 @@ fn already_paid(naming: &Naming, receipt: Option<&Receipt>) -> anyhow::Error {
         _ => ("this request", "give it an --id"),
     };
     let key = receipt.map(|it| format!(" (payment key {})", it.outputs[0].key)).unwrap_or_default();
-    anyhow!(
-        "{what} has already been paid{key}. Nothing more was paid; to pay it a second time, {remedy}"
+    because(
+        Code::Conflict,
+        format!(
+            "{what} has already been paid{key}. Nothing more was paid; to pay it a second time, {remedy}"
+        ),
     )
 }
 
@@ -489,7 +508,10 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
     if balance.frozen > Amount::ZERO {
         notice!("Another {} tokens are frozen in a stalled cell, and stay here.", balance.frozen);
     }
-    ensure!(balance.spendable > Amount::ZERO, "the wallet has nothing to send");
+    ensure!(
+        balance.spendable > Amount::ZERO,
+        because(Code::InsufficientFunds, "the wallet has nothing to send")
+    );
     Ok(balance.spendable)
 }
 

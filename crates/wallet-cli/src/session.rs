@@ -11,9 +11,11 @@ use indicatif::{ProgressBar, ProgressFinish};
 use thistle_embed::local::{self, Directory};
 use thistle_money::WalletAddress;
 use thistle_program::output::notice;
+use thistle_teller::failure::Code;
 use thistle_wallet::{OpenOrder, SyncReport};
 
 use crate::cancel::warn_of_spared_payouts;
+use crate::failure::because;
 use crate::passphrase::ask_passphrase;
 use crate::waiting_cancels::{LOOK_GAP, Lookout};
 
@@ -92,10 +94,13 @@ impl Session {
     pub fn block_on<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
         let result = self.local.block_on(future);
         if let Some(cause) = self.halted.get() {
-            bail!(
-                "this command has stopped, since it cannot tell whether it is cancelled ({cause}). What \
+            bail!(because(
+                Code::OutcomeUnknown,
+                format!(
+                    "this command has stopped, since it cannot tell whether it is cancelled ({cause}). What \
                  it had begun may or may not go through: `cancel` that, or run the same command again"
-            );
+                )
+            ));
         }
         result
     }
@@ -109,8 +114,13 @@ impl Session {
     pub fn ensure_nothing_waits(&self, command: &str) -> Result<()> {
         ensure!(
             self.waiting()?.is_empty(),
-            "`{command}` needs a sync, which would go on with the payments that `history` shows as \
+            because(
+                Code::Conflict,
+                format!(
+                    "`{command}` needs a sync, which would go on with the payments that `history` shows as \
              waiting. First finish them with `sync`, or `cancel` them"
+                )
+            )
         );
         Ok(())
     }
@@ -140,7 +150,7 @@ impl Session {
                 }
                 spinner.set_message(format!("Syncing: {} payments found", wallet.last_sequence()));
             }
-            bail!("the sync did not finish within --timeout. Nothing is lost, and the next one resumes it")
+            bail!(because(Code::Unavailable, "the sync did not finish within --timeout. Nothing is lost, and the next one resumes it"))
         })?
     }
 }

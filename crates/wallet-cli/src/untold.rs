@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::files::{Readers, replace};
-use thistle_program::output::{self, notice};
+use thistle_program::output::notice;
 use thistle_wallet::payout::is_batch;
 use thistle_wallet::{Entry, Kind, OpenOrder, OrderState, Payee, Payment, Recipient, SendError};
 
-use crate::Session;
 use crate::report::ENTRIES_PER_READ;
+use crate::{Session, failure};
 
 const PREFIX: &str = "untold-send-";
 
@@ -152,10 +152,10 @@ impl Untold {
 
     /// Tells the user an `outcome` that fails the command, and only then ends the record.
     pub fn fail(&self, session: &Session, outcome: &anyhow::Error) -> anyhow::Error {
-        match output::tell_failure(outcome) {
+        match failure::tell(outcome) {
             Ok(told) => {
                 self.release(session);
-                told.into()
+                told
             }
             Err(error) => error.into(),
         }

@@ -11,6 +11,7 @@ mod destinations;
 mod disk_faults;
 mod embedded;
 mod failed_writes;
+mod failures;
 mod folders;
 mod foreign_stores;
 #[cfg(target_os = "linux")]

@@ -82,7 +82,7 @@ impl Folder {
         let output = self.output(line);
         let complaint = String::from_utf8(output.stderr).unwrap();
         assert!(
-            matches!(output.status.code(), Some(1 | 2)),
+            matches!(output.status.code(), Some(1..=3)),
             "`{line}`: {}\n{complaint}",
             output.status
         );

@@ -6,19 +6,21 @@ mod results;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
 use thistle_embed::local::Directory;
 use thistle_money::NetworkId;
 use thistle_program::output::Format;
 use thistle_sheets::{Collection, DecimalMark, Report, Sheet};
+use thistle_teller::failure::Code;
 use thistle_wallet::payout::{Aim, Booked, Objection, Payout, PayoutError, Results, Row, is_batch};
 use thistle_wallet::{OpenOrder, OrderState};
 
 pub use self::list::{list, tell_unfinished};
 use self::results::Printer;
 use crate::Session;
+use crate::failure::{because, of_payment, unless_coded};
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
 
@@ -85,19 +87,29 @@ fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Res
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
+    let outcome = perform(directory, args, format);
+    if args.dry_run || args.status { outcome } else { outcome.map_err(of_payment) }
+}
+
+fn perform(directory: Directory, args: &Args, format: Format) -> Result<()> {
     ensure!(
         !args.ignore_unfinished,
-        "nothing was paid: --ignore-unfinished is gone. To correct a payout, give its own --id and the \
+        because(
+            Code::Invalid,
+            "nothing was paid: --ignore-unfinished is gone. To correct a payout, give its own --id and the \
          whole corrected file, paid rows included, with --amend. To end one, `cancel` it with --for-good"
+        )
     );
     let (began, network) = (directory.stops_heard(), directory.network()?.id());
     let read = |file: &Path| {
         read_sheet(file, network, args.decimal)
+            .map_err(unless_coded(Code::Invalid))
             .with_context(|| format!("nothing was paid, because of {}", file.display()))
     };
     let file = args.file.as_deref();
     let sheet = file.map(read).transpose()?;
     let printer = Printer::new(sheet.as_ref(), args.results.as_deref(), file, &directory, format)
+        .map_err(unless_coded(Code::Invalid))
         .context("nothing was paid")?;
     let session = Session::open_in(args.patience.bound(directory))?;
     let rows = sheet.as_ref().map(Sheet::payments);
@@ -135,14 +147,15 @@ impl Run<'_> {
         let rehearsal = self.payout.rehearse(aim).map_err(|error| self.args.blame(error));
         let rehearsal = rehearsal.context("nothing new was paid")?;
         let report = self.report(&rehearsal.results).with_changes(aim, &rehearsal.edits);
-        self.printer.rehearsal(report, &rehearsal)?;
+        let lack = |it: Objection| {
+            anyhow!(it).context("the balance as of the last sync does not cover the unpaid rows")
+        };
+        let failure =
+            rehearsal.obstacle.clone().map(Into::into).or_else(|| rehearsal.lack.clone().map(lack));
+        self.printer.rehearsal(report, &rehearsal, failure.as_ref())?;
         self.payout.note_reported(&rehearsal.results)?;
         self.session.wallet.flush()?;
-        if let Some(obstacle) = rehearsal.obstacle {
-            bail!(obstacle);
-        }
-        let lack = rehearsal.lack.map_or(Ok(()), Err);
-        lack.context("the balance as of the last sync does not cover the unpaid rows")
+        failure.map_or(Ok(()), Err)
     }
 
     fn show_status(mut self) -> Result<()> {
@@ -268,7 +281,10 @@ impl Run<'_> {
         self.session.refresh(self.args.patience.for_sync())?;
         ensure!(
             !self.session.wallet.is_restoring(),
-            "this wallet has not found all its past payments yet; run `sync` until it has"
+            because(
+                Code::Unavailable,
+                "this wallet has not found all its past payments yet; run `sync` until it has"
+            )
         );
         Ok(())
     }
@@ -281,19 +297,21 @@ impl Run<'_> {
         let paid = self.session.block_on(paying);
         bar.finish_and_clear();
         let (results, failure) = paid??;
-        let printed = self.printer.report(self.report(&results), self.payout.name());
+        let failure = failure.map(Into::into);
+        let printed =
+            self.printer.report(self.report(&results), self.payout.name(), failure.as_ref());
         if printed.is_ok() {
             self.payout.note_reported(&results)?;
         }
         self.session.try_to_archive()?;
-        failure.map_or(printed, |failure| Err(failure.into()))
+        failure.map_or(printed, Err)
     }
 }
 
 fn in_time<T>(session: &mut Session, args: &Args, step: impl Future<Output = T>) -> Result<T> {
     let client = session.client();
     let answer = session.block_on(client.timeout(args.patience.for_payment(), step))?;
-    answer.context("too few nodes answered within --timeout")
+    answer.ok_or_else(|| because(Code::Unavailable, "too few nodes answered within --timeout"))
 }
 
 impl Args {

@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use serde::Serialize;
 use thistle_embed::local::Directory;
 use thistle_program::destination::Destination;
 use thistle_program::files::Readers;
 use thistle_program::output::Format;
 use thistle_sheets::{Changes, Collection, Dropped, Report, RowResult, Sheet, inert};
+use thistle_teller::failure::Code;
 use thistle_wallet::payout::{Name, Rehearsal};
+
+use crate::failure::{because, print_before};
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
 
@@ -64,10 +67,10 @@ impl<'s> Printer<'s> {
         Ok(Printer { sheet, path: path.map(usable).transpose()?, columns, format })
     }
 
-    pub fn report(&self, report: Report, name: &Name) -> Result<()> {
+    pub fn report(&self, report: Report, name: &Name, failure: Option<&Error>) -> Result<()> {
         let id = name.as_str();
         let ending = if name.is_given() { String::new() } else { format!("\nIts --id is {id}") };
-        self.sum_up(report, &ending, true)
+        self.sum_up(report, &ending, true, failure)
     }
 
     /// For a run that has created or amended the payout.
@@ -78,21 +81,32 @@ impl<'s> Printer<'s> {
             (_, Some(_)) => format!("It is held. To pay it, run `payout` with --id {id:?}."),
             (_, None) => format!("It was begun before, and is NOT held. `cancel {id:?}` holds it."),
         };
-        self.sum_up(report, &format!("\nThis command paid nothing. {ending}"), true)
+        self.sum_up(report, &format!("\nThis command paid nothing. {ending}"), true, None)
     }
 
     /// A payout that could not go on has its rows listed too, but replaces no file.
-    pub fn rehearsal(&self, report: Report, rehearsal: &Rehearsal) -> Result<()> {
+    pub fn rehearsal(
+        &self,
+        report: Report,
+        rehearsal: &Rehearsal,
+        failure: Option<&Error>,
+    ) -> Result<()> {
         let verdict = if rehearsal.lack.is_none() { "" } else { ", which is NOT enough" };
         let ending = format!("{verdict}\nThis was a dry run: nothing was paid or changed.");
-        self.sum_up(report, &ending, rehearsal.lack.is_none() && rehearsal.obstacle.is_none())
+        self.sum_up(report, &ending, failure.is_none(), failure)
     }
 
-    fn sum_up(&self, mut report: Report, ending: &str, may_save: bool) -> Result<()> {
+    fn sum_up(
+        &self,
+        mut report: Report,
+        ending: &str,
+        may_save: bool,
+        failure: Option<&Error>,
+    ) -> Result<()> {
         let rows = std::mem::take(&mut report.results);
         let changes = report.changes.as_ref().map(|it| changes(it, &rows)).transpose()?;
         let text = changes.unwrap_or_default() + &summary(&report) + ending;
-        self.print(&report, &rows, &text, self.path.as_ref().filter(|_| may_save))
+        self.print(&report, &rows, &text, self.path.as_ref().filter(|_| may_save), failure)
     }
 
     /// Reports which rows are final, and fails unless all are paid.
@@ -105,19 +119,24 @@ impl<'s> Printer<'s> {
             not_listed(unlisted),
             counted(rows),
         );
-        self.print(&report, &results, &summary, self.path.as_ref())?;
-        ensure!(
-            unknown == 0,
-            "the state of {} cannot be known now; if `history` shows them as waiting, finish the payout \
-             or `cancel` it, and otherwise try again later",
-            counted(unknown)
-        );
-        ensure!(unpaid == 0, "the payout has not paid {}", counted(unpaid));
-        ensure!(
-            are_all_paid,
-            "the payout is unfinished; give its file to see which rows are unpaid"
-        );
-        Ok(())
+        let failure = if unknown > 0 {
+            let words = format!(
+                "the state of {} cannot be known now; if `history` shows them as waiting, finish the payout \
+                 or `cancel` it, and otherwise try again later",
+                counted(unknown)
+            );
+            Some(because(Code::Unavailable, words))
+        } else if unpaid > 0 {
+            Some(because(
+                Code::PayoutStopped,
+                format!("the payout has not paid {}", counted(unpaid)),
+            ))
+        } else {
+            let words = "the payout is unfinished; give its file to see which rows are unpaid";
+            (!are_all_paid).then(|| because(Code::PayoutStopped, words))
+        };
+        self.print(&report, &results, &summary, self.path.as_ref(), failure.as_ref())?;
+        failure.map_or(Ok(()), Err)
     }
 
     fn print(
@@ -126,6 +145,7 @@ impl<'s> Printer<'s> {
         rows: &[RowResult],
         summary: &str,
         path: Option<&Destination>,
+        failure: Option<&Error>,
     ) -> Result<()> {
         let saved = path.map_or(Ok(()), |path| self.save(rows, path));
         let listed = if path.is_none() { rows } else { &[] };
@@ -134,7 +154,8 @@ impl<'s> Printer<'s> {
             columns: self.columns.iter().zip(cells).collect(),
         };
         let results = rows.iter().zip(self.other_cells()).map(widen).collect();
-        self.format.print(&Widened { totals, results }, self.listing(listed)? + summary)?;
+        let text = self.listing(listed)? + summary;
+        print_before(failure, self.format, &Widened { totals, results }, text)?;
         saved.context("cannot write the results; the same command writes them again")
     }
 
