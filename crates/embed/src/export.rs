@@ -1,37 +1,47 @@
-//! The history as CSV, a part at a time.
+//! The history as text, a part at a time.
 
-use thistle_sheets::history::{CSV_HEADER, Reader, csv};
+use anyhow::anyhow;
+use thistle_sheets::history::{Form, Query, Reader};
 
 use crate::reply::block_on;
 use crate::{Error, Handle, Reply};
 
-/// The text of `thistle wallet history --csv`, in parts. Async code calls [`read`](Self::read), and on
+/// The text of `thistle wallet history`, in parts. Async code calls [`read`](Self::read), and on
 /// a plain thread it is an iterator that blocks.
 #[derive(Clone)]
 pub struct Export {
     handle: Handle,
     /// It goes to the wallet's thread for each read, and does not come back from one that fails.
     reader: Option<Reader>,
-    header: &'static str,
     has_ended: bool,
     is_complete: bool,
     cursor: u64,
 }
 
 impl Handle {
-    /// The payments `after` an earlier export's [cursor](Export::cursor) or a number, or else all, and then those
+    /// As CSV, the payments `after` an earlier export's [cursor](Export::cursor) or a number, or else all, and then those
     /// that are under way. A history that begins with other payments gives [`Error::ForeignCursor`].
     pub fn export(&self, after: Option<u64>) -> Reply<Export> {
+        self.statement(Query { after, ..Query::default() }, Form::Csv)
+    }
+
+    /// The same for a period, a search, an address or a payout, and in any form.
+    pub fn statement(&self, query: Query, form: Form) -> Reply<Export> {
+        if let Some(fault) = query.fault() {
+            return Reply::new(async { Err(anyhow!(fault).into()) });
+        }
         let (handle, patience) = (self.clone(), self.brief_patience());
         let started = self.call(async move |wallet, _| {
             let is_complete = wallet.checked_balance(patience).await.complete;
-            let reader = Reader::new(&wallet, after).await?.ok_or(Error::ForeignCursor)?;
+            let reader = Reader::new(&wallet, query, form, is_complete)
+                .await?
+                .ok_or(Error::ForeignCursor)?;
             wallet.durable().await?;
             Ok((reader.cursor(), Some(reader), is_complete))
         });
         Reply::new(async move {
             let (cursor, reader, is_complete) = started.await?;
-            Ok(Export { handle, reader, header: CSV_HEADER, has_ended: false, is_complete, cursor })
+            Ok(Export { handle, reader, has_ended: false, is_complete, cursor })
         })
     }
 }
@@ -56,14 +66,17 @@ impl Export {
         Ok(bytes)
     }
 
-    /// The next whole lines, or `None` at the end. Once a read has failed or was dropped, all later ones fail.
+    /// The next whole rows, or `None` at the end. Once a read has failed or was dropped, all later ones fail.
     pub async fn read(&mut self) -> Result<Option<String>, Error> {
-        let mut reader = self.reader.take().ok_or(Error::Busy)?;
-        let read = self.handle.call(async move |wallet, _| Ok((reader.read(&wallet)?, reader)));
-        let (rows, reader) = read.await?;
-        self.reader = Some(reader);
-        let text = std::mem::take(&mut self.header).to_owned() + &csv(&rows);
-        Ok(Some(text).filter(|text| !text.is_empty()))
+        loop {
+            let mut reader = self.reader.take().ok_or(Error::Busy)?;
+            let read = self.handle.call(async move |wallet, _| Ok((reader.read(&wallet)?, reader)));
+            let (text, reader) = read.await?;
+            self.reader = Some(reader);
+            if text.as_deref() != Some("") {
+                return Ok(text);
+            }
+        }
     }
 }
 

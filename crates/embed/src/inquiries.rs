@@ -36,6 +36,14 @@ pub enum Outcome {
     },
 }
 
+/// The key that a payment to one recipient has paid.
+pub fn sole_key(receipt: &Receipt) -> anyhow::Result<OneTimeKey> {
+    match &receipt.outputs[..] {
+        [sole] => Ok(sole.key),
+        all => anyhow::bail!("this id has paid {} recipients; give the key of one", all.len()),
+    }
+}
+
 impl Handle {
     /// What has become of the payment with this id. It fails with [`Error::Unavailable`] if only the
     /// network could say, and does not. Like its cancel, a cancelled id fails with [`Error::PayoutPaid`] if a
@@ -98,6 +106,18 @@ impl Handle {
             // Whoever checks the proof learns whether it is final.
             let _ = client.timeout(patience, wallet.settle_proven(&key)).await;
             Ok(proof)
+        })
+    }
+
+    /// The same for the payment with this id, which must have one recipient.
+    pub fn prove_id(&self, id: impl Into<String>) -> Reply<Option<PaymentProof>> {
+        let (handle, outcome) = (self.clone(), self.outcome(id));
+        Reply::new(async move {
+            match outcome.await? {
+                Outcome::Paid(receipt) => handle.prove(sole_key(&receipt)?).await,
+                Outcome::UnderWay(_) | Outcome::BegunElsewhere => Err(Error::Unavailable),
+                _ => Ok(None),
+            }
         })
     }
 

@@ -74,8 +74,9 @@ pub use payouts::Payout;
 pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
 pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
+pub use thistle_sheets::history::{Day, Form as HistoryForm, NoDay, Query as HistoryQuery};
 pub use thistle_sheets::{
-    Changes, Collection, DecimalMark, Dropped, Line, Report, RowResult, Sheet,
+    Changes, Collection, DecimalMark, Dropped, Line, Report, RowResult, Search, Sheet,
     Summary as PayoutSummary,
 };
 pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
@@ -93,6 +94,7 @@ pub mod local {
     pub use crate::directory::Directory;
     pub use crate::gate::{Due, Gate, Pass};
     pub use crate::handle::Desk;
+    pub use crate::inquiries::sole_key;
     pub use crate::payouts::for_programs;
     pub use crate::secret::{Secret, new_seed, seed_words};
     #[cfg(unix)]

@@ -28,7 +28,7 @@
 /** @typedef {Error & { code?: string, refusal?: string, twins?: string[] }} Failure It has a code only if the wallet itself answered. */
 
 /**
- * @typedef {{ isOk: boolean, json: string }} Answer
+ * @typedef {{ isOk: boolean, json: string, isComplete?: boolean }} Answer
  * @typedef {object} Host Where the wallet runs.
  * @property {(path: string, body: string | undefined, signal: AbortSignal) => Promise<Answer>} call
  * @property {Pick<Storage, "getItem" | "setItem" | "removeItem">} memory Keeps the payment and the cancels whose outcomes are unknown.
@@ -118,7 +118,7 @@ export async function call(path, body, request = new AbortController()) {
  * A bare `+` would have two readings.
  * @param {Record<string, string | number | bigint>} query
  */
-const encode = (query) => String(new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]))).replaceAll("+", "%20");
+export const encode = (query) => String(new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]))).replaceAll("+", "%20");
 
 /**
  * @template {keyof Answers} Path

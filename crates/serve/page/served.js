@@ -4,6 +4,7 @@ import { get, isLocked, lock, pause, setHost, takeLockReason } from "./api.js";
 import { hasCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { RETRY_MS, showWallet } from "./page.js";
+import { offerStatement } from "./statement.js";
 
 const NO_TOKEN = "That is not one of this wallet's tokens.";
 
@@ -15,13 +16,19 @@ setHost({
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
     // A browser's cache would make equal questions wait for each other, even those of other tabs.
     const response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal, cache: "no-store" });
-    return { isOk: response.ok, json: await response.text() };
+    return { isOk: response.ok, json: await response.text(), isComplete: response.headers.get("thistle-complete") === "true" };
   },
   memory: sessionStorage,
   // The balance also changes without an event, as change comes back.
   quietS: 1,
   ifClosed: "You can close this page.",
 });
+
+/** @param {import("./api.js").Status} status */
+function show(status) {
+  offerStatement(status);
+  showWallet(status);
+}
 
 async function unlock() {
   token = element("token").value.trim();
@@ -33,7 +40,7 @@ async function unlock() {
     sessionStorage.token = token;
     element("unlock").reset();
     element("unlock").hidden = true;
-    showWallet(status);
+    show(status);
   } catch (error) {
     const { code, message } = failure(error);
     say("unlock-result", code === "unauthorized" ? NO_TOKEN : message);
@@ -45,7 +52,7 @@ async function resume() {
   say("connection", "Opening the wallet…", "hint");
   for (;;) {
     const status = await get("status").catch(failure);
-    if (!(status instanceof Error)) return showWallet(status);
+    if (!(status instanceof Error)) return show(status);
     if (status.code === "unauthorized") return lock("The token was replaced, or another wallet is served here now.");
     say("connection", `${status.message} Trying again…`);
     element("lock").hidden = false;

@@ -3,8 +3,9 @@
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
 use serde_json::{Value, json};
+use thistle_embed::HistoryForm;
 use thistle_wallet::Wallet;
 
 use crate::access::{Access, Reader};
@@ -50,7 +51,10 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payouts/file", post(payouts::of_file).layer(payout_limit).route_layer(id_check))
         .route("/v1/events", get(events::list))
         .route("/v1/history", get(events::history))
-        .route("/v1/history.csv", get(events::export))
+        .route("/v1/history.csv", get(events::export).layer(Extension(HistoryForm::Csv)))
+        .route("/v1/history.json", get(events::export).layer(Extension(HistoryForm::Json)))
+        .route("/v1/history.txt", get(events::export).layer(Extension(HistoryForm::Text)))
+        .route("/v1/proof", get(proofs::of_id))
         .route("/v1/invoices", get(invoices::list))
         .route("/v1/twins", get(payments::twins))
         .route("/v1/payments", get(payments::under_way));

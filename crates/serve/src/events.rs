@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::Version;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures_util::stream::try_unfold;
 use serde::Deserialize;
+use thistle_embed::HistoryForm;
 use thistle_teller::limits::MAX_WAIT_S;
 use tokio::time::{Instant, timeout_at};
 
@@ -101,22 +102,22 @@ pub(crate) async fn history(
     Ok(Json(found.await?))
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct ExportQuery {
-    after: Option<u64>,
-}
-
 /// A failure on the way breaks the connection, so that no part passes for the whole.
 pub(crate) async fn export(
     _: Reader,
     version: Version,
+    Extension(form): Extension<HistoryForm>,
     State(shop): State<Shop>,
-    query: Result<Query<ExportQuery>, QueryRejection>,
+    query: Result<Query<thistle_embed::HistoryQuery>, QueryRejection>,
 ) -> Result<Response, Failure> {
-    let export = shop.wallet.export(query?.after).await?;
+    let export = shop.wallet.statement(query?.0, form).await?;
+    let kind = match form {
+        HistoryForm::Text => "text/plain; charset=utf-8",
+        HistoryForm::Csv => "text/csv; charset=utf-8",
+        HistoryForm::Json => "application/json",
+    };
     let headers = [
-        ("content-type", "text/csv; charset=utf-8".to_owned()),
+        ("content-type", kind.to_owned()),
         ("thistle-complete", export.is_complete().to_string()),
         ("thistle-next", export.cursor().to_string()),
     ];

@@ -8,7 +8,7 @@ use axum::routing::get;
 use crate::shop::Shop;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 15] = [
+const FILES: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/amounts.js", SCRIPT, include_str!("../page/amounts.js")),
@@ -22,6 +22,7 @@ const FILES: [(&str, &str, &str); 15] = [
     ("/orders.js", SCRIPT, include_str!("../page/orders.js")),
     ("/send.js", SCRIPT, include_str!("../page/send.js")),
     ("/served.js", SCRIPT, include_str!("../page/served.js")),
+    ("/statement.js", SCRIPT, include_str!("../page/statement.js")),
     ("/twins.js", SCRIPT, include_str!("../page/twins.js")),
     ("/openapi.json", "application/json", include_str!("../openapi.json")),
 ];

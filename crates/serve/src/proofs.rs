@@ -1,8 +1,8 @@
 //! Proofs of payment, for a customer who says that a withdrawal never came, or that a deposit did.
 
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection};
-use axum::extract::{Path, State};
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_embed::Error;
@@ -23,6 +23,25 @@ pub(crate) async fn make(
     let proof = shop.wallet.with_patience(NETWORK_PATIENCE).prove(key);
     let unknown = "this wallet knows of no payment to an address with this key. If a copy that is \
                    lost made it, repeat that payment's request, which pays nothing, and ask again";
+    let proof = proof.await?.ok_or_else(|| Code::NotFound.because(unknown))?;
+    Ok(Json(json!({ "proof": proof.to_string() })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Named {
+    id: String,
+}
+
+pub(crate) async fn of_id(
+    _: Reader,
+    State(shop): State<Shop>,
+    query: Result<Query<Named>, QueryRejection>,
+) -> Result<Json<Value>, Failure> {
+    let Query(Named { id }) = query?;
+    thistle_teller::payments::check_id(&id)?;
+    let proof = shop.wallet.with_patience(NETWORK_PATIENCE).prove_id(id);
+    let unknown = "this wallet knows of no payment to an address with this id";
     let proof = proof.await?.ok_or_else(|| Code::NotFound.because(unknown))?;
     Ok(Json(json!({ "proof": proof.to_string() })))
 }

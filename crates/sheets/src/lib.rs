@@ -8,10 +8,12 @@ pub mod history;
 mod memos;
 mod numbers;
 mod results;
+mod search;
 mod sheet;
 mod widths;
 
 pub use cells::inert;
 pub use numbers::DecimalMark;
 pub use results::{Changes, Collection, Dropped, Report, RowResult, Summary};
+pub use search::Search;
 pub use sheet::{Line, Row, Sheet};

@@ -1,11 +1,11 @@
 //! Errors as the API reports them: a code for programs and a message for people.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use thistle_embed::{Error, Objection, PayoutFailure, RowResult};
 use thistle_wallet::{SendError, WalletError};
 
 /// What went wrong, for programs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
     /// The request cannot be used as it is.

@@ -11,8 +11,7 @@ pub mod limits;
 pub mod payments;
 mod query;
 pub mod requests;
-mod search;
 
 pub use balance::balance;
 pub use query::check_query;
-pub use search::Search;
+pub use thistle_embed::Search;

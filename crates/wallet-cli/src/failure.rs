@@ -10,7 +10,7 @@ use thistle_embed::{Objection, PayoutFailure};
 use thistle_program::output::{self, Format};
 use thistle_teller::failure::{Code, Failure};
 use thistle_wallet::payout::PayoutError;
-use thistle_wallet::{ProofError, SendError, WalletError};
+use thistle_wallet::{ProofError, RescueError, SendError, WalletError};
 
 /// The exit code after which a payment may yet be made. Only a repeat of the command finds out.
 const MAY_YET_PAY: u8 = 3;
@@ -72,6 +72,10 @@ fn code_of(error: &Error) -> Option<Code> {
         PayoutError::Wallet(error) => of_wallet(error),
     };
     let of_proof = |it: &ProofError| Failure::from(thistle_embed::Error::from(*it)).code;
+    let of_rescue = |it: &RescueError| match it {
+        RescueError::Wallet(error) => of_wallet(error),
+        _ => Code::Conflict,
+    };
     (error.downcast_ref::<Coded>().map(|it| it.code))
         .or_else(|| error.downcast_ref::<SendError>().map(|it| Failure::from(it.clone()).code))
         .or_else(|| error.downcast_ref::<Objection>().map(Code::from))
@@ -79,6 +83,7 @@ fn code_of(error: &Error) -> Option<Code> {
         .or_else(|| error.downcast_ref().map(of_payout))
         .or_else(|| error.downcast_ref().map(of_wallet))
         .or_else(|| error.downcast_ref().map(of_proof))
+        .or_else(|| error.downcast_ref().map(of_rescue))
         .or_else(|| error.downcast_ref().and_then(of_library))
 }
 

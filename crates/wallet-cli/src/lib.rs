@@ -1,8 +1,10 @@
 //! The `thistle wallet` commands: a [`Wallet`](thistle_wallet::Wallet) with a folder and a socket.
 
+mod asking;
 mod cancel;
 pub mod decoders;
 mod failure;
+mod history;
 mod meanwhile;
 mod passphrase;
 mod patience;
@@ -68,8 +70,8 @@ enum Command {
     Sync(patience::Patience),
     /// Show the balance, and whether it is up to date
     Balance(report::BalanceArgs),
-    /// List the payments in and out
-    History(report::HistoryArgs),
+    /// List the payments in and out, or close a month
+    History(history::Args),
     /// Pay an address or a payment request
     Send(send::Args),
     /// Stop a payment that has not finished, on every copy of the wallet
@@ -123,16 +125,14 @@ pub fn run(args: Args) -> Result<()> {
             format,
         ),
         Command::Import(args) => receive::import(directory?, &args, format),
-        Command::Balance(args) => {
-            report::balance(&mut Session::open_in(directory?)?, &args, format)
-        }
-        Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
+        Command::Balance(args) => report::balance(directory?, &args, format),
+        Command::History(args) => history::run(directory?, args, format),
         Command::Send(args) => send::run(directory?, args, format).map_err(of_payment),
         Command::Cancel(args) => cancel::run(directory?, &args, format).map_err(of_payment),
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Payouts(patience) => payout::list(directory?, &patience, format),
         Command::Upgrade(args) => upgrade::run(directory?, &args, format),
-        Command::Prove(args) => proofs::prove(&mut Session::open_in(directory?)?, &args, format),
+        Command::Prove(args) => proofs::prove(directory?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),
         Command::Rescue(args) => rescue::run(directory?, &args, format),
         Command::Note(args) => proofs::note(&mut Session::open_in(directory?)?, &args, format),

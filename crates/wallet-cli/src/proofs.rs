@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 use serde_json::json;
+use thistle_embed::local::{Directory, sole_key};
 use thistle_money::{OneTimeKey, PaymentUri};
 use thistle_program::files::{nobody_answers, read_network};
 use thistle_program::output::{Format, notice};
@@ -13,19 +15,38 @@ use thistle_teller::failure::Code;
 use thistle_wallet::{PaymentProof, ProofError};
 
 use crate::Session;
+use crate::asking::Source;
 use crate::failure::{because, print_before};
 use crate::report::STALLED_RECORDS;
 use crate::setup::NetworkFile;
 
-const NO_SUCH_PAYMENT: &str = "this wallet knows of no payment to an address with that key; run `sync`, and see `history --csv`";
+const NO_SUCH_PAYMENT: &str = "this wallet knows of no payment to an address with that key or id; run `sync`, and see `history --csv`";
 
 /// A proof needs no network, so an outage must not hold it up for long.
 const SETTLE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ProveArgs {
-    /// The payment's key, from `send`, `payout` or `history --csv`
-    key: OneTimeKey,
+    /// The payment's id, or its key from `send`, `payout` or `history --csv`
+    #[arg(required_unless_present = "id")]
+    payment: Option<String>,
+    /// The payment's id, even if it looks like a key
+    #[arg(long, conflicts_with = "payment")]
+    id: Option<String>,
+}
+
+impl ProveArgs {
+    /// The key, or else the id.
+    fn name(&self) -> Result<OneTimeKey, &str> {
+        match &self.payment {
+            Some(text) => text.parse().map_err(|_| text.as_str()),
+            None => Err(self.id.as_deref().unwrap_or_default()),
+        }
+    }
+
+    fn key(&self, session: &Session) -> Result<OneTimeKey> {
+        self.name().or_else(|id| sole_key(&known(session, session.wallet.receipt(id)?)?))
+    }
 }
 
 #[derive(clap::Args)]
@@ -77,27 +98,44 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
 
 fn known<T>(session: &Session, of_payment: Option<T>) -> Result<T> {
     if of_payment.is_none() {
-        session.wallet.check_archive().context("no payment with that key was found")?;
+        session.wallet.check_archive().context("no payment with that key or id was found")?;
     }
     of_payment.ok_or_else(|| because(Code::NotFound, NO_SUCH_PAYMENT))
 }
 
-pub fn prove(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
+pub fn prove(directory: Directory, args: &ProveArgs, format: Format) -> Result<()> {
+    let Proven { proof } = match (Source::open(directory)?, args.name()) {
+        (Source::Folder(mut session), _) => {
+            Proven { proof: proof_in(&mut session, args)?.to_string() }
+        }
+        (Source::Server(server), Ok(key)) => server.get_json(&format!("proofs/{key}"), &())?,
+        (Source::Server(server), Err(id)) => server.get_json("proof", &[("id", id)])?,
+    };
+    format.print(&json!({ "proof": proof }), &proof)
+}
+
+#[derive(Deserialize)]
+struct Proven {
+    proof: String,
+}
+
+fn proof_in(session: &mut Session, args: &ProveArgs) -> Result<PaymentProof> {
+    let key = args.key(session)?;
     let (wallet, client) = (session.wallet.clone(), session.client());
-    let proof = known(session, wallet.prove(&args.key)?)?;
-    if session.block_on(client.timeout(SETTLE_PATIENCE, wallet.settle_proven(&args.key)))?
+    let proof = known(session, wallet.prove(&key)?)?;
+    if session.block_on(client.timeout(SETTLE_PATIENCE, wallet.settle_proven(&key)))?
         != Some(Ok(()))
     {
         notice!(
             "An earlier release made this payment, and it may not be final until you run this again."
         );
     }
-    format.print(&json!({ "proof": proof.to_string() }), &proof)
+    Ok(proof)
 }
 
 pub fn note(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
-    let wallet = session.wallet.clone();
-    let note = session.block_on(wallet.note(&args.key))??;
+    let (wallet, key) = (session.wallet.clone(), args.key(session)?);
+    let note = session.block_on(wallet.note(&key))??;
     let note = known(session, note)?;
     format.print(&json!({ "note": note.to_string() }), &note)
 }

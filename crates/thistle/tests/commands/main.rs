@@ -58,6 +58,8 @@ mod services;
 mod stalled_payouts;
 #[cfg(target_os = "linux")]
 mod stalled_shops;
+#[cfg(target_os = "linux")]
+mod statements;
 mod stores;
 mod support;
 mod treasurer;

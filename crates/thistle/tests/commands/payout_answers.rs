@@ -27,7 +27,8 @@ fn a_status_does_not_call_a_row_unpaid_that_a_spreadsheet_has_rounded() {
     folder.run(&format!("{PAYOUT} pay.csv --id march"));
     folder.write("pay.csv", &format!("address,amount\n{bob},10.00\n{bob},12.35"));
     let command = format!("{PAYOUT} pay.csv --id march");
-    assert!(folder.output(&format!("{command} --status --json")).stdout.is_empty());
+    let (_, printed) = crate::failures::failure(folder, &format!("{command} --status"));
+    assert_eq!(Vec::from_iter(printed.as_object().unwrap().keys()), ["code", "message"]);
     folder.refuses(
         &format!("{command} --status"),
         "row 3: the payout has paid its address 12.345678",

@@ -94,7 +94,8 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
         let attempt = |_| {
             std::thread::sleep(Duration::from_secs(1));
             let output = folder.output(&rescue(copy));
-            let report: Value = serde_json::from_slice(&output.stdout).ok()?;
+            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+            report.get("moved")?;
             let is_whole = report["moved"] == coins * TOKEN && copy == "old";
             assert_eq!(output.status.success(), is_whole, "{report}");
             assert_eq!(report["lacks_records"], copy == "again", "{report}");

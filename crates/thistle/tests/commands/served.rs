@@ -22,7 +22,7 @@ fn a_command_names_the_server_that_holds_its_wallet_and_works_once_that_is_kille
     server.wait_for_line("Tokens:");
     let log = server.log();
     let url = log.lines().find_map(|line| line.strip_prefix("Serving on ")).unwrap();
-    for command in ["history", "sync --timeout 3", "serve"] {
+    for command in ["cancel x", "sync --timeout 3", "serve"] {
         folder.refuses(&format!("wallet --dir alice {command}"), &format!("its API at {url},"));
     }
     folder.run("wallet --dir alice address");

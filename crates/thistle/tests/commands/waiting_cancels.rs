@@ -37,7 +37,7 @@ fn line(run: &str, bob: &str) -> String {
 
 #[track_caller]
 fn assert_stops(mut run: Process, cause: &str) {
-    assert_eq!(run.end().code(), Some(1));
+    assert_eq!(run.end().code(), Some(3));
     let told = run.log();
     assert!(told.contains("cannot tell whether it is cancelled") && told.contains(cause), "{told}");
 }

@@ -61,15 +61,23 @@ impl Place {
 }
 
 impl Wallet {
-    /// Goes on through the history until `count` entries are behind, or all. They may not be
+    /// Goes on through the history until `count` entries are behind, or all, and shows each to `visit`. They may not be
     /// [durable](Wallet::durable) yet.
-    pub async fn walk_history(&self, mut place: Place, count: u64) -> Result<Place, WalletError> {
+    pub async fn walk_history(
+        &self,
+        mut place: Place,
+        count: u64,
+        mut visit: impl FnMut(&Entry),
+    ) -> Result<Place, WalletError> {
         loop {
             let entries = self.0.entries(place.count, count, ENTRIES_PER_READ)?;
             if entries.is_empty() {
                 return Ok(place);
             }
-            entries.iter().for_each(|entry| place.pass_entry(entry));
+            for entry in &entries {
+                visit(entry);
+                place.pass_entry(entry);
+            }
             yield_now().await;
         }
     }

@@ -195,3 +195,26 @@ fn the_page_names_a_quoted_token_and_both_readings_of_an_amount() {
         assert!(browser.text("#send-result").ends_with(advice), "the advice is odd");
     }
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_statement_is_saved_with_its_balances_and_a_backward_period_is_refused() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    let downloads = tempfile::tempdir().unwrap();
+    let behaviour = json!({ "behavior": "allow", "downloadPath": downloads.path() });
+    browser.devtools("Browser.setDownloadBehavior", &behaviour);
+    let save = |from: &str, to: &str| {
+        for (id, day) in [("first-day", from), ("last-day", to)] {
+            browser.evaluate(&format!("document.getElementById('{id}').value = '{day}'"));
+        }
+        browser.click("#statement button");
+    };
+    save("2021-01-02", "2021-01-01");
+    browser.await_text("#statement-result", "is after the last");
+    save("2021-01-01", "2999-01-01");
+    let file = downloads.path().join("history_2021-01-01_2999-01-01.csv");
+    let read = || std::fs::read_to_string(&file).unwrap_or_default();
+    market.wait_until("the file is saved", || read().contains(",closing,"));
+    assert!(read().contains(",opening,0,") && read().contains(",float,"), "{}", read());
+}

@@ -14,12 +14,14 @@ const ACCENTS: std::ops::RangeInclusive<char> = '\u{300}'..='\u{36f}';
 ///
 /// A payment is found by the whole text, or by all of its words in any order, each in any of its fields.
 /// Case and accents do not count.
+#[derive(Clone)]
 pub struct Search {
     whole: Term,
     /// None, unless there are several and they are not the groups of a number.
     words: Vec<Term>,
 }
 
+#[derive(Clone)]
 struct Term {
     text: String,
     /// Each that the text can mean: "1,500" is 1.5 in one country, and 1500 in another.

@@ -1,0 +1,31 @@
+// Saving the history of a period as CSV, which only a server offers.
+
+import { encode, host, sentence } from "./api.js";
+import { element, make, onSubmit, say } from "./elements.js";
+
+/** A history of millions of rows takes minutes. */
+const PATIENCE_MS = 600_000;
+
+async function save() {
+  const [from, to, search] = [element("first-day").value, element("last-day").value, element("search").value.trim()];
+  const query = Object.fromEntries(Object.entries({ from, to, search }).filter(([, value]) => value));
+  say("statement-result", "Reading the history…", "hint");
+  try {
+    const { isOk, json: text, isComplete } = await host.call(`history.csv?${encode(query)}`, undefined, AbortSignal.timeout(PATIENCE_MS));
+    if (!isOk) return say("statement-result", sentence(JSON.parse(text).message));
+    const href = URL.createObjectURL(new Blob([text], { type: "text/csv" }));
+    Object.assign(make("a", ""), { href, download: `${["history", from, to].filter(Boolean).join("_")}.csv` }).click();
+    setTimeout(() => URL.revokeObjectURL(href), PATIENCE_MS);
+    if (!isComplete) say("statement-result", "Saved, but the wallet is not up to date. Payments may be missing, and the balances wrong.");
+    else say("statement-result", search ? "Saved, with only the payments that the search finds." : "Saved.", "done");
+  } catch {
+    say("statement-result", "The wallet cannot be reached.");
+  }
+}
+
+/** @param {import("./api.js").Wallet} wallet */
+export function offerStatement({ access }) {
+  element("statement").hidden = access === "receive";
+}
+
+onSubmit("statement", save);

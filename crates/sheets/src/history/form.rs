@@ -1,0 +1,125 @@
+//! The history as text for people, as CSV and as JSON.
+
+use std::fmt::{self, Write};
+
+use thistle_money::Amount;
+
+use super::row::time_of;
+use super::{Query, Row};
+
+const CSV_HEADER: &str = "sequence,time,kind,amount,address,memo,id,key,transaction,payout\n";
+
+/// How a history is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// For people, with amounts in tokens.
+    Text,
+    /// With amounts in tokens. The balances are its first and last row.
+    Csv,
+    /// With amounts in base units. It is an array, or with a date an object that has that as `entries`.
+    Json,
+}
+
+/// A sum of payments in and out. Copies with different clocks can date a payment before the income that it used.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Net(pub i128);
+
+impl fmt::Display for Net {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        let size = Amount(self.0.unsigned_abs().try_into().unwrap_or(u64::MAX));
+        to.pad(&format!("{}{size}", if self.0 < 0 { "-" } else { "" }))
+    }
+}
+
+/// The whole wallet's, whatever is listed.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Balances {
+    pub opening: Net,
+    pub closing: Net,
+    pub is_complete: bool,
+}
+
+impl Form {
+    pub(super) fn head(self, query: &Query, balances: Option<Balances>) -> String {
+        let time = query.from.map(|it| time_of(it.first_ms()));
+        match (self, balances) {
+            (Form::Json, None) => "[".to_owned(),
+            (Form::Json, Some(Balances { opening, closing, is_complete })) => format!(
+                r#"{{"opening":{},"closing":{},"complete":{is_complete},"entries":["#,
+                opening.0, closing.0
+            ),
+            (Form::Csv, None) => CSV_HEADER.to_owned(),
+            (Form::Csv, Some(it)) => {
+                CSV_HEADER.to_owned() + &self.balance("opening", time, it.opening)
+            }
+            (Form::Text, None) => String::new(),
+            (Form::Text, Some(it)) => self.balance("opening", time, it.opening),
+        }
+    }
+
+    pub(super) fn foot(self, query: &Query, balances: Option<Balances>) -> String {
+        match (self, balances) {
+            (Form::Json, None) => "]\n".to_owned(),
+            (Form::Json, Some(_)) => "]}\n".to_owned(),
+            (_, None) => String::new(),
+            (_, Some(it)) => {
+                self.balance("closing", query.to.map(|it| time_of(it.last_ms())), it.closing)
+            }
+        }
+    }
+
+    fn balance(self, kind: &str, time: Option<String>, amount: Net) -> String {
+        let time = time.unwrap_or_default();
+        match self {
+            Form::Csv => format!(",{time},{kind},{amount},,,,,,\n"),
+            _ => format!("      {time:<20}  {kind:<8} {amount:>14}\n"),
+        }
+    }
+
+    pub(super) fn rows(self, rows: &[Row], are_first: bool) -> String {
+        match self {
+            Form::Text => rows.iter().map(line).collect(),
+            Form::Csv => csv(rows),
+            Form::Json => {
+                let rows = rows.iter().map(|it| serde_json::to_string(it).expect("a row is plain"));
+                let comma = (!are_first && rows.len() > 0).then(String::new);
+                Vec::from_iter(comma.into_iter().chain(rows)).join(",")
+            }
+        }
+    }
+}
+
+fn csv(rows: &[Row]) -> String {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    rows.iter().for_each(|row| writer.write_record(row.cells()).expect("memory takes it"));
+    let bytes = writer.into_inner().expect("memory takes it");
+    String::from_utf8(bytes).expect("each cell is text")
+}
+
+fn line(row: &Row) -> String {
+    let number = row.sequence.map(|it| it.to_string()).unwrap_or_default();
+    let mut line = format!("{:>4}  {}  {:<8} {:>14}", number, row.time, row.kind, row.amount);
+    if let Some(address) = row.address.filter(|_| row.kind != "received") {
+        let _ = write!(line, "  to {address}");
+    }
+    // Quoted and escaped, so that a memo cannot pass for another line or move the cursor.
+    if !row.memo.is_empty() {
+        let _ = write!(line, "  memo {:?}", row.memo);
+    }
+    if let Some(payout) = &row.payout {
+        let _ = write!(line, "  payout {payout:?}");
+    }
+    if let Some(id) = &row.id
+        && (row.payout.is_none() || row.sequence.is_none())
+    {
+        let _ = write!(line, "  id {id:?}");
+    }
+    if row.is_being_refused {
+        line += "  (it is being cancelled: `cancel ID` or `sync` finds out if that was in time)";
+    } else if row.sequence.is_none() && row.id.is_none() {
+        line += "  (unfinished: `sync` goes on with it)";
+    } else if row.sequence.is_none() {
+        line += "  (unfinished: `sync` goes on with it, and `cancel ID` tries to stop it)";
+    }
+    line + "\n"
+}

@@ -1,0 +1,104 @@
+//! Closing a month, from a wallet's folder and through its server.
+
+use serde_json::{Value, json};
+
+use crate::failures::failure;
+use crate::support::{Folder, Process, TOKEN};
+
+/// Sorted, since a payout's rows are paid in any order.
+fn memos(entries: &Value) -> Vec<&str> {
+    let mut memos =
+        Vec::from_iter(entries.as_array().unwrap().iter().map(|it| it["memo"].as_str().unwrap()));
+    memos.sort_unstable();
+    memos
+}
+
+#[test]
+fn a_period_has_its_payments_between_two_balances_also_while_the_wallet_is_served() {
+    let folder = Folder::new();
+    let _devnet = folder.devnet("net");
+    let [ann, bob, eve] =
+        ["ann", "bob", "eve"].map(|it| folder.create_wallet(it, "net/network.toml"));
+    folder.run(&format!("wallet --dir net/treasury send {ann} 100 --memo capital"));
+    folder.run("wallet --dir ann sync");
+    folder.run(&format!("wallet --dir ann send {bob} 10 --id rent --memo Café"));
+    // Two days later, by Ann's clock.
+    folder.write("jump", "");
+    folder.write("wages.csv", &format!("address,amount,memo\n{bob},1,=wage\n{eve},2,tip\n"));
+    let mut payout = folder.command("wallet --dir ann payout wages.csv --id march");
+    payout.env("LD_PRELOAD", folder.shim(include_str!("jumping_clock.c")));
+    assert!(payout.output().unwrap().status.success());
+
+    let all = folder.json("wallet --dir ann history");
+    let day = |entry: usize| &all[entry]["time"].as_str().unwrap()[..10];
+    let (first, paid, last) = (day(0), day(1), day(3));
+    let ask = |options: &str| folder.json(&format!("wallet --dir ann history {options}"));
+    let check = || {
+        for (options, opening, closing, listed) in [
+            (format!("--from {first} --to {paid}"), 0, 90, &["Café", "capital"][..]),
+            (format!("--from {last} --to {last}"), 90, 87, &["=wage", "tip"]),
+            (format!("--from {last} --address {eve}"), 90, 87, &["tip"]),
+            ("--to 2020-02-29".to_owned(), 0, 0, &[]),
+            ("--from 9000-01-01".to_owned(), 87, 87, &[]),
+        ] {
+            let statement = ask(&options);
+            let balances = ["opening", "closing", "complete"].map(|it| statement[it].clone());
+            assert_eq!(balances, [json!(opening * TOKEN), json!(closing * TOKEN), json!(true)]);
+            assert_eq!(memos(&statement["entries"]), listed, "{options}");
+        }
+        assert_eq!(memos(&ask("--search cafe")), ["Café"]);
+        assert_eq!(memos(&ask("--payout march")), ["=wage", "tip"]);
+        assert_eq!(memos(&ask(&format!("--address {ann}"))), ["capital"]);
+        assert_eq!(folder.json("wallet --dir ann balance")["spendable"], 87 * TOKEN);
+
+        let csv = folder.run(&format!("wallet --dir ann history --csv --from {last} --to {last}"));
+        let lines = Vec::from_iter(csv.lines());
+        assert_eq!(lines[1], format!(",{last}T00:00:00Z,opening,90,,,,,,"));
+        assert_eq!(lines[4..], [format!(",{last}T23:59:59Z,closing,87,,,,,,")]);
+        assert!(csv.contains(",'=wage,"), "{csv}");
+
+        let proof = folder.run("wallet --dir ann prove rent");
+        for name in ["--id rent", all[1]["key"].as_str().unwrap()] {
+            assert_eq!(folder.run(&format!("wallet --dir ann prove {name}")), proof);
+        }
+        folder.run(&format!(
+            "wallet check-proof {} --network net/network.toml --to {bob}",
+            proof.trim()
+        ));
+        assert_eq!(failure(&folder, "wallet --dir ann prove unheard").1["code"], "not_found");
+        let batch = all[3]["id"].as_str().unwrap();
+        folder.refuses(&format!("wallet --dir ann prove {batch}"), "2 recipients");
+        folder.refuses("wallet --dir ann history --from 2027-02-30", "as in 2027-03-31");
+        folder.refuses(
+            &format!("wallet --dir ann history --from {last} --to {first}"),
+            "after the last",
+        );
+        (csv, folder.run("wallet --dir ann history"), ask("--after 1"))
+    };
+    let from_the_folder = check();
+    let serve = folder.command("--supervised wallet --dir ann serve --listen 127.0.0.1:0");
+    let mut server = Process::start(serve, folder.path("serve.log"));
+    server.wait_for_line("Tokens:");
+    crate::support::wait_until("the server is up to date", || {
+        ask("--to 2020-02-29")["complete"] == true
+    });
+    assert_eq!(check(), from_the_folder);
+}
+
+#[test]
+fn a_statement_says_when_payments_may_be_missing_and_its_closing_balance_is_the_wallets() {
+    let folder = Folder::new();
+    let _devnet = folder.devnet("net");
+    let ann = folder.create_wallet("ann", "net/network.toml");
+    folder.run(&format!("wallet --dir net/treasury send {ann} 5"));
+    let output = folder.output("wallet --dir ann history --from 2020-01-01 --json");
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["complete"], false);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Run `sync`"));
+    for wallet in ["ann", "net/treasury"] {
+        let balance = folder.synced_balance(wallet);
+        assert_eq!(
+            folder.json(&format!("wallet --dir {wallet} history --from 2020-01-01"))["closing"],
+            balance
+        );
+    }
+}

@@ -1,0 +1,112 @@
+//! `history`.
+
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use thistle_embed::local::Directory;
+use thistle_money::WalletAddress;
+use thistle_program::output::{Format, notice, results};
+use thistle_sheets::history::{Day, Form, Query, Reader};
+
+use crate::Session;
+use crate::asking::{Server, Source};
+use crate::report::STALLED_RECORDS;
+
+const RESTORING: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
+const NOT_UP_TO_DATE: &str = "NOT UP TO DATE: payments may be missing, and the balances wrong.";
+/// As long as `balance` waits.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print CSV, with amounts in tokens
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    /// List only the entries after this cursor, such as 0, and no payments that are under way
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<u64>,
+    /// The first day, in UTC, as in 2027-03-01. A date adds the opening and closing balance
+    #[arg(long, value_name = "DATE")]
+    from: Option<Day>,
+    /// The last day, which counts too
+    #[arg(long, value_name = "DATE")]
+    to: Option<Day>,
+    /// Only payments with these words in their memo or id, or with this amount, key or address
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    search: Option<String>,
+    /// Only payments to this address, which may be one of this wallet's
+    #[arg(long)]
+    address: Option<WalletAddress>,
+    /// Only the rows of the payout with this --id
+    #[arg(long, value_name = "ID")]
+    payout: Option<String>,
+}
+
+pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
+    let Args { csv, after, from, to, search, address, payout } = args;
+    let query = Query { after, from, to, search, address, payout };
+    if let Some(fault) = query.fault() {
+        bail!(fault);
+    }
+    let form = match (csv, format.json) {
+        (true, _) => Form::Csv,
+        (_, true) => Form::Json,
+        _ => Form::Text,
+    };
+    let cursor = match Source::open(directory)? {
+        Source::Folder(mut session) => from_folder(&mut session, query, form)?,
+        Source::Server(server) => from_server(&server, &query, form)?,
+    };
+    if after.is_some() && !format.json {
+        notice!("To go on from here, at any copy, use --after {cursor}.");
+    }
+    Ok(())
+}
+
+fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String> {
+    let wallet = session.wallet.clone();
+    let is_complete =
+        query.is_dated() && session.block_on(wallet.checked_balance(PATIENCE))?.complete;
+    let is_partial = wallet.balance().has_stalled_records;
+    if wallet.is_restoring() {
+        notice!("{RESTORING}");
+    } else if is_partial {
+        notice!("INCOMPLETE: {STALLED_RECORDS}.");
+    } else if query.is_dated() && !is_complete {
+        notice!("{NOT_UP_TO_DATE} Run `sync`.");
+    }
+    for order in wallet.orders()?.iter().filter(|order| order.is_sent) {
+        notice!(
+            "The payment with the id {:?} is sent, but its recipients may not see it until you `sync`.",
+            order.id
+        );
+    }
+    // The session's executor would also start the wallet's work on the network.
+    let reader = futures_executor::block_on(Reader::new(&wallet, query, form, is_complete))?;
+    let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;
+    let mut out = BufWriter::new(results());
+    while let Some(part) = reader.read(&wallet)? {
+        out.write_all(part.as_bytes())?;
+    }
+    if form == Form::Text && reader.has_found_none() && !is_partial && !is_complete {
+        writeln!(out, "No payments. `sync` collects any that are waiting.")?;
+    }
+    out.flush()?;
+    Ok(reader.cursor().to_string())
+}
+
+fn from_server(server: &Server, query: &Query, form: Form) -> Result<String> {
+    let path = match form {
+        Form::Text => "history.txt",
+        Form::Csv => "history.csv",
+        Form::Json => "history.json",
+    };
+    let (head, body) = server.get(path, query)?.into_parts();
+    let header = |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    if header("thistle-complete") != "true" {
+        notice!("{NOT_UP_TO_DATE}");
+    }
+    io::copy(&mut body.into_reader(), &mut results())?;
+    Ok(header("thistle-next").to_owned())
+}
