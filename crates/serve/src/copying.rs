@@ -30,6 +30,9 @@ pub(crate) const RECORDS_PER_COPY: usize = 1024;
 /// whose invoice this copy lacks, but after a pause that bounds what strangers' memos can cost.
 const MAX_READING_GAP: Duration = Duration::from_secs(5);
 const MIN_READING_GAP: Duration = Duration::from_millis(20);
+/// A payment waits for its terms until the readings have failed for this long. They may be among the log's open
+/// entries, which a writer that runs closes within 5 s.
+const READING_PATIENCE: Duration = Duration::from_secs(10);
 /// With a key, the name of an empty attachment: a server of 0.4.0 made that payment's event without its payee.
 const UNNAMED_PREFIX: &str = "unnamed:";
 
@@ -66,6 +69,16 @@ impl Step {
     }
 }
 
+/// How much of the log a reading has shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Read {
+    /// All that no stalled cell hides.
+    Whole,
+    /// All but its last entries, which a watch-only copy cannot tell to be decided.
+    Open,
+    Failed,
+}
+
 pub(crate) struct Copier<'a> {
     wallet: &'a Wallet,
     client: &'a Client,
@@ -74,7 +87,7 @@ pub(crate) struct Copier<'a> {
     lacks_terms: Notify,
     /// The last entry whose terms were lacking.
     last_unbilled: Cell<u64>,
-    /// What that was when the last reading began, which may have failed.
+    /// What that was when the last reading began that was whole, or that it was no use to repeat.
     looked_up: Cell<u64>,
     has_read: Notify,
     /// An invoice has had a payment since then.
@@ -241,11 +254,15 @@ impl<'a> Copier<'a> {
 
     /// Learns other copies' invoices and payments, whether or not anybody asks.
     async fn keep_reading(&self) -> Result<Infallible> {
+        let mut failing_since = None;
         loop {
-            let last_unbilled = self.last_unbilled.get();
+            let (began, last_unbilled) = (self.client.now(), self.last_unbilled.get());
             let has_sale = self.has_sale.take();
+            let reading = self.read_log().await?;
+            failing_since = (reading != Read::Whole).then(|| failing_since.unwrap_or(began));
+            let is_last = failing_since.is_none_or(|it| self.client.now() - it >= READING_PATIENCE);
             // The reading shows whether another copy has logged those payments already.
-            if self.read_log().await? && last_unbilled > self.looked_up.get() {
+            if is_last && reading != Read::Failed && last_unbilled > self.looked_up.get() {
                 match self.wallet.archive().await {
                     Ok(()) | Err(WalletError::Unavailable) => {}
                     Err(error) => return Err(error.into()),
@@ -254,29 +271,30 @@ impl<'a> Copier<'a> {
                 // A copy whose watch has missed the note completes the invoice from the log.
                 self.wallet.hurry_archive();
             }
-            self.looked_up.set(last_unbilled);
+            if is_last {
+                self.looked_up.set(last_unbilled);
+            }
             self.has_read.notify_all();
             self.client.sleep(MIN_READING_GAP).await;
-            if self.last_unbilled.get() == last_unbilled {
+            if self.last_unbilled.get() == self.looked_up.get() {
                 self.client.timeout(MAX_READING_GAP, self.lacks_terms.notified()).await;
             }
         }
     }
 
-    /// Whether it has read all that there is, or all that waiting could bring.
-    async fn read_log(&self) -> Result<bool, WalletError> {
-        match self.wallet.read_archive().await {
-            Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => {
-                self.wallet.is_imported()
-            }
-            Err(WalletError::Unavailable) => Ok(false),
-            Err(error) => Err(error),
-        }
+    async fn read_log(&self) -> Result<Read, WalletError> {
+        let read = match self.wallet.read_archive().await {
+            Ok(()) | Err(WalletError::UnreadPages) => Read::Whole,
+            Err(WalletError::Undecided) => Read::Open,
+            Err(WalletError::Unavailable) => Read::Failed,
+            Err(error) => return Err(error),
+        };
+        Ok(if self.wallet.is_imported()? { read } else { Read::Failed })
     }
 
     async fn await_reading(&self) -> Result<(), WalletError> {
         let mut backoff = self.client.backoff();
-        while !self.read_log().await? {
+        while self.read_log().await? == Read::Failed {
             backoff.wait().await;
         }
         Ok(())
@@ -355,4 +373,75 @@ pub(crate) fn take_entry(
 
 fn is_for_invoice(entry: &Entry) -> bool {
     matches!(entry.kind, Kind::Received { .. }) && reference_in(&entry.memo).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_money::WalletKeys;
+    use thistle_protocol::{Message, Request};
+    use thistle_store::MemoryStore;
+    use thistle_wallet::{Config, Seed};
+    use thistle_world::{Plan, Verdict, World};
+
+    use super::*;
+
+    const TERMS: &str = "invoice:a";
+
+    /// Whether a watch-only copy has the terms when it lets their payment go. They are decided, but it hears only
+    /// three members that have them, and their writer's next head takes `delay`.
+    fn has_terms_after_lookup(delay: Duration) -> bool {
+        let mut world = World::found(Plan { nodes: 7, ..Plan::default() });
+        world.settle();
+        let (seed, nodes) = (Seed::generate([1; 32]), world.nodes());
+        let [till, watcher] = [(); 2].map(|()| world.add_client());
+        let disk = || Box::new(MemoryStore::new());
+        let writer = Wallet::open(world.client(till), disk(), &seed, Config::default()).unwrap();
+        let (client, view) = (world.client(watcher), WalletKeys::from_seed(&seed.0).view().clone());
+        let wallet = Wallet::open_watch_only(client.clone(), disk(), view, true, Config::default());
+        let wallet = wallet.unwrap();
+
+        world.filter(move |it| {
+            let is_unheard = it.to == watcher && nodes[..2].contains(&it.from);
+            let is_lost = it.from != watcher && nodes[5..].contains(&it.to);
+            if is_unheard || is_lost { Verdict::Drop } else { Verdict::Pass }
+        });
+        let billing = writer.clone();
+        billing.attach(TERMS.into(), vec![1]).unwrap();
+        world.block_on(till, async move { billing.await_archived(TERMS).await }).unwrap();
+        world.filter(move |it| match &it.message {
+            Message::Request { body, .. } if matches!(body.inner(), Request::Accept { .. }) => {
+                Verdict::Delay(delay)
+            }
+            _ => Verdict::Pass,
+        });
+
+        let address = wallet.address();
+        let (clerk, _) = Clerk::start(Books::open(disk(), move |_| address).unwrap());
+        world.block_on(watcher, async move {
+            assert_eq!(wallet.read_archive().await, Err(WalletError::Undecided));
+            let copied = watch::Sender::default();
+            let copier = Copier::new(&wallet, &client, &clerk, &copied);
+            copier.last_unbilled.set(1);
+            let looked_up = async {
+                while copier.looked_up.get() == 0 {
+                    copier.has_read.notified().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                failure = copier.keep_reading() => panic!("{failure:?}"),
+                () = looked_up => wallet.attachment(TERMS).unwrap().is_some(),
+            }
+        })
+    }
+
+    #[test]
+    fn a_payment_waits_for_terms_that_a_watcher_cannot_yet_tell_to_be_decided() {
+        assert!(has_terms_after_lookup(Duration::from_secs(2)));
+    }
+
+    #[test]
+    fn a_payment_does_not_wait_for_a_writer_that_is_gone() {
+        assert!(!has_terms_after_lookup(Duration::from_secs(3600)));
+    }
 }
