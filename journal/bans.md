@@ -18,6 +18,7 @@ An honest node acknowledges only the transaction that its store has marked at th
 check `equivocation` holds every honest node to that under loss, repeats and crashes.
 
 **The simulator.** With the ban the script `waived-draw` failed in 15 of 30 seeds: it deals a second draw twice, and counts on the liar's return for the two to be equal.
-A liar that is out also breaks no rule, which would weaken every search. So scripts and 7 storms in 8 set the term to zero. With the ban in every storm, the simulator's other tests passed.
+A liar that is out also breaks no rule, which would weaken every search. So scripts and 7 seeds in 8 set the term to zero. The eighth was at first every seed that is 3 modulo 8, which weakened a quarter of the sieges and no storm.
+It is now a block, the last 64 of each 512, with every kind of seed. CI runs the 300 seeds of 0.6.0 with no ban, and 44 of that block. With the ban in every storm, the simulator's other tests passed.
 
 **Left.** A ban is stored only at level 2. A liar that is silent by turns is no proven one, and waits at most 10 minutes.

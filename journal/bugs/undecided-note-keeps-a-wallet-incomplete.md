@@ -15,19 +15,24 @@ An owner could dismiss such a note by hand. That would be a new command, and was
 
 **The simulator** lets a copy be incomplete only if its sync leaves nothing open but unknown notes, and no more than are undecidable. Such a note was posted, and its payer's key is burnt. Its settle has honest marks that need not spread, of which a copy or a word is left,
 and which are `f+1` with their group's liars, lost disks and members that went without retiring. Amounts must be exact.
+A removed copy that has taken a new incarnation counts as a lost disk. A settle with no honest mark is excused only if a member holds a liar's word for it, and its group's speakers, silent liars and lost disks are `f+1`.
+There, lost disks add up only until the network is whole, and its members have either ruled or had 4 s without a fault. So members that rule too late, or that forget a ruling, still fail the check.
+A first version stopped adding as soon as the network was whole. That came 0.3 s after the first loss of seed 48, and members ask only after a second.
 
 **Seed 61002066 failed at 71622af5,** and plays another storm now. Of 2,524 small storms, it was the only one. It is this bug with no honest mark. With `f = 1`, only a liar claims the settle. One member is down or cut off for 9 s, so the ruling waits. Another loses its disk 0.4 s after that, and the liar later falls silent.
 Those two were in one group, so all others abstain. They must: had the two been honest markers, and a denier the liar, the settle would be saved.
-The check does not excuse a liar's bare word, since that would also pass members that rule too late. So a search can fail on such a seed again, with exact amounts and only `unknown_notes` unfinished.
 
-**Seed 5038 fails after the fixes of 0.6.0's bugs,** with `f = 1` and no liar. A reviewer (a model) traced it to this bug, with a copied node as the lost disk. One member alone marked a settle whose key was then burnt,
+**Seed 5038 failed after the fixes of 0.6.0's bugs,** with `f = 1` and no liar. A reviewer (a model) traced it to this bug, with a copied node as the lost disk. One member alone marked a settle whose key was then burnt,
 and a copy of another took a new incarnation in that group. The simulator removed the copy and restarted the original, which cannot say what the copy had marked, so the others abstain to the end.
-The amounts are exact, and the code that rules on marks is that of 0.6.0, where this seed plays another storm. By reading, the check fails because it does not count a removed copy's disk as lost. It is unchanged.
+The amounts are exact, and the code that rules on marks is that of 0.6.0, where this seed plays another storm. By reading, the check failed because it did not count a removed copy's disk as lost.
 
-**Seed 48 fails since the work on the tail,** which changed every storm's timing. It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
+**Seed 48 failed at 6bf4529a.** It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
 Then two members lost their disks within a second, while the storm dropped the answers that the next ruling needed. The liar then fell silent, so the other members abstain to the end. A reviewer (a model) confirmed that from the trace; the rule is that of 0.6.0.
-The check is unchanged, and CI runs that seed as an expected failure. The amounts of that copy are exact, but the failure ends the seed before its later checks.
-**Untried:** every member had seen the key burnt before that view began, so perhaps no mark could have been made in it, and the earlier ruling could stand.
+
+**A fix that is unsafe.** Every member had seen the key burnt before that view began. So perhaps no mark could be made in it, and the earlier ruling could stand?
+No: a burn stops only first-hand marks. `Grant::seconded` passes a mark on `f+1` words despite it, and must, since that is how a saved spend outlives its markers.
+Let the one speaker be an honest lone marker, and two deniers the liars. The ruling is right. In the next view the liars give their words to just two members, which mark the settle. Those five acknowledge it, so it is saved.
+The two lose their disks and the marker is cut off. The others have heard just what they heard in seed 48, and would deny a saved settle. It was not built.
 
 **Tests.** `so_it_does_in_the_end_beside_two_liars_that_never_answer`, `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good` and `so_do_the_words_of_liars_beside_a_lost_disk`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
 The last is that seed's case. `so_do_the_words_of_liars` is the same without the lost disk, and passes.

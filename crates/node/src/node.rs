@@ -13,7 +13,9 @@ use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Mandate, Peer, Position, Roster, Seat};
 use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
 use thistle_protocol::stalls::Stalls;
-use thistle_protocol::{Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, Time};
+use thistle_protocol::{
+    Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, ShortId, Time,
+};
 use thistle_store::{Store, StoreError};
 
 use crate::dealer::{Openings, resume_escrows};
@@ -311,6 +313,12 @@ impl Node {
     /// What it holds under `key`, whether or not it answers there.
     pub fn item(&self, key: &Key) -> Result<Option<Item>> {
         self.shared.records.get(key)
+    }
+
+    /// Whether it holds a word for this spend that it has not ruled out in the view in which it is sealed.
+    pub fn has_open_case(&self, address: Address, tx: ShortId) -> Result<bool> {
+        let case = self.shared.records.case((address, tx))?;
+        Ok(case.is_some_and(|it| it.unsaved_before != self.shared.sealed_view(&address)))
     }
 
     /// Its latest changes, after the first `seen`, which it moves on. Those of a chunk are left out.

@@ -6,6 +6,7 @@
 
 mod age_scripts;
 mod aside;
+mod bare_words;
 mod bridge_scripts;
 mod burst_scripts;
 mod churn;

@@ -33,6 +33,9 @@ pub struct Shape {
     pub joiners: usize,
     pub liars: usize,
     pub tactics: Vec<Tactic>,
+    /// A liar that is out can break no rule, so most seeds let it return at once. Those that do not are a block of
+    /// every kind, which a search adds to the others.
+    pub has_bans: bool,
     /// Whether nodes may be lost for good even where that stalls a group.
     pub is_reckless: bool,
     /// Whether nodes join and retire without waiting for their neighbours to seal.
@@ -107,6 +110,7 @@ impl Shape {
             joiners: if random.random_bool(0.5) { random.random_range(1..=size.min(5)) } else { 0 },
             liars,
             tactics,
+            has_bans: seed % 512 >= 448,
             is_reckless: random.random_ratio(1, 10),
             is_rushed: !seed.is_multiple_of(10),
             grace,

@@ -12,6 +12,7 @@ use thistle_overlay::Prefix;
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Plan, Purse, World};
 
+use crate::bare_words::BareWords;
 use crate::churn::Churn;
 use crate::duels::{Duels, PURSES_PER_DUEL};
 use crate::failure::{Checked, Stop, require};
@@ -37,6 +38,7 @@ pub struct Trial {
     pub premise: Premise,
     pub oracle: Oracle,
     pub journal: Journal,
+    pub bare_words: BareWords,
     pub churn: Churn,
     pub mounts: Mounts,
     /// Nodes that were copied, each with its copy.
@@ -79,8 +81,7 @@ impl Trial {
         if shape.acts_large {
             config.membership.small_fleet = 0;
         }
-        // A liar that is out can break no rule, so most seeds let it return at once.
-        if shape.script.is_some() || seed % 8 != 3 {
+        if !shape.has_bans {
             config.membership.ban = Duration::ZERO;
         }
         if shape.is_flooded {
@@ -117,6 +118,7 @@ impl Trial {
         Self {
             premise: Premise::new(&world),
             oracle: Oracle::new(&mut world, owners.public_keys(), shape.checks_successors),
+            bare_words: BareWords::default(),
             churn: Churn::default(),
             mounts: Mounts::default(),
             copies: Vec::new(),

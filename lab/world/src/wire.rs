@@ -120,6 +120,11 @@ impl World {
         self.wire.links = links;
     }
 
+    /// How every link behaves now.
+    pub fn links(&self) -> Links {
+        self.wire.links
+    }
+
     /// Loses everything that one of `from` sends to one of `to`, until [`World::heal`].
     pub fn cut(&mut self, from: &[Id], to: &[Id]) {
         self.trace(format_args!("cut {from:?} -> {to:?}"));
