@@ -1,21 +1,42 @@
 //! Counts why members leave, and why this node asks others about members.
 
-/// Counts by name, in the order in which the names first came up. `docs/membership.md` lists them.
+use thistle_overlay::Seat;
+
+/// A juror sits in about 7 juries.
+const GROUNDS_KEPT: usize = 8;
+
 #[derive(Default)]
-pub struct Causes(Vec<(String, u64)>);
+pub struct Causes {
+    /// By name, in the order in which the names first came up. `docs/membership.md` lists them.
+    counts: Vec<(String, u64)>,
+    grounds: Vec<(Seat, &'static str)>,
+}
 
 impl Causes {
     /// Counts one under the name that `parts` make.
     pub fn count(&mut self, parts: &[&str]) {
         let is_named = |(name, _): &&mut (String, u64)| name.split('.').eq(parts.iter().copied());
-        match self.0.iter_mut().find(is_named) {
+        match self.counts.iter_mut().find(is_named) {
             Some((_, count)) => *count += 1,
-            None => self.0.push((parts.join("."), 1)),
+            None => self.counts.push((parts.join("."), 1)),
         }
     }
 
     pub fn all(&self) -> &[(String, u64)] {
-        &self.0
+        &self.counts
+    }
+
+    /// Notes that `seat` has left, as this node had endorsed.
+    pub fn count_endorsed(&mut self, seat: Seat, ground: Ground) {
+        self.count(&["endorsed", ground.name()]);
+        if self.grounds.len() == GROUNDS_KEPT {
+            self.grounds.remove(0);
+        }
+        self.grounds.push((seat, ground.name()));
+    }
+
+    pub fn grounds(&self) -> &[(Seat, &'static str)] {
+        &self.grounds
     }
 }
 

@@ -300,6 +300,11 @@ impl Node {
         self.shared.membership.causes()
     }
 
+    /// See [`Membership::grounds`].
+    pub fn grounds(&self) -> &[(thistle_overlay::Seat, &'static str)] {
+        self.shared.membership.grounds()
+    }
+
     /// The group in which it would answer a read at `position` now.
     pub fn sealed_group(&self, position: Position) -> Option<&Arc<Group>> {
         self.shared.handover.as_ref()?.sealed_group(position)

@@ -80,8 +80,8 @@ pub struct Plan {
     pub machines: usize,
     /// How many of the sites or machines [`Fleet::strike_machines`] may strike. Sites that share an address go first.
     pub doomed_sites: usize,
-    /// The nodes get a table in which those are one provider's.
-    pub has_provider: bool,
+    /// Unless this is empty, the nodes get a table in which these of them are one provider's.
+    pub provider: Range<usize>,
     /// The secret that the sites ask for.
     pub token: String,
     /// Gets the history's events.
@@ -110,7 +110,7 @@ impl Plan {
             sites: Vec::new(),
             machines: 0,
             doomed_sites: 0,
-            has_provider: false,
+            provider: 0..0,
             token: String::new(),
             history: None,
         }
@@ -186,14 +186,14 @@ impl Fleet {
         doomed.sort_by_cached_key(|rank| std::cmp::Reverse(size_of(rank)));
         doomed.truncate(plan.doomed_sites);
         let mut hosted = Vec::new();
-        if plan.has_provider {
-            for rank in &doomed {
+        if !plan.provider.is_empty() {
+            let ranks = doomed.get(plan.provider.clone());
+            for rank in ranks.context("a provider's machines must be among the doomed")? {
                 let IpAddr::V4(ip) = sites.node_address(*rank)?.ip() else {
                     anyhow::bail!("a provider needs IPv4")
                 };
                 hosted.push(ip);
             }
-            ensure!(!hosted.is_empty(), "a provider needs a trace that strikes machines");
             sites.order(&Order::SetProvider(hosted.clone()), &Vec::from_iter(0..machines))?;
         }
         let members = create(&plan, &sites, 0..plan.nodes)?;

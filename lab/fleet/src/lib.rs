@@ -4,6 +4,7 @@
 
 mod conditions;
 mod copies;
+mod evictions;
 mod faults;
 mod fleet;
 mod instruction_count;
@@ -26,6 +27,7 @@ mod traffic;
 
 pub use conditions::{Conditions, Links};
 pub use copies::Holding;
+pub use evictions::Eviction;
 pub use faults::Struck;
 pub use fleet::{Fleet, Plan, Side};
 pub use kinds::Kinds;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use thistle_crypto::{Hash, hash};
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// The list of 40,000 founders takes 7 MB.
 const MAX_LINE_BYTES: u64 = 32 << 20;
 /// What a caller may send before it has shown that it knows the token.

@@ -69,6 +69,9 @@ pub struct Status {
     pub trouble: String,
     /// What its roster says of its neighbourhood, itself included, but for founders that have not changed.
     pub neighbours: Vec<Seat>,
+    /// See [`Node::grounds`]. Releases before 0.8.0 tell none.
+    #[serde(default)]
+    pub grounds: Vec<(Seat, String)>,
 }
 
 /// Runs the node in `path` until it retires or its parent is gone. It shows its traffic in the file `dial`,
@@ -224,6 +227,7 @@ impl Lab {
             is_copying: status.repair_backlog > 0,
             trouble,
             neighbours,
+            grounds: node.grounds().iter().map(|(seat, it)| (*seat, (*it).to_owned())).collect(),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Faults that the lab did not cause or cannot undo: lost sites, and groups that have lost too many.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::Result;
 use thistle_history::{Event, FaultKind};
-use thistle_overlay::{MachineShare, Position, Roster, Seat};
+use thistle_overlay::{Cell, MachineShare, Position, Roster, Seat, cells};
 
 use crate::{
     Condition, Fleet, Struck,
@@ -50,13 +50,30 @@ impl Fleet {
         let state = self.state();
         state.broken_rosters.iter().any(|roster| {
             let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
-            let cells = thistle_overlay::cells(
-                &positions,
-                roster.quorum().size(),
-                thistle_overlay::Cell::ALL,
-            );
+            let cells = cells(&positions, roster.quorum().size(), Cell::ALL);
             cells.iter().any(|(cell, _)| state.is_stalled(roster, cell.first()))
         })
+    }
+
+    /// The share of the addresses whose present group has more than `f` members that are down or lying,
+    /// and an address of each such cell.
+    pub fn cells_beyond_premise(&self) -> (f64, Vec<Position>) {
+        let (roster, faulty) = {
+            let state = self.state();
+            let is_faulty = |number: &Number| match state.condition(*number) {
+                Condition::Gone | Condition::Killed | Condition::Paused => state.is_faulty(*number),
+                condition => condition == Condition::Lying && !state.have_lies_ended,
+            };
+            let seats = (0..state.members.len()).filter(is_faulty).filter_map(|it| state.seat(it));
+            (Arc::clone(&state.roster), BTreeSet::from_iter(seats.map(|seat| seat.position)))
+        };
+        let (live, quorum) = (roster.live().iter().map(|seat| seat.position), roster.quorum());
+        let mut broken = cells(&Vec::from_iter(live), quorum.size(), Cell::ALL);
+        broken.retain(|(_, group)| {
+            group.iter().filter(|it| faulty.contains(it)).count() > quorum.faults()
+        });
+        let share = broken.iter().fold(0.0, |sum, (cell, _)| sum + cell.share());
+        (share, broken.iter().map(|(cell, _)| cell.first()).collect())
     }
 
     /// Has the liars work again if a machine was destroyed, and returns whether there were any. Beside its

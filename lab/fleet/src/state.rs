@@ -11,7 +11,10 @@ use thistle_history::{Event, FaultKind};
 use thistle_membership::Providers;
 use thistle_overlay::{Peer, Position, Roster, Seat, Stage};
 
-use crate::{Struck, conditions::Conditions, premise::Premise, process::News, site::Number};
+use crate::{
+    Struck, conditions::Conditions, evictions::Departures, premise::Premise, process::News,
+    site::Number,
+};
 
 /// For this long after a seat changes, its neighbours may not even have heard of it.
 const STALE_VIEWS: Duration = Duration::from_secs(5);
@@ -112,6 +115,7 @@ pub struct State {
     pub roster: Arc<Roster>,
     pub conditions: Conditions,
     pub crashes: Vec<String>,
+    pub departures: Departures,
     pub outages: Vec<(FaultKind, Struck)>,
     /// Rosters in which a fault left some group with more than `f` faulty members.
     pub broken_rosters: Vec<Arc<Roster>>,
@@ -130,6 +134,7 @@ impl State {
             roster: Arc::new(roster),
             conditions,
             crashes: Vec::new(),
+            departures: Departures::default(),
             outages: Vec::new(),
             broken_rosters: Vec::new(),
         }
@@ -177,8 +182,9 @@ impl State {
         let (live, quorum) = (self.roster.live(), self.roster.quorum());
         let would_crowd = |seat: &Seat| {
             !seat.stage.is_live()
-                && (seat.would_crowd(live, quorum)
-                    || self.providers.would_crowd(seat, live, quorum))
+                // The test for a machine takes a pass over the whole roster.
+                && (self.providers.would_crowd(seat, live, quorum)
+                    || seat.would_crowd(live, quorum))
         };
         self.members[number].is_aside && self.seat(number).is_some_and(would_crowd)
     }
@@ -216,6 +222,9 @@ impl State {
                     member.set(Condition::Recovering, false);
                     member.set(Condition::Joining, false);
                 }
+                for (seat, ground) in status.grounds {
+                    self.departures.note_ground(&seat, ground);
+                }
                 return status
                     .neighbours
                     .into_iter()
@@ -241,8 +250,13 @@ impl State {
         }
         Arc::make_mut(&mut self.roster).merge(seat);
         let mut events = vec![seat_event(&seat, at_us)];
-        match self.numbers.get(&seat.key) {
-            Some(number) => self.members[*number].seat_changed = Some(Instant::now()),
+        match self.numbers.get(&seat.key).copied() {
+            Some(number) => {
+                self.members[number].seat_changed = Some(Instant::now());
+                if !seat.stage.is_live() && self.condition(number) == Condition::Working {
+                    self.departures.note_working(&seat, number, at_us);
+                }
+            }
             None => events.push(Event::Intruder { at_us, node: seat.key }),
         }
         events
@@ -386,6 +400,30 @@ mod tests {
     fn the_eviction_of_a_doomed_site_brings_no_third_liar_into_a_group() {
         assert!(captured_after_loss(&with_liars(Vec::new())) > 0);
         assert_eq!(captured_after_loss(&with_liars(vec![3])), 0);
+    }
+
+    #[test]
+    fn only_an_honest_running_node_that_did_not_ask_to_go_counts_as_evicted() {
+        let mut state = with_liars(Vec::new());
+        let honest = Vec::from_iter((0..1000).filter(|it| !state.is_faulty(*it)));
+        state.members[honest[0]].set(Condition::Killed, true);
+        for (node, ground) in [
+            (state.liars().0[0], "equivocation"),
+            (honest[0], "long_silence"),
+            (honest[1], "request"),
+            (honest[2], "quick_silence"),
+        ] {
+            let seat = *state.seat(node).unwrap();
+            let left = Seat { stage: seat.stage.left(), ..seat };
+            let (neighbours, grounds) = (vec![left], vec![(left, ground.to_owned())]);
+            let status = crate::node_process::Status { neighbours, grounds, ..Default::default() };
+            state.hear(honest[9], News::Status(status), 7);
+        }
+        let grounds = ["quick_silence".to_owned()].into();
+        assert_eq!(
+            state.departures.evictions(),
+            [crate::Eviction { node: honest[2], at_us: 7, grounds }]
+        );
     }
 
     #[test]

@@ -475,3 +475,31 @@ fn a_machine_that_is_destroyed_after_churn_stops_no_payment() {
     assert_eq!([&played["payments_offered"], &played["payments_final"]], [399, 399], "{played}");
     assert_eq!(played["stalls"][0]["groups_beyond_premise"], 0, "{played}");
 }
+
+#[test]
+fn the_report_shows_the_cells_that_a_lost_provider_stalls_and_the_shops_own_thread() {
+    let folder = tempfile::tempdir().unwrap();
+    let [shared, own] = [9, 10].map(|number| Site::start(number, folder.path()));
+    let pay =
+        |id: u64, at_ms| json!({"op": "pay", "id": id, "at_ms": at_ms, "from": id, "to": [[0, 1]]});
+    let mut lines = vec![json!({"op": "setup", "wallets": 100, "balance": 10})];
+    lines.push(json!({"op": "stage", "at_ms": 0, "name": "calm"}));
+    lines.extend((1..=20).map(|id| pay(id, 0)));
+    lines.push(json!({"op": "stage", "at_ms": 4000, "name": "provider"}));
+    lines.push(
+        json!({"op": "fault", "at_ms": 4000, "kind": "kill", "machines": 1, "provider": true}),
+    );
+    lines.push(pay(21, 14_000));
+    lines.push(json!({"op": "fault", "at_ms": 20_000, "kind": "restart"}));
+    let trace: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    let sites = format!("--wallet-site {} --busy-site {}", shared.address, own.address);
+    let played = run(trace.as_bytes(), &format!("--nodes 8 --machines 2 {sites}"));
+
+    let [calm, lost] = [0, 1].map(|stage| &played["stages"][stage]);
+    assert_eq!(lost["cells"]["beyond_premise_max"], 100.0, "{played}");
+    assert!(lost["cells"]["stalled"].as_f64().unwrap() > 0.0, "{played}");
+    let threads = calm["threads"].as_array().unwrap();
+    let shops = threads.iter().find(|it| it["site"] == own.address).unwrap();
+    assert_eq!(shops["busiest"], json!([{"wallet": 0, "sends": 0, "receipts": 20}]), "{played}");
+    assert_eq!(threads.len(), 3, "{played}");
+}

@@ -274,6 +274,11 @@ impl Membership {
         self.context.causes.all()
     }
 
+    /// The last few seats whose departure it endorsed, as they have left, each with its ground.
+    pub fn grounds(&self) -> &[(Seat, &'static str)] {
+        self.context.causes.grounds()
+    }
+
     /// What the node may do.
     pub fn standing(&self) -> Standing {
         self.standing

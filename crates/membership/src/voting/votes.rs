@@ -235,7 +235,7 @@ impl Votes {
                 && fact.is_departure()
                 && context.book.holds(fact)
             {
-                context.causes.count(&["endorsed", ground.name()]);
+                context.causes.count_endorsed(fact.seat, ground);
             }
             is_open
         });

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use thistle_fleet::Usage;
 use thistle_history::Event;
 use thistle_money::{Input, OneTimeKey, Origin};
 use thistle_protocol::{Time, position_of};
@@ -38,6 +37,8 @@ struct Conductor<'a> {
     /// Double spends that wait for money in their wallets, and those whose coins are being paid.
     unfunded: Vec<usize>,
     funding: BTreeMap<usize, Time>,
+    /// Whether groups have stayed beyond the premise, so that frozen coins break no promise.
+    ends_stalled: Option<bool>,
 }
 
 /// Runs until every thread of wallets has ended.
@@ -54,6 +55,7 @@ pub fn conduct(game: &Game, opened: HashSet<u32>, tidings: &Receiver<Tidings>) -
         double_spends: 0,
         unfunded: Vec::new(),
         funding: BTreeMap::new(),
+        ends_stalled: None,
     };
     let mut running = game.troupe.threads();
     while running > 0 {
@@ -152,6 +154,7 @@ impl Conductor<'_> {
         let (game, payment) = (self.game, &self.game.trace.payments[index]);
         let due = (game.start + payment.at).max(released);
         game.score().schedule(&game.trace, index, due);
+        game.score().payments[index].cued_late = now() - due;
         let claim_us =
             if payment.claim_after.is_zero() { 0 } else { (due + payment.claim_after).0 };
         if payment.cold || claim_us > 0 {
@@ -230,7 +233,14 @@ impl Conductor<'_> {
                 }
                 self.credit(label, (wallet, amount), Time(at_us));
             }
-            Tidings::Balance { wallet, spendable, pending } => {
+            Tidings::Balance { wallet, mut spendable, pending, frozen } => {
+                if frozen > 0 {
+                    game.note("a wallet ended with frozen coins".to_owned());
+                    game.score().frozen_wallets.insert(wallet);
+                    if *self.ends_stalled.get_or_insert_with(|| game.fleet.has_stalled_groups()) {
+                        spendable += frozen;
+                    }
+                }
                 let event = game.score().balance_event(&game.trace, wallet, spendable, pending);
                 game.score().wallets_checked += 1;
                 game.fleet.record(event);
@@ -246,11 +256,8 @@ impl Conductor<'_> {
                 score.wallets_synced += wallets_synced;
                 score.spends_reread += spends_reread;
             }
-            Tidings::Used(mark, usage) => {
-                let mut marks = game.wallet_usage();
-                let count = marks.len().max(mark + 1);
-                marks.resize(count, Usage::default());
-                marks[mark] = marks[mark].plus(&usage);
+            Tidings::Used(thread, usage) => {
+                game.wallet_usage().entry(thread).or_default().push(usage)
             }
             Tidings::PutAway => game.score().threads_put_away += 1,
             Tidings::Remark(text) => game.note(text),

@@ -1,21 +1,29 @@
 //! How a run went over time: a short series, and the figures of each stage of its trace.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::Serialize;
-use thistle_fleet::{Kinds, Percentiles, Traffic, Usage};
+use thistle_fleet::{Eviction, Kinds, Percentiles, Traffic, Usage};
+use thistle_lab::trace::Payment;
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
 use super::{
+    cells::{Cells, Survey},
     game::Game,
     report::{Blow, ratio, shares},
+    score::Progress,
     stalls::Stall,
-    time::{Slowest, Spent, Suspects},
+    threads::{self, Thread},
+    time::{Slowest, Spent, Suspects, steps},
 };
 
 /// No payment within the premise should wait this long.
-const SLOW: Duration = Duration::from_secs(5);
+pub const SLOW: Duration = Duration::from_secs(5);
+/// A backlog has cleared once it is no more than the payments that fell due in this time.
+const CLEAR: Duration = Duration::from_secs(1);
+const LONGEST_SHOWN: usize = 5;
+const EVICTIONS_SHOWN: usize = 20;
 
 /// The counts at one moment.
 #[derive(Clone, Copy)]
@@ -70,13 +78,44 @@ struct Stage {
     final_ms_within_premise: Option<Percentiles>,
     /// The same, for all recipients but the one that is paid most often.
     final_ms_without_top_shop: Option<Percentiles>,
+    /// Within the premise.
+    longest: Vec<Wait>,
+    /// From its end until the backlog within the premise had cleared.
+    clears_after_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cells: Option<Cells>,
+    /// From when a payment was due until the run told its thread.
+    cued_late_ms: Option<Percentiles>,
+    threads: Vec<Thread>,
+    running_evicted: usize,
     per_payment: Price,
     roster_events: Kinds,
     time: Spent,
 }
 
+/// One payment's.
+#[derive(Serialize)]
+struct Wait {
+    id: String,
+    at_s: f64,
+    from: u32,
+    to: u32,
+    ms: u128,
+    steps_ms: Option<[u128; 4]>,
+}
+
+/// The honest, running nodes that were evicted.
+#[derive(Serialize)]
+struct Evicted {
+    count: usize,
+    by_ground: Kinds,
+    /// With the second of each.
+    first: Vec<(u64, Eviction)>,
+}
+
 #[derive(Serialize)]
 pub struct Course {
+    running_evicted: Evicted,
     per_payment: Price,
     roster_events: Kinds,
     time: Spent,
@@ -108,11 +147,78 @@ impl Tally {
     }
 }
 
+impl Price {
+    fn of(nodes: &Usage, wallets: &Usage, payments: f64) -> Self {
+        let Traffic { totals: sent, kinds, .. } = nodes.plus(wallets).sent;
+        Self {
+            messages: ratio(sent.messages as f64, payments),
+            datagrams: ratio(sent.datagrams as f64, payments),
+            bytes: ratio(sent.bytes as f64, payments),
+            fsyncs: ratio(sent.fsyncs as f64, payments),
+            disk_bytes: ratio(sent.added_bytes as f64 - sent.freed_bytes as f64, payments),
+            node_turns: ratio(sent.turns as f64, payments),
+            key_agreements: ratio(sent.agreements as f64, payments),
+            messages_by_kind: shares(kinds, payments),
+            node_cpu_us: ratio(nodes.cpu.as_micros() as f64, payments),
+            wallet_cpu_us: ratio(wallets.cpu.as_micros() as f64, payments),
+        }
+    }
+}
+
+impl Wait {
+    fn of(payment: &Payment, progress: &Progress, wait: Duration) -> Self {
+        Self {
+            id: payment.id.to_string(),
+            at_s: payment.at.as_secs_f64(),
+            from: payment.from,
+            to: payment.to[0].0,
+            ms: wait.as_millis(),
+            steps_ms: steps(progress).map(|all| all.map(|it| it.as_millis())),
+        }
+    }
+}
+
+impl Evicted {
+    fn of(evictions: &[Eviction], start: Time) -> Self {
+        let mut by_ground = Kinds::new();
+        for ground in evictions.iter().flat_map(|it| &it.grounds) {
+            *by_ground.entry(ground.clone()).or_default() += 1;
+        }
+        let timed = |it: &Eviction| ((Time(it.at_us) - start).as_secs(), it.clone());
+        let first = evictions.iter().take(EVICTIONS_SHOWN).map(timed).collect();
+        Self { count: evictions.len(), by_ground, first }
+    }
+}
+
+/// When payments fell due and when they became final, each in order.
+struct Backlog {
+    due: Vec<Time>,
+    finished: Vec<Time>,
+}
+
+impl Backlog {
+    fn of(payments: impl Iterator<Item = (Time, Time)>) -> Self {
+        let (mut due, mut finished): (Vec<_>, Vec<_>) = payments.unzip();
+        due.sort_unstable();
+        finished.sort_unstable();
+        Self { due, finished }
+    }
+
+    fn clears_after(&self, from: Time) -> Duration {
+        let is_clear = |at: &Time| {
+            self.due.partition_point(|it| *it + CLEAR <= *at)
+                <= self.finished.partition_point(|it| it <= at)
+        };
+        let later = self.finished.iter().copied().filter(|at| *at > from);
+        [from].into_iter().chain(later).find(is_clear).unwrap_or(from) - from
+    }
+}
+
 impl Course {
     /// The first mark is from before the trace and the last from after it. Each of the rest begins a stage.
     pub fn of(game: &Game, marks: &[Mark], series: Vec<Flow>, faults: &[Blow]) -> Self {
         let (trace, score, last) = (&game.trace, game.score(), marks.len() - 1);
-        let wallets = game.wallet_usage();
+        let (wallets, evictions) = (threads::totals(game), game.fleet.evictions());
         let used = |first: usize, last: usize| {
             (marks[last].nodes.since(&marks[first].nodes), wallets[last].since(&wallets[first]))
         };
@@ -125,19 +231,7 @@ impl Course {
         let price = |first: usize, last: usize| {
             let (nodes, wallets) = used(first, last);
             let payments = (marks[last].tally.finished - marks[first].tally.finished) as f64;
-            let Traffic { totals: sent, kinds, .. } = nodes.plus(&wallets).sent;
-            Price {
-                messages: ratio(sent.messages as f64, payments),
-                datagrams: ratio(sent.datagrams as f64, payments),
-                bytes: ratio(sent.bytes as f64, payments),
-                fsyncs: ratio(sent.fsyncs as f64, payments),
-                disk_bytes: ratio(sent.added_bytes as f64 - sent.freed_bytes as f64, payments),
-                node_turns: ratio(sent.turns as f64, payments),
-                key_agreements: ratio(sent.agreements as f64, payments),
-                messages_by_kind: shares(kinds, payments),
-                node_cpu_us: ratio(nodes.cpu.as_micros() as f64, payments),
-                wallet_cpu_us: ratio(wallets.cpu.as_micros() as f64, payments),
-            }
+            Price::of(&nodes, &wallets, payments)
         };
         let roster_events = |first: usize, last: usize| {
             let causes = marks[last].nodes.since(&marks[first].nodes).sent.causes;
@@ -151,11 +245,25 @@ impl Course {
             offered.partition_point(|it| begun.get(stage).is_none_or(|(at, _)| it.at < *at))
         };
         let breaches = game.breaches.lock().expect("no holder panics");
+        let wait = |index| score.final_wait(trace, index).unwrap_or(never);
+        let is_within = |it: &usize| wait(*it) <= SLOW || !breaches.touch(game, &score, *it);
+        let staged = Vec::from_iter((first_payment(0)..score.payments.len()).filter(is_within));
+        let backlog = Backlog::of(staged.iter().filter_map(|&index| {
+            let due = score.payments[index].due? + trace.payments[index].claim_after;
+            Some((due, due + wait(index)))
+        }));
         let stage = |mark: usize| {
             let payments = first_payment(mark - 1)..first_payment(mark);
-            let wait = |index| score.final_wait(trace, index).unwrap_or(never);
-            let is_within = |it: &usize| wait(*it) <= SLOW || !breaches.touch(game, &score, *it);
-            let within = Vec::from_iter(payments.clone().filter(is_within));
+            let place = |index: usize| staged.partition_point(|it| *it < index);
+            let mut within = staged[place(payments.start)..place(payments.end)].to_vec();
+            within.sort_by_cached_key(|index| Reverse(wait(*index)));
+            let describe =
+                |it: &usize| Wait::of(&trace.payments[*it], &score.payments[*it], wait(*it));
+            let longest = within.iter().take(LONGEST_SHOWN).map(describe).collect();
+            let begins = |stage: usize| trace.stages.get(stage).map(|(at, _)| game.start + *at);
+            let last_due = game.start + trace.payments.last().map(|it| it.at).unwrap_or_default();
+            let span = begins(mark - 1).unwrap_or(last_due)..begins(mark).unwrap_or(last_due);
+            let measured = marks[mark].tally.at..marks[mark + 1].tally.at;
             let others = within.iter().filter(|it| !suspects.is_to_top_shop(&trace.payments[**it]));
             let final_ms_without_top_shop = Percentiles::of(others.copied().map(wait).collect());
             let within = Vec::from_iter(within.into_iter().map(wait));
@@ -164,6 +272,22 @@ impl Course {
                 slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
                 final_ms_within_premise: Percentiles::of(within),
                 final_ms_without_top_shop,
+                longest,
+                clears_after_s: ratio(backlog.clears_after(span.end).as_secs_f64(), 1.0),
+                cells: Survey::of(game).during(span),
+                cued_late_ms: Percentiles::of(
+                    score.payments[payments.clone()].iter().map(|it| it.cued_late).collect(),
+                ),
+                threads: threads::worst(
+                    game,
+                    &score,
+                    payments.clone(),
+                    (mark, measured.end - measured.start),
+                ),
+                running_evicted: evictions
+                    .iter()
+                    .filter(|it| measured.contains(&Time(it.at_us)))
+                    .count(),
                 time: time(mark, mark + 1, payments.clone()),
                 name: trace.stages[mark - 1].1.clone(),
                 flow: marks[mark + 1].tally.flow_since(
@@ -176,6 +300,7 @@ impl Course {
             }
         };
         Self {
+            running_evicted: Evicted::of(&evictions, game.start),
             per_payment: price(0, last),
             roster_events: roster_events(0, last),
             time: time(0, last, 0..score.payments.len()),
@@ -184,5 +309,22 @@ impl Course {
             stalls: std::mem::take(&mut game.stalls.lock().expect("no holder panics")),
             series,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_has_cleared_once_it_is_down_to_the_last_second() {
+        // Two a second fall due for 10 s and then one, and three are served in two seconds.
+        let due_ms = (0..20).map(|it| it * 500).chain((10..60).map(|it| it * 1000));
+        let served = |(place, due_ms): (u64, u64)| {
+            (Time(due_ms * 1000), Time(due_ms.max(place * 2000 / 3) * 1000 + 100_000))
+        };
+        let backlog = Backlog::of((0..).zip(due_ms).map(served));
+        let clears_ms = |second: u64| backlog.clears_after(Time(second * 1_000_000)).as_millis();
+        assert_eq!([10, 30].map(clears_ms), [6766, 0]);
     }
 }

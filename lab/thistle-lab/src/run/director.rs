@@ -14,6 +14,7 @@ use thistle_protocol::Time;
 use thistle_runtime::now;
 
 use super::{
+    cells::Survey,
     conductor::LINGER,
     course::{Flow, Mark, Tally},
     game::{Game, POLL_PERIOD},
@@ -180,6 +181,7 @@ impl<'a> Director<'a> {
         );
         self.blows.push(Blow { at_s: seconds, kind, is_site, nodes: count, groups_beyond_premise });
         game.breaches.lock().expect("no holder panics").add(game.fleet.roster(), &broken_groups);
+        self.note_breaches();
         if count < wanted {
             game.note(format!(
                 "{kind:?} at {seconds:.1} s struck {count} nodes, not {wanted}: no more qualified"
@@ -223,7 +225,18 @@ impl<'a> Director<'a> {
                 self.next_progress = now() + PROGRESS_PERIOD;
                 game.fleet.forget_recovered_groups();
                 self.show_progress();
+                self.note_breaches();
             }
+        }
+    }
+
+    /// Evictions draw further faulty members into groups, long after the fault.
+    fn note_breaches(&self) {
+        let game = self.game;
+        if game.trace.provider.is_some() {
+            let (share, addresses) = game.fleet.cells_beyond_premise();
+            Survey::of(game).beyond_premise.push((now(), share));
+            game.breaches.lock().expect("no holder panics").add(game.fleet.roster(), &addresses);
         }
     }
 

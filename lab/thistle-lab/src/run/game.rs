@@ -16,6 +16,7 @@ use thistle_protocol::Time;
 
 use super::{
     cast::Cast,
+    cells::Survey,
     saved::Saved,
     score::Score,
     stalls::{Breaches, Stall},
@@ -47,8 +48,9 @@ pub struct Game {
     pub backlog_limit: usize,
     /// That has happened.
     pub is_cut_short: AtomicBool,
-    /// What all threads of wallets had used at each mark.
-    pub wallet_usage: Mutex<Vec<Usage>>,
+    /// What each thread of wallets had used at each mark.
+    pub wallet_usage: Mutex<BTreeMap<usize, Vec<Usage>>>,
+    pub cells: Mutex<Survey>,
     pub stalls: Mutex<Vec<Stall>>,
     pub breaches: Mutex<Breaches>,
     /// When the network last healed. None while it has not.
@@ -66,7 +68,7 @@ impl Game {
         self.score.lock().expect("no holder panics")
     }
 
-    pub fn wallet_usage(&self) -> MutexGuard<'_, Vec<Usage>> {
+    pub fn wallet_usage(&self) -> MutexGuard<'_, BTreeMap<usize, Vec<Usage>>> {
         self.wallet_usage.lock().expect("no holder panics")
     }
 

@@ -3,6 +3,7 @@
 mod audit;
 mod bystanders;
 mod cast;
+mod cells;
 mod cheat;
 mod conductor;
 mod course;
@@ -16,6 +17,7 @@ mod saved;
 mod score;
 mod scribe;
 mod stalls;
+mod threads;
 mod time;
 mod troupe;
 mod witness;
@@ -79,8 +81,8 @@ pub struct Args {
     /// Let faults other than `lie` strike more than f members of a group.
     #[arg(long)]
     beyond_premise: bool,
-    /// For timing only: draw victims at random, which is easier on the network than f to a group.
-    #[arg(long, conflicts_with = "audit")]
+    /// Draw victims at random, which is easier on the network than f to a group.
+    #[arg(long)]
     scattered: bool,
     /// Make nodes join and retire at once, without waiting their turn.
     #[arg(long)]
@@ -115,6 +117,9 @@ pub struct Args {
     /// Run the wallets at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
     #[arg(long = "wallet-site", value_name = "SITES", value_parser = addresses)]
     wallet_sites: Vec<Addresses>,
+    /// Give each of the busiest wallets one of these sites to itself, in turn: HOST:PORT,... or @FILE.
+    #[arg(long = "busy-site", value_name = "SITES", value_parser = addresses, requires = "wallet_sites")]
+    busy_sites: Vec<Addresses>,
     /// Let payers begin with genesis coins, which have no parents to check. The run then starts sooner, and
     /// its figures are too good.
     #[arg(long)]
@@ -191,8 +196,10 @@ pub fn run(args: &Args) -> Result<Report> {
     );
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map_or((cores / 2).clamp(2, 16), usize::from);
+    ensure!(!args.provider || machines > 0, "a provider needs a trace that strikes machines");
+    let shared_threads = threads * args.wallet_sites.concat().len().max(1);
     let (cast, mut outputs) =
-        cast::cast(&trace, args.seed, threads * args.wallet_sites.concat().len().max(1))?;
+        cast::cast(&trace, args.seed, shared_threads, args.busy_sites.concat().len())?;
     outputs.extend((0..trace.floods.len()).map(flood::funds));
     let real = args.real_wallets.then(|| RealWallets::plan(args, &mut outputs)).transpose()?;
     let flood_cores = if trace.floods.is_empty() { None } else { flood::reserve_cores()? };
@@ -215,7 +222,7 @@ pub fn run(args: &Args) -> Result<Report> {
         sites: args.sites.concat(),
         machines: shared.into(),
         doomed_sites: machines,
-        has_provider: args.provider,
+        provider: trace.provider.clone().unwrap_or(0..if args.provider { machines } else { 0 }),
         token: crate::site::token(),
         ..Plan::new(nodes, outputs)
     };
@@ -266,7 +273,9 @@ fn play(
     flood_cores: Option<CpuSet>,
 ) -> Result<(Figures, Course, Option<thistle_bench::real::Report>)> {
     let (sender, tidings) = mpsc::channel();
-    let troupe = Troupe::start(fleet, &args.wallet_sites.concat(), threads, &sender)?;
+    let shared = args.wallet_sites.concat().into_iter().map(|site| (site, threads));
+    let sites = shared.chain(args.busy_sites.concat().into_iter().map(|site| (site, 1)));
+    let troupe = Troupe::start(fleet, &Vec::from_iter(sites), threads, &sender)?;
     let opened = if args.genesis_coins {
         HashSet::new()
     } else {
@@ -295,6 +304,7 @@ fn play(
         is_cut_short: false.into(),
         wallet_usage: Mutex::default(),
         stalls: Mutex::default(),
+        cells: Mutex::default(),
         breaches: Mutex::default(),
         healed: Mutex::new(Some(now())),
         is_ending: false.into(),
@@ -316,6 +326,8 @@ fn play(
         .map(|(index, keys)| spawn(&game, move |game| flood::pour(&game, index, keys, flood_cores)))
         .collect();
 
+    let survey = game.trace.provider.is_some().then(|| spawn(&game, cells::survey));
+
     let real = real.map(|real| spawn(&game, move |game| real.play(&game)));
 
     let mut director = Director::new(&game, args.beyond_premise, before);
@@ -326,10 +338,10 @@ fn play(
     order_checks(&game, args.check_s.map(|seconds| Duration::from_secs(seconds.into())));
     let audit = if args.audit { audit::audit(&game, &args.directory())? } else { None };
     join(conductor)?;
-    witnesses.into_iter().chain(floods).try_for_each(join)?;
+    witnesses.into_iter().chain(floods).chain(survey).try_for_each(join)?;
     report::record_payments(&game);
     let Director { blows, marks, series, .. } = director;
-    let (last, wallets) = (marks.len() - 1, game.wallet_usage().clone());
+    let (last, wallets) = (marks.len() - 1, threads::totals(&game));
     let costs = Costs {
         end: marks[last].tally.at,
         spends: marks[last].tally.spends - marks[0].tally.spends,

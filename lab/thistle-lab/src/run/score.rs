@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
+    collections::{BinaryHeap, HashMap, HashSet},
     time::Duration,
 };
 
@@ -18,6 +18,8 @@ use thistle_lab::trace::{Trace, Transfer};
 #[derive(Clone, Default)]
 pub struct Progress {
     pub due: Option<Time>,
+    /// How long after that the run told the payer's thread.
+    pub cued_late: Duration,
     /// When the payer held certificates for all its spends.
     pub saved: Option<Time>,
     pub finished: Option<Time>,
@@ -52,6 +54,8 @@ pub struct Score {
     pub cold_verifications: Vec<Duration>,
     pub wallets_checked: usize,
     pub wallets_synced: usize,
+    /// Those that ended with coins in a stalled cell.
+    pub frozen_wallets: HashSet<u32>,
     pub spends_reread: usize,
     /// Threads whose phones are all closed for good.
     pub threads_put_away: usize,
@@ -77,6 +81,7 @@ impl Score {
             cold_verifications: Vec::new(),
             wallets_checked: 0,
             wallets_synced: 0,
+            frozen_wallets: HashSet::new(),
             spends_reread: 0,
             threads_put_away: 0,
             cheats_paid: vec![false; trace.double_spends.len()],

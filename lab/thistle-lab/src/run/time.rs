@@ -7,6 +7,7 @@ use thistle_fleet::{Machines, Percentiles, Ticks, Usage};
 use thistle_lab::trace::{Payment, Trace};
 
 use super::{
+    cast::commonest,
     report::{Blow, is_in_aftermath, ratio},
     score::{Progress, Score},
 };
@@ -70,12 +71,8 @@ pub struct Suspects<'a> {
 
 impl<'a> Suspects<'a> {
     pub fn of(trace: &Trace, faults: &'a [Blow]) -> Self {
-        let commonest = |wallet: fn(&Payment) -> u32| {
-            let mut counts = BTreeMap::<u32, usize>::new();
-            trace.payments.iter().for_each(|it| *counts.entry(wallet(it)).or_default() += 1);
-            counts.into_iter().max_by_key(|(_, count)| *count).map(|(wallet, _)| wallet)
-        };
-        Self { faults, top_shop: commonest(|it| it.to[0].0), top_payer: commonest(|it| it.from) }
+        let top_shop = commonest(trace, |it| it.to[0].0);
+        Self { faults, top_shop, top_payer: commonest(trace, |it| it.from) }
     }
 
     pub fn is_to_top_shop(&self, payment: &Payment) -> bool {
@@ -145,7 +142,7 @@ impl Slowest {
 }
 
 /// They add up to the payment's wait, even if a recipient knew of it before its payer.
-fn steps(progress: &Progress) -> Option<[Duration; STEPS.len()]> {
+pub fn steps(progress: &Progress) -> Option<[Duration; STEPS.len()]> {
     let (at, due, finished) = (progress.milestones?, progress.due?.0, progress.finished?.0);
     let mut start = due;
     Some([at.ordered_us, at.signed_us, at.written_us, finished].map(|end| {
@@ -190,7 +187,7 @@ impl Cores {
 }
 
 /// To two decimals, since a node is mostly asleep.
-fn percent(part: f64, whole: f64) -> Option<f64> {
+pub fn percent(part: f64, whole: f64) -> Option<f64> {
     (whole > 0.0).then(|| (part / whole * 1e4).round() / 100.0)
 }
 

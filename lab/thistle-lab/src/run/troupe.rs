@@ -13,15 +13,15 @@ use crate::wallets::{
 
 pub enum Troupe {
     Here(Vec<UnboundedSender<Cue>>),
-    /// With so many threads at each.
-    Elsewhere(Vec<WalletSite>, usize),
+    /// With each thread's site, and its number there.
+    Elsewhere(Vec<(SocketAddr, WalletSite)>, Vec<(usize, usize)>),
 }
 
 impl Troupe {
-    /// Starts `threads` at each site, or here if there is none.
+    /// Starts so many threads at each site, or `threads` here if there is none.
     pub fn start(
         fleet: &Fleet,
-        sites: &[SocketAddr],
+        sites: &[(SocketAddr, usize)],
         threads: usize,
         tidings: &Sender<Tidings>,
     ) -> Result<Self> {
@@ -41,27 +41,28 @@ impl Troupe {
             };
             return Ok(Self::Here((0..threads as u64).map(start).collect()));
         }
-        let connect = |(site, first_label): (&SocketAddr, u64)| {
-            WalletSite::connect(
-                *site,
-                &crate::site::token(),
-                fleet,
-                first_label,
-                threads,
-                tidings.clone(),
-            )
-            .with_context(|| format!("wallet site {site}"))
-        };
-        Ok(Self::Elsewhere(
-            sites.iter().zip((0..).step_by(threads)).map(connect).collect::<Result<_>>()?,
-            threads,
-        ))
+        let (mut links, mut places, token) = (Vec::new(), Vec::new(), crate::site::token());
+        for &(site, threads) in sites {
+            let first_label = places.len() as u64;
+            let link =
+                WalletSite::connect(site, &token, fleet, first_label, threads, tidings.clone());
+            places.extend((0..threads).map(|thread| (links.len(), thread)));
+            links.push((site, link.with_context(|| format!("wallet site {site}"))?));
+        }
+        Ok(Self::Elsewhere(links, places))
+    }
+
+    pub fn site_of(&self, thread: usize) -> Option<SocketAddr> {
+        match self {
+            Self::Here(_) => None,
+            Self::Elsewhere(sites, places) => Some(sites[places[thread].0].0),
+        }
     }
 
     pub fn threads(&self) -> usize {
         match self {
             Self::Here(threads) => threads.len(),
-            Self::Elsewhere(sites, threads) => sites.len() * threads,
+            Self::Elsewhere(_, places) => places.len(),
         }
     }
 
@@ -69,7 +70,10 @@ impl Troupe {
     pub fn cue(&self, thread: usize, cue: Cue) {
         match self {
             Self::Here(threads) => _ = threads[thread].unbounded_send(cue),
-            Self::Elsewhere(sites, threads) => sites[thread / threads].cue(thread % threads, cue),
+            Self::Elsewhere(sites, places) => {
+                let (site, thread) = places[thread];
+                sites[site].1.cue(thread, cue);
+            }
         }
     }
 
@@ -80,7 +84,7 @@ impl Troupe {
     /// Threads in this process share the fleet's own conditions.
     pub fn set_conditions(&self, conditions: &Conditions) {
         if let Self::Elsewhere(sites, _) = self {
-            sites.iter().for_each(|site| site.set_conditions(conditions.clone()));
+            sites.iter().for_each(|(_, site)| site.set_conditions(conditions.clone()));
         }
     }
 }

@@ -74,6 +74,8 @@ pub enum Line {
         fraction: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         machines: Option<u16>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        provider: Option<bool>,
         #[serde(flatten)]
         unknown: Unknown,
     },

@@ -218,12 +218,20 @@ impl Generator {
 
     /// Destroys one machine, `percent` of the way through the load.
     pub fn destroy_machine(&mut self, percent: u64) {
-        self.destroy_machine_at(self.length_ms * percent / 100);
+        self.destroy_machines_at(self.length_ms * percent / 100, 1);
     }
 
-    /// Destroys one machine at a given time.
-    pub fn destroy_machine_at(&mut self, at_ms: u64) {
-        self.strike(at_ms, FaultKind::Leave, None, Some(1));
+    /// Destroys so many machines at a given time.
+    pub fn destroy_machines_at(&mut self, at_ms: u64, machines: u16) {
+        self.strike(at_ms, FaultKind::Leave, None, Some(machines));
+    }
+
+    /// The same, for machines that the nodes know to be one provider's.
+    pub fn destroy_provider_at(&mut self, at_ms: u64, machines: u16) {
+        self.destroy_machines_at(at_ms, machines);
+        if let Some((_, Line::Fault { provider, .. })) = self.lines.last_mut() {
+            *provider = Some(true);
+        }
     }
 
     fn strike(
@@ -233,9 +241,9 @@ impl Generator {
         fraction: Option<f64>,
         machines: Option<u16>,
     ) {
-        let unknown = Unknown::new();
-        self.lines
-            .push((at_ms, Line::Fault { at_ms: at_ms.into(), kind, fraction, machines, unknown }));
+        let (provider, unknown) = (None, Unknown::new());
+        let line = Line::Fault { at_ms: at_ms.into(), kind, fraction, machines, provider, unknown };
+        self.lines.push((at_ms, line));
     }
 
     /// Begins a part that is reported apart.

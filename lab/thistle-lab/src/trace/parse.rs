@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io::{BufRead, Read},
+    ops::Range,
     time::Duration,
 };
 
@@ -36,6 +37,8 @@ pub struct Trace {
     pub payments: Vec<Payment>,
     pub double_spends: Vec<DoubleSpend>,
     pub faults: Vec<Action>,
+    /// Which of the machines that the faults strike, in turn, are one provider's.
+    pub provider: Option<Range<usize>>,
     pub floods: Vec<Flood>,
     /// When each part that is reported apart begins, and its name.
     pub stages: Vec<(Duration, String)>,
@@ -154,6 +157,7 @@ impl Parser {
             payments: Vec::new(),
             double_spends: Vec::new(),
             faults: Vec::new(),
+            provider: None,
             floods: Vec::new(),
             stages: Vec::new(),
             unknown_fields: unknown.into_keys().collect(),
@@ -201,8 +205,16 @@ impl Parser {
                 let gap = duration("gap_ms", gap_ms.as_ref())?;
                 self.trace.double_spends.push(DoubleSpend { id, at, from, to, gap });
             }
-            Line::Fault { at_ms, kind, fraction, machines, .. } => {
+            Line::Fault { at_ms, kind, fraction, machines, provider, .. } => {
                 let (at, machines) = (self.advance_to(&at_ms)?, machines.unwrap_or_default());
+                if provider == Some(true) {
+                    ensure!(machines > 0, "a provider needs `machines`");
+                    ensure!(self.trace.provider.is_none(), "a trace may have only one provider");
+                    let destroyed =
+                        self.trace.faults.iter().filter(|it| it.kind == FaultKind::Leave);
+                    let first = destroyed.map(|it| it.machines).sum();
+                    self.trace.provider = Some(first..first + usize::from(machines));
+                }
                 self.trace.faults.push(action(at, kind, fraction, machines.into())?);
             }
             Line::Stage { at_ms, name, .. } => {

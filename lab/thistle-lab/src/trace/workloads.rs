@@ -39,6 +39,23 @@ pub struct Args {
     /// Wallets in genesis. [default: 10000, or 3000000 for collective and target]
     #[arg(long, value_parser = value_parser!(u32).range(i64::from(MIN_WALLETS)..=3_000_000))]
     wallets: Option<u32>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Options of `trace target`.
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "For target")]
+struct Target {
+    /// How many of the fleet's machines make the one that is lost. [default: 1]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    lost_machines: Option<u16>,
+    /// Add a last stage, which begins with the loss of a provider with so many machines.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    provider_machines: Option<u16>,
+    /// The seconds of each stage: RAMP,CALM,LOSS,BURST,AFTER, and then PROVIDER if there is one.
+    #[arg(long, value_delimiter = ',', conflicts_with = "seconds", value_parser = value_parser!(u64).range(1..=3600))]
+    stages_s: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -119,13 +136,13 @@ impl Workload {
         }
     }
 
-    fn add_load(self, trace: &mut Generator, rate: u64) {
+    fn add_load(self, trace: &mut Generator, rate: u64, options: &Target) {
         let (length_ms, per_second) = (trace.length_ms, rate as f64);
         match self {
             Self::Chain => return trace.chain(rate * length_ms / 1000),
             Self::Phones => return trace.phones(per_second),
             Self::Collective => return collective(trace, rate),
-            Self::Target => return target(trace, rate),
+            Self::Target => return target(trace, rate, options),
             Self::Shops => {
                 // People are the recipients of 45% of the payments.
                 let cold_share = 0.05 / 0.45;
@@ -272,28 +289,44 @@ fn collective(trace: &mut Generator, rate: u64) {
     trace.double_spends(500);
 }
 
-/// The trace's length is that of the calm and the loss together.
-fn target(trace: &mut Generator, rate: u64) {
-    let (part_ms, mut at_ms) = (trace.length_ms / 30, 0);
-    for (name, percent, parts) in [
-        ("ramp", 50, 1),
-        ("calm", 100, 15),
-        ("loss", 100, 15),
-        ("burst", 200, 3),
-        ("after", 100, 3),
-    ] {
-        let (per_second, until_ms) =
-            (rate as f64 * f64::from(percent) / 100.0, at_ms + part_ms * parts);
-        trace.stage(at_ms, name.to_owned());
-        trace.sale(per_second, at_ms..until_ms, 0.01);
-        at_ms = until_ms;
+/// The name of each stage, its load in percent, and its length in thirtieths of the trace's.
+const TARGET_STAGES: [(&str, u32, u64); 6] = [
+    ("ramp", 50, 1),
+    ("calm", 100, 15),
+    ("loss", 100, 15),
+    ("burst", 200, 3),
+    ("after", 100, 3),
+    ("provider", 100, 12),
+];
+
+impl Target {
+    fn stages(&self) -> &'static [(&'static str, u32, u64)] {
+        &TARGET_STAGES[..TARGET_STAGES.len() - usize::from(self.provider_machines.is_none())]
     }
+}
+
+/// The trace's length is that of the calm and the loss together.
+fn target(trace: &mut Generator, rate: u64, options: &Target) {
+    let (part_ms, mut at_ms, mut starts_ms) = (trace.length_ms / 30, 0, Vec::new());
+    for (stage, &(name, percent, parts)) in options.stages().iter().enumerate() {
+        let length_ms = options.stages_s.get(stage).map_or(part_ms * parts, |it| it * 1000);
+        trace.stage(at_ms, name.to_owned());
+        trace.sale(rate as f64 * f64::from(percent) / 100.0, at_ms..at_ms + length_ms, 0.01);
+        starts_ms.push(at_ms);
+        at_ms += length_ms;
+    }
+    let [_, calm_ms, loss_ms, burst_ms, ..] = starts_ms[..] else {
+        unreachable!("there are at least five stages")
+    };
     // Churn stops before the burst, or the run would end with a wait for an eviction.
-    trace.length_ms = part_ms * 31;
+    trace.length_ms = burst_ms;
     trace.churn(0.03 / 120.0, 30_000);
     trace.length_ms = at_ms;
-    trace.payday(part_ms * 8, (rate as usize * 20 / 3).min(40_000));
-    trace.destroy_machine_at(part_ms * 16);
+    trace.payday(calm_ms + (loss_ms - calm_ms) * 7 / 15, (rate as usize * 20 / 3).min(40_000));
+    trace.destroy_machines_at(loss_ms, options.lost_machines.unwrap_or(1));
+    if let Some((machines, at_ms)) = options.provider_machines.zip(starts_ms.last()) {
+        trace.destroy_provider_at(*at_ms, machines);
+    }
     trace.chain(at_ms / 2000);
     trace.double_spends(500);
 }
@@ -306,11 +339,20 @@ pub fn run(args: &Args, output: impl Write) -> Result<()> {
         !matches!(args.name, Workload::Phones) || rate * seconds <= MAX_PHONE_PAYMENTS,
         "for phones, --rate times --seconds may be at most {MAX_PHONE_PAYMENTS}"
     );
+    let (target, stages) = (&args.target, args.target.stages().len());
+    ensure!(
+        matches!(args.name, Workload::Target) || *target == Target::default(),
+        "--lost-machines, --provider-machines and --stages-s are only for target"
+    );
+    ensure!(
+        [0, stages].contains(&target.stages_s.len()),
+        "--stages-s needs {stages} numbers, one for each stage"
+    );
     let is_collective = matches!(args.name, Workload::Collective | Workload::Target);
     let wallets = args.wallets.unwrap_or(if is_collective { 3_000_000 } else { 10_000 });
     let towns = if is_collective { wallets.div_ceil(WALLETS_PER_TOWN) } else { 1 };
     let mut trace = Generator::new(args.seed, wallets, towns, seconds);
-    args.name.add_load(&mut trace, rate);
+    args.name.add_load(&mut trace, rate, target);
     args.name.add_faults(&mut trace);
     let mut output = BufWriter::new(output);
     for line in trace.finish() {
@@ -327,7 +369,14 @@ mod tests {
     fn print(name: Workload, seed: u64) -> Vec<u8> {
         let mut output = Vec::new();
         run(
-            &Args { name, seed, rate: Some(100), seconds: Some(20), wallets: Some(1000) },
+            &Args {
+                name,
+                seed,
+                rate: Some(100),
+                seconds: Some(20),
+                wallets: Some(1000),
+                target: Target::default(),
+            },
             &mut output,
         )
         .unwrap();
@@ -361,6 +410,25 @@ mod tests {
             assert!((5800..6200).contains(&to_shop), "{to_shop}");
             assert!((900..1100).contains(&from_payer), "{from_payer}");
         }
+    }
+
+    #[test]
+    fn the_target_can_end_with_a_lost_provider_whose_machines_are_not_the_lost_ones() {
+        let print = |name, stages_s: &[u64]| {
+            let (lost_machines, provider_machines) = (Some(2), Some(32));
+            let target = Target { lost_machines, provider_machines, stages_s: stages_s.to_vec() };
+            let args =
+                Args { name, seed: 1, rate: Some(9), seconds: None, wallets: Some(999), target };
+            let mut output = Vec::new();
+            run(&args, &mut output).and_then(|()| Trace::read(&output[..]))
+        };
+        let trace = print(Workload::Target, &[1, 2, 3, 4, 5, 6]).unwrap();
+        let starts = Vec::from_iter(trace.stages.iter().map(|(at, _)| at.as_secs()));
+        let losses = trace.faults.iter().filter(|it| it.machines > 0);
+        let losses = Vec::from_iter(losses.map(|it| (it.at.as_secs(), it.machines)));
+        assert_eq!(starts, [0, 1, 3, 6, 10, 15]);
+        assert_eq!((losses, trace.provider), (vec![(3, 2), (15, 32)], Some(2..34)));
+        assert!(print(Workload::Target, &[1; 5]).is_err() && print(Workload::Calm, &[]).is_err());
     }
 
     #[test]

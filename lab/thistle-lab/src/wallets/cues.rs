@@ -129,6 +129,7 @@ pub enum Tidings {
         wallet: u32,
         spendable: u64,
         pending: u64,
+        frozen: u64,
     },
     Unreadable(OneTimeKey),
     /// How many of the last checks were made.
@@ -138,7 +139,7 @@ pub enum Tidings {
     },
     /// For the report's notes.
     Remark(String),
-    /// What the thread had used at its `Measure` with this number, from 0.
+    /// What the thread with this number had used at a `Measure`.
     Used(usize, Usage),
     /// The thread has ended.
     Ended(Result<(), String>),

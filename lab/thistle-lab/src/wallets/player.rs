@@ -85,12 +85,9 @@ pub fn play(
     let setting = Setting { connect: Arc::new(connect), label, clock, tidings: tidings.clone() };
     setting.end(unless_it_panics(|| {
         let (mut driver, mut host, player) = setting.player()?;
-        for number in 0.. {
-            if driver.block_on(&mut host, player.obey(&mut cues))??.is_break() {
-                break;
-            }
+        while driver.block_on(&mut host, player.obey(&mut cues))??.is_continue() {
             let usage = Usage::of_thread(&driver).plus(&player.phones.used());
-            player.tell(Tidings::Used(number, usage));
+            player.tell(Tidings::Used(label as usize, usage));
         }
         Ok(())
     }));
@@ -393,15 +390,13 @@ impl Player {
                 self.tell(Tidings::Remark("a wallet could not finish its last sync".to_owned()));
             }
             let balance = wallet.balance();
-            if has_begun.get() && balance.frozen != Amount::ZERO {
-                let frozen = balance.frozen.0;
-                self.tell(Tidings::Remark(format!("wallet {number} ended with {frozen} frozen")));
-            }
+            // One that had no time to sync still goes by an old list of stalled cells.
+            let frozen = if has_begun.get() { balance.frozen.0 } else { 0 };
             self.tell(Tidings::Balance {
                 wallet: number,
-                // One that had no time to sync still goes by an old list of stalled cells.
-                spendable: balance.spendable.0 + if has_begun.get() { 0 } else { balance.frozen.0 },
+                spendable: balance.spendable.0 + balance.frozen.0 - frozen,
                 pending: balance.pending.0,
+                frozen,
             });
             wallet.close();
         };

@@ -1,0 +1,59 @@
+"""Prints the target's table from what `thistle-lab run` wrote: its report, or its log's `unchecked` line."""
+
+import json
+import sys
+from typing import Any
+
+
+def read(path: str) -> dict[str, Any]:
+    with open(path) as file:
+        line = [it for it in file if it.startswith("{") or "unchecked: " in it][-1]
+    if line.startswith("{"):
+        return dict(json.loads(line))
+    figures, course, _ = json.loads(line.split("unchecked: ", 1)[1])
+    return {**figures, **course}
+
+
+def row(stage: dict[str, Any]) -> list[Any]:
+    waits, within = stage["final_ms"] or {}, stage["final_ms_within_premise"] or {}
+    nodes, cells = stage["time"]["nodes"], stage.get("cells", {})
+    return [
+        stage["name"],
+        stage["final_per_s"],
+        *(round(waits.get(rank, 0)) for rank in ("p50", "p99", "p999")),
+        *(round(within.get(rank, 0)) for rank in ("p99", "max")),
+        cells.get("beyond_premise_max"),
+        cells.get("stalled"),
+        stage["clears_after_s"],
+        stage["running_evicted"],
+        round((nodes["user"] or 0) + (nodes["kernel"] or 0), 2),
+        nodes["machines"]["busy"][0],
+        stage["per_payment"]["messages"],
+        round((stage["threads"][0]["late_ms"] or {}).get("p99", 0)),
+    ]
+
+
+def main() -> None:
+    report = read(sys.argv[1])
+    names = (
+        "Stage,Final a second,p50,p99,p99.9,p99 within the premise,Longest within it,"
+        "Cells beyond it %,Cells stalled %,Backlog clears s,Running nodes evicted,"
+        "A node's core %,Median machine %,Messages,Latest thread's p99"
+    ).split(",")
+    for cells in [names, ["---"] * len(names), *map(row, report["stages"])]:
+        print("|", " | ".join(map(str, cells)), "|")
+    print()
+    for name in (
+        "violations",
+        "burn_s_max",
+        "repair_s_max",
+        "running_evicted",
+        "node_rss_mib_max",
+        "audit",
+        "notes",
+    ):
+        print(f"{name}: {json.dumps(report.get(name))}")
+
+
+if __name__ == "__main__":
+    main()
