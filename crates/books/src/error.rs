@@ -5,6 +5,9 @@ use thistle_store::StoreError;
 
 use crate::{MAX_ADDRESSES, MAX_ID_BYTES, MAX_RECIPIENTS};
 
+const DESK: &str = "this wallet is a desk, which cannot sign. To pay, add --unsigned, `sign` that plan where the seed \
+    is, and `submit` it here";
+
 /// Why a wallet could not do something. None of these loses money.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WalletError {
@@ -43,6 +46,15 @@ pub enum WalletError {
     /// The wallet holds no spending key.
     #[error("this wallet is watch-only; use the wallet that holds the seed")]
     WatchOnly,
+    /// The wallet is a desk, and this takes the seed.
+    #[error("{DESK}")]
+    Desk,
+    /// The log has been used, and has not moved to the key that desks have.
+    #[error(
+        "this wallet has been online, or is from before release 0.5.0, and does not take desks yet. Run \
+         `desk-key --move` once at a copy that has the seed and the network, and then try again"
+    )]
+    Unmoved,
     /// The store was made with another seed or on another network.
     #[error("this store belongs to another seed or another network; use an empty one")]
     WrongStore,
@@ -201,6 +213,9 @@ pub enum SendError {
          send from the wallet that holds the seed"
     )]
     WatchOnly,
+    /// The wallet is a desk, and the payment has not been signed and submitted.
+    #[error("{DESK}")]
+    Desk,
     /// One of the coins was signed twice, which no wallet does.
     #[error(
         "a coin in this payment is burnt, because other software signed with this wallet's keys. \
@@ -225,6 +240,7 @@ impl SendError {
                 | Self::IdStalled
                 | Self::IdInUse
                 | Self::WatchOnly
+                | Self::Desk
                 | Self::Wallet(_)
         )
     }
@@ -234,6 +250,33 @@ impl From<WalletError> for SendError {
     fn from(error: WalletError) -> Self {
         Self::Wallet(error)
     }
+}
+
+/// Why signed transactions were not taken. After all but the last, they have paid nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// They are not what this wallet's signer writes.
+    #[error("the signed file cannot be used: {0}. It paid nothing")]
+    Invalid(&'static str),
+    /// One of their coins has gone another way, or was never this wallet's.
+    #[error(
+        "the signed file is void, since the wallet no longer has one of its coins. It paid nothing"
+    )]
+    CoinUsed,
+    /// One of their coins lies in a stalled cell, or one of its parents does.
+    #[error(
+        "one of the signed file's coins is frozen in a stalled cell of the network. It paid nothing; \
+         submit it again once that cell has reopened"
+    )]
+    Frozen,
+    /// This id, or this batch of a payout, can no longer be paid as it was planned.
+    #[error(
+        "the signed file is void, since `{0}` has been paid, cancelled or amended. It paid nothing"
+    )]
+    Void(String),
+    /// The outcome is unknown, and a repeat finds it out.
+    #[error(transparent)]
+    Wallet(#[from] WalletError),
 }
 
 impl From<thistle_log::Error> for WalletError {
@@ -247,7 +290,8 @@ impl From<thistle_log::Error> for WalletError {
             Error::Contradicted => Self::Contradicted,
             Error::NewerFormat => Self::NewerFormat,
             Error::Oversized => Self::Oversized,
-            Error::Halted => Self::Closed,
+            Error::Unmoved => Self::Unmoved,
+            Error::Halted | Error::Moved => Self::Closed,
         }
     }
 }

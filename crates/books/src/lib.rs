@@ -46,15 +46,15 @@ mod plan;
 
 pub use books::{
     Attachment, Author, Bookmark, Books, COMPLETED_PREFIX, Completion, End, Fate, INVOICE_PREFIX,
-    Kept, MAX_ADDRESSES, MAX_REFUSED_ORDERS, NameCancel, Open, Past, Placed, Request, StopsHeard,
-    Terms, Trade, Unpaid, completion_by, missing, names_its_request,
+    Kept, MAX_ADDRESSES, MAX_REFUSED_ORDERS, NameCancel, Open, Past, Placed, Presigned, Request,
+    StopsHeard, Terms, Trade, Unpaid, completion_by, missing, names_its_request,
 };
 pub use claim::{Claim, Finding};
-pub use error::{InvalidPayment, SendError, WalletError};
+pub use error::{InvalidPayment, SendError, SubmitError, WalletError};
 pub use event::Event;
-pub use fold::{IdState, Stage, old, payout};
+pub use fold::{IdState, Stage, Tree, old, payout};
 pub use history::{Cause, Direction, Entry, Kind, Posting};
-pub use keyring::{Keyring, Seed, address_of};
+pub use keyring::{DeskKey, Keyring, Power, Seed, address_of};
 pub use order::{Life, Refusal, Remark, Stop, cancel_of, is_derived, is_lookalike};
 pub use payment::{
     Destination, Line, MAX_ID_BYTES, MAX_RECIPIENTS, Order, Payee, Payment, Receipt, Recipient,

@@ -100,13 +100,24 @@ impl Client {
         value: Vec<u8>,
         known: Option<&[u8]>,
     ) -> Result<Result<(), Outbid>, Error> {
-        let work = base_work(value.len());
-        let abridging =
-            Abridging::new(self, known.filter(|it| !it.is_empty() && value.starts_with(it)));
         let (network, key) = (self.network().id(), owner.clone());
         let proposal =
             self.compute(move || Box::new(Proposal::new(network, &key, ballot, value))).await;
-        let owner = owner.public();
+        self.propose_to_register(owner.public(), proposal, last, known).await
+    }
+
+    /// The same for a proposal that `owner` has signed.
+    pub async fn propose_to_register(
+        &self,
+        owner: PublicKey,
+        proposal: Box<Proposal>,
+        last: Ballot,
+        known: Option<&[u8]>,
+    ) -> Result<Result<(), Outbid>, Error> {
+        let Proposal { ballot, ref value, .. } = *proposal;
+        let work = base_work(value.len());
+        let abridging =
+            Abridging::new(self, known.filter(|it| !it.is_empty() && value.starts_with(it)));
         let whole = |nonce| Request::Accept { owner, proposal: proposal.clone(), nonce };
         let request = |nonce| abridging.shorten(whole(nonce));
         let subject = toll_subject(&owner, ballot);

@@ -137,7 +137,7 @@ impl Run<'_> {
             let sight = LOOK_AHEAD.saturating_sub(beyond.count()).max(LOOK_AHEAD / 2);
             for part in left.iter_mut().take(sight) {
                 let Part::Wanted(kind, name, bytes) = *part else { continue };
-                let keys = &self.shared.keys;
+                let keys = &self.keys;
                 let Some(fetch) = self.fetcher.try_fetch(client, keys, name, bytes) else { break };
                 asked += 1;
                 *part = Part::Asked(asked);

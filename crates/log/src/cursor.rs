@@ -5,6 +5,7 @@ use std::io::{Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::format::Mark;
+use crate::moving::Move;
 use crate::text::Text;
 use crate::turns::Bid;
 
@@ -15,6 +16,7 @@ pub struct Cursor {
     pub(crate) folded: Mark,
     pub(crate) last_bid: Option<Bid>,
     pub(crate) guesses: Guesses,
+    pub(crate) moved: Option<Move>,
 }
 
 /// What only saves the next run bytes or time, and may be wrong. Release 0.6.0 kept none.
@@ -36,7 +38,11 @@ impl Cursor {
 impl BorshSerialize for Cursor {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         (self.folded, self.last_bid).serialize(writer)?;
-        if self.guesses == Guesses::default() { Ok(()) } else { self.guesses.serialize(writer) }
+        match self.moved {
+            Some(moved) => (&self.guesses, moved).serialize(writer),
+            None if self.guesses == Guesses::default() => Ok(()),
+            None => self.guesses.serialize(writer),
+        }
     }
 }
 
@@ -45,7 +51,10 @@ impl BorshDeserialize for Cursor {
         let ((folded, last_bid), mut rest) =
             (BorshDeserialize::deserialize_reader(reader)?, Vec::new());
         reader.read_to_end(&mut rest)?;
-        let guesses = if rest.is_empty() { Guesses::default() } else { borsh::from_slice(&rest)? };
-        Ok(Self { folded, last_bid, guesses })
+        let rest = &mut &rest[..];
+        let guesses =
+            if rest.is_empty() { Guesses::default() } else { Guesses::deserialize(rest)? };
+        let moved = if rest.is_empty() { None } else { Some(borsh::from_slice(rest)?) };
+        Ok(Self { folded, last_bid, guesses, moved })
     }
 }

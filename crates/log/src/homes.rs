@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::{Ballot, Client, Outbid, Register};
-use thistle_crypto::SecretKey;
+use thistle_crypto::{SecretKey, Signature};
 use thistle_protocol::pace::{RoundTrip, straggler_due};
+use thistle_protocol::slot::Proposal;
 
 use crate::Error;
-use crate::format::Head;
+use crate::format::{Head, Mark, Page, Stage};
 use crate::keys::{Keys, PLACES, Place, QUORUM};
 use crate::run::alarm;
 use crate::text::Text;
@@ -45,6 +46,8 @@ pub(crate) struct Homes {
     places: [Place; PLACES],
     /// Empty at a copy that can only read.
     signing_keys: Vec<SecretKey>,
+    /// Where the log begins here, if it has moved.
+    start: Option<Mark>,
     /// The two that last answered come first.
     order: Cell<Option<[usize; PLACES]>>,
     round_trip: Cell<RoundTrip>,
@@ -57,13 +60,22 @@ pub(crate) struct Homes {
 
 impl Homes {
     /// With no `guess` of what they hold, no request is abridged.
-    pub fn new(keys: &Keys, guess: Option<Text>) -> Self {
+    pub fn new(keys: &Keys, start: Option<Mark>, guess: Option<Text>) -> Self {
         let places = keys.home_places();
         let writable = places.iter().filter(|_| keys.signer.is_some());
         let signing_keys = writable.map(|place| keys.signing_key(place)).collect();
         let (order, round_trip, held) = Default::default();
         let (may_abridge, latest) = (guess.is_some(), guess.unwrap_or_default().into());
-        Self { places, signing_keys, order, round_trip, may_abridge, latest, held }
+        Self { places, signing_keys, start, order, round_trip, may_abridge, latest, held }
+    }
+
+    /// Homes that the log has moved to, and that have nothing yet, stand for all before the move.
+    pub fn head_of(&self, text: &Text) -> Result<Head, Error> {
+        let Some(start) = self.start.filter(|_| *text == Text::default()) else {
+            return text.head();
+        };
+        let tail = Page { start, ..Page::default() };
+        Ok(Head { stage: Stage::Resting, decided: start.entries, pages: 0, tail })
     }
 
     pub fn abridges(&self, client: &Client) -> bool {
@@ -113,6 +125,22 @@ impl Homes {
         self.gather(client, is_for_all, ask, |_| true).await.map(drop)
     }
 
+    /// The same for a head that was signed elsewhere, for each home.
+    pub async fn post(
+        &self,
+        client: &Client,
+        ballot: Ballot,
+        head: &Text,
+        signatures: &[Signature; PLACES],
+    ) -> Result<(), Stop> {
+        let ask = |home: usize| {
+            let (Place { owner, cipher, .. }, signature) = (self.places[home], signatures[home]);
+            let proposal = Proposal { ballot, value: head.seal(&cipher), signature };
+            client.propose_to_register(owner, Box::new(proposal), ballot, None)
+        };
+        self.gather(client, true, ask, |_| true).await.map(drop)
+    }
+
     /// Shows `head` to the home that is left out, and to one more, so that every quorum sees it.
     /// It decides nothing, so it is not worth a wait for the slower.
     pub async fn announce(&self, client: &Client, ballot: Ballot, head: &Text) {
@@ -160,7 +188,7 @@ impl Homes {
 
     fn sight(&self, answers: &Answers<Register>) -> Result<Sight, Error> {
         let (ballot, text) = self.highest_text(answers)?.unzip();
-        let mut head = text.unwrap_or_default().head()?;
+        let mut head = self.head_of(&text.unwrap_or_default())?;
         if choosers(answers) >= QUORUM {
             head.decided = head.tail.end();
         }

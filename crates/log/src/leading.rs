@@ -94,7 +94,7 @@ impl Run<'_> {
         self.save_bid(bid)?;
         let asked_at = self.folded();
         let (text, is_chosen) = self.homes.prepare(&self.client(), bid).await?;
-        let adopted = text.head()?;
+        let adopted = self.homes.head_of(&text)?;
         let decided = if is_chosen { adopted.tail.end() } else { adopted.decided };
         let head = Head { decided, ..adopted.clone() };
         let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
@@ -132,11 +132,11 @@ impl Run<'_> {
         let (bytes, withdrawn) = (pending.large.borrow().clone(), pending.ended.notified());
         let store = async |piece: &[u8]| {
             let _permit = permits.acquire().await;
-            self.storer.store(self.client(), &self.shared.keys, piece).await
+            self.storer.store(self.client(), &self.keys, piece).await
         };
         let stored = async {
             let names = join_all(bytes.chunks(MAX_PAGE_BYTES).map(&store)).await;
-            pending.item.get_or_init(|| Item::Pieces(names));
+            pending.item.replace(Some(Item::Pieces(names)));
             self.shared.changed.notify_all();
         };
         select(withdrawn, pin!(stored)).await;

@@ -6,6 +6,7 @@
 //! From the bottom up: `keys` says where things lie and `format` and `text` what they hold. `homes`, `storer`
 //! and `fetcher` reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
 //! loops of a `run`, and serve what callers ask through a [`Log`]. `salvage` takes their place in a log that is given up.
+//! `moving` has a log go on under another key.
 
 mod catch_up;
 mod cursor;
@@ -16,6 +17,7 @@ mod homes;
 mod keys;
 mod leading;
 mod log;
+mod moving;
 mod outbox;
 mod reading;
 mod run;
@@ -27,10 +29,12 @@ mod turns;
 mod window;
 
 use thistle_client::Client;
+use thistle_crypto::PublicKey;
 
 pub use cursor::Cursor;
 pub use keys::{Keys, Signer};
 pub use log::{Log, Reading};
+pub use moving::{NextKey, Opening};
 pub use outbox::{Appending, Outcome};
 
 /// The longest entry.
@@ -54,6 +58,12 @@ pub trait Owner {
         false
     }
 
+    /// The key under which the log goes on, if the entry names one. Only the first such entry moves it, and no later
+    /// one under the old key is ever folded.
+    fn moves_to(&self, _entry: &[u8]) -> Option<PublicKey> {
+        None
+    }
+
     /// Takes an open [fact](Log::append_fact) as this copy begins to lead. The fold may get it later, or never.
     fn use_fact(&self, _entry: &[u8]) -> Result<(), Halted> {
         Ok(())
@@ -64,7 +74,7 @@ pub trait Owner {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Halted;
 
-/// Why the log gave no result. The last three end it.
+/// Why the log gave no result. The last four end it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// There was no quorum in time, or no cell gave a page.
@@ -79,6 +89,12 @@ pub enum Error {
     /// The entry is longer than [`MAX_ENTRY_BYTES`].
     #[error("the entry is too large for the wallet's log")]
     Oversized,
+    /// It ends a run, which [`Log::run`] then begins anew under the next key. No caller gets it.
+    #[error("the wallet's log has moved")]
+    Moved,
+    /// The copy has only the [next key](NextKey), and the log has been used and has not moved to that.
+    #[error("the wallet's log has not moved to this copy's key")]
+    Unmoved,
     /// The network's log lacks entries that this copy has folded.
     #[error("the wallet's log in the network contradicts this copy's store")]
     Contradicted,

@@ -10,7 +10,7 @@ use thistle_client::sync::Notify;
 use crate::keys::QUORUM;
 use crate::outbox::{Kind, Outbox};
 use crate::run::Run;
-use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, Owner};
+use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, NextKey, Owner};
 
 /// The result of [`Log::read`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,7 +48,8 @@ impl<T: Clone> Callers<T> {
 }
 
 pub(crate) struct Shared {
-    pub keys: Keys,
+    first_keys: Rc<Keys>,
+    pub next: Option<NextKey>,
     pub cursor: RefCell<Cursor>,
     pub outbox: RefCell<Outbox>,
     pub reads: Callers<Reading>,
@@ -82,6 +83,22 @@ impl Drop for Ending<'_> {
 }
 
 impl Shared {
+    /// Those under which the log now lies.
+    pub fn keys(&self) -> Rc<Keys> {
+        match self.cursor.borrow().moved {
+            Some(moved) => Rc::new(self.first_keys.moved(moved.to, self.next.as_ref())),
+            None => Rc::clone(&self.first_keys),
+        }
+    }
+
+    /// Whether this copy can write now, or once the log has moved.
+    pub fn can_write(&self) -> bool {
+        match self.cursor.borrow().moved {
+            Some(moved) => self.next.as_ref().is_some_and(|it| it.secret.public() == moved.to),
+            None => self.first_keys.signer.is_some() || self.next.is_some(),
+        }
+    }
+
     /// Ends the wait of all who need a quorum.
     pub fn turn_away(&self, error: &Error) {
         self.outbox.borrow_mut().end_all(error);
@@ -97,10 +114,16 @@ pub struct Log(Rc<Shared>);
 impl Log {
     /// Sends nothing until it is asked to.
     pub fn new(keys: Keys, cursor: Cursor) -> Log {
+        Self::movable(keys, None, cursor)
+    }
+
+    /// The same for a copy that can write after a [move](Owner::moves_to), if it has the `next` key.
+    pub fn movable(keys: Keys, next: Option<NextKey>, cursor: Cursor) -> Log {
         let (outbox, reads, confirms, leads, finishes, has_turn, is_leading, changed, end) =
             Default::default();
         Log(Rc::new(Shared {
-            keys,
+            first_keys: Rc::new(keys),
+            next,
             cursor: RefCell::new(cursor),
             outbox,
             reads,
@@ -122,8 +145,12 @@ impl Log {
     /// Does all the work until the log ends, and gives the cause. Run it once, and drop it to stop.
     pub async fn run(&self, owner: impl Owner) -> Error {
         let _ending = Ending(&self.0);
-        let error = Run::new(&self.0, &owner).work().await;
-        self.0.end.get_or_init(|| error).clone()
+        loop {
+            match Run::new(&self.0, &owner).work().await {
+                Error::Moved => self.0.outbox.borrow_mut().begin_anew(),
+                error => return self.0.end.get_or_init(|| error).clone(),
+            }
+        }
     }
 
     /// Folds every entry that was decided before this call, or returns it as open. Callers share
@@ -195,9 +222,9 @@ impl Log {
     /// Waits a few round trips at most for entries under way, and tells the homes that this copy
     /// rests, if anybody needs to know. For a command that is about to exit.
     pub async fn finish(&self) {
-        if self.has_turn() {
+        if self.has_turn() && self.check_running().is_ok() {
             // It only saves others time, so its failure is nobody's concern.
-            let _ = self.ask(&self.0.finishes).await;
+            self.wait_among(&self.0.finishes).await;
         }
     }
 
@@ -219,18 +246,23 @@ impl Log {
     /// lack decided entries, and may have some that never were.
     pub async fn salvage(&self) -> Result<(), Error> {
         self.abandon();
-        self.check_unended()?;
-        self.wait_among(&self.0.salvages).await.unwrap_or(Err(Error::Halted))
+        loop {
+            self.check_unended()?;
+            match self.wait_among(&self.0.salvages).await {
+                Some(Err(Error::Moved)) => {}
+                answer => return answer.unwrap_or(Err(Error::Halted)),
+            }
+        }
     }
 
     /// Whether too many homes are in listed stalled cells to leave a quorum.
     pub fn is_stalled(&self, stalls: &Stalls) -> bool {
-        self.0.keys.homes().iter().filter(|home| !stalls.contains(home)).count() < QUORUM
+        self.0.keys().homes().iter().filter(|home| !stalls.contains(home)).count() < QUORUM
     }
 
     fn check_writable(&self) -> Result<(), Error> {
         self.check_running()?;
-        self.0.keys.signer.as_ref().map(drop).ok_or(Error::ReadOnly)
+        if self.0.can_write() { Ok(()) } else { Err(Error::ReadOnly) }
     }
 
     fn check_running(&self) -> Result<(), Error> {
@@ -243,9 +275,14 @@ impl Log {
     }
 
     async fn ask<T>(&self, callers: &Callers<T>) -> Result<T, Error> {
-        self.check_running()?;
-        let answer = self.wait_among(callers).await;
-        answer.unwrap_or_else(|| self.check_running().and(Err(Error::Halted)))
+        loop {
+            self.check_running()?;
+            match self.wait_among(callers).await {
+                // A run that ends with a move drops the callers that it was serving.
+                None | Some(Err(Error::Moved)) => {}
+                Some(answer) => return answer,
+            }
+        }
     }
 
     /// `None` if the caller is turned away.

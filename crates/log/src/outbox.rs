@@ -64,7 +64,7 @@ pub(crate) struct Pending {
     /// The whole of a large entry.
     pub large: RefCell<Vec<u8>>,
     /// A large entry has none until its pieces are stored.
-    pub item: OnceCell<Item>,
+    pub item: RefCell<Option<Item>>,
     kind: Kind,
     was_proposed: Cell<bool>,
     is_withdrawn: Cell<bool>,
@@ -81,8 +81,12 @@ impl Pending {
         self.outcome.get().is_some()
     }
 
+    fn is(&self, item: &Item) -> bool {
+        self.item.borrow().as_ref() == Some(item)
+    }
+
     fn is_near(&self) -> bool {
-        self.item.get().is_some() || self.large.borrow().len() <= MAX_PAGE_BYTES
+        self.item.borrow().is_some() || self.large.borrow().len() <= MAX_PAGE_BYTES
     }
 
     fn end(&self, outcome: Result<Outcome, Error>) {
@@ -111,8 +115,8 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn push(&mut self, bytes: Vec<u8>, kind: Kind, log_changed: &Notify) -> Appending {
         let (item, large) = match bytes.len() {
-            ..=MAX_INLINE_BYTES => (Item::Inline(bytes).into(), RefCell::default()),
-            _ => (OnceCell::new(), bytes.into()),
+            ..=MAX_INLINE_BYTES => (RefCell::new(Some(Item::Inline(bytes))), RefCell::default()),
+            _ => (RefCell::default(), bytes.into()),
         };
         let (was_proposed, is_withdrawn, is_placed, outcome, ended) = Default::default();
         let (log_changed, recall) = (log_changed.clone(), Rc::clone(&self.recall));
@@ -128,9 +132,22 @@ impl Outbox {
             log_changed,
             recall,
         });
-        self.unstored.extend(pending.item.get().is_none().then(|| Rc::clone(&pending)));
+        self.unstored.extend(pending.item.borrow().is_none().then(|| Rc::clone(&pending)));
         self.queue.push_back(Rc::clone(&pending));
         Appending(pending)
+    }
+
+    /// The log has moved, and has none of these entries. Their pieces lie under its first key.
+    pub fn begin_anew(&mut self) {
+        self.places.clear();
+        let large = self.queue.iter().filter(|pending| !pending.large.borrow().is_empty());
+        self.unstored = large.cloned().collect();
+        self.unstored.iter().for_each(|pending| drop(pending.item.take()));
+    }
+
+    pub fn is_empty(&mut self) -> bool {
+        self.drop_ended();
+        self.queue.is_empty()
     }
 
     /// Whether a turn would be of use. One piece is stored as soon as a turn is won.
@@ -142,7 +159,7 @@ impl Outbox {
     /// Whether the next entry to propose lacks only its one piece.
     pub fn awaits_piece(&self) -> bool {
         let next = self.queue.get(self.taken).filter(|next| !next.has_ended());
-        next.is_some_and(|next| next.item.get().is_none() && next.is_near())
+        next.is_some_and(|next| next.item.borrow().is_none() && next.is_near())
     }
 
     /// Begins a turn. What the adopted head has already is not proposed again.
@@ -152,7 +169,7 @@ impl Outbox {
         self.recall.set(false);
         for (number, entry) in (open.first..).zip(&open.entries) {
             let proposed = self.places.get(&number).into_iter().flatten();
-            let same = proposed.filter(|pending| pending.item.get() == Some(&entry.item));
+            let same = proposed.filter(|pending| pending.is(&entry.item));
             same.for_each(|pending| pending.is_placed.set(true));
         }
     }
@@ -167,7 +184,7 @@ impl Outbox {
                 self.doubtful.push(Rc::clone(pending));
                 self.taken += 1;
             } else {
-                let item = pending.item.get()?.clone();
+                let item = pending.item.borrow().clone()?;
                 pending.was_proposed.set(true);
                 self.places.entry(number).or_default().push(Rc::clone(pending));
                 self.taken += 1;
@@ -196,7 +213,7 @@ impl Outbox {
         let mut proposed = self.places.remove(&number).unwrap_or_default();
         // A turn that was already lost may have proposed at places that were folded.
         self.places.extract_if(..number, |_, _| true).for_each(drop);
-        proposed.retain(|pending| pending.item.get() == Some(item));
+        proposed.retain(|pending| pending.is(item));
         proposed
     }
 

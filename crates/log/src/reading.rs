@@ -46,23 +46,25 @@ impl Run<'_> {
     }
 
     async fn serve(&self, callers: Callers<Reading>) -> Result<(), Error> {
-        let reading = async {
-            let asked_at = self.folded();
-            let head = self.peek(!self.shared.has_turn.get()).await?;
-            let Some(open) = self.catch_up(&head, asked_at).await? else {
-                return Ok(Reading::default());
-            };
-            let known = self.folded().entries.saturating_sub(open.first) as usize;
-            let open = Vec::from_iter(open.entries.into_iter().skip(known).map(Entry::into_bytes));
-            let is_unclear = head.decided < head.tail.end() && !self.shared.has_turn.get();
-            Ok(Reading { is_ahead: is_unclear && open.is_empty(), open })
-        };
-        let reading = reading.await;
+        let reading = self.read_once().await;
         if reading.is_err() {
             callers.add(&self.shared.reads);
         }
         callers.answer(&reading);
         reading.map(drop)
+    }
+
+    pub async fn read_once(&self) -> Result<Reading, Error> {
+        let asked_at = self.folded();
+        let head = self.peek(!self.shared.has_turn.get()).await?;
+        let Some(open) = self.catch_up(&head, asked_at).await? else {
+            return Ok(Reading::default());
+        };
+        let known = self.folded().entries.saturating_sub(open.first) as usize;
+        let open = Vec::from_iter(open.entries.into_iter().skip(known).map(Entry::into_bytes));
+        let is_unclear = head.decided < head.tail.end() && !self.shared.has_turn.get();
+        let mut reading = Reading { is_ahead: is_unclear && open.is_empty(), open };
+        Box::pin(self.follow_open_move(&mut reading)).await.map(|()| reading)
     }
 
     /// `peeks` counts this one until its peek has ended.

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures_util::future::{Either, pending, select};
 use thistle_client::Client;
@@ -13,9 +14,10 @@ use crate::fetcher::Fetcher;
 use crate::format::{Entry, Mark};
 use crate::homes::Homes;
 use crate::log::Shared;
+use crate::moving::Move;
 use crate::storer::Storer;
 use crate::turns::{Bid, Turns};
-use crate::{Cursor, Error, Halted, Owner};
+use crate::{Cursor, Error, Halted, Keys, Owner};
 
 /// A run that finds no abridged requests loses a round trip, so the next ones try none for a day.
 const REFUSAL_MEMORY_MS: u64 = 24 * 3600 * 1000;
@@ -23,6 +25,9 @@ const REFUSAL_MEMORY_MS: u64 = 24 * 3600 * 1000;
 pub(crate) struct Run<'a> {
     pub shared: &'a Shared,
     pub owner: &'a dyn Owner,
+    /// A run ends when this changes.
+    pub moved: Option<Move>,
+    pub keys: Rc<Keys>,
     pub homes: Homes,
     pub fetcher: Fetcher,
     pub storer: Storer,
@@ -39,13 +44,16 @@ pub(crate) struct Run<'a> {
 
 impl<'a> Run<'a> {
     pub fn new(shared: &'a Shared, owner: &'a dyn Owner) -> Self {
-        let Cursor { last_bid, guesses, .. } = shared.cursor.borrow().clone();
+        let Cursor { last_bid, guesses, moved, .. } = shared.cursor.borrow().clone();
+        let keys = shared.keys();
         let is_recent = |time: u64| time.abs_diff(owner.unix_ms()) < REFUSAL_MEMORY_MS;
         let text = (!guesses.refused_at.is_some_and(is_recent)).then_some(guesses.text);
         Self {
             shared,
             owner,
-            homes: Homes::new(&shared.keys, text),
+            homes: Homes::new(&keys, moved.map(|it| it.at), text),
+            moved,
+            keys,
             fetcher: Fetcher::new(),
             storer: Storer::new(),
             turns: Turns::new(owner.client().now(), owner.unix_ms(), last_bid).into(),
@@ -69,6 +77,9 @@ impl<'a> Run<'a> {
     }
 
     async fn work_by_quorum(&self) -> Error {
+        if self.keys.signer.is_none() && self.shared.can_write() {
+            return Box::pin(self.await_move()).await;
+        }
         let (leading, storing) = (pin!(self.keep_leading()), pin!(self.keep_storing()));
         let writing = async { select(leading, storing).await.factor_first().0 };
         select(pin!(writing), pin!(self.keep_reading())).await.factor_first().0
@@ -85,19 +96,29 @@ impl<'a> Run<'a> {
     /// Takes decided entries, numbered from `first`. A reading and a turn may both bring the same ones.
     pub fn fold(&self, first: u64, entries: impl Iterator<Item = Entry>) -> Result<(), Error> {
         let mut cursor = self.shared.cursor.borrow().clone();
+        if cursor.moved != self.moved {
+            return Err(Error::Moved);
+        }
         let start = cursor.entries();
         let known = start.checked_sub(first).expect("entries come without gaps");
         let (mut fresh, mut own) = (Vec::new(), Vec::new());
         for entry in entries.skip(known as usize) {
             own.extend(self.shared.outbox.borrow_mut().matches(cursor.entries(), &entry.item));
             cursor.folded = cursor.folded.after([&entry.item]);
-            fresh.push(entry.into_bytes());
+            let entry = entry.into_bytes();
+            let moved = self.move_by(&entry).map(|to| Move { to, at: cursor.folded });
+            fresh.push(entry);
+            if moved.is_some() {
+                (cursor.moved, cursor.last_bid) = (moved, None);
+                break;
+            }
         }
+        let has_moved = cursor.moved != self.moved;
         if !fresh.is_empty() {
             self.save(start, &fresh, cursor)?;
             self.shared.outbox.borrow_mut().end_decided(own);
         }
-        Ok(())
+        if has_moved { Err(Error::Moved) } else { Ok(()) }
     }
 
     /// The next run in this folder will not wait for this bid, however this run ends.
@@ -107,7 +128,8 @@ impl<'a> Run<'a> {
     }
 
     fn save(&self, first: u64, entries: &[Vec<u8>], mut cursor: Cursor) -> Result<(), Error> {
-        let text = if self.is_streaming.get() { Default::default() } else { self.homes.latest() };
+        let is_stale = self.is_streaming.get() || cursor.moved != self.moved;
+        let text = if is_stale { Default::default() } else { self.homes.latest() };
         let refused_at = (!self.client().abridges()).then(|| self.owner.unix_ms());
         cursor.guesses = Guesses { text, refused_at: refused_at.or(cursor.guesses.refused_at) };
         self.owner.fold(first, entries, &cursor).map_err(|Halted| Error::Halted)?;

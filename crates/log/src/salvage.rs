@@ -6,7 +6,7 @@ use crate::keys::QUORUM;
 use crate::run::Run;
 
 impl Run<'_> {
-    /// Ends only if the owner halts.
+    /// Ends only if the owner halts, or the log moves.
     pub async fn keep_salvaging(&self) -> Error {
         loop {
             while !self.shared.salvages.any() {
@@ -15,8 +15,8 @@ impl Run<'_> {
             let callers = self.shared.salvages.take();
             let salvaged = self.salvage().await;
             callers.answer(&salvaged);
-            if salvaged == Err(Error::Halted) {
-                return Error::Halted;
+            if let Err(end @ (Error::Halted | Error::Moved)) = salvaged {
+                return end;
             }
         }
     }

@@ -204,8 +204,7 @@ impl<'a> Term<'a> {
                 return Some(self.page_due);
             }
             let run = self.run;
-            let store =
-                async move |page| run.storer.store(run.client(), &run.shared.keys, page).await;
+            let store = async move |page| run.storer.store(run.client(), &run.keys, page).await;
             self.pages.push_back(self.draft.cut(store).boxed_local());
             self.page_due = now + PAGE_GAP;
         }

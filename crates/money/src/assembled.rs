@@ -1,6 +1,6 @@
 //! A transaction with its tree built, from which spends and origins are cut.
 
-use thistle_crypto::SecretKey;
+use thistle_crypto::{SecretKey, Signature};
 
 use crate::{
     Body, Input, Lock, NetworkId, OneTimeKey, Origin, Signed, Source, Spend, SpendError, Summary,
@@ -86,7 +86,17 @@ impl Assembled {
 
     /// Signs as the input whose key is `secret`'s, and which `origin` paid.
     pub fn spend(&self, secret: &SecretKey, origin: Origin) -> Result<Spend, SpendError> {
-        let key = OneTimeKey(secret.public());
+        let signature = Signed::new(self.network, self.id, secret).signature;
+        self.signed_spend(OneTimeKey(secret.public()), signature, origin)
+    }
+
+    /// The same with a signature that was made elsewhere, and that this does not check.
+    pub fn signed_spend(
+        &self,
+        key: OneTimeKey,
+        signature: Signature,
+        origin: Origin,
+    ) -> Result<Spend, SpendError> {
         let position = self
             .summary
             .keys
@@ -99,7 +109,6 @@ impl Assembled {
             }
             _ => Body::Lead(self.transaction.clone()),
         };
-        let signature = Signed::new(self.network, self.id, secret).signature;
         let shortcuts = if position == 0 { self.shortcuts.clone() } else { Vec::new() };
         let origin = Origin { trail: Trail::default(), ..origin };
         Ok(Spend { network: self.network, key, body, signature, origin, shortcuts })

@@ -49,7 +49,25 @@ pub struct ViewKeys {
 pub struct WalletKeys {
     view: ViewKeys,
     spend: SecretKey,
-    salt_seed: Hash,
+    desk: DeskSecret,
+}
+
+/// What a copy needs beside the view key to finish payments that were signed elsewhere. It cannot spend, and no view
+/// key leads to it.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeskSecret(Hash);
+
+impl DeskSecret {
+    /// What [salts](crate::Sealer::salt) the notes of a transaction.
+    pub fn note_salt(&self, tx: TxId) -> [u8; 8] {
+        let Hash(bytes) = self.derive("thistle/note-salt", &tx);
+        std::array::from_fn(|position| bytes[position])
+    }
+
+    /// A secret for some other purpose.
+    pub fn derive(&self, tag: &str, context: &impl BorshSerialize) -> Hash {
+        hash(tag, &(self.0, context))
+    }
 }
 
 impl fmt::Debug for ViewKeys {
@@ -69,7 +87,7 @@ impl WalletKeys {
     pub fn from_seed(seed: &[u8]) -> WalletKeys {
         let spend = SecretKey::from_seed(&hash("thistle/spend-key", seed).0);
         let view = ViewKeys::with(hash("thistle/scan-key", seed), spend.public());
-        WalletKeys { view, spend, salt_seed: hash("thistle/salt-seed", seed) }
+        WalletKeys { view, spend, desk: DeskSecret(hash("thistle/salt-seed", seed)) }
     }
 
     /// The part that cannot spend.
@@ -97,10 +115,14 @@ impl WalletKeys {
         self.secret_of(address_number, &keys.clearing_tweak(&network_tag(network)))
     }
 
-    /// What [salts](crate::Sealer::salt) the notes of a transaction. No view key leads to it.
+    /// The part that a desk has beside the view key.
+    pub fn desk(&self) -> DeskSecret {
+        self.desk
+    }
+
+    /// See [`DeskSecret::note_salt`].
     pub fn note_salt(&self, tx: TxId) -> [u8; 8] {
-        let Hash(bytes) = hash("thistle/note-salt", &(self.salt_seed, tx));
-        std::array::from_fn(|position| bytes[position])
+        self.desk.note_salt(tx)
     }
 
     /// The spend of `coin` in `assembled`. Signing one coin into two transactions burns it.

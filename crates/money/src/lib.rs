@@ -46,7 +46,7 @@ pub use deposit::Deposit;
 pub use error::SpendError;
 pub use genesis::{Genesis, GenesisError, GenesisTree, MAX_GENESIS_OUTPUTS};
 pub use ids::{Address, NetworkId, OneTimeKey, TxId};
-pub use keys::{Coin, Collection, ViewKeys, WalletKeys};
+pub use keys::{Coin, Collection, DeskSecret, ViewKeys, WalletKeys};
 pub use lock::Lock;
 pub use note::{MAX_MEMO_BYTES, NOTE_BYTES, Note, NoteError, NoteVersion, SHORT_NOTE_BYTES};
 pub use origin::{Origin, Parents};

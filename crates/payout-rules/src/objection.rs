@@ -108,6 +108,11 @@ pub enum Objection {
     )]
     NeedsFile(Name),
     #[error(
+        "this wallet has desks, which could have changed the rows of payout `{0}`. So a copy with the seed pays \
+         it only from its file: give the whole file with this --id, or plan it at a desk"
+    )]
+    Unchecked(Name),
+    #[error(
         "payouts need `wallet upgrade` once, as an earlier release may still use this wallet. Upgrade \
          every copy of it first, since earlier releases stop working with it after that"
     )]

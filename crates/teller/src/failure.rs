@@ -174,7 +174,7 @@ impl From<Error> for Failure {
         let code = match error {
             Error::Barred(_) => Code::OverLimit,
             Error::Proof(_) | Error::InvalidRequest(_) | Error::Other(_) => Code::Invalid,
-            Error::Wallet(WalletError::WatchOnly) => Code::Forbidden,
+            Error::Wallet(WalletError::WatchOnly | WalletError::Desk) => Code::Forbidden,
             Error::Wallet(WalletError::TooManyAddresses) | Error::ForeignCursor => Code::Conflict,
             Error::Wallet(_) | Error::Unavailable => Code::Unavailable,
             _ => return Self::busy(),

@@ -76,7 +76,7 @@ impl From<SendError> for Failure {
             SendError::Expired => Code::Expired,
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
-            SendError::WatchOnly => Code::Forbidden,
+            SendError::WatchOnly | SendError::Desk => Code::Forbidden,
             SendError::Twins(_) => Code::Twin,
             SendError::Busy => Code::Busy,
             SendError::Wallet(_)

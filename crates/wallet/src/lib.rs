@@ -10,6 +10,7 @@
 //! ```text
 //! wallet      the handle
 //! rescue      moves the coins out of a wallet whose log is lost
+//! trips       logs what was signed elsewhere
 //! payout      runs of payouts
 //! watching    searches, syncs, and being online
 //! orders      looks an id up, and queues the payment or has it refused
@@ -28,6 +29,7 @@ pub mod payout;
 mod receiving;
 mod rescue;
 mod transfers;
+mod trips;
 mod wallet;
 mod watching;
 
@@ -41,11 +43,13 @@ pub use receiving::treasury_delivery;
 pub use rescue::{RescueError, RescueReport};
 pub use thistle_books::old::OldLine;
 pub use thistle_books::{
-    Attachment, Bookmark, COMPLETED_PREFIX, Completion, Entry, INVOICE_PREFIX, InvalidPayment,
-    Kind, MAX_ADDRESSES, MAX_ID_BYTES, MAX_RECIPIENTS, MAX_REFUSED_ORDERS, Past, Payee, Payment,
-    Receipt, Recipient, Seed, SendError, StopsHeard, Terms, Trade, WalletError, address_of,
+    Attachment, Bookmark, COMPLETED_PREFIX, Completion, DeskKey, Entry, INVOICE_PREFIX,
+    InvalidPayment, Kind, MAX_ADDRESSES, MAX_ID_BYTES, MAX_RECIPIENTS, MAX_REFUSED_ORDERS, Past,
+    Payee, Payment, Receipt, Recipient, Seed, SendError, StopsHeard, SubmitError, Terms, Trade,
+    WalletError, address_of,
 };
 pub use thistle_money::{Counted, PaymentUri, UriError};
 pub use transfers::{PaymentProof, ProofError, Waiting};
+pub use trips::Submitted;
 pub use wallet::{MAX_ATTACHMENT_BYTES, Place, Wallet};
 pub use watching::SyncReport;

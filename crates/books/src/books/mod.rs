@@ -22,7 +22,7 @@ mod transfers;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Poll, Waker};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -45,14 +45,15 @@ pub use stops::StopsHeard;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms, completion_by};
 pub(crate) use trade::Row;
 pub use trade::Trade;
-pub use transfers::{Author, Open};
+pub use transfers::{Author, Open, Presigned};
 
 use crate::WalletError;
 use crate::event::Event;
 use crate::fold::CURSOR;
 use crate::fold::old::Import;
 use crate::fold::tables::HEAD;
-use crate::keyring::Keyring;
+use crate::keyring::{Keyring, Power};
+use crate::plan::Built;
 
 const FORMAT: u32 = 5;
 /// That of 0.5.0. Later ones only add tables and kinds of rows.
@@ -99,6 +100,10 @@ pub struct Books {
     pub network: NetworkId,
     /// The fold has had the fence.
     pub(crate) is_fenced: bool,
+    /// And the move.
+    pub(crate) is_moved: bool,
+    /// The transactions of the trips that this run is submitting, which take long to build.
+    pub(crate) submitted: BTreeMap<TxId, Weak<Built>>,
     /// How many rows `UNCHECKED` has outside stalled cells.
     pub doubted_coins: u64,
     /// The highest number of an address that this run has seen in an open record.
@@ -142,11 +147,13 @@ impl Books {
             open: BTreeMap::new(),
             totals,
             events: Vec::new(),
-            keys: Keyring { spending: None, view: keys.view.clone(), ..*keys },
+            keys: Keyring { power: Power::Watch, view: keys.view.clone(), ..*keys },
             is_new: format.is_none(),
             is_watch_only: keys.is_watch_only(),
             network: keys.network,
             is_fenced: false,
+            is_moved: false,
+            submitted: BTreeMap::new(),
             frost: frost::Frost::default(),
             doubted_coins: 0,
             expected_addresses: 0,
@@ -182,6 +189,10 @@ impl Books {
 
     pub fn is_fenced(&self) -> bool {
         self.is_fenced
+    }
+
+    pub fn is_moved(&self) -> bool {
+        self.is_moved
     }
 
     pub fn import(&self) -> &Import {

@@ -1,8 +1,10 @@
 //! The transactions that are decided, and have not ended.
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Stalls;
 use thistle_money::{Address, Coin, OneTimeKey, TxId};
 use thistle_store::{StoreError, StoreExt};
@@ -11,7 +13,8 @@ use super::Books;
 use super::postings::Fate;
 use crate::WalletError;
 use crate::event::Event;
-use crate::fold::tables::{OPEN, TOLD};
+use crate::fold::tables::{OPEN, PRESIGNED, TOLD};
+use crate::log::Signatures;
 use crate::plan::{Built, Plan, bare_coin};
 
 /// Who drafted a transaction.
@@ -22,10 +25,20 @@ pub enum Author {
     /// Its change may have been spent by such a release too.
     EarlierRelease,
 }
+
+/// What a transaction brings that was signed elsewhere.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Presigned {
+    pub signatures: Signatures,
+    /// The transactions of its trip whose change it spends. They may not be final yet.
+    pub parents: BTreeSet<TxId>,
+}
+
 /// Only the books move it on.
 pub struct Open {
     pub built: Rc<Built>,
     pub author: Author,
+    pub presigned: Option<Presigned>,
     /// Where its inputs and their parents lie.
     places: Vec<Address>,
     is_saved: Cell<bool>,
@@ -42,10 +55,10 @@ impl Open {
         self.author == Author::ThisRun
     }
 
-    /// The change that is still to come. Earlier releases spent some before it was saved.
+    /// The change that is still to come. Earlier releases spent some before it was saved, and so does a trip.
     pub fn change_to_come(&self, books: &Books) -> u64 {
-        let is_old = self.author == Author::EarlierRelease;
-        let is_to_come = |it: &&Coin| !is_old || books.knows_coin(&it.input.key) == Ok(false);
+        let may_be_spent = self.author == Author::EarlierRelease || self.presigned.is_some();
+        let is_to_come = |it: &&Coin| !may_be_spent || books.knows_coin(&it.input.key) == Ok(false);
         self.built.change.iter().filter(is_to_come).map(|coin| coin.input.amount.0).sum()
     }
 
@@ -64,6 +77,16 @@ impl Books {
     /// Has every later run finish the transaction. It `is_old` if an earlier release made it.
     pub(crate) fn keep_open(&mut self, built: &Built, is_old: bool) {
         self.store.save(OPEN, &built.id().0.0, &(&built.plan, is_old));
+    }
+
+    pub(crate) fn keep_signatures(&mut self, transaction: &TxId, presigned: &Presigned) {
+        self.store.save(PRESIGNED, &transaction.0.0, presigned);
+    }
+
+    /// Spares the fold of a `Signed` the building of these, for as long as the caller holds them.
+    pub fn expect_signed(&mut self, transactions: &[Rc<Built>]) {
+        self.submitted.retain(|_, built| built.strong_count() > 0);
+        self.submitted.extend(transactions.iter().map(|it| (it.id(), Rc::downgrade(it))));
     }
 
     pub(crate) fn load_transfers(&mut self) -> Result<(), WalletError> {
@@ -126,7 +149,8 @@ impl Books {
             is_done.push(is_saved && self.receipt_for(order)?.is_some());
         }
         let (is_saved, is_done) = (is_saved.into(), is_done.into());
-        let open = Rc::new(Open { built, author, places, is_saved, is_done });
+        let presigned = if self.is_moved { self.store.load(PRESIGNED, &id.0.0)? } else { None };
+        let open = Rc::new(Open { built, author, presigned, places, is_saved, is_done });
         self.open.insert(id, Rc::clone(&open));
         self.events.push(Event::Decided(open));
         Ok(())
@@ -152,6 +176,9 @@ impl Books {
     pub fn close_transfer(&mut self, id: &TxId, is_burnt: bool) -> Result<(), StoreError> {
         let Some(open) = self.open.remove(id) else { return Ok(()) };
         [OPEN, TOLD].into_iter().for_each(|it| self.store.delete(it, &id.0.0));
+        if open.presigned.is_some() {
+            self.store.delete(PRESIGNED, &id.0.0);
+        }
         // A burn does not undo what this copy saw saved before it.
         if is_burnt && !open.is_saved() {
             self.record_burnt(&open.built)?;

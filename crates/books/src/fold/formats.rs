@@ -24,7 +24,12 @@ const TWEAK: Hash = Hash([15; 32]);
 fn keys() -> Keyring {
     let spending = WalletKeys::from_seed(&[2; 32]);
     let view = spending.view().clone();
-    Keyring { network: NETWORK, view, spending: Some(spending), is_new_seed: true }
+    Keyring {
+        network: NETWORK,
+        view,
+        power: crate::Power::Spend(spending.into()),
+        is_new_seed: true,
+    }
 }
 
 fn plan_of(intent: &Intent) -> Plan {

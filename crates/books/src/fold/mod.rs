@@ -1,7 +1,8 @@
 //! What each record does to the books.
 //!
 //! Whether a record counts may depend only on the logged tables, which are the same at every copy that has folded as far.
-//! The rest of the books may be ahead of the log. `logged` has the rules for coins and ids, and `payout` those for rows.
+//! The rest of the books may be ahead of the log. `logged` has the rules for coins and ids, `payout` those for rows, and
+//! `moved` those for desks.
 //!
 //! No code outside this module can name a logged table, or call what writes one. Beside [`Books::fold`], the ways in
 //! are an upgrade of the store, the previews, what `rescue` enters, and a join's ticket that explains a lost plan.
@@ -10,6 +11,7 @@ mod fence;
 #[cfg(test)]
 mod formats;
 mod logged;
+mod moved;
 pub mod old;
 pub mod payout;
 mod rescue;
@@ -21,6 +23,7 @@ use thistle_money::TxId;
 
 pub(crate) use logged::CURSOR;
 pub use logged::IdState;
+pub use moved::Tree;
 pub use rescue::Stage;
 
 use crate::WalletError;
@@ -30,7 +33,7 @@ use crate::log::{Income, Intent, Record};
 use crate::plan::{Built, Plan};
 
 impl Books {
-    /// Takes in the log's next record. `own` is its transaction, if it is an intent that this run has proposed.
+    /// Takes in the log's next [record](Self::record_in). `own` is its transaction, if it is an intent that this run has proposed.
     /// `now_unix_ms` dates only the notes of earlier releases that have no date.
     pub fn fold(
         &mut self,
@@ -73,6 +76,9 @@ impl Books {
             Record::Payout(record) => self.fold_payout(record)?,
             Record::Old(record) => self.fold_old(record, now_unix_ms)?,
             Record::Fence => self.fold_fence()?,
+            Record::Moved(_) => self.fold_move(),
+            Record::Approved { .. } => return Err(WalletError::NewerFormat),
+            Record::Signed(signed) => self.fold_signed(signed)?,
         }
         Ok(())
     }
@@ -93,6 +99,11 @@ impl Books {
         for (id, remark) in built.plan.ids().zip(intent.remarks(&built.plan)) {
             self.set_remark(id, remark)?;
         }
+        self.commit(built, author)
+    }
+
+    /// Takes in a transaction that counts.
+    fn commit(&mut self, built: Rc<Built>, author: Author) -> Result<(), WalletError> {
         self.log_intent(&built);
         if author == Author::ThisRun && built.plan.ids().next().is_some() {
             self.note_own_intent(&built.id());

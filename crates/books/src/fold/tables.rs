@@ -80,6 +80,8 @@ pub(crate) const OWN_INTENTS: Table = Table(116);
 pub(crate) const SWEEPS: Table = Table(170);
 /// A request's id to what its last order here named as counted.
 pub(crate) const COUNTED: Table = Table(171);
+/// An open transaction that was signed elsewhere to its `Presigned`.
+pub(crate) const PRESIGNED: Table = Table(190);
 
 // Logged.
 

@@ -3,9 +3,11 @@
 mod chores;
 mod income;
 mod record;
+mod signed;
 mod tight;
 
 pub use chores::Chore;
 pub use income::{Arrival, Income};
 pub use record::{Intent, Record, Sum};
+pub use signed::{Signatures, Signed};
 pub use tight::{TightArrival, TightCoin, TightPlan};

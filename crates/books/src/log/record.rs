@@ -3,12 +3,13 @@
 //! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::Hash;
+use thistle_crypto::{Hash, PublicKey, Signature};
 use thistle_money::{Amount, Input, Note, TxId};
 use thistle_store::StoreError;
 use thistle_store::short::{List, Number, Text};
 
 use super::income::Income;
+use super::signed::Signed;
 use super::tight::TightPlan;
 use crate::WalletError;
 use crate::books::Books;
@@ -18,7 +19,7 @@ use crate::plan::{Built, Plan};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// If it counts, any copy signs it, and its coins and ids are used for good.
+    /// If it counts, any copy with the seed signs it, and its coins and ids are used for good.
     Intent(Intent),
     /// No copy need finish this intent: it is final and its notes are stored, or it is burnt.
     Ended {
@@ -63,6 +64,16 @@ pub enum Record {
     Old(old::Record),
     /// Every copy runs release 0.7.0 or later. See `Wallet::upgrade`.
     Fence,
+    /// The log goes on under this key, which desks have.
+    Moved(PublicKey),
+    /// After the move: the entry of a record that [asks for signatures](Record::asks_for_signatures), and the seed's
+    /// word for it.
+    Approved {
+        entry: List<u8>,
+        signature: Signature,
+    },
+    /// Transactions that were signed elsewhere. They count together or not at all.
+    Signed(Signed),
 }
 
 impl Record {
@@ -75,11 +86,25 @@ impl Record {
         }
     }
 
+    /// Whether a copy with the seed signs a transaction if this counts.
+    pub fn asks_for_signatures(&self) -> bool {
+        matches!(self, Self::Intent(_) | Self::Old(old::Record::Intent { .. }))
+    }
+
+    /// The key that the entry names, if it is a [`Record::Moved`].
+    pub fn key_in(entry: &[u8]) -> Option<PublicKey> {
+        let is_as_long = entry.len() == 1 + size_of::<PublicKey>();
+        match is_as_long.then(|| Self::decode(entry))? {
+            Ok(Self::Moved(key)) => Some(key),
+            _ => None,
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         borsh::to_vec(self).expect("memory takes any encoding")
     }
 
-    /// Only the wallet's own key can have written an entry, so one that we cannot read is from the future.
+    /// Only the wallet's own keys can have written an entry, so one that we cannot read is from the future.
     pub fn decode(entry: &[u8]) -> Result<Self, WalletError> {
         borsh::from_slice(entry).map_err(|_| WalletError::NewerFormat)
     }
@@ -123,6 +148,11 @@ impl Intent {
             transaction: built.id(),
             numbers: lives.into_iter().map(|life| Number(life.number())).collect(),
         }
+    }
+
+    /// Whether [`Intent::new`] takes this plan.
+    pub fn can_hold(plan: &Plan) -> bool {
+        TightPlan::new(plan).is_some()
     }
 
     /// The `books` have the lines of the items that it names.

@@ -141,7 +141,7 @@ impl Context {
                 Chore::Log(record) => {
                     if !self.read(|books| books.has_logged(&record, self.view_keys()))? {
                         let append = if record.is_fact() { Log::append_fact } else { Log::append };
-                        appended.push(append(&self.log, record.encode())?);
+                        appended.push(append(&self.log, self.entry_of(&record)?)?);
                     }
                 }
                 Chore::Clear { address_number, note } => {

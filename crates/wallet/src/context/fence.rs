@@ -1,4 +1,4 @@
-//! Writing the fence, which stops copies of earlier releases.
+//! Writing the fence and the move, each of which stops copies of earlier releases.
 
 use thistle_books::Books;
 use thistle_books::log::Record;
@@ -12,11 +12,27 @@ impl Context {
 
     pub fn may_upgrade(&self) -> Result<bool> {
         let is_own_store = self.read(Books::is_made_after_0_6)?;
-        Ok(self.is_upgraded()? || is_own_store && !self.config.may_have_older_copies)
+        let is_alone = is_own_store && !self.config.may_have_older_copies;
+        Ok(self.is_upgraded()? || self.takes_desks()? || is_alone)
+    }
+
+    pub fn takes_desks(&self) -> Result<bool> {
+        self.read(|books| Ok(books.is_moved()))
+    }
+
+    pub async fn admit_desks(&self) -> Result<()> {
+        self.keys.spending()?;
+        self.lead().await?;
+        if !self.takes_desks()? {
+            self.record(&self.keys.moving_record()?).await?;
+        }
+        // A copy that cannot tell whether the move is decided goes by the new homes.
+        self.persist(async |_| Ok(self.log.confirm().await?)).await?;
+        self.durable().await
     }
 
     pub async fn upgrade(&self) -> Result<()> {
-        self.keys.spending()?;
+        self.keys.logging()?;
         if !self.is_upgraded()? {
             self.record(&Record::Fence).await?;
         }

@@ -21,7 +21,7 @@ impl Context {
     }
 
     pub fn new_id(&self) -> Result<String, SendError> {
-        self.keys.spending().map_err(|_| SendError::WatchOnly)?;
+        self.keys.logging().map_err(|_| SendError::WatchOnly)?;
         Ok(self.marked_id(&self.client().random_bytes::<RANDOM_BYTES>()))
     }
 

@@ -40,7 +40,16 @@ impl Context {
         // A reader that finds an intent open goes by its spends.
         let is_intent = matches!(record, Record::Intent(_));
         let append = if is_intent { Log::append_traceable } else { Log::append };
-        Ok(append(&self.log, record.encode())?)
+        Ok(append(&self.log, self.entry_of(record)?)?)
+    }
+
+    pub fn entry_of(&self, record: &Record) -> Result<Vec<u8>> {
+        self.consult(|books| books.entry_of(record, &self.keys))
+    }
+
+    /// `None` if the entry is void.
+    pub fn record_in(&self, entry: &[u8]) -> Result<Option<Record>> {
+        self.consult(|books| books.record_in(entry))
     }
 
     /// Returns once the fold has had the record, which may not have counted.

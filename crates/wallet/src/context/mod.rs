@@ -99,7 +99,7 @@ impl Context {
         above: Weak<dyn Above>,
     ) -> Rc<Self> {
         Rc::new_cyclic(|me| Self {
-            log: Log::new(keys.log_keys(), books.cursor().clone()),
+            log: Log::movable(keys.log_keys(), keys.next_log_key(), books.cursor().clone()),
             keys,
             config,
             books: RefCell::new(books),
@@ -142,6 +142,14 @@ impl Context {
 
     pub fn is_watch_only(&self) -> bool {
         self.keys.is_watch_only()
+    }
+
+    pub fn is_desk(&self) -> bool {
+        self.keys.is_desk()
+    }
+
+    pub fn can_sign(&self) -> bool {
+        self.keys.spending().is_ok()
     }
 
     pub fn coins(&self) -> Result<Vec<Input>> {

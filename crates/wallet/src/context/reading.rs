@@ -35,7 +35,7 @@ pub(crate) enum Interest<'a> {
 impl Interest<'_> {
     fn is_in(self, record: &Record) -> bool {
         match (self, record) {
-            (Self::Watchers, _) => true,
+            (Self::Watchers, _) | (_, Record::Moved(_)) => true,
             (_, Record::Ended { is_burnt, .. }) => !is_burnt,
             (_, Record::Dropped(_)) => false,
             (_, Record::Attached { name, .. }) if name.0.starts_with(Refusal::NOTE_PREFIX) => false,
@@ -43,9 +43,10 @@ impl Interest<'_> {
             (Self::Archive, Record::Stopped { .. } | Record::Payout(_) | Record::Fence) => false,
             (Self::Archive | Self::Everything, _) => true,
             (Self::Id(wanted), Record::Intent(intent)) => intent.has_id(wanted),
+            (Self::Id(wanted), Record::Signed(all)) => all.intents().any(|it| it.has_id(wanted)),
             (Self::Id(wanted), Record::Stopped { id, .. }) => id.0 == wanted,
             (Self::Id(_), other) => matches!(other, Record::Payout(_)),
-            (Self::Money, Record::Intent(_) | Record::Lost { .. }) => true,
+            (Self::Money, Record::Intent(_) | Record::Signed(_) | Record::Lost { .. }) => true,
             (_, other) => {
                 matches!(
                     other,
@@ -111,7 +112,7 @@ impl Context {
             self.notice(Notice::Read(began, first + open.len() as u64));
             doubts.clear();
             for (_, entry) in (first..end).zip(&open) {
-                let record = Record::decode(entry)?;
+                let Some(record) = self.record_in(entry)? else { continue };
                 if interest.is_in(&record) && !self.take_open(&record)? {
                     doubts.push(record);
                 }

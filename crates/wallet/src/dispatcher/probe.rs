@@ -5,7 +5,7 @@
 //! time by it. An online wallet risks a single coin unasked, and keeps that one small.
 
 use futures_util::future::{join, join_all, try_join_all};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_books::log::Record;
 use thistle_books::{Books, Built, Fate, WalletError};
 use thistle_client::Client;
@@ -37,6 +37,14 @@ impl Dispatcher {
         keys.iter().try_for_each(|key| self.probe(*key))?;
         let (pool, now) = (self.pool.borrow(), self.now());
         Ok(keys.iter().all(|key| pool.has_answered(key, now)))
+    }
+
+    /// Returns once each of these coins could be spent now, or the books have it as frozen or gone.
+    pub async fn ask_after_all(&self, coins: &[Coin]) -> Result<()> {
+        let ask =
+            async |coin| self.persist(async |client| self.ask_after(&client, coin).await).await;
+        let answers = stream::iter(coins).map(ask).buffer_unordered(CHECKS_IN_FLIGHT);
+        answers.try_for_each(async |_| Ok(())).await
     }
 
     /// Asks after the coin that a merge will make. Its parents answer by making it final.

@@ -34,7 +34,7 @@ impl Dispatcher {
         let last_payment_at = self.pool.borrow().last_payment_at;
         if last_payment_at.is_none_or(|time| self.since(time) >= QUIET) {
             self.merge_dust(1)?;
-        } else if coins > MAX_COINS_AT_REST {
+        } else if coins > MAX_COINS_AT_REST && self.can_sign() {
             self.recheck_later();
         }
         Ok(())
@@ -115,7 +115,7 @@ impl Dispatcher {
 
     /// Turns the coins, which are largest first, into one.
     fn merge(&self, coins: &[Candidate]) {
-        if coins.len() < 2 {
+        if coins.len() < 2 || !self.can_sign() {
             return;
         }
         let coins = coins.to_vec();

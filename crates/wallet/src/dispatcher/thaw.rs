@@ -57,7 +57,7 @@ impl Dispatcher {
 
     /// Moves the frozen coins that can be moved, and waits for the open transactions that can finish.
     pub async fn thaw(&self) -> Result<()> {
-        if self.is_watch_only() || self.client().stalls().is_empty() {
+        if !self.can_sign() || self.client().stalls().is_empty() {
             return Ok(());
         }
         self.heed_stalls()?;

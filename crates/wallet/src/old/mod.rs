@@ -65,11 +65,15 @@ impl Old {
         if records.is_empty() {
             return Ok(());
         }
+        if self.is_desk() && records.iter().any(|it| matches!(it, Record::Intent { .. })) {
+            // Only a copy with the seed can end this doubt.
+            return Err(WalletError::Unavailable);
+        }
         self.take_turn().await?;
         let append = |record| match self.is_imported()? {
             true => self.append(&log::Record::Old(record)),
             // The chores must not come before the pages.
-            false => Ok(self.log.append(log::Record::Old(record).encode())?),
+            false => Ok(self.log.append(self.entry_of(&log::Record::Old(record))?)?),
         };
         for appending in records.into_iter().map(append).collect::<Result<Vec<Appending>, _>>()? {
             self.client()

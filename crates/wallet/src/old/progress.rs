@@ -19,7 +19,7 @@ impl Old {
     }
 
     pub async fn waive_old_doubts(&self) -> Result<()> {
-        self.keys.spending()?;
+        self.keys.logging()?;
         self.run(async |this| {
             this.lead().await?;
             // A copy that has lost its turn unawares lacks later doubts, and would take an earlier waiver for this.

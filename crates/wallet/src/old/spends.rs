@@ -117,7 +117,7 @@ impl Old {
             return Err(Unknown::Foreign);
         }
         let coin = self.read(|books| books.coin(&key))?.filter(|_| self.transfers.is_finishing());
-        let (Some(coin), Some(spending)) = (coin, &keys.spending) else {
+        let (Some(coin), Some(spending)) = (coin, keys.spending().ok()) else {
             return Err(WalletError::Unavailable.into());
         };
         let spend = spending.sign(assembled, &coin).map_err(|_| WalletError::NewerFormat)?;

@@ -63,14 +63,14 @@ impl Orders {
     }
 
     pub fn begin_refusal(&self, id: String) -> Result<()> {
-        self.keys.spending()?;
+        self.keys.logging()?;
         self.store_cancel(&id, Stop::Refuse)?;
         self.spawn(async move |this| this.decide_cancel(&id, None).await.map(drop));
         Ok(())
     }
 
     async fn stop_id(&self, id: String, stop: Stop) -> Result<bool> {
-        self.keys.spending()?;
+        self.keys.logging()?;
         if !(1..=MAX_ID_BYTES).contains(&id.len()) {
             return Ok(false);
         }

@@ -39,7 +39,7 @@ pub use state::{Asking, OpenOrder, OrderState, RefusedOrder};
 pub use twins::{Seen, Twins};
 pub use used::{Fingerprint, IdPeek, IdUse};
 
-use crate::context::{Result, part};
+use crate::context::{Interest, Result, part};
 use crate::dispatcher::Dispatcher;
 use crate::old::Old;
 use crate::receiving::Receiving;
@@ -102,6 +102,9 @@ impl Orders {
             return Err(SendError::WatchOnly);
         }
         self.check_unrescued()?;
+        if self.is_desk() && !Box::pin(self.is_submitted(&order)).await? {
+            return Err(SendError::Desk);
+        }
         let Some(id) = order.id.clone() else {
             return self.request(order, Life::FIRST, asking).await;
         };
@@ -128,6 +131,15 @@ impl Orders {
             return Err(if goes_on { SendError::IdStalled } else { SendError::IdInUse });
         };
         answer
+    }
+
+    /// A desk can only join a payment whose id the log has.
+    async fn is_submitted(&self, order: &Order) -> Result<bool> {
+        let Some(id) = &order.id else { return Ok(false) };
+        if !self.is_id_taken(id)? {
+            self.catch_up(Interest::Id(id)).await?;
+        }
+        self.is_id_taken(id)
     }
 
     pub fn goes_on_with(

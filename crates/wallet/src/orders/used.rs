@@ -104,7 +104,9 @@ impl Orders {
                     let order = orders.iter().find(|order| order.id.as_deref() == Some(id));
                     return Ok(IdUse::Proposed(order.map(|order| Amount(order.total()))));
                 }
-                Record::Old(_) => found = IdUse::Proposed(None),
+                Record::Old(_) | Record::Signed(_) | Record::Moved(_) => {
+                    found = IdUse::Proposed(None)
+                }
                 _ => {}
             }
         }
@@ -117,7 +119,7 @@ impl Orders {
             try_join(self.read_log(Interest::Id(id)), self.old.consult_old_id(id)).await?;
         // Its writer may have been told that the cancel holds.
         if open.iter().any(|record| closes(record, id)) {
-            self.keys.spending().map_err(|_| WalletError::Undecided)?;
+            self.keys.logging().map_err(|_| WalletError::Undecided)?;
             self.log.confirm().await?;
             open.clear();
         }
@@ -129,7 +131,7 @@ impl Orders {
         if !(1..=MAX_ID_BYTES).contains(&id.len()) {
             return Err(SendError::Invalid(InvalidPayment::Id));
         }
-        self.keys.spending().map_err(|_| SendError::WatchOnly)?;
+        self.keys.logging().map_err(|_| SendError::WatchOnly)?;
         let is_idle = || {
             let state = self.read(|books| books.id_state(id))?;
             let is_open = matches!(state, IdState::Open(life) if !life.is_closed());

@@ -165,7 +165,7 @@ impl<'a> Payout<'a> {
         mut admit: impl AsyncFnMut(Vec<(String, Amount)>) -> Result<(), E>,
     ) -> Result<Booked, E> {
         let (payouts, refuse) = (self.payouts.me(), |it| E::from(PayoutError::Refused(it)));
-        payouts.keys.spending()?;
+        payouts.keys.logging()?;
         payouts.in_time(patience(), payouts.await_import()).await??;
         payouts.in_time(patience(), self.learn()).await??;
         if !payouts.may_upgrade()? {
@@ -227,6 +227,14 @@ impl<'a> Payout<'a> {
             (Aim::Amend, None) => return Err(Objection::NeedsFile(self.name.clone()).into()),
             (_, file) => rules::run(&past, &ask, file.as_ref())?,
         };
+        // Whoever has a desk's key may have written the rows.
+        let would_sign = aim == Aim::Pay && self.payouts.can_sign() && self.file.is_none();
+        if would_sign
+            && self.payouts.takes_desks()?
+            && self.payouts.standing(&self.name)?.unpaid > 0
+        {
+            return Err(Objection::Unchecked(self.name.clone()).into());
+        }
         // The guard goes by addresses, and it may be those that this file corrects.
         if past.has_namesake() && !self.again && !plan.adds.is_empty() {
             let problem = "an earlier release has paid another file under this id";

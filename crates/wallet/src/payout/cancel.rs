@@ -147,7 +147,7 @@ impl Payouts {
 
     /// All of it reaches the disk together.
     fn store_name_cancel(&self, name: &str, nonce: [u8; 16]) -> Result<NameCancel> {
-        self.keys.spending()?;
+        self.keys.logging()?;
         if name.len() > MAX_NAME_BYTES {
             return Err(WalletError::Oversized);
         }
@@ -226,7 +226,7 @@ impl Payouts {
 
     pub async fn end_payout(&self, id: &str) -> Result<Ended, PayoutError> {
         let (name, mut dropped) = (Name::new(id)?, 0);
-        self.keys.spending()?;
+        self.keys.logging()?;
         self.persist(async |_| self.catch_up(Interest::Everything).await).await?;
         if !self.may_upgrade()? {
             return Err(Objection::NeedsUpgrade.into());

@@ -133,6 +133,9 @@ impl Payout<'_> {
                 Some(Failure::Unreachable(unreachable))
             }
             Some(refusal) => Some(Failure::Batch(refusal.into())),
+            None if payouts.is_desk() && !self.due_batches(booked.version)?.is_empty() => {
+                Some(Failure::Batch(SendError::Desk))
+            }
             None if unknown > 0 && unknown == results.untold => Some(Failure::Untold(unknown)),
             None => Some(Failure::Silence),
         };
@@ -156,7 +159,7 @@ impl Payout<'_> {
         loop {
             let mut batches = self.due_batches(version)?;
             batches.retain(|it| !tried.contains(it));
-            if batches.is_empty() {
+            if batches.is_empty() || payouts.is_desk() {
                 return Ok(refusal);
             }
             let pay = async |batch: &Batch| {

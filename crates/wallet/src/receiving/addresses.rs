@@ -14,7 +14,7 @@ impl Receiving {
     }
 
     pub async fn fresh_address(&self) -> Result<WalletAddress> {
-        self.keys.spending()?;
+        self.keys.logging()?;
         let number = self.run(async |this| this.give_out_address().await).await?;
         Ok(self.keys.view.receiver(number).address(self.keys.network))
     }

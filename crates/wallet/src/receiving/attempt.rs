@@ -44,6 +44,12 @@ impl Inquiry<'_> {
         self.received.parents.as_ref().map(|(transaction, _)| *transaction)
     }
 
+    /// Whether this copy can go no further with the payment, once that is made.
+    fn awaits_seed(&self) -> bool {
+        self.receiving.is_watch_only() && has_loose_memo(self.received)
+            || self.receiving.is_desk() && self.collection.is_some()
+    }
+
     /// What the wallet has once the payment is credited.
     fn coin(&self) -> &Coin {
         self.collection.as_ref().map_or(&self.received.coin, |collection| &collection.coin)
@@ -67,9 +73,7 @@ pub(super) async fn glance(
         Finding::Stalled { may_be_final: true, .. } => Outlook::Hidden,
         Finding::Credited | Finding::Unknown | Finding::Undecided => Outlook::Behind,
         Finding::Contested { is_burnt: false } => Outlook::Complete,
-        Finding::Paid if !receiving.is_watch_only() || !has_loose_memo(attempt.received) => {
-            Outlook::Behind
-        }
+        Finding::Paid if !attempt.awaits_seed() => Outlook::Behind,
         _ if finding.is_pending() != is_pending => Outlook::Behind,
         _ => Outlook::Complete,
     })

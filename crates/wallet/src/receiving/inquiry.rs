@@ -172,7 +172,11 @@ impl Inquiry<'_> {
                 }
             }
             // Only the log can give it a memo. Any other is credited with the coin that its collection will make.
-            Settles::Saved if !is_hidden && self.received.version == NoteVersion::One => {
+            // But a desk would log that, and then no copy would collect it.
+            Settles::Saved
+                if !is_hidden
+                    && (self.received.version == NoteVersion::One || receiving.is_desk()) =>
+            {
                 Finding::Paid
             }
             settles => self.judge(settles),
@@ -180,7 +184,7 @@ impl Inquiry<'_> {
     }
 
     fn may_collect(&self) -> bool {
-        self.may_write && !self.receiving.is_watch_only()
+        self.may_write && self.receiving.can_sign()
     }
 
     async fn write(&self, collection: &Collection) -> Result<Finding> {

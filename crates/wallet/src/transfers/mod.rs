@@ -1,7 +1,7 @@
 //! A decided transaction's way to its end: spends saved, and then settles saved and recipients told.
 //!
 //! The log holds all that this takes, so any copy with the seed can do it, and each does until it finds
-//! the transaction's `Ended` there.
+//! the transaction's `Ended` there. So does a desk, if the log has the signatures too.
 
 mod pace;
 mod payees;
@@ -16,10 +16,10 @@ use std::rc::{Rc, Weak};
 
 use futures_util::future::{join_all, try_join_all};
 use thistle_books::log::Record;
-use thistle_books::{Author, Built, IdState, Open, Plan, WalletError};
+use thistle_books::{Author, Built, Fate, IdState, Open, Plan, WalletError};
 use thistle_client::sync::Notify;
 use thistle_client::{Error, Standing};
-use thistle_money::{Lock, TxId};
+use thistle_money::{Coin, Lock, Spend, TxId};
 use thistle_protocol::{Refusal, ShortCertificate, Time};
 
 pub use proof::{PaymentProof, ProofError};
@@ -188,6 +188,13 @@ impl Transfers {
 
     /// False if the transaction can never be final.
     async fn settle_and_tell(&self, transfer: &Transfer) -> Result<bool> {
+        for parent in transfer.presigned.iter().flat_map(|it| &it.parents) {
+            self.finish_transfer(parent);
+            self.await_saved(parent).await;
+            if self.read(|books| books.fate(parent))? == Some(Fate::Burnt) {
+                return Ok(false);
+            }
+        }
         let locks = || transfer.built.assembled.locks();
         let saved = try_join_all(locks().map(|lock| self.save_input(transfer, lock))).await?;
         let Some(vouches) = saved.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
@@ -209,14 +216,17 @@ impl Transfers {
 
     /// Gets one input's spend saved. `None` if it can never be settled.
     async fn save_input(&self, transfer: &Transfer, lock: Lock) -> Result<Option<Saved>> {
-        let (keys, assembled) = (self.keys.spending()?, &transfer.built.assembled);
+        if transfer.presigned.is_none() && !self.can_sign() {
+            // Only the copy that has proposed it, or another with the seed, can write the spend.
+            return Ok(self.settle_input(transfer, lock, None).await?.then_some(Saved(None)));
+        }
         self.persist(async |client| {
             if transfer.is_saved() {
                 return Ok(Some(Saved(None)));
             }
             // The import of an old wallet may have yet to find the coin.
             let coin = self.read(|books| books.coin(&lock.key))?.ok_or(WalletError::Unavailable)?;
-            let spend = keys.sign(assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
+            let spend = self.spend_of(transfer, coin).ok_or(WalletError::NewerFormat)?;
             match self.write_spend(&client, &spend).await {
                 Ok(vouches) => Ok(Some(Saved(Some(vouches)))),
                 // A burn does not undo a settle that was saved before it.
@@ -228,6 +238,17 @@ impl Transfers {
             }
         })
         .await
+    }
+
+    /// A transaction that brings its signatures may be anybody's who has a desk's key, so no copy ever signs it.
+    fn spend_of(&self, transfer: &Transfer, coin: Coin) -> Option<Spend> {
+        let (assembled, key) = (&transfer.built.assembled, coin.input.key);
+        let Some(presigned) = &transfer.presigned else {
+            return self.keys.spending().ok()?.sign(assembled, &coin).ok();
+        };
+        let signatures = presigned.signatures.open(assembled.id(), self.keys.logging().ok()?)?;
+        let (_, signature) = assembled.locks().zip(signatures).find(|(it, _)| it.key == key)?;
+        assembled.signed_spend(key, signature, coin.origin).ok()
     }
 
     /// Gets one input's settle saved. False if its key was burnt first.

@@ -120,7 +120,7 @@ impl Transfers {
     /// must all be saved, or its recipients would take the notes for junk.
     pub(super) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Result<Telling> {
         // A view key can build the notes from the log, and must not be able to post these very ones early.
-        let salt = self.keys.spending()?.note_salt(built.id());
+        let salt = self.keys.logging()?.note_salt(built.id());
         // The plan's, so that every copy posts the same bytes.
         let date = built.plan.unix_ms;
         let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();

@@ -4,9 +4,12 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use thistle_books::old::OldLine;
-use thistle_books::{Entry, Payment, Receipt, Recipient, SendError, StopsHeard, WalletError};
+use thistle_books::{
+    Entry, Payment, Plan, Receipt, Recipient, SendError, StopsHeard, SubmitError, WalletError,
+};
 use thistle_client::Client;
-use thistle_money::{Amount, Coin, Input, Lock, Note, OneTimeKey, ViewKeys, WalletAddress};
+use thistle_crypto::Signature;
+use thistle_money::{Amount, Coin, Input, Lock, Note, OneTimeKey, TxId, ViewKeys, WalletAddress};
 use thistle_payout_rules::{Name, Row};
 
 use super::Wallet;
@@ -18,6 +21,7 @@ use crate::orders::{
 use crate::payout::{Cancelled, Ended, Overview, Payout, PayoutError};
 use crate::rescue::{RescueError, RescueReport};
 use crate::transfers::PaymentProof;
+use crate::trips::Submitted;
 use crate::watching::SyncReport;
 
 /// Passes each call to the part's method of the same name.
@@ -55,8 +59,18 @@ forward! {
     /// What a watch-only copy needs.
     pub fn view_keys(&self) -> &ViewKeys;
 
-    /// Whether the wallet lacks the key that spends.
+    /// Whether the wallet has only a view key.
     pub fn is_watch_only(&self) -> bool;
+
+    /// Whether it is a [desk](Wallet::open_desk), which writes the log and cannot sign.
+    pub fn is_desk(&self) -> bool;
+
+    /// Whether the log has moved to the key that desks have, as far as this copy has read.
+    pub fn takes_desks(&self) -> Result<bool, WalletError>;
+
+    /// Moves the log to that key, for good. Copies of earlier releases then stop. It may be repeated, and waits for
+    /// as long as the network is unavailable.
+    pub async fn admit_desks(&self) -> Result<(), WalletError>;
 
     /// Every unspent coin, largest first. Unlike all else here, it takes time for each coin.
     pub fn coins(&self) -> Result<Vec<Input>, WalletError>;
@@ -502,6 +516,20 @@ forward! {
     /// Asks whether an earlier release has paid the batches that it booked. Until some copy has had the
     /// answer, their rows count as committed. False if a stalled cell or an outage hides any.
     pub async fn ask_after_old_payouts(&self) -> Result<bool, WalletError>;
+}
+
+forward! {
+    trips:
+
+    /// Logs transactions that were signed elsewhere, all or none, and begins to send them. Each plan comes with the
+    /// signatures of its inputs, and after the plans whose change it spends.
+    ///
+    /// It may be repeated at any copy, and waits for as long as the network is unavailable. Dropping the future may
+    /// leave them logged.
+    pub async fn submit(&self, signed: Vec<(Plan, Vec<Signature>)>) -> Result<Submitted, SubmitError>;
+
+    /// Finishes these transactions of the log, and returns once all have ended. False if any is burnt.
+    pub async fn await_transactions(&self, transactions: &[TxId]) -> Result<bool, WalletError>;
 }
 
 forward! {

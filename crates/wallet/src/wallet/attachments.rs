@@ -45,7 +45,7 @@ impl Wallet {
 
     /// Waits until the log has `name`, for as long as the network is unavailable.
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
-        self.0.keys.spending()?;
+        self.0.keys.logging()?;
         if self.attachment(name)?.is_some() {
             return Ok(());
         }

@@ -8,6 +8,7 @@ use thistle_books::payout::is_batch;
 use thistle_books::{Event, WalletError};
 use thistle_client::Client;
 use thistle_client::sync::Notify;
+use thistle_crypto::PublicKey;
 use thistle_log::{Cursor, Halted};
 
 use super::Parts;
@@ -17,11 +18,11 @@ impl Parts {
     pub(super) fn fold(&self, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), WalletError> {
         let mut may_void_proposals = false;
         for entry in entries {
-            let record = Record::decode(entry)?;
+            let Some(record) = self.record_in(entry)? else { continue };
             may_void_proposals |= match &record {
                 Record::Intent(intent) => !self.dispatcher.pool().is_proposed(&intent.transaction),
                 Record::Stopped { .. } | Record::Payout(_) | Record::Old(_) => true,
-                Record::Fence | Record::Ended { is_burnt: true, .. } => true,
+                Record::Fence | Record::Signed(_) | Record::Ended { is_burnt: true, .. } => true,
                 _ => false,
             };
             let own = match &record {
@@ -143,8 +144,13 @@ impl thistle_log::Owner for Owner {
         self.0.may_upgrade().unwrap_or(false)
     }
 
+    fn moves_to(&self, entry: &[u8]) -> Option<PublicKey> {
+        Record::key_in(entry)
+    }
+
     fn use_fact(&self, entry: &[u8]) -> Result<(), Halted> {
-        let used = Record::decode(entry).and_then(|record| self.0.take_open(&record));
+        let record = self.0.record_in(entry);
+        let used = record.and_then(|it| it.map(|it| self.0.take_open(&it)).transpose());
         used.map(drop).map_err(|error| self.halt(error))
     }
 }

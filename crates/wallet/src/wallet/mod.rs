@@ -17,10 +17,10 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
 
-use thistle_books::{Books, Entry, Keyring, Seed, StopsHeard, WalletError};
+use thistle_books::{Books, DeskKey, Entry, Keyring, Power, Seed, StopsHeard, WalletError};
 use thistle_client::Client;
 use thistle_client::sync::Notify;
-use thistle_money::{ViewKeys, WalletKeys};
+use thistle_money::ViewKeys;
 use thistle_store::Store;
 
 pub use attachments::MAX_ATTACHMENT_BYTES;
@@ -34,6 +34,7 @@ use crate::payout::Payouts;
 use crate::receiving::Receiving;
 use crate::rescue::Rescue;
 use crate::transfers::Transfers;
+use crate::trips::Trips;
 use crate::watching::Watching;
 
 type StopObserver = Box<dyn Fn(StopsHeard)>;
@@ -53,6 +54,7 @@ struct Parts {
     orders: Rc<Orders>,
     watching: Rc<Watching>,
     payouts: Rc<Payouts>,
+    trips: Rc<Trips>,
     rescue: Rc<Rescue>,
     observer: RefCell<Option<Observer>>,
     stop_observer: RefCell<Option<StopObserver>>,
@@ -69,6 +71,7 @@ impl Parts {
         let orders = Orders::new(&context, &transfers, &old, &receiving, &dispatcher);
         let watching = Watching::new(&context, &transfers, &old, &receiving, &dispatcher, &orders);
         let payouts = Payouts::new(&context, &transfers, &old, &dispatcher, &orders, &watching);
+        let trips = Trips::new(&context, &transfers, &old, &dispatcher, &watching);
         let rescue = Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching);
         let (observer, stop_observer, awaited_names) = Default::default();
         Self {
@@ -80,6 +83,7 @@ impl Parts {
             orders,
             watching,
             payouts,
+            trips,
             rescue,
             observer,
             stop_observer,
@@ -105,15 +109,22 @@ impl Wallet {
         seed: &Seed,
         config: Config,
     ) -> Result<Wallet, WalletError> {
-        let spending = WalletKeys::from_seed(&seed.0);
-        Self::with_keys(
-            client,
-            store,
-            spending.view().clone(),
-            Some(spending),
-            seed.is_new(),
-            config,
-        )
+        let keys = Keyring::of_seed(seed, client.network().id());
+        Self::with_keys(client, store, keys, config)
+    }
+
+    /// Opens a *desk*: a copy that does all but sign, and pays what is [submitted](Wallet::submit) to it.
+    ///
+    /// Its first use of the network moves an unused log to its key. With any other, it stops as
+    /// [`WalletError::Unmoved`] until a copy with the seed has [admitted desks](Wallet::admit_desks).
+    pub fn open_desk(
+        client: Client,
+        store: Box<dyn Store>,
+        key: &DeskKey,
+        config: Config,
+    ) -> Result<Wallet, WalletError> {
+        let keys = Keyring::of_desk(key).filter(|it| it.network == client.network().id());
+        Self::with_keys(client, store, keys.ok_or(WalletError::WrongStore)?, config)
     }
 
     /// Opens a wallet that follows the balance and the history, and can spend nothing.
@@ -125,18 +136,17 @@ impl Wallet {
         is_new_seed: bool,
         config: Config,
     ) -> Result<Wallet, WalletError> {
-        Self::with_keys(client, store, view, None, is_new_seed, config)
+        let keys =
+            Keyring { network: client.network().id(), view, power: Power::Watch, is_new_seed };
+        Self::with_keys(client, store, keys, config)
     }
 
     fn with_keys(
         client: Client,
         store: Box<dyn Store>,
-        view: ViewKeys,
-        spending: Option<WalletKeys>,
-        is_new_seed: bool,
+        keys: Keyring,
         config: Config,
     ) -> Result<Wallet, WalletError> {
-        let keys = Keyring { network: client.network().id(), view, spending, is_new_seed };
         let books = Books::open(store, &keys, config.restoring)?;
         let stage = books.stage_of_rescue()?;
         let parts = Rc::new_cyclic(|me: &Weak<Parts>| {

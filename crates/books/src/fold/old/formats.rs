@@ -27,7 +27,7 @@ const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 
 fn keys() -> Keyring {
     let view = WalletKeys::from_seed(&[2; 32]).view().clone();
-    Keyring { network: NETWORK, view, spending: None, is_new_seed: false }
+    Keyring { network: NETWORK, view, power: crate::Power::Watch, is_new_seed: false }
 }
 
 fn coin() -> Coin {

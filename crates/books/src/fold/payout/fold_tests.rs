@@ -36,7 +36,7 @@ impl Log {
     fn unfenced() -> Log {
         let (network, view) =
             (NetworkId(Hash([1; 32])), WalletKeys::from_seed(&[0; 32]).view().clone());
-        let keys = Keyring { is_new_seed: true, network, view, spending: None };
+        let keys = Keyring { is_new_seed: true, network, view, power: crate::Power::Watch };
         Log(Books::open(Box::new(MemoryStore::new()), &keys, false).unwrap())
     }
 

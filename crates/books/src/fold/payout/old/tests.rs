@@ -20,7 +20,7 @@ const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 
 fn books() -> Books {
     let view = WalletKeys::from_seed(&[0; 32]).view().clone();
-    let keys = Keyring { is_new_seed: true, network: NETWORK, view, spending: None };
+    let keys = Keyring { is_new_seed: true, network: NETWORK, view, power: crate::Power::Watch };
     Books::open(Box::new(MemoryStore::new()), &keys, false).unwrap()
 }
 

@@ -1,0 +1,186 @@
+//! What comes back from a *trip* to the signer: a tree of transactions with their signatures.
+//!
+//! Nothing of it is sent before the log has it, so it is one more intent, and any desk can finish it.
+
+use std::rc::Rc;
+
+use thistle_books::log::{Intent, Record, Signatures, Signed};
+use thistle_books::payout::Batch;
+use thistle_books::{Built, Fate, IdState, Life, Order, Plan, SubmitError, Tree, WalletError};
+use thistle_client::yield_now;
+use thistle_crypto::Signature;
+use thistle_money::{self as money, Coin, Input, TxId};
+
+use crate::context::{Interest, Result, part};
+use crate::dispatcher::Dispatcher;
+use crate::old::Old;
+use crate::transfers::Transfers;
+use crate::watching::Watching;
+
+/// Transactions that the log has committed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Submitted {
+    /// In the order of their plans.
+    pub transactions: Vec<TxId>,
+    /// The log had them before this call.
+    pub is_repeat: bool,
+}
+
+part! {
+    pub(crate) struct Trips(context, transfers: Transfers, old: Old, dispatcher: Dispatcher, watching: Watching) {}
+}
+
+/// Signed transactions that fit together.
+struct Trip {
+    built: Vec<Rc<Built>>,
+    signatures: Vec<Signatures>,
+    /// The inputs that are not change of its own.
+    roots: Vec<Input>,
+}
+
+impl Trips {
+    pub async fn submit(
+        &self,
+        signed: Vec<(Plan, Vec<Signature>)>,
+    ) -> Result<Submitted, SubmitError> {
+        self.keys.logging()?;
+        self.check_unrescued()?;
+        self.persist(async |_| self.catch_up(Interest::Everything).await).await?;
+        if !self.takes_desks()? {
+            return Err(WalletError::Unmoved.into());
+        }
+        let trip = self.check_trip(signed).await?;
+        let transactions = Vec::from_iter(trip.built.iter().map(|it| it.id()));
+        let mut is_repeat = true;
+        // A record that does not count was overtaken, and the next round finds by what.
+        while !self.is_logged(&transactions)? {
+            let drafted = self.draft(&trip).await;
+            if !self.is_logged(&transactions)? {
+                self.books.borrow_mut().expect_signed(&trip.built);
+                self.record(&drafted?).await?;
+                is_repeat = false;
+            }
+        }
+        self.durable().await?;
+        transactions.iter().for_each(|it| self.transfers.finish_transfer(it));
+        Ok(Submitted { transactions, is_repeat })
+    }
+
+    pub async fn await_transactions(&self, transactions: &[TxId]) -> Result<bool> {
+        transactions.iter().for_each(|it| self.transfers.finish_transfer(it));
+        let mut are_paid = true;
+        for id in transactions {
+            self.until([&self.transfers.signal], || Ok(self.transfers.get(id).is_none())).await?;
+            are_paid &= self.read(|books| books.fate(id))? == Some(Fate::Paid);
+        }
+        self.durable().await.map(|()| are_paid)
+    }
+
+    fn is_logged(&self, transactions: &[TxId]) -> Result<bool> {
+        self.read(|books| {
+            transactions.iter().try_fold(true, |all, it| Ok(all && books.has_transfer(it)?))
+        })
+    }
+
+    /// All that can be said of the file by itself.
+    async fn check_trip(&self, signed: Vec<(Plan, Vec<Signature>)>) -> Result<Trip, SubmitError> {
+        let (network, secret) = (self.keys.network, self.keys.logging()?);
+        let mut trip = Trip { built: Vec::new(), signatures: Vec::new(), roots: Vec::new() };
+        let mut tree = Tree::default();
+        for (plan, signatures) in signed {
+            let built = match self.consult(|books| tree.build(books, plan)) {
+                Ok(built) if Intent::can_hold(&built.plan) => built,
+                Ok(_) | Err(WalletError::NewerFormat) => {
+                    return Err(SubmitError::Invalid("a transaction in it is malformed"));
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let (tx, inputs) = (built.id(), &built.plan.inputs);
+            let is_true = |(input, signature): (&Input, &Signature)| {
+                money::Signed { tx, signature: *signature }.verify(network, &input.key)
+            };
+            if signatures.len() != inputs.len() || !inputs.iter().zip(&signatures).all(is_true) {
+                return Err(SubmitError::Invalid(
+                    "it is damaged, or was signed for another wallet",
+                ));
+            }
+            let is_root = |it: &&Input| tree.coin(&it.key).is_none_or(|coin| coin.input != **it);
+            trip.roots.extend(inputs.iter().filter(is_root));
+            trip.signatures.push(Signatures::seal(&signatures, tx, secret));
+            tree.add(&built);
+            trip.built.push(built);
+            yield_now().await;
+        }
+        Ok(trip)
+    }
+
+    /// The record of a trip that would count now.
+    async fn draft(&self, trip: &Trip) -> Result<Record, SubmitError> {
+        let knows = |it: &Input| self.read(|books| books.knows_coin(&it.key)) == Ok(true);
+        if !trip.roots.iter().all(knows) || self.read(|books| Ok(books.doubted_coins > 0))? {
+            self.persist(async |_| self.watching.refresh().await).await?;
+        }
+        for id in trip.built.iter().flat_map(|it| it.plan.ids()) {
+            self.persist(async |_| self.old.consult_old_id(id).await).await?;
+        }
+        // Once it is logged, one coin that cannot be spent would tie up all the others.
+        self.lives_of(trip)?;
+        self.dispatcher.ask_after_all(&self.roots_of(trip)?).await?;
+        self.lead().await?;
+        let lives = self.lives_of(trip)?;
+        let intents = trip.built.iter().zip(lives).map(|(built, lives)| Intent::new(built, lives));
+        Ok(Record::Signed(Signed(intents.zip(trip.signatures.iter().cloned()).collect())))
+    }
+
+    fn roots_of(&self, trip: &Trip) -> Result<Vec<Coin>, SubmitError> {
+        let root = |input: &Input| {
+            let (key, coin) = (&input.key, self.read(|books| books.unspent(&input.key))?);
+            let coin = coin.filter(|it| it.input == *input).ok_or(SubmitError::CoinUsed)?;
+            if self.read(|books| books.is_coin_used(key))? {
+                Err(SubmitError::CoinUsed)
+            } else if self.read(|books| Ok(books.is_frozen(key) || books.is_doubted(key)?))? {
+                Err(SubmitError::Frozen)
+            } else {
+                Ok(coin)
+            }
+        };
+        trip.roots.iter().map(root).collect()
+    }
+
+    /// For each transaction, the present lives of its ids. A submission is its user's word to pay now, like a `send`.
+    fn lives_of(&self, trip: &Trip) -> Result<Vec<Vec<Life>>, SubmitError> {
+        let mut plans = Vec::new();
+        for plan in trip.built.iter().map(|it| &it.plan) {
+            let lives = plan.orders.iter().filter_map(|it| self.life_of(it).transpose());
+            plans.push((plan.clone(), lives.collect::<Result<Vec<_>, _>>()?));
+        }
+        self.roots_of(trip)?;
+        if !self.read(|books| books.admits_all(&plans))? {
+            return Err(SubmitError::Invalid("it uses a coin, an id or a row twice"));
+        }
+        Ok(plans.into_iter().map(|(_, lives)| lives).collect())
+    }
+
+    /// `None` if the order has no id.
+    fn life_of(&self, order: &Order) -> Result<Option<Life>, SubmitError> {
+        let void = || SubmitError::Void(order.id.clone().unwrap_or_default());
+        if self.read(|books| books.pays_reserved(order))? {
+            return Err(void());
+        }
+        let Some(id) = &order.id else { return Ok(None) };
+        let IdState::Open(life) = self.read(|books| books.id_state(id))? else {
+            return Err(void());
+        };
+        if !self.read(|books| books.admits_order(id, life))? || self.is_being_cancelled(id)? {
+            return Err(void());
+        }
+        // The record names a batch's rows, and every copy builds the transaction from those.
+        if let Some(batch) = Batch::of(id) {
+            let lines = self.read(|books| books.lines_of(&batch))?;
+            if (Order { id: None, lines }).digest() != order.digest() {
+                return Err(SubmitError::Invalid("its rows are not those of the payout"));
+            }
+        }
+        Ok(Some(life))
+    }
+}
