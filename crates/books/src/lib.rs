@@ -34,6 +34,7 @@
 
 mod books;
 mod claim;
+mod errands;
 mod error;
 mod event;
 mod fold;
@@ -50,6 +51,7 @@ pub use books::{
     StopsHeard, Terms, Trade, Unpaid, completion_by, missing, names_its_request,
 };
 pub use claim::{Claim, Finding};
+pub use errands::{Errands, MAX_ERRANDS, SignedErrands, Uncleared};
 pub use error::{InvalidPayment, SendError, SubmitError, WalletError};
 pub use event::Event;
 pub use fold::{IdState, Stage, Tree, old, payout};

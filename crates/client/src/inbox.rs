@@ -161,6 +161,11 @@ impl Client {
         try_join_all(notes.chunks(MAX_NOTE_IDS).map(clear)).await.map(drop)
     }
 
+    /// The same for a clearance that was signed elsewhere.
+    pub async fn clear_by(&self, plain: Clearance, signed: Countersignature) -> Result<(), Error> {
+        self.change(Request::Clear(Box::new(plain), Some(Box::new(signed)))).await.map(drop)
+    }
+
     pub(crate) fn pass(&self, Access { secret, keeper }: Access<'_>) -> Pass {
         Pass { keeper, ..Pass::new(self.network().id(), secret, &self.shared.identity) }
     }

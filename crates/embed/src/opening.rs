@@ -10,6 +10,7 @@ use std::{fmt, thread};
 use anyhow::{Context, anyhow};
 use futures_util::future::{Either, select};
 use thistle_client::Client;
+use thistle_money::NetworkId;
 use thistle_wallet::Wallet;
 use tokio::sync::oneshot;
 use zeroize::Zeroizing;
@@ -36,6 +37,11 @@ impl SeedWords {
     /// The key with which [`Handle::watch`] sees this wallet's payments.
     pub fn view_key(&self) -> Result<String, Error> {
         Ok(Secret::from_words(&self.0)?.view_key()?.to_string())
+    }
+
+    /// The key with which [`Handle::watch`] makes a desk on this [network](Handle::network).
+    pub fn desk_key(&self, network: NetworkId) -> Result<String, Error> {
+        Ok(Secret::from_words(&self.0)?.desk_key(network)?)
     }
 }
 
@@ -77,13 +83,16 @@ impl Handle {
 
     /// Like [`Handle::restore`], for a wallet that sees payments and cannot spend.
     /// `thistle wallet view-key` prints the `view_key`.
+    ///
+    /// With what `thistle wallet desk-key` prints, it makes a desk. That also keeps the wallet's records,
+    /// and finishes the payments that are signed elsewhere.
     pub fn watch(
         folder: impl AsRef<Path>,
         network_file: impl AsRef<Path>,
         view_key: &str,
         passphrase: &str,
     ) -> Reply<Handle> {
-        let secret = Secret::from_view_key(view_key);
+        let secret = Secret::from_view_or_desk_key(view_key);
         make(folder.as_ref(), network_file.as_ref(), secret, passphrase, Past::Unknown)
     }
 

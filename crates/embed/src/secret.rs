@@ -7,9 +7,9 @@ use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Client;
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_money::{ViewKeys, WalletKeys};
+use thistle_money::{NetworkId, ViewKeys, WalletKeys};
 use thistle_store::Store;
-use thistle_wallet::{Clock, Config, Seed, Wallet};
+use thistle_wallet::{Clock, Config, DeskKey, Seed, Wallet};
 use zeroize::Zeroizing;
 
 use crate::clock::unix_ms;
@@ -20,6 +20,7 @@ const WORDS: usize = 24;
 const TELLING_LETTERS: usize = 4;
 const VIEW_KEY_PREFIX: &str = "thistleview1:";
 const NEW_VIEW_KEY_PREFIX: &str = "thistleview2:";
+const DESK_KEY_PREFIX: &str = "thistledesk1:";
 /// Follows a new seed in a key file. Earlier releases take nothing after a secret.
 const NEW_SEED_MARK: &[u8] = &[1];
 /// Since release 0.7.0 these bytes of a seed are a hash of those before them, which leaves 176 random bits.
@@ -35,6 +36,8 @@ pub enum Secret {
     View(Hash, PublicKey),
     /// The same, if its seed [is new](Seed::is_new).
     NewView(Hash, PublicKey),
+    /// That of a desk, which pays what is signed elsewhere.
+    Desk(Box<DeskKey>),
 }
 
 /// A seed from the operating system's randomness.
@@ -70,6 +73,13 @@ fn whole_word(typed: &str) -> &str {
     let mut words = Language::English.word_list().iter();
     let whole = words.find(|word| typed.len() >= TELLING_LETTERS && word.starts_with(typed));
     whole.map_or(typed, |word| word)
+}
+
+fn desk_key_text(key: &DeskKey) -> String {
+    let checksum: [u8; 4] =
+        *hash("thistle/desk-key", key).0.first_chunk().expect("a hash is longer");
+    let bytes = borsh::to_vec(&(key, checksum)).expect("memory takes any encoding");
+    format!("{DESK_KEY_PREFIX}{}", hex::encode(bytes))
 }
 
 impl Secret {
@@ -115,12 +125,44 @@ impl Secret {
             .context("this is not a whole view key; copy it again from `thistle wallet view-key`")
     }
 
+    /// Reads a view key, or what [`Secret::desk_key`] wrote.
+    pub fn from_view_or_desk_key(text: &str) -> Result<Secret> {
+        let text = text.trim().to_ascii_lowercase();
+        let Some(digits) = text.strip_prefix(DESK_KEY_PREFIX) else {
+            return Self::from_view_key(&text);
+        };
+        let bytes = hex::decode(digits).ok();
+        let parts = bytes.and_then(|it| borsh::from_slice::<(DeskKey, [u8; 4])>(&it).ok());
+        let key = parts.filter(|(key, _)| key.view().is_some() && desk_key_text(key) == text);
+        key.map(|(key, _)| Secret::Desk(Box::new(key)))
+            .context("this is not a whole desk key; copy it again from `thistle wallet desk-key`")
+    }
+
+    /// All that a desk on this network needs, as text with a checksum.
+    pub fn desk_key(&self, network: NetworkId) -> Result<String> {
+        match self {
+            Secret::Seed(seed) => Ok(desk_key_text(&DeskKey::new(&Seed(*seed), network))),
+            Secret::Desk(key) => Ok(desk_key_text(key)),
+            _ => Err(thistle_wallet::WalletError::WatchOnly.into()),
+        }
+    }
+
+    /// Fails if it is a desk's key for another network.
+    pub fn check_network(&self, network: NetworkId) -> Result<()> {
+        ensure!(
+            !matches!(self, Secret::Desk(key) if key.network != network),
+            "this desk key is for another network; give the signer's own network file"
+        );
+        Ok(())
+    }
+
     /// Whether the wallet's seed [is new](Seed::is_new).
     pub fn is_new(&self) -> bool {
         match self {
             Secret::Seed(seed) => Seed(*seed).is_new(),
             Secret::View(..) => false,
             Secret::NewView(..) => true,
+            Secret::Desk(key) => key.is_of_new_seed(),
         }
     }
 
@@ -139,6 +181,7 @@ impl Secret {
         };
         Ok(match self {
             Secret::Seed(seed) => Wallet::open(client, store, &Seed(*seed), config)?,
+            Secret::Desk(key) => Wallet::open_desk(client, store, key, config)?,
             _ => Wallet::open_watch_only(client, store, self.view()?, self.is_new(), config)?,
         })
     }
@@ -177,6 +220,7 @@ impl Secret {
     pub fn view(&self) -> Result<ViewKeys> {
         match self {
             Secret::Seed(seed) => Ok(WalletKeys::from_seed(seed).view().clone()),
+            Secret::Desk(key) => key.view().context("the desk key is unusable"),
             Secret::View(scan, spend) | Secret::NewView(scan, spend) => {
                 ViewKeys::import(*scan, *spend).context("the view key is unusable")
             }
@@ -280,6 +324,29 @@ mod tests {
                 assert!(Secret::from_stored(&stored) == Some(secret));
                 // As earlier releases read it.
                 assert_eq!(borsh::from_slice::<Secret>(&stored).is_ok(), !is_new);
+            }
+        }
+    }
+
+    #[test]
+    fn a_desk_key_is_pinned_has_the_view_key_and_is_refused_with_one_wrong_digit() {
+        let network = NetworkId(Hash([1; 32]));
+        for (seed, pin) in
+            [(Seed([7; 32]), "ea5ca0b5f8f2a928"), (Seed::generate([7; 32]), "71d7b74bb49f72b2")]
+        {
+            let text = Secret::Seed(seed.0).desk_key(network).unwrap();
+            assert_eq!(hex::encode(&hash("pin", &text).0[..8]), pin);
+            let desk =
+                Secret::from_view_or_desk_key(&format!(" {}\r\n", text.to_uppercase())).unwrap();
+            assert_eq!(desk.view_key().unwrap(), Secret::Seed(seed.0).view_key().unwrap());
+            assert!(desk.check_network(network).is_ok());
+            assert!(desk.check_network(NetworkId(Hash([2; 32]))).is_err());
+            assert!(Secret::from_stored(&desk.to_stored().unwrap()) == Some(desk));
+            for position in DESK_KEY_PREFIX.len()..text.len() {
+                let (mut wrong, is_zero) = (text.clone(), &text[position..=position] == "0");
+                wrong.replace_range(position..=position, if is_zero { "1" } else { "0" });
+                assert!(Secret::from_view_or_desk_key(&wrong).is_err());
+                assert!(Secret::from_view_or_desk_key(&text[..position]).is_err());
             }
         }
     }

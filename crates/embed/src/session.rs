@@ -141,7 +141,9 @@ impl Session {
     ) -> Result<Session> {
         let network = read_network(network_file)?;
         directory.ensure_unused()?;
-        let (secret, passphrase) = (secret()?, passphrase()?);
+        let secret = secret()?;
+        secret.check_network(network.id())?;
+        let passphrase = passphrase()?;
         let lock = directory.prepare(&network, network_file)?;
         if let Past::None(notes @ [_, ..]) = past {
             let text: String = notes.iter().map(|note| format!("{note}\n")).collect();

@@ -8,7 +8,7 @@ pub fn sheet(bytes: &[u8], network: NetworkId) -> bool {
     thistle_sheets::Sheet::read(bytes, network, None).is_ok()
 }
 
-/// Seed words, or a view key.
+/// Seed words, a view key or a desk key.
 pub fn words(text: &str) -> bool {
-    Secret::from_words(text).is_ok() || Secret::from_view_key(text).is_ok()
+    Secret::from_words(text).is_ok() || Secret::from_view_or_desk_key(text).is_ok()
 }

@@ -3,6 +3,7 @@
 mod asking;
 mod cancel;
 pub mod decoders;
+mod desk_key;
 mod failure;
 mod history;
 mod meanwhile;
@@ -98,7 +99,9 @@ enum Command {
     Rescue(rescue::Args),
     /// Show the key that lets a watch-only wallet follow this one
     ViewKey,
-    /// Make a watch-only wallet from the view key on standard input
+    /// Show the key for a desk: an online copy that cannot spend, and pays what this wallet signs
+    DeskKey(desk_key::Args),
+    /// Make a watch-only wallet or a desk from the view key or desk key on standard input
     Watch(setup::RebuildArgs),
     /// Show the seed words again
     SeedWords,
@@ -116,6 +119,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Restore(args) => setup::restore(&directory?, &args, format),
         Command::Watch(args) => setup::watch(&directory?, &args, format),
         Command::ViewKey => setup::show_view_key(&directory?, format),
+        Command::DeskKey(args) => desk_key::run(directory?, &args, format),
         Command::SeedWords => setup::show_seed_words(&directory?, format),
         Command::Passphrase => setup::change_passphrase(&directory?, format),
         Command::Address(args) => receive::address(&directory?, args, format),

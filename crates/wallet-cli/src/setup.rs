@@ -101,7 +101,12 @@ pub fn restore(directory: &Directory, args: &RebuildArgs, format: Format) -> Res
 }
 
 pub fn watch(directory: &Directory, args: &RebuildArgs, format: Format) -> Result<()> {
-    rebuild(directory, args, || Secret::from_view_key(&read_secret("View key: ")?), format)
+    rebuild(
+        directory,
+        args,
+        || Secret::from_view_or_desk_key(&read_secret("View key or desk key: ")?),
+        format,
+    )
 }
 
 fn rebuild(
@@ -140,7 +145,7 @@ pub fn show_view_key(directory: &Directory, format: Format) -> Result<()> {
 
 pub fn show_seed_words(directory: &Directory, format: Format) -> Result<()> {
     let Secret::Seed(seed) = directory.unlock(ask_passphrase)? else {
-        bail!("a watch-only wallet has no seed words")
+        bail!("a watch-only wallet or a desk has no seed words")
     };
     let words = seed_words(&Seed(seed));
     format.print(&json!({ "seed_words": words }), &words)

@@ -22,15 +22,21 @@ pub struct Args {
     patience: Patience,
 }
 
+/// Fails unless somebody at a terminal agrees.
+pub fn confirm(warning: &str) -> Result<()> {
+    ensure!(io::stdin().is_terminal(), "nothing was done. {warning}. Then add --yes");
+    notice!("{warning}.\nType `yes` to go on:");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(answer.trim() == "yes", "nothing was done");
+    Ok(())
+}
+
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let mut session = Session::open_in(args.patience.bound(directory))?;
     session.ensure_can_pay()?;
     let (wallet, client) = (session.wallet.clone(), session.client());
     if !args.yes && !wallet.may_upgrade()? {
-        ensure!(io::stdin().is_terminal(), "nothing was done. {WARNING}. Then add --yes");
-        notice!("{WARNING}.\nType `yes` to go on:");
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(answer.trim() == "yes", "nothing was done");
+        confirm(WARNING)?;
     }
     session.block_on(client.timeout(args.patience.for_payment(), wallet.upgrade()))?.context(
         "too few nodes answered in time, so the wallet may or may not be upgraded; run the same \

@@ -6,11 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all};
-use thistle_books::Books;
+use thistle_books::{Books, MAX_ERRANDS, Uncleared};
 use thistle_client::{Access, Inbox, Keeper, NoteId, spare_inbox};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, Note};
 use thistle_protocol::Time;
+use thistle_protocol::inbox::{Clearance, Countersignature};
 
 use super::{Context, Result};
 
@@ -21,11 +22,16 @@ pub(crate) struct SpareNotes(RefCell<BTreeSet<(u32, NoteId)>>);
 /// Each member checks two signatures for a clearance, and keeps it for good.
 const CLEARING_GAP: Duration = Duration::from_millis(40);
 
+/// A desk remembers no more notes to clear: those of 16 trips.
+const MAX_LEFT: usize = 16 * MAX_ERRANDS;
+
 /// The notes that the next clearance will name.
 #[derive(Default)]
 pub(crate) struct Clearing {
     gathered: RefCell<BTreeMap<u32, Vec<NoteId>>>,
     due_at: Cell<Time>,
+    /// Those that a desk would have cleared in this run.
+    left: RefCell<BTreeSet<(u32, NoteId)>>,
 }
 
 /// What reads the inboxes of one address.
@@ -125,7 +131,12 @@ impl Context {
 
     /// Clears notes, by their addresses' numbers, or leaves them to a caller that is waiting to.
     pub(super) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
-        let Clearing { gathered, due_at } = &self.clearing;
+        let Clearing { gathered, due_at, left } = &self.clearing;
+        if self.is_desk() {
+            let each = notes.iter().flat_map(|(number, ids)| ids.iter().map(|id| (*number, *id)));
+            let room = MAX_LEFT.saturating_sub(left.borrow().len());
+            return left.borrow_mut().extend(each.take(room));
+        }
         let is_first = gathered.borrow().is_empty() && !notes.is_empty();
         for (number, notes) in notes {
             gathered.borrow_mut().entry(number).or_default().extend(notes);
@@ -145,6 +156,35 @@ impl Context {
         let (spare, first): (Vec<NoteId>, Vec<NoteId>) = notes.iter().copied().partition(is_spare);
         let clear = |inbox, notes| client.clear_as(Some(&keeper), inbox, notes);
         let _ = join(clear(&inboxes.first, &first), clear(&inboxes.spare, &spare)).await;
+    }
+
+    /// As many as one trip takes of the notes that this desk has done with, and that their inboxes still have.
+    pub async fn uncleared_notes(&self) -> Result<Vec<Uncleared>> {
+        let (mut found, mut room, left) = (Vec::new(), MAX_ERRANDS, &self.clearing.left);
+        let numbers = BTreeSet::from_iter(left.borrow().iter().map(|(number, _)| *number));
+        for address_number in numbers {
+            let inboxes = self.inboxes(address_number);
+            for (at, inbox) in [inboxes.first(), inboxes.spare()].into_iter().enumerate() {
+                let must_stay = |id| !left.borrow().contains(&(address_number, id));
+                let listed = self.list_inbox(inbox, inboxes.places[at], must_stay, false).await?;
+                let mut notes = listed.unwrap_or_default();
+                notes.retain(|note| !must_stay(NoteId::of(note)));
+                notes.truncate(room);
+                room -= notes.len();
+                if !notes.is_empty() {
+                    found.push(Uncleared { address_number, is_spare: at > 0, notes });
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Has these notes cleared by the signer's word.
+    pub async fn clear_by(&self, plain: &Clearance, signed: Countersignature) -> Result<()> {
+        self.client().clear_by(plain.clone(), signed).await?;
+        let ids = BTreeSet::from_iter(&plain.ids);
+        self.clearing.left.borrow_mut().retain(|(_, id)| !ids.contains(id));
+        Ok(())
     }
 
     /// Every address that a payer may have, in ascending order.

@@ -144,7 +144,7 @@ impl Inquiry<'_> {
                 // Lone marks of such a release can keep it so, and the payer's burn keeps them from spreading.
                 return match self.settles(parents).await {
                     Settles::Burnt | Settles::Marked | Settles::Undecided => Ok(Finding::Undecided),
-                    Settles::Saved if self.may_collect() => self.write(collection).await,
+                    Settles::Saved if self.may_collect(collection) => self.write(collection).await,
                     _ => Ok(Finding::Unknown),
                 };
             }
@@ -164,7 +164,7 @@ impl Inquiry<'_> {
             {
                 Finding::Stalled { is_paid: true, may_be_final: false }
             }
-            Settles::Saved if !is_hidden && self.may_collect() => {
+            Settles::Saved if !is_hidden && self.may_collect(collection) => {
                 match Box::pin(receiving.old.mark_unsold(self.received)).await {
                     Ok(()) => self.write(collection).await?,
                     Err(WalletError::Unavailable) => Finding::Unknown,
@@ -183,13 +183,18 @@ impl Inquiry<'_> {
         })
     }
 
-    fn may_collect(&self) -> bool {
-        self.may_write && self.receiving.can_sign()
+    fn may_collect(&self, collection: &Collection) -> bool {
+        let is_signed =
+            || self.receiving.signed_collection(&self.received.coin, collection).is_some();
+        self.may_write && (self.receiving.can_sign() || is_signed())
     }
 
     async fn write(&self, collection: &Collection) -> Result<Finding> {
         let (receiving, client) = (self.receiving, self.receiving.client());
-        let spend = receiving.keys.spending()?.sign(&collection.assembled, &self.received.coin);
+        let spend = match receiving.signed_collection(&self.received.coin, collection) {
+            Some(spend) => Ok(spend),
+            None => receiving.keys.spending()?.sign(&collection.assembled, &self.received.coin),
+        };
         let Ok(spend) = spend else { return Ok(Finding::Dead) };
         Ok(match receiving.write_spend(&client, &spend).await {
             Ok(vouches) => {

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod attempt;
+mod collections;
 mod dates;
 mod handover;
 mod holdings;
@@ -23,8 +24,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_books::{Books, Claim, Finding};
 use thistle_client::NoteId;
 use thistle_client::sync::{Notify, Permit, Semaphore};
-use thistle_crypto::Hash;
-use thistle_money::{NoteError, Received, Receiver};
+use thistle_crypto::{Hash, Signature};
+use thistle_money::{NoteError, OneTimeKey, Received, Receiver};
 use thistle_protocol::{Recent, Time};
 
 pub(crate) use attempt::Outlook;
@@ -99,6 +100,8 @@ part! {
         log_readings: Cell<usize>,
         filter: RefCell<Option<Filter>>,
         held: RefCell<Vec<Claim>>,
+        /// What the signer has given a desk, by the paid key.
+        collections: RefCell<BTreeMap<OneTimeKey, Signature>>,
     /// Callers that asked for the same number would all but one have to ask again.
         address_turn: Semaphore = Semaphore::new(1),
     }

@@ -2,6 +2,8 @@
 //!
 //! Nothing of it is sent before the log has it, so it is one more intent, and any desk can finish it.
 
+mod errands;
+
 use std::rc::Rc;
 
 use thistle_books::log::{Intent, Record, Signatures, Signed};
@@ -14,6 +16,7 @@ use thistle_money::{self as money, Coin, Input, TxId};
 use crate::context::{Interest, Result, part};
 use crate::dispatcher::Dispatcher;
 use crate::old::Old;
+use crate::receiving::Receiving;
 use crate::transfers::Transfers;
 use crate::watching::Watching;
 
@@ -27,7 +30,9 @@ pub struct Submitted {
 }
 
 part! {
-    pub(crate) struct Trips(context, transfers: Transfers, old: Old, dispatcher: Dispatcher, watching: Watching) {}
+    pub(crate) struct Trips(
+        context, transfers: Transfers, old: Old, receiving: Receiving, dispatcher: Dispatcher, watching: Watching
+    ) {}
 }
 
 /// Signed transactions that fit together.

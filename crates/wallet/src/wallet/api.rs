@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use thistle_books::old::OldLine;
 use thistle_books::{
-    Entry, Payment, Plan, Receipt, Recipient, SendError, StopsHeard, SubmitError, WalletError,
+    Entry, Errands, Payment, Plan, Receipt, Recipient, SendError, SignedErrands, StopsHeard,
+    SubmitError, WalletError,
 };
 use thistle_client::Client;
 use thistle_crypto::Signature;
@@ -530,6 +531,13 @@ forward! {
 
     /// Finishes these transactions of the log, and returns once all have ended. False if any is burnt.
     pub async fn await_transactions(&self, transactions: &[TxId]) -> Result<bool, WalletError>;
+
+    /// What a desk would have the signer sign beside its payments. It [refreshes](Wallet::refresh) first. Any other
+    /// copy has none.
+    pub async fn errands(&self) -> Result<Errands, WalletError>;
+
+    /// Collects the old coins, and clears the notes, that the signer has signed for. It may be repeated at any desk.
+    pub async fn run_errands(&self, signed: &SignedErrands) -> Result<(), WalletError>;
 }
 
 forward! {

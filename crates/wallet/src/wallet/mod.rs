@@ -71,7 +71,7 @@ impl Parts {
         let orders = Orders::new(&context, &transfers, &old, &receiving, &dispatcher);
         let watching = Watching::new(&context, &transfers, &old, &receiving, &dispatcher, &orders);
         let payouts = Payouts::new(&context, &transfers, &old, &dispatcher, &orders, &watching);
-        let trips = Trips::new(&context, &transfers, &old, &dispatcher, &watching);
+        let trips = Trips::new(&context, &transfers, &old, &receiving, &dispatcher, &watching);
         let rescue = Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching);
         let (observer, stop_observer, awaited_names) = Default::default();
         Self {

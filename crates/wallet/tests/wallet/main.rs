@@ -9,6 +9,7 @@ mod copies;
 mod crowds;
 mod cut_short;
 mod dates;
+mod desks;
 mod early_ids;
 mod ending_notes;
 mod false_proofs;

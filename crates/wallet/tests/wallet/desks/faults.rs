@@ -1,0 +1,181 @@
+//! Trips with crashes, rivals and burns. The town checks that no key signs twice.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_money::OneTimeKey;
+use thistle_protocol::Request;
+use thistle_world::Verdict;
+
+use super::*;
+use crate::copies::kill_after;
+use crate::restoring::watch_only;
+use crate::town::{request, settled, silence};
+
+/// Two merges and one of those, a split, and three payments of 100.
+fn three_payments(town: &Town, coins: &[Coin], shop: &Holder) -> File {
+    sign(town, coins, ["a", "b", "c"].map(|id| order(town, &named(id, shop, 100))).to_vec()).0
+}
+
+#[test]
+fn a_desk_that_is_killed_anywhere_in_a_trip_pays_it_once_however_it_comes_back() {
+    let mut outcomes = Vec::new();
+    for (round, messages) in (0..).step_by(23).enumerate() {
+        let (mut town, coins, desk, shop) = scene(round as u64, &[50; 18]);
+        let file = three_payments(&town, &coins, &shop);
+        desk.wallet.flush().unwrap();
+        let backup = desk.disk.snapshot();
+        let was_killed = kill_after(&mut town, &desk, messages, |town| start(town, &desk, &file));
+        let disk = [desk.disk.clone(), backup, MemoryStore::new()][round % 3].clone();
+        let next = open_desk(&mut town, COLD, disk);
+        // The file may be lost too, and the log has all of it or none.
+        town.sync(&next);
+        let paid = takings(&mut town, &shop).len();
+        assert_eq!(next.balance(), settled(900 - 100 * paid as u64), "{messages}");
+        assert_eq!(submit(&mut town, &next, &file), Ok(paid > 0), "{messages}");
+        assert_eq!(takings(&mut town, &shop), ["a", "b", "c"], "{messages}");
+        assert_eq!((count_sent(&next), next.balance()), (3, settled(600)));
+        outcomes.push(paid);
+        if !was_killed {
+            break;
+        }
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes, [0, 3]);
+}
+
+#[test]
+fn two_desks_and_a_copy_with_the_seed_that_race_pay_an_id_once() {
+    let mut winners = Vec::new();
+    for delay_ms in (0..900).step_by(25) {
+        let (mut town, coins, first, shop) = scene(delay_ms, &[600, 400]);
+        let (second, hot) = (new_desk(&mut town, COLD), town.restore(COLD));
+        let files = [&coins[..], &coins[..1]].map(|it| sign_payment(&town, it, "rent", &shop, 500));
+        let rival = &files[delay_ms as usize / 25 % 2];
+        let trips = [start(&mut town, &first, &files[0]), start(&mut town, &second, rival)];
+        town.world.run_for(Duration::from_millis(delay_ms));
+        let receipt = town.send(&hot, named("rent", &shop, 500)).unwrap();
+        let ends = trips.map(|trip| town.world.finish(trip));
+        for end in &ends {
+            match end {
+                Ok((it, is_paid)) => {
+                    assert!(*is_paid && it.transactions.contains(&receipt.transaction))
+                }
+                Err(error) => {
+                    assert!(matches!(error, SubmitError::Void(_) | SubmitError::CoinUsed))
+                }
+            }
+        }
+        winners.push(ends.iter().any(Result::is_ok));
+        assert_eq!(takings(&mut town, &shop), ["rent"]);
+        town.drain(&hot, 500);
+    }
+    assert!(winners.contains(&true) && winners.contains(&false));
+}
+
+/// Counts the spends that are sent of keys other than these.
+fn count_later_spends(town: &mut Town, coins: &[Coin]) -> Rc<Cell<u32>> {
+    let roots: Vec<OneTimeKey> = coins.iter().map(|it| it.input.key).collect();
+    let sent = Rc::new(Cell::new(0));
+    let count = Rc::clone(&sent);
+    town.world.filter(move |envelope| {
+        if let Some(Request::Write { spend, .. }) = request(envelope) {
+            count.update(|count| count + u32::from(!roots.contains(&spend.key)));
+        }
+        Verdict::Pass
+    });
+    sent
+}
+
+/// Logs the file, and leaves the first coin's spend unsent.
+fn submit_but_for_one(town: &mut Town, desk: &Holder, file: &File, coin: &Coin) {
+    let (id, key) = (desk.id, coin.input.key);
+    town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Write { spend, .. }) if envelope.from == id && spend.key == key => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let file = file.clone();
+    town.ask(desk, async move |wallet| wallet.submit(file).await).unwrap();
+    town.world.run_for(Duration::from_secs(5));
+}
+
+#[test]
+fn nothing_is_sent_before_its_parents_are_final_or_counts_as_paid_for_having_a_child() {
+    let (mut town, coins, desk, shop) = scene(1, &[500, 400]);
+    let (file, sent) =
+        (three_payments(&town, &coins, &shop), count_later_spends(&mut town, &coins));
+    submit_but_for_one(&mut town, &desk, &file, &coins[0]);
+    let watcher = watch_only(&mut town, COLD);
+    town.sync(&watcher);
+    for copy in [&desk, &watcher] {
+        let balance = copy.balance();
+        assert_eq!((count_sent(copy), balance.spendable.0 + balance.pending.0), (0, 600));
+    }
+    assert_eq!((sent.get(), takings(&mut town, &shop)), (0, vec![]));
+    let second = new_desk(&mut town, COLD);
+    assert_eq!((takings(&mut town, &shop).len(), second.balance()), (3, settled(600)));
+}
+
+#[test]
+fn a_burn_ends_its_descendants_loses_its_money_once_and_frees_their_rows() {
+    let (mut town, coins, desk, shop) = scene(1, &[500, 400, 700]);
+    let rows = payroll(&town, &shop, 501);
+    let file = sign_payout(&mut town, &desk, &coins[..2], &rows);
+    submit_but_for_one(&mut town, &desk, &file, &coins[0]);
+    town.crash(&desk);
+    town.cheats.borrow_mut().push(coins[0].input.key);
+    let keys = keys(&town, COLD);
+    let (plan, _) = sign_payment(&town, &coins[..1], "other", &desk, 500).remove(0);
+    let built = Built::new(plan, &coins[..1], &keys).unwrap();
+    let spend = keys.spending().unwrap().sign(&built.assembled, &coins[0]).unwrap();
+    let client = town.world.client(shop.id);
+    town.world.block_on(shop.id, async move { client.write(&spend).await }).unwrap();
+
+    let sent = count_later_spends(&mut town, &coins);
+    let second = open_desk(&mut town, COLD, MemoryStore::new());
+    let trip = start(&mut town, &second, &file);
+    assert!(!town.world.finish(trip).unwrap().1);
+    let hot = town.restore(COLD);
+    for copy in [&second, &hot] {
+        town.sync(copy);
+        let lost = copy.history().into_iter().filter(|it| it.kind == Kind::Lost);
+        assert_eq!((lost.map(|it| it.amount.0).sum::<u64>(), copy.balance()), (900, settled(700)));
+        let payout = &copy.wallet.payouts().unwrap()[0];
+        assert_eq!((payout.is_held, payout.unpaid), (true, 501));
+    }
+    assert_eq!((sent.get(), takings(&mut town, &shop)), (0, vec![]));
+}
+
+#[test]
+fn a_trip_is_not_logged_while_one_of_its_coins_is_out_of_reach() {
+    let (mut town, coins, desk, shop) = scene(1, &[500, 400]);
+    let file = three_payments(&town, &coins, &shop);
+    let cut = silence(&mut town, &desk, vec![coins[1].input.key.address()]);
+    let trip = start(&mut town, &desk, &file);
+    town.world.run_for(Duration::from_secs(30));
+    assert_eq!(desk.wallet.is_id_taken("a"), Ok(false));
+    town.world.lift(cut);
+    assert!(town.world.finish(trip).unwrap().1);
+}
+
+#[test]
+fn a_desk_waits_for_a_payment_that_a_copy_with_the_seed_has_left_half_done() {
+    for messages in (0..120).step_by(7) {
+        let (mut town, _, desk, shop) = scene(1, &[1000]);
+        let hot = town.restore(COLD);
+        kill_after(&mut town, &hot, messages, |town| town.start(&hot, named("rent", &shop, 10)));
+        let unfinished = town.try_sync(&desk).unwrap().unfinished;
+        let paid = takings(&mut town, &shop).len() as u64;
+        assert!(unfinished > 0 || desk.balance() == settled(1000 - 10 * paid), "{messages}");
+        let hot = town.restore(COLD);
+        town.send(&hot, named("rent", &shop, 10)).unwrap();
+        town.sync(&desk);
+        assert_eq!(
+            (takings(&mut town, &shop), desk.balance()),
+            (vec!["rent".into()], settled(990))
+        );
+    }
+}
