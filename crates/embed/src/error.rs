@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use thistle_sheets::Report;
-use thistle_wallet::payout::{Failure, Objection, PayoutError};
-use thistle_wallet::{ProofError, RescueError, SendError, Waiting, WalletError};
+use thistle_signing::{Conflict, PlanError};
+use thistle_wallet::payout::{Failure, Objection, PayoutError, PlanningError};
+use thistle_wallet::{ProofError, RescueError, SendError, SubmitError, Waiting, WalletError};
 
 use crate::payouts::for_programs;
 
@@ -101,6 +102,30 @@ pub enum Error {
         /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it is held.
         refusal: Option<String>,
     },
+    /// A plan is unusable, so it was neither signed nor paid.
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    /// The signer's journal forbids a plan.
+    #[error(transparent)]
+    SignedOtherwise(#[from] Conflict),
+    /// A desk made no plan.
+    #[error(transparent)]
+    Planning(PlanningError),
+    /// A signed plan has paid nothing, and is void unless a stalled cell is the cause.
+    #[error(transparent)]
+    Submit(SubmitError),
+    /// The handle's patience ran out. If the log has the plan, any desk that syncs goes on with it.
+    #[error(
+        "the signed plan did not finish in time, so it may or may not go through. No money is lost; \
+         submit the same file again, which pays nothing twice"
+    )]
+    PlanUnfinished,
+    /// Some of a signed plan's transactions can never be final. Others may be.
+    #[error(
+        "a coin of the signed plan is burnt, because it has signed another transaction too. Some rows may \
+         be paid: see the history, or the payout's status"
+    )]
+    PlanBurnt,
     /// A rescue did not begin.
     #[error(transparent)]
     Rescue(RescueError),
@@ -191,6 +216,27 @@ impl From<PayoutError> for Error {
         match error {
             PayoutError::Refused(it) => Self::PayoutRefused { objection: it.into(), refusal: None },
             PayoutError::Wallet(error) => error.into(),
+        }
+    }
+}
+
+impl From<PlanningError> for Error {
+    fn from(error: PlanningError) -> Self {
+        match error {
+            PlanningError::Refused(error) => error.into(),
+            PlanningError::Plan(error) => error.into(),
+            PlanningError::Wallet(error) => error.into(),
+            error => Self::Planning(error),
+        }
+    }
+}
+
+impl From<SubmitError> for Error {
+    fn from(error: SubmitError) -> Self {
+        match error {
+            SubmitError::Wallet(WalletError::Unavailable) => Self::PlanUnfinished,
+            SubmitError::Wallet(error) => error.into(),
+            error => Self::Submit(error),
         }
     }
 }

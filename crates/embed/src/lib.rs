@@ -46,9 +46,12 @@ mod gate;
 mod handle;
 mod inquiries;
 #[cfg(unix)]
+mod journal;
+#[cfg(unix)]
 mod opening;
 mod pay;
 mod payouts;
+mod plans;
 mod receipts;
 mod reply;
 mod rescue;
@@ -57,6 +60,8 @@ mod secret;
 mod seeds;
 #[cfg(unix)]
 mod session;
+#[cfg(unix)]
+mod signer;
 #[cfg(unix)]
 mod stops;
 mod treasury;
@@ -71,19 +76,28 @@ pub use inquiries::Outcome;
 pub use opening::SeedWords;
 pub use pay::Pay;
 pub use payouts::Payout;
+pub use plans::Submission;
 pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
+#[cfg(unix)]
+pub use signer::{JournalEntry, Proposal, Signer};
 pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
 pub use thistle_sheets::history::{Day, Form as HistoryForm, NoDay, Query as HistoryQuery};
 pub use thistle_sheets::{
     Changes, Collection, DecimalMark, Dropped, Line, Report, RowResult, Search, Sheet,
     Summary as PayoutSummary,
 };
-pub use thistle_wallet::payout::{Failure as PayoutFailure, Objection, Status as RowStatus};
+pub use thistle_signing::{
+    Conflict, File as PlanFile, FileError as PlanFileError, MAX_FILE_BYTES as MAX_PLAN_BYTES,
+    PlanError, PlanName, Review, ShownRow, Signed, Summary as PlanSummary, Unsigned, digest_of,
+};
+pub use thistle_wallet::payout::{
+    Failure as PayoutFailure, Objection, PlanningError, Status as RowStatus,
+};
 pub use thistle_wallet::{
     Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof,
-    PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SyncReport,
-    Waiting, Wallet, WalletError,
+    PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SubmitError,
+    SyncReport, Waiting, Wallet, WalletError,
 };
 pub use treasury::{Ended, Payouts};
 
@@ -95,7 +109,10 @@ pub mod local {
     pub use crate::gate::{Due, Gate, Pass};
     pub use crate::handle::Desk;
     pub use crate::inquiries::sole_key;
+    #[cfg(unix)]
+    pub use crate::journal::{JournalFolder, read_plan_file, signed_files_in};
     pub use crate::payouts::for_programs;
+    pub use crate::plans::{check_desk, with_errands};
     pub use crate::secret::{Secret, new_seed, seed_words};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};

@@ -29,6 +29,10 @@ const READING_GAP: Duration = Duration::from_secs(5);
 pub struct SeedWords(Zeroizing<String>);
 
 impl SeedWords {
+    pub(crate) fn of(seed: &thistle_wallet::Seed) -> Self {
+        Self(Zeroizing::new(seed_words(seed)))
+    }
+
     /// The words, with spaces between them.
     pub fn as_str(&self) -> &str {
         &self.0
@@ -61,7 +65,7 @@ impl Handle {
         passphrase: &str,
     ) -> Reply<(Handle, SeedWords)> {
         let seed = new_seed();
-        let words = SeedWords(Zeroizing::new(seed_words(&seed)));
+        let words = SeedWords::of(&seed);
         let secret = Ok(Secret::Seed(seed.0));
         let made =
             make(folder.as_ref(), network_file.as_ref(), secret, passphrase, Past::None(&[]));

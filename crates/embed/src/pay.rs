@@ -66,9 +66,9 @@ impl Pay {
         Pay { unless_twin: seen.into(), ..self }
     }
 
-    /// The payment, and whether its request has expired.
-    fn check(self, network: NetworkId) -> Result<(Payment, bool), Error> {
-        let Pay { id, lines, .. } = self;
+    /// The payment, and how it is asked for.
+    pub(crate) fn check(self, network: NetworkId) -> Result<(Payment, Asking), Error> {
+        let Pay { id, lines, after_refusal, unless_twin } = self;
         if lines.len() > MAX_RECIPIENTS {
             return Err(SendError::Invalid(InvalidPayment::Size).into());
         }
@@ -89,7 +89,9 @@ impl Pay {
             has_expired |= request.has_expired(unix_ms());
             recipients.push(recipient);
         }
-        Ok((Payment { id: Some(id), recipients }, has_expired))
+        let counted = Counted::in_request(&lines[0].to);
+        let asking = Asking { has_expired, counted, unless_twin, ..after_refusal.into() };
+        Ok((Payment { id: Some(id), recipients }, asking))
     }
 }
 
@@ -100,11 +102,8 @@ impl Handle {
     /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
     /// Calls that overlap share transactions, so start many at once to pay many.
     pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
-        let (refusal, unless_twin) = (pay.after_refusal.clone(), pay.unless_twin.clone());
-        let counted = Counted::in_request(&pay.lines[0].to);
         match pay.check(self.network()) {
-            Ok((payment, has_expired)) => self
-                .send_as(payment, Asking { has_expired, counted, unless_twin, ..refusal.into() }),
+            Ok((payment, asking)) => self.send_as(payment, asking),
             Err(error) => Reply::new(async { Err(error) }),
         }
     }

@@ -74,11 +74,11 @@ impl Payout {
         Payout { after_refusal: name.into(), ..self }
     }
 
-    fn rows(&self) -> Option<Vec<Row>> {
+    pub(crate) fn rows(&self) -> Option<Vec<Row>> {
         self.sheet.as_ref().map(|sheet| (**sheet).borrow().payments())
     }
 
-    fn start<'a>(
+    pub(crate) fn start<'a>(
         &self,
         wallet: &Wallet,
         rows: Option<&'a [Row]>,
@@ -178,6 +178,17 @@ impl Handle {
     }
 }
 
+/// Adds what a repeat must follow, if the run was refused for a hold.
+pub(crate) fn naming_hold(error: Error, run: &payout::Payout) -> Error {
+    match error {
+        Error::PayoutRefused { objection, .. } if matches!(*objection, Objection::Cancelled(_)) => {
+            run.last_refusal()
+                .map_or_else(Error::from, |refusal| Error::PayoutRefused { objection, refusal })
+        }
+        error => error,
+    }
+}
+
 struct Run {
     wallet: Wallet,
     client: Client,
@@ -198,14 +209,8 @@ impl Run {
             gate.admit(wallet, dues.collect()).await.map(|pass| passes.push(pass))
         };
         self.catch_up().await?;
-        let booked = match run.book_if(Aim::Pay, || self.patience, admit).await {
-            Err(Error::PayoutRefused { objection, .. })
-                if matches!(*objection, Objection::Cancelled(_)) =>
-            {
-                return Err(Error::PayoutRefused { objection, refusal: run.last_refusal()? });
-            }
-            booked => booked?,
-        };
+        let booked = run.book_if(Aim::Pay, || self.patience, admit).await;
+        let booked = booked.map_err(|error| naming_hold(error, &run))?;
         let (results, failure) = run.pay(&booked, || self.patience, |_| ()).await?;
         let report = Report::of(rows.as_deref(), &results, wallet.balance().spendable, false);
         if let Some(cause) = failure {

@@ -57,8 +57,7 @@ impl FromStr for DailyLimit {
             (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_plain),
             "a token's name is 1 to {MAX_NAME_BYTES} small letters, digits, hyphens and underscores"
         );
-        let is_taken =
-            [Access::Receive, Access::Read, Access::Full].iter().any(|it| it.kind() == name);
+        let is_taken = Access::LESSER.iter().chain([&Access::Full]).any(|it| it.kind() == name);
         ensure!(!is_taken, "{name}.token can have no limit; choose another name");
         Ok(Self { name: name.to_owned(), amount: amount.parse()? })
     }
@@ -71,7 +70,7 @@ impl Tokens {
     /// Reads each from its file, which is made from `fresh` if it is missing.
     pub fn load(folder: &Path, limited: &[Allowance], fresh: impl Fn() -> String) -> Result<Self> {
         let limited = limited.iter().cloned().map(Access::Limited);
-        let all = [Access::Receive, Access::Read].into_iter().chain(limited).chain([Access::Full]);
+        let all = Access::LESSER.into_iter().chain(limited).chain([Access::Full]);
         let load = |access: Access| {
             let name = match &access {
                 Access::Limited(allowance) => allowance.name(),
@@ -90,15 +89,20 @@ pub(crate) enum Access {
     Receive,
     /// To see everything, and change nothing.
     Read,
+    /// To propose payouts, and nothing else.
+    Hold,
     Limited(Allowance),
     Full,
 }
 
 impl Access {
+    const LESSER: [Self; 3] = [Self::Hold, Self::Receive, Self::Read];
+
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Receive => "receive",
             Self::Read => "read",
+            Self::Hold => "hold",
             Self::Limited(_) => "limited",
             Self::Full => "full",
         }
@@ -108,8 +112,9 @@ impl Access {
         matches!(self, Self::Receive)
     }
 
-    fn refusal(&self) -> Failure {
-        Code::Forbidden.because(format!("this token can only {}; use the full token", self.kind()))
+    pub fn refusal(&self) -> Failure {
+        let right = if let Self::Hold = self { "propose a payout" } else { self.kind() };
+        Code::Forbidden.because(format!("this token can only {right}; use the full token"))
     }
 }
 
@@ -127,10 +132,13 @@ impl Payer {
         match access {
             Access::Full => Ok(Self(shop.wallet.clone())),
             Access::Limited(allowance) => Ok(Self(shop.wallet.behind(Arc::new(allowance)))),
-            Access::Receive | Access::Read => Err(access.refusal()),
+            Access::Receive | Access::Read | Access::Hold => Err(access.refusal()),
         }
     }
 }
+
+/// The access of a request that may post a payout's rows. No other handler takes the hold token.
+pub(crate) struct Proposer(pub Access);
 
 /// The wallet, for a request with the full token.
 pub(crate) struct Owner(pub Handle);
@@ -156,6 +164,26 @@ impl FromRequestParts<Shop> for Access {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
+        match Self::of(parts, shop)? {
+            access @ Access::Hold => Err(access.refusal()),
+            access => Ok(access),
+        }
+    }
+}
+
+impl FromRequestParts<Shop> for Proposer {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
+        match Access::of(parts, shop)? {
+            access @ Access::Receive => Err(access.refusal()),
+            access => Ok(Self(access)),
+        }
+    }
+}
+
+impl Access {
+    fn of(parts: &Parts, shop: &Shop) -> Result<Self, Failure> {
         let credentials =
             parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let given = credentials

@@ -5,13 +5,13 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use serde_json::{Value, json};
-use thistle_embed::HistoryForm;
+use thistle_embed::{HistoryForm, MAX_PLAN_BYTES};
 use thistle_wallet::Wallet;
 
 use crate::access::{Access, Reader};
 use crate::failure::{Code, Failure};
 use crate::shop::Shop;
-use crate::{events, invoices, monitoring, page, payments, payouts, proofs, requests};
+use crate::{events, invoices, monitoring, page, payments, payouts, plans, proofs, requests};
 
 const MAX_BODY_BYTES: usize = 16 * 1024;
 /// A kilobyte for each recipient.
@@ -37,6 +37,8 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/batch-payments", batches)
         .route("/v1/payouts", get(payouts::list).post(payouts::of_rows).layer(payout_limit))
         .route("/v1/payouts/end", post(payouts::end))
+        .route("/v1/plans", post(plans::make))
+        .route("/v1/plans/submit", post(plans::submit).layer(DefaultBodyLimit::max(MAX_PLAN_BYTES)))
         .route("/v1/upgrade", post(payouts::upgrade))
         .route("/v1/proofs", post(proofs::check))
         .route("/v1/proofs/{key}", get(proofs::make));

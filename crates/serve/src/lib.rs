@@ -21,6 +21,7 @@ mod names;
 mod page;
 mod payments;
 mod payouts;
+mod plans;
 mod proofs;
 mod requests;
 mod server;

@@ -11,7 +11,7 @@ pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, TwinsQuery, check_id};
 use thistle_wallet::{OrderState, Wallet};
 
-use crate::access::{Payer, Reader};
+use crate::access::{Payer, Proposer, Reader};
 use crate::failure::{Code, Failure};
 use crate::names::{Name, Subject, ambiguous, other_reading};
 use crate::shop::Shop;
@@ -91,7 +91,7 @@ async fn ensure_unused(shop: &Shop, other: Option<&str>) -> Result<(), Failure> 
 
 /// A payout that has begun under one reading of its `id` would pay again under the other.
 pub(crate) async fn check_id_in_query(
-    _: Reader,
+    _: Proposer,
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Request, Failure> {

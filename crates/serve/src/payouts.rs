@@ -10,14 +10,14 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_embed::local::for_programs;
-use thistle_embed::{DecimalMark, Ended, Error, Line, Payout, Payouts, Sheet};
+use thistle_embed::{DecimalMark, Ended, Error, Handle, Line, Payout, Payouts, Sheet};
 use thistle_money::NetworkId;
-use thistle_wallet::WalletError;
+use thistle_wallet::{SendError, WalletError};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
-use crate::access::{Access, Owner, Payer, Reader};
+use crate::access::{Access, Owner, Payer, Proposer, Reader};
 use crate::failure::{Code, Failure};
 use crate::names::Held;
 use crate::payments::PATIENCE;
@@ -58,7 +58,7 @@ pub(crate) struct Terms {
 }
 
 pub(crate) async fn of_rows(
-    (_, access): (Reader, Access),
+    Proposer(access): Proposer,
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Response, Failure> {
@@ -69,7 +69,7 @@ pub(crate) async fn of_rows(
 }
 
 pub(crate) async fn of_file(
-    (_, access): (Reader, Access),
+    Proposer(access): Proposer,
     State(shop): State<Shop>,
     query: Result<Query<Terms>, QueryRejection>,
     request: Request,
@@ -117,9 +117,9 @@ fn read(file: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> anyhow::R
 }
 
 /// Room for one request's rows, and when its answer is due.
-struct Place {
+pub(crate) struct Place {
     room: OwnedSemaphorePermit,
-    end: Instant,
+    pub end: Instant,
 }
 
 /// A run outlasts its request, and keeps its room until it lets go of its rows.
@@ -136,7 +136,7 @@ impl Borrow<Sheet> for Lodged {
 }
 
 impl Place {
-    async fn take(shop: &Shop) -> Result<Self, Failure> {
+    pub async fn take(shop: &Shop) -> Result<Self, Failure> {
         let end = Instant::now() + PATIENCE;
         let room = timeout_at(end, shop.payout_places.clone().acquire_owned()).await;
         Ok(Self { room: room.ok().and_then(Result::ok).ok_or_else(Failure::busy)?, end })
@@ -150,6 +150,7 @@ impl Place {
         sheet: Option<anyhow::Result<Sheet>>,
     ) -> Result<Response, Failure> {
         let wallet = match mode {
+            _ if matches!(access, Access::Hold) => for_proposal(&shop, &id, mode, again).await?,
             Mode::Status => shop.wallet.with_patience(PATIENCE / 3),
             // A dry run counts as a report, on which the guard relies.
             Mode::Pay | Mode::DryRun => Payer::of(access, &shop)?.0,
@@ -192,8 +193,34 @@ impl Place {
     }
 }
 
+/// The wallet, if the request only proposes rows. A payout that is opened at this very moment may be held
+/// again, which pays nothing.
+async fn for_proposal(shop: &Shop, id: &str, mode: Mode, again: bool) -> Result<Handle, Failure> {
+    let refuse = |right| Err(Code::Forbidden.because(format!("only the full token can {right}")));
+    match mode {
+        Mode::Pay | Mode::DryRun | Mode::Status => return Err(Access::Hold.refusal()),
+        // Whoever opens the payout would never see the guard's warning.
+        _ if again => return refuse("give `again`"),
+        _ => {}
+    }
+    let known = shop.wallet.with_patience(PATIENCE / 3).payouts().await?;
+    if known.payouts.iter().any(|it| it.id == id && !it.held) {
+        return refuse("change a payout that has been opened");
+    }
+    if known.complete { Ok(shop.wallet.clone()) } else { Err(Error::Unavailable.into()) }
+}
+
 fn answer(report: impl serde::Serialize) -> Response {
     block_in_place(|| Json(report).into_response())
+}
+
+/// Why a desk made no plan.
+pub(crate) fn refusal(error: Error) -> Failure {
+    match error {
+        Error::Send(error) => error.into(),
+        Error::Expired => SendError::Expired.into(),
+        error => failure(error, Mode::DryRun),
+    }
 }
 
 /// None is a 422, which says of a payment that nothing is paid, or will be.

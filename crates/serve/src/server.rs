@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use thistle_client::Client;
-use thistle_embed::local::Desk;
+use thistle_embed::local::{Desk, JournalFolder};
 use thistle_program::files::{Readers, make_folder};
 use thistle_store::{DiskStore, StoreError};
 use thistle_teller::limits::CANCEL_GRACE;
@@ -112,6 +112,7 @@ impl Server {
             payout_places: Arc::new(Semaphore::new(payouts::MAX_AT_ONCE)),
             monitor: Arc::default(),
             wallet: handle,
+            journal: JournalFolder::of(wallet_folder),
             clerk: clerk.clone(),
             log_order: LogOrder::new(folder.join(LOG_ORDER_FOLDER)),
             copied: copied.subscribe(),
@@ -149,7 +150,7 @@ impl Server {
     pub fn greeting(&self) -> String {
         let (url, folder) = (self.url(), self.folder.display());
         let mut text = format!(
-            "Serving on {url}\nTokens: {folder}/full.token, {folder}/read.token and {folder}/receive.token"
+            "Serving on {url}\nTokens: {folder}/full.token, {folder}/read.token, {folder}/hold.token and {folder}/receive.token"
         );
         if !self.address.ip().is_loopback() {
             text += "\nWARNING: this address is not loopback, and tokens cross the network unencrypted.";

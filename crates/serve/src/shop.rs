@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_embed::Handle;
+use thistle_embed::local::JournalFolder;
 pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
 pub(crate) use thistle_teller::limits::{NETWORK_PATIENCE, page_limit};
@@ -30,6 +31,7 @@ pub(crate) struct Shop {
     pub payout_places: Arc<Semaphore>,
     pub monitor: Arc<Monitor>,
     pub wallet: Handle,
+    pub journal: JournalFolder,
     pub clerk: Clerk,
     pub log_order: LogOrder,
     pub copied: watch::Receiver<Copied>,

@@ -6,8 +6,8 @@ use thistle_crypto::{Hash, hash};
 use crate::plan::Unsigned;
 use crate::signed::Signed;
 
-/// Room for [`MAX_ROWS`](crate::MAX_ROWS) with the longest memos, and [`MAX_COINS`](crate::MAX_COINS).
-pub const MAX_FILE_BYTES: usize = 48 << 20;
+/// Room for [`MAX_ROWS`](crate::MAX_ROWS) with the longest memos, [`MAX_COINS`](crate::MAX_COINS), and the most errands.
+pub const MAX_FILE_BYTES: usize = 64 << 20;
 
 const UNSIGNED: &[u8] = b"thistle plan ";
 const SIGNED: &[u8] = b"thistle signed plan ";

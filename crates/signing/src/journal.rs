@@ -72,7 +72,7 @@ impl Uses {
         }
         let payment = match &plan.purpose {
             Purpose::Payment { id, .. } => ids.last().map(|last| (id.clone(), *last)),
-            Purpose::Payout { .. } => None,
+            Purpose::Payout { .. } | Purpose::Upkeep => None,
         };
         let batches = plan.purpose.batches().into_iter().rev().zip(ids.into_iter().rev());
         Self { coins, payment, batches: batches.collect() }
@@ -98,7 +98,7 @@ impl Uses {
 }
 
 impl Journal {
-    /// Takes in a plan that this wallet has signed. It may clash with others, as in a journal that is restored.
+    /// Takes in a plan that is [verified](Signed::verify). It may clash with others, as in a journal that is restored.
     pub fn add(&mut self, signed: &Signed) {
         let (name, plan) = (signed.name(), signed.plan());
         let transactions = signed.transactions.iter();

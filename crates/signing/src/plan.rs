@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_books::payout::{Batch, is_batch, key_of};
-use thistle_books::{Destination, Line, MAX_ID_BYTES, Order};
+use thistle_books::{Destination, Errands, Line, MAX_ID_BYTES, Order};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{
     Amount, Coin, MAX_MEMO_BYTES, NetworkId, OneTimeKey, PayError, PublicKeys, WalletAddress,
@@ -36,6 +36,8 @@ pub struct Unsigned {
     pub stalls: Stalls,
     /// What it pays.
     pub purpose: Purpose,
+    /// What else takes the seed. It pays nobody.
+    pub errands: Errands,
 }
 
 /// What a plan pays.
@@ -57,6 +59,8 @@ pub enum Purpose {
         /// Each after its number in the payout, in ascending order.
         items: Vec<(u32, Row)>,
     },
+    /// Nothing. The plan has no coins, and only its errands.
+    Upkeep,
 }
 
 /// A payment to an address. A plan cannot pay a bare key, which would tell a reader nothing.
@@ -128,6 +132,7 @@ impl Purpose {
         match self {
             Self::Payment { id, .. } => id,
             Self::Payout { name, .. } => name.as_str(),
+            Self::Upkeep => "",
         }
     }
 
@@ -136,6 +141,7 @@ impl Purpose {
         let (single, items) = match self {
             Self::Payment { row, .. } => (Some(row), &[][..]),
             Self::Payout { items, .. } => (None, &items[..]),
+            Self::Upkeep => (None, &[][..]),
         };
         single.into_iter().chain(items.iter().map(|(_, row)| row))
     }
@@ -147,7 +153,7 @@ impl Purpose {
             Self::Payment { id, .. } if !(1..=MAX_ID_BYTES).contains(&id.len()) || is_batch(id) => {
                 return malformed("no payment can have its id");
             }
-            Self::Payment { .. } => {}
+            Self::Payment { .. } | Self::Upkeep => {}
             Self::Payout { name, items, .. } => {
                 let numbers = items.iter().map(|(number, _)| *number).chain([u32::MAX]);
                 if Name::new(name.as_str()).is_err() {
@@ -182,7 +188,7 @@ impl Purpose {
             |id, rows| Order { id: Some(id), lines: lines.by_ref().take(rows).collect() };
         match self {
             Self::Payment { id, .. } => vec![order(id.clone(), 1)],
-            Self::Payout { .. } => {
+            Self::Payout { .. } | Self::Upkeep => {
                 self.batches().iter().map(|it| order(it.to_string(), it.items.len())).collect()
             }
         }
@@ -198,7 +204,9 @@ impl Unsigned {
     /// What its rows leave of its coins, if it is well formed.
     pub fn change(&self) -> Result<Amount, PlanError> {
         let (needed, mut keys) = (self.purpose.total()?, HashSet::new());
-        if !(1..=MAX_COINS).contains(&self.coins.len()) {
+        if self.coins.is_empty() != (self.purpose == Purpose::Upkeep)
+            || self.coins.len() > MAX_COINS
+        {
             return Err(PlanError::Coins);
         }
         if !self.coins.iter().all(|coin| keys.insert(coin.input.key)) {

@@ -22,6 +22,7 @@ pub struct Summary {
     /// The payment's id, or the payout's.
     pub id: String,
     /// The payout's. `None` for a single payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u32>,
     /// How many rows it pays.
     pub rows: usize,
@@ -29,6 +30,10 @@ pub struct Summary {
     pub total: Amount,
     /// [Their digest](crate::digest_of).
     pub digest: Hash,
+    /// How many coins from releases up to 0.4.0 it makes spendable.
+    pub collects: usize,
+    /// How many notes it clears from the wallet's inboxes.
+    pub clears: usize,
 }
 
 /// All that a plan does.
@@ -80,7 +85,7 @@ impl Unsigned {
     /// For a plan that is well formed.
     pub fn summary(&self) -> Summary {
         let version = match self.purpose {
-            Purpose::Payment { .. } => None,
+            Purpose::Payment { .. } | Purpose::Upkeep => None,
             Purpose::Payout { version, .. } => Some(version),
         };
         Summary {
@@ -89,6 +94,8 @@ impl Unsigned {
             rows: self.purpose.rows().count(),
             total: self.purpose.total().unwrap_or(Amount::ZERO),
             digest: self.digest(),
+            collects: self.errands.collections(),
+            clears: self.errands.clearings(),
         }
     }
 }
@@ -132,6 +139,7 @@ impl fmt::Display for Summary {
         let Self { id, version, rows, total, .. } = self;
         let noun = if *rows == 1 { "row" } else { "rows" };
         match version {
+            None if *rows == 0 => formatter.write_str("upkeep alone"),
             None => write!(formatter, "the payment {id:?}, of {total} tokens"),
             Some(version) => write!(
                 formatter,
@@ -173,6 +181,11 @@ impl fmt::Display for Review {
         writeln!(
             formatter,
             "Change         {change} tokens return to this wallet (coins spent: {coins})"
+        )?;
+        let Summary { collects, clears, .. } = summary;
+        writeln!(
+            formatter,
+            "Upkeep         {clears} notes are cleared, and {collects} old coins collected"
         )?;
         let (new, earlier) = (self.new_addresses, self.earlier_plans);
         writeln!(formatter, "New addresses  {new} (plans in the journal: {earlier})")?;

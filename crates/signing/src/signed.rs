@@ -4,12 +4,12 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_books::Plan;
+use thistle_books::{Plan, SignedErrands};
 use thistle_crypto::{Hash, Signature, hash};
 use thistle_money::{Coin, Genesis, NetworkId, OneTimeKey, TxId, ViewKeys, WalletKeys};
 
 use crate::journal::{Conflict, Journal};
-use crate::plan::{PlanError, Unsigned};
+use crate::plan::{PlanError, Purpose, Unsigned};
 use crate::tree::steps;
 
 /// What a journal calls a plan. It follows from the transactions and their ids, and not from the date.
@@ -19,7 +19,8 @@ pub struct PlanName([u8; 16]);
 impl PlanName {
     fn of(plan: &Unsigned, transactions: impl Iterator<Item = TxId>) -> Self {
         let batches = Vec::from_iter(plan.purpose.batches().iter().map(ToString::to_string));
-        let named = (plan.purpose.id(), batches, Vec::from_iter(transactions));
+        let errands = (plan.purpose == Purpose::Upkeep).then_some(&plan.errands);
+        let named = (plan.purpose.id(), batches, Vec::from_iter(transactions), errands);
         Self(*hash("thistle/plan-name", &named).0.first_chunk().expect("a hash is longer"))
     }
 }
@@ -48,6 +49,7 @@ impl serde::Serialize for PlanName {
 pub struct Checked {
     plan: Unsigned,
     pub(crate) transactions: Vec<(TxId, Vec<Coin>)>,
+    errands: SignedErrands,
 }
 
 /// A plan with its signatures. Whoever holds it can have it paid.
@@ -55,6 +57,7 @@ pub struct Checked {
 pub struct Signed {
     plan: Unsigned,
     pub(crate) transactions: Vec<(TxId, Vec<(OneTimeKey, Signature)>)>,
+    errands: SignedErrands,
     /// Of all the rest, since no spend's signature covers an id or a version.
     seal: Signature,
 }
@@ -63,15 +66,16 @@ fn seal_tweak(view: &ViewKeys, network: NetworkId) -> Hash {
     view.derive("thistle/plan-seal-key", &network)
 }
 
-fn sealed(plan: &Unsigned, transactions: &impl BorshSerialize) -> Hash {
-    hash("thistle/plan-seal", &(plan, transactions))
+fn sealed(plan: &Unsigned, transactions: &impl BorshSerialize, errands: &SignedErrands) -> Hash {
+    hash("thistle/plan-seal", &(plan, transactions, errands))
 }
 
 impl Unsigned {
     /// Checks all that can be checked with no network, and builds the transactions.
     ///
     /// A desk can make up a coin together with its origin. Nodes then refuse its spend.
-    pub fn check(self, genesis: &Genesis, view: &ViewKeys) -> Result<Checked, PlanError> {
+    pub fn check(self, genesis: &Genesis, keys: &WalletKeys) -> Result<Checked, PlanError> {
+        let view = keys.view();
         self.check_owner(genesis.id(), view.public())?;
         self.change()?;
         for Coin { input, origin, tweak, address_number } in &self.coins {
@@ -84,7 +88,9 @@ impl Unsigned {
         for step in steps(&self, view)? {
             transactions.push((step.build(&self, view)?.assembled.id(), step.coins));
         }
-        Ok(Checked { plan: self, transactions })
+        let errands = self.errands.sign(keys, genesis);
+        let errands = errands.ok_or(PlanError::Malformed("its upkeep is not this wallet's"))?;
+        Ok(Checked { plan: self, transactions, errands })
     }
 }
 
@@ -102,14 +108,19 @@ impl Checked {
     /// Signs it, unless the `journal` forbids that. **Save the result in the journal before anybody sees it.**
     pub fn sign(self, keys: &WalletKeys, journal: &Journal) -> Result<Signed, Conflict> {
         journal.admit(&self)?;
-        let (plan, network) = (self.plan.clone(), self.plan.network);
+        let (network, Self { plan, transactions, errands }) = (self.plan.network, self);
         let sign = |(id, coins): (TxId, Vec<Coin>)| {
             let by = |coin| thistle_money::Signed::new(network, id, &keys.secret(coin)).signature;
             (id, Vec::from_iter(coins.iter().map(|coin| (coin.input.key, by(coin)))))
         };
-        let transactions = Vec::from_iter(self.transactions.into_iter().map(sign));
+        let transactions = Vec::from_iter(transactions.into_iter().map(sign));
         let sealer = keys.secret_of(0, &seal_tweak(keys.view(), network));
-        Ok(Signed { seal: sealer.sign(&sealed(&plan, &transactions)), plan, transactions })
+        Ok(Signed {
+            seal: sealer.sign(&sealed(&plan, &transactions, &errands)),
+            plan,
+            transactions,
+            errands,
+        })
     }
 }
 
@@ -124,6 +135,11 @@ impl Signed {
         PlanName::of(&self.plan, self.transaction_ids())
     }
 
+    /// What the desk needs for the plan's errands.
+    pub fn errands(&self) -> &SignedErrands {
+        &self.errands
+    }
+
     /// Parents come first.
     pub fn transaction_ids(&self) -> impl Iterator<Item = TxId> {
         self.transactions.iter().map(|(id, _)| *id)
@@ -133,7 +149,8 @@ impl Signed {
     pub fn verify(&self, network: NetworkId, view: &ViewKeys) -> Result<(), PlanError> {
         self.plan.check_owner(network, view.public())?;
         let OneTimeKey(key) = view.receiver(0).key(&seal_tweak(view, network));
-        let is_ours = key.verify(&sealed(&self.plan, &self.transactions), &self.seal);
+        let is_ours =
+            key.verify(&sealed(&self.plan, &self.transactions, &self.errands), &self.seal);
         is_ours.then_some(()).ok_or(PlanError::Forged)
     }
 

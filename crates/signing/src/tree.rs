@@ -10,7 +10,7 @@ use thistle_money::{
     Amount, Coin, MAX_INPUTS, MAX_OUTPUTS, Paid, Payment, Source, Steering, Trail, ViewKeys,
 };
 
-use crate::plan::{MAX_BATCHES, PlanError, Unsigned};
+use crate::plan::{MAX_BATCHES, PlanError, Purpose, Unsigned};
 
 /// Each recipient asks after every input, so more than these are paid from one coin.
 const MAX_ROWS_OF_MANY_INPUTS: usize = 64;
@@ -41,7 +41,11 @@ struct Tree<'a> {
 /// Parents come first, and the transactions that pay rows last.
 pub(crate) fn steps(of: &Unsigned, view: &ViewKeys) -> Result<Vec<Step>, PlanError> {
     let mut tree = Tree { of, view, steps: Vec::new() };
-    let change = tree.cut(of.change()?, of.purpose.total()?);
+    let change = of.change()?;
+    if of.purpose == Purpose::Upkeep {
+        return Ok(Vec::new());
+    }
+    let change = tree.cut(change, of.purpose.total()?);
     let mut coins = of.coins.clone();
     // No id depends on a trail, and nothing has checked these.
     coins.iter_mut().for_each(|coin| coin.origin.trail = Trail::default());

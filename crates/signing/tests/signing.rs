@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use thistle_books::Errands;
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, Body, Coin, GenesisTree, Paid, PublicKeys, Source, Spend, WalletKeys};
 use thistle_overlay::Cell;
@@ -55,15 +56,16 @@ impl Treasury {
             coins: coins.into_iter().map(coin).collect(),
             stalls: Stalls::default(),
             purpose,
+            errands: Errands::default(),
         }
     }
 
     fn refusal(&self, plan: Unsigned) -> PlanError {
-        plan.check(&self.tree.genesis(), self.keys.view()).err().expect("it is refused")
+        plan.check(&self.tree.genesis(), &self.keys).err().expect("it is refused")
     }
 
     fn sign(&self, plan: Unsigned, journal: &mut Journal) -> Result<Signed, Vec<Clash>> {
-        let checked = plan.check(&self.tree.genesis(), self.keys.view()).unwrap();
+        let checked = plan.check(&self.tree.genesis(), &self.keys).unwrap();
         let signed = checked.sign(&self.keys, journal);
         let signed = signed.map_err(|it| Vec::from_iter(it.0.into_iter().map(|it| it.2)))?;
         journal.add(&signed);
@@ -207,6 +209,7 @@ fn a_false_plan_is_refused() {
         refusal(&|it| it.coins = vec![it.coins[0].clone(); MAX_COINS + 1]),
         PlanError::Coins
     );
+    assert_eq!(refusal(&|it| it.purpose = Purpose::Upkeep), PlanError::Coins);
     assert_eq!(of_items(|it| it.clear()), PlanError::Rows);
     let scattered = payout("March", 1, (0..=MAX_BATCHES as u32).map(|it| 2 * it));
     assert_eq!(refusal(&|it| it.purpose = scattered.clone()), PlanError::Rows);
@@ -236,8 +239,7 @@ fn a_review_accounts_for_every_row_and_quotes_a_desk_s_text() {
     let Purpose::Payout { items, .. } = &mut plan.purpose else { unreachable!() };
     items[0].1 = Row { memo: "\r\u{1b}[1A\u{9b}2K\u{202e}\n".into(), ..row(4, 500) };
     let (network, rows) = (plan.network, items.clone());
-    let review =
-        journal.review(&plan.check(&treasury.tree.genesis(), treasury.keys.view()).unwrap());
+    let review = journal.review(&plan.check(&treasury.tree.genesis(), &treasury.keys).unwrap());
     assert_eq!((review.summary.total, review.change), (Amount(697), Amount(303)));
     assert_eq!((review.payments.len(), review.new_addresses, review.paid_alike), (99, 3, 33));
     let reversed = rows.iter().rev().map(|(_, it)| (it.to.address(network), it.amount, &*it.memo));
@@ -292,6 +294,6 @@ fn the_files_and_the_tree_are_frozen() {
     let signed = treasury.sign(plan, &mut Journal::default()).unwrap();
     assert_eq!(
         hash("test", &signed.to_bytes()).to_string(),
-        "81d1e4ebebd7d930ef0f5237d1512c0e743602f4eacb696c6f5ec6760387baa9"
+        "6e182ad11320a3efd0d883fffa9963e1523400380dbbbfba0c4676aba86c4741"
     );
 }

@@ -1,7 +1,7 @@
 //! Errors as the API reports them: a code for programs and a message for people.
 
 use serde::{Deserialize, Serialize};
-use thistle_embed::{Error, Objection, PayoutFailure, RowResult};
+use thistle_embed::{Error, Objection, PayoutFailure, PlanningError, RowResult, SubmitError};
 use thistle_wallet::{SendError, WalletError};
 
 /// What went wrong, for programs.
@@ -67,6 +67,21 @@ pub struct Failure {
 }
 
 impl Code {
+    /// That of an error which only plans have.
+    pub fn of_plan(error: &Error) -> Option<Code> {
+        Some(match error {
+            Error::Plan(_) | Error::Submit(SubmitError::Invalid(_)) => Code::Invalid,
+            Error::Planning(PlanningError::Paid) | Error::SignedOtherwise(_) => Code::Conflict,
+            Error::Planning(PlanningError::Scattered(_)) => Code::InsufficientFunds,
+            Error::Planning(_) => Code::Invalid,
+            Error::Submit(SubmitError::Frozen) => Code::Stalled,
+            Error::Submit(_) => Code::Cancelled,
+            Error::PlanUnfinished => Code::OutcomeUnknown,
+            Error::PlanBurnt => Code::Burnt,
+            _ => return None,
+        })
+    }
+
     /// A failure of this kind, with words for people.
     pub fn because(self, message: impl ToString) -> Failure {
         let (message, (results, twins)) = (message.to_string(), Default::default());
@@ -177,7 +192,7 @@ impl From<Error> for Failure {
             Error::Wallet(WalletError::WatchOnly | WalletError::Desk) => Code::Forbidden,
             Error::Wallet(WalletError::TooManyAddresses) | Error::ForeignCursor => Code::Conflict,
             Error::Wallet(_) | Error::Unavailable => Code::Unavailable,
-            _ => return Self::busy(),
+            _ => return Code::of_plan(&error).map_or_else(Self::busy, |code| code.because(error)),
         };
         code.because(error)
     }

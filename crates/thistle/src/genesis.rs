@@ -1,4 +1,4 @@
-//! `thistle genesis`: a new network, whose whole supply starts in one wallet.
+//! `thistle genesis`: a new network, whose whole supply starts in one wallet, or with [`Grants`].
 
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use thistle_program::output::{Format, notice};
 use thistle_wallet::Seed;
 use thistle_wallet_cli::{Passphrase, choose_passphrase, how_to_see_words};
 
+use crate::grants::{Grants, NOTES_FILE};
 use crate::outlook::{self, Plan};
 
 pub const TREASURY_FOLDER: &str = "treasury";
@@ -25,7 +26,7 @@ Example:
   thistle node found --dir node --network launch/network.toml        (each founder)
 
 It shows what the ticket price means, then asks for the treasury's passphrase,
-unless THISTLE_PASSPHRASE gives it.";
+unless THISTLE_PASSPHRASE gives it. With --pay it makes no treasury, and no seed.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -36,6 +37,9 @@ pub struct Args {
     /// Where to write the network's files and the treasury wallet
     #[arg(long)]
     dir: PathBuf,
+    /// Pay the whole supply to this CSV file's `address` and `amount` columns; see `wallet genesis-address`
+    #[arg(long, value_name = "FILE")]
+    pay: Option<PathBuf>,
     #[command(flatten)]
     terms: Terms,
     #[command(flatten)]
@@ -86,6 +90,9 @@ fn positive(text: &str) -> Result<Amount> {
 pub fn run(args: &Args) -> Result<()> {
     check_vacant(&args.dir)?;
     let (founders, terms) = (Founders::read(&args.founders)?, &args.terms);
+    if let Some(file) = &args.pay {
+        return run_with(&Grants::read(file, terms.supply)?, &founders, args);
+    }
     let mut outlooks = Vec::new();
     // The founders see the figures while they can still stop with nothing written.
     let (founding, seed) = create(&args.dir, &founders, terms, || {
@@ -109,6 +116,30 @@ pub fn run(args: &Args) -> Result<()> {
             terms.ticket_price,
             args.dir.display(),
             treasury.display(),
+            terms.supply,
+        ),
+    )
+}
+
+fn run_with(grants: &Grants, founders: &[Peer], args: &Args) -> Result<()> {
+    let Args { dir, terms, plan, .. } = args;
+    terms.check()?;
+    let outlooks = plan.outlooks(terms, founders.len())?;
+    notice!("{}", outlook::describe(terms, plan, &outlooks));
+    let id = grants.found(dir, founders, terms)?.network.id();
+    args.format.print_after(
+        "the network was made",
+        &json!({"network_id": id, "network": dir.join(NETWORK_FILE), "notes": dir.join(NOTES_FILE),
+            "grants": grants.count(), "ticket_price": terms.ticket_price, "outlook": outlooks}),
+        format_args!(
+            "Made network {id}.\n\
+             A ticket costs {} tokens, for good.\n\
+             Publish network.toml, founders.toml, genesis.bin and {NOTES_FILE} from {}.\n\
+             Only {NOTES_FILE} leads the holders to their {} tokens, until each has run \
+             `thistle wallet import --file` on it.\n\n\
+             Each founder now runs `thistle node found`, then `thistle node run`.",
+            terms.ticket_price,
+            dir.display(),
             terms.supply,
         ),
     )

@@ -4,6 +4,7 @@ mod cluster;
 mod demo;
 mod devnet;
 mod genesis;
+mod grants;
 mod network;
 mod node;
 mod outlook;

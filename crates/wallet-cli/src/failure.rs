@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Error, Result};
 use serde::Serialize;
-use thistle_embed::{Objection, PayoutFailure};
+use thistle_embed::{Objection, PayoutFailure, PlanningError};
 use thistle_program::output::{self, Format};
 use thistle_teller::failure::{Code, Failure};
 use thistle_wallet::payout::PayoutError;
@@ -84,6 +84,9 @@ fn code_of(error: &Error) -> Option<Code> {
         .or_else(|| error.downcast_ref().map(of_wallet))
         .or_else(|| error.downcast_ref().map(of_proof))
         .or_else(|| error.downcast_ref().map(of_rescue))
+        .or_else(|| {
+            error.downcast_ref::<PlanningError>().and_then(|it| of_library(&it.clone().into()))
+        })
         .or_else(|| error.downcast_ref().and_then(of_library))
 }
 
@@ -95,9 +98,11 @@ fn of_library(error: &thistle_embed::Error) -> Option<Code> {
         WrongPassphrase => Code::Unauthorized,
         HeldByServer { .. } | HeldByProgram { .. } | HeldByCommand | Busy => Code::Busy,
         Unavailable | Stopped(_) => Code::Unavailable,
+        Expired => Code::Expired,
+        Wallet(error) => Failure::from(Wallet(error.clone())).code,
         Send(error) => Failure::from(error.clone()).code,
         Other(error) => return code_of(error),
-        _ => return None,
+        _ => return Code::of_plan(error),
     })
 }
 

@@ -3,6 +3,7 @@
 mod asking;
 mod cancel;
 pub mod decoders;
+mod desk;
 mod desk_key;
 mod failure;
 mod history;
@@ -17,6 +18,7 @@ mod rescue;
 mod send;
 mod session;
 mod setup;
+mod sign;
 mod untold;
 mod upgrade;
 mod waiting_cancels;
@@ -31,8 +33,10 @@ use thistle_program::output::Format;
 use crate::failure::of_payment;
 pub use crate::failure::{exit_with, exit_with_usage};
 pub use crate::passphrase::{choose_passphrase, passphrase_from_environment};
+pub use crate::payout::read_sheet;
 pub use crate::session::Session;
 pub use crate::setup::{create_funded, how_to_see_words};
+pub use crate::sign::UNBORN_NETWORK;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -64,11 +68,23 @@ enum Command {
     /// Make a wallet, and show its seed words
     Create(setup::NetworkFile),
     /// Rebuild a wallet from the seed words on standard input
-    Restore(setup::RebuildArgs),
+    Restore {
+        #[command(flatten)]
+        args: setup::RebuildArgs,
+        /// Use no network, as for a signer
+        #[arg(long, conflicts_with = "timeout")]
+        offline: bool,
+    },
     /// Show an address to be paid at, or a payment request
     Address(receive::AddressArgs),
     /// Collect incoming payments, and finish interrupted ones
-    Sync(patience::Patience),
+    Sync {
+        /// At a desk: write a plan that pays nobody to this file, so that the signer can clear the inboxes
+        #[arg(long, value_name = "PLAN")]
+        unsigned: Option<PathBuf>,
+        #[command(flatten)]
+        patience: patience::Patience,
+    },
     /// Show the balance, and whether it is up to date
     Balance(report::BalanceArgs),
     /// List the payments in and out, or close a month
@@ -103,6 +119,14 @@ enum Command {
     DeskKey(desk_key::Args),
     /// Make a watch-only wallet or a desk from the view key or desk key on standard input
     Watch(setup::RebuildArgs),
+    /// Show a desk's plan and sign it, with no network
+    Sign(sign::Args),
+    /// Pay a plan that has come back signed
+    Submit(desk::SubmitArgs),
+    /// List or restore the plans that this wallet has signed
+    Journal(sign::JournalArgs),
+    /// Show the address at which a new network can pay the seed words on standard input; this needs no wallet
+    GenesisAddress(sign::GenesisAddressArgs),
     /// Show the seed words again
     SeedWords,
     /// Change the passphrase
@@ -116,14 +140,22 @@ pub fn run(args: Args) -> Result<()> {
         args.dir.as_deref().map(session::directory).context("name the wallet's folder with --dir");
     match args.command {
         Command::Create(file) => setup::create(&directory?, &file, format),
-        Command::Restore(args) => setup::restore(&directory?, &args, format),
+        Command::Restore { args, offline: false } => setup::restore(&directory?, &args, format),
+        Command::Restore { args, .. } => sign::restore(&directory?, &args.file.network, format),
+        Command::Sign(args) => sign::run(&directory?, &args, format),
+        Command::Submit(args) => desk::submit(directory?, &args, format).map_err(of_payment),
+        Command::Journal(args) => sign::journal(&directory?, &args, format),
+        Command::GenesisAddress(args) => sign::genesis_address(&args, format),
         Command::Watch(args) => setup::watch(&directory?, &args, format),
         Command::ViewKey => setup::show_view_key(&directory?, format),
         Command::DeskKey(args) => desk_key::run(directory?, &args, format),
         Command::SeedWords => setup::show_seed_words(&directory?, format),
         Command::Passphrase => setup::change_passphrase(&directory?, format),
         Command::Address(args) => receive::address(&directory?, args, format),
-        Command::Sync(patience) => receive::sync(
+        Command::Sync { unsigned: Some(plan), patience } => {
+            desk::plan_upkeep(directory?, &plan, &patience, format)
+        }
+        Command::Sync { patience, .. } => receive::sync(
             &mut Session::open_for_network(patience.bound(directory?), None)?,
             &patience,
             format,
@@ -131,8 +163,10 @@ pub fn run(args: Args) -> Result<()> {
         Command::Import(args) => receive::import(directory?, &args, format),
         Command::Balance(args) => report::balance(directory?, &args, format),
         Command::History(args) => history::run(directory?, args, format),
+        Command::Send(args) if args.unsigned.is_some() => send::run(directory?, args, format),
         Command::Send(args) => send::run(directory?, args, format).map_err(of_payment),
         Command::Cancel(args) => cancel::run(directory?, &args, format).map_err(of_payment),
+        Command::Payout(args) if args.digest => payout::digest(directory, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Payouts(patience) => payout::list(directory?, &patience, format),
         Command::Upgrade(args) => upgrade::run(directory?, &args, format),

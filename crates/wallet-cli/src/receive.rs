@@ -1,5 +1,9 @@
 //! Being paid: addresses, requests, notes and `sync`.
 
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
 use anyhow::{Context, Result, bail, ensure};
 use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
@@ -17,6 +21,9 @@ use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
 use crate::{Session, report};
+
+/// No note is half as long.
+const MAX_LINE_BYTES: u64 = 4096;
 
 #[derive(clap::Args)]
 pub struct AddressArgs {
@@ -37,7 +44,11 @@ pub struct AddressArgs {
 #[derive(clap::Args)]
 pub struct ImportArgs {
     /// The note, which begins with `thistlenote:`, or the payer's proof
-    note: String,
+    #[arg(required_unless_present = "file")]
+    note: Option<String>,
+    /// Take this wallet's notes from a file that has one on each line, such as genesis-notes.txt
+    #[arg(long, value_name = "FILE", conflicts_with = "note")]
+    file: Option<PathBuf>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -137,7 +148,13 @@ fn ensure_finished(session: &Session, report: &SyncReport) -> Result<()> {
 }
 
 pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result<()> {
-    let (text, open) = (args.note.trim(), || Session::open_in(args.patience.bound(directory)));
+    let open = || Session::open_in(args.patience.bound(directory));
+    if let Some(file) = &args.file {
+        let mut session = open()?;
+        import_file(&session, file).with_context(|| format!("cannot use {}", file.display()))?;
+        return collect(&mut session, &args.patience, format);
+    }
+    let text = args.note.as_deref().unwrap_or_default().trim();
     let (note, mut session) = if text.starts_with("thistleproof") {
         let (proof, mut session) = (text.parse::<PaymentProof>()?, open()?);
         let client = session.client();
@@ -155,7 +172,33 @@ pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result
         }
         imported => imported?,
     }
+    collect(&mut session, &args.patience, format)
+}
+
+fn import_file(session: &Session, path: &Path) -> Result<()> {
+    let (mut file, mut has_any) = (BufReader::new(File::open(path)?), false);
+    for number in 1u64.. {
+        let mut line = String::new();
+        if file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? == 0 {
+            break;
+        } else if line.trim().is_empty() {
+            continue;
+        }
+        let note = line.trim().parse().with_context(|| format!("line {number}"))?;
+        match session.wallet.import(&note) {
+            Err(WalletError::Note(NoteError::NotOurs)) => {}
+            imported => {
+                has_any = imported.map(|()| true).with_context(|| format!("line {number}"))?
+            }
+        }
+    }
+    ensure!(has_any, "none of its notes is for this wallet");
+    Ok(())
+}
+
+/// Syncs after an import.
+fn collect(session: &mut Session, patience: &Patience, format: Format) -> Result<()> {
     session.wallet.flush()?;
     session.ensure_nothing_waits("import").context("the note is kept for the next `sync`")?;
-    sync(&mut session, &args.patience, format)
+    sync(session, patience, format)
 }

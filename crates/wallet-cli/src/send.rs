@@ -1,9 +1,12 @@
 //! `send`.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
-use thistle_embed::Error;
-use thistle_embed::local::{Directory, unix_ms};
+use thistle_crypto::hash;
+use thistle_embed::local::{Directory, check_desk, unix_ms};
+use thistle_embed::{Error, PlanningError};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
 use thistle_teller::failure::Code;
@@ -13,6 +16,7 @@ use thistle_wallet::{
 };
 
 use crate::Session;
+use crate::desk::PlanOutput;
 use crate::failure::{because, tell, unless_coded};
 use crate::meanwhile::Meanwhile;
 use crate::patience::Patience;
@@ -32,6 +36,9 @@ pub struct Args {
     /// A few words for the recipient, up to 80 bytes
     #[arg(long)]
     memo: Option<String>,
+    /// At a desk: write a plan for the signer to this file, and pay nothing
+    #[arg(long, value_name = "PLAN")]
+    pub unsigned: Option<PathBuf>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -110,6 +117,10 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began = directory.stops_heard();
     let asked = asked(&args, directory.network()?.id()).map_err(unless_coded(Code::Invalid));
     let asked = asked.context("this command paid nothing")?;
+    if let Some(path) = &args.unsigned {
+        let output = PlanOutput::check(path, None, &directory, format)?;
+        return plan(directory, &asked, &output, &args.patience).context("no plan was made");
+    }
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
@@ -122,6 +133,34 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let _ = tell_unpaid(&mut session, &earlier);
     let _ = batches.tell_unpaid(&session, |_| true);
     outcome
+}
+
+/// A trip may be begun anew days later, at another desk. So with no id given, the terms are the id.
+fn plan(
+    directory: Directory,
+    asked: &Asked,
+    output: &PlanOutput,
+    patience: &Patience,
+) -> Result<()> {
+    let Asked { request, naming, counted, .. } = asked;
+    let mut session = Session::open_for_network(patience.bound(directory), None)?;
+    check_desk(&session.wallet)?;
+    let id = match naming {
+        Naming::Given(id) | Naming::Request(id) => Some(id.clone()),
+        Naming::Minted => None,
+    };
+    let amount = request.amount.map_or_else(|| whole_balance(&mut session, None, patience), Ok)?;
+    let terms = hash("thistle/plan-id", &(request.address, amount, &request.memo));
+    let id = id.unwrap_or_else(|| format!("plan-{}", hex::encode(&terms.0[..16])));
+    let has_expired = request.has_expired(unix_ms());
+    let asking = Asking { has_expired, counted: counted.clone(), ..Asking::default() };
+    let handle = session.handle().with_patience(patience.for_payment());
+    match session.block_on(handle.plan_as(untold(request, id, amount, false).payment(), asking))? {
+        Err(paid @ Error::Planning(PlanningError::Paid)) => {
+            Err(anyhow!(paid).context("to pay the same a second time, give a new --id"))
+        }
+        plan => output.write(&plan?),
+    }
 }
 
 /// A repeat under the same id needs no guard, and gets that id's receipt.

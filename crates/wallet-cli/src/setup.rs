@@ -30,7 +30,7 @@ pub struct NetworkFile {
 #[derive(clap::Args)]
 pub struct RebuildArgs {
     #[command(flatten)]
-    file: NetworkFile,
+    pub file: NetworkFile,
     #[command(flatten)]
     patience: Patience,
 }
@@ -127,7 +127,7 @@ fn rebuild(
         .context("the wallet was made, but has not found all its money yet; run `sync` to go on")
 }
 
-fn read_secret(question: &str) -> Result<Zeroizing<String>> {
+pub(crate) fn read_secret(question: &str) -> Result<Zeroizing<String>> {
     if io::stdin().is_terminal() {
         return prompt(question);
     }

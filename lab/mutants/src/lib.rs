@@ -55,8 +55,14 @@ struct Failure {
 }
 
 /// The packages of the simulator, and of the tests that catch mutants.
-const PACKAGES: [&str; 5] =
-    ["thistle-sim", "thistle-books", "thistle-log", "thistle-payout-rules", "thistle-wallet"];
+const PACKAGES: [&str; 6] = [
+    "thistle-sim",
+    "thistle-books",
+    "thistle-log",
+    "thistle-payout-rules",
+    "thistle-signing",
+    "thistle-wallet",
+];
 
 /// The programs that have every mutant in them, by their names.
 struct Programs(HashMap<String, PathBuf>);
@@ -117,7 +123,7 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
     );
     let root = std::path::absolute(source.join("target/mutants"))?;
     copy::write(&root, &copy::mutated(source, mutants)?)?;
-    let mut programs = cargo(&root, "build --example sim --test log --test rules")?;
+    let mut programs = cargo(&root, "build --example sim --test log --test rules --test signing")?;
     programs.extend(cargo(&root, "test --no-run --lib")?);
     Ok(Programs(programs))
 }

@@ -7,6 +7,7 @@ mod disk;
 mod gateway;
 mod messages;
 mod parity;
+mod plans;
 mod records;
 mod rows;
 mod scene;
@@ -27,7 +28,8 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 8] = [DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, ROWS, STREAMS, TEXT];
+pub const TARGETS: [Target; 9] =
+    [DATAGRAM, DISK, GATEWAY, MESSAGES, PLANS, RECORDS, ROWS, STREAMS, TEXT];
 
 /// The transport's header, frames and reassembly.
 pub const DATAGRAM: Target =
@@ -40,6 +42,8 @@ pub const GATEWAY: Target =
 /// Every message, and what a running node does with it.
 pub const MESSAGES: Target =
     Target { name: "messages", feed: messages::feed, examples: messages::examples };
+/// The files between a desk and its signer.
+pub const PLANS: Target = Target { name: "plans", feed: plans::feed, examples: plans::examples };
 /// Spends, the inside of notes, the genesis file and saved routes.
 pub const RECORDS: Target =
     Target { name: "records", feed: records::feed, examples: records::examples };

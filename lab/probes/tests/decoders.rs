@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use thistle_probes::{
-    DATAGRAM, DISK, GATEWAY, MESSAGES, RECORDS, ROWS, STREAMS, Scene, TEXT, Target,
+    DATAGRAM, DISK, GATEWAY, MESSAGES, PLANS, RECORDS, ROWS, STREAMS, Scene, TEXT, Target,
 };
 use thistle_protocol::Message;
 
@@ -60,6 +60,11 @@ fn mutated_store_files_cause_no_panic() {
 #[test]
 fn mutated_messages_cause_no_panic_in_a_running_node() {
     survives(&MESSAGES, 20_000);
+}
+
+#[test]
+fn mutated_plans_cause_no_panic_and_sign_only_what_is_shown() {
+    survives(&PLANS, 10_000);
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod foreigner;
 mod front_ends;
 #[cfg(target_os = "linux")]
 mod gateways;
+mod grants;
 mod hardships;
 mod holder;
 #[cfg(target_os = "linux")]
@@ -54,6 +55,8 @@ mod reused_volumes;
 mod seats;
 mod served;
 mod services;
+#[cfg(target_os = "linux")]
+mod signing;
 #[cfg(target_os = "linux")]
 mod stalled_payouts;
 #[cfg(target_os = "linux")]

@@ -9,9 +9,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
-use thistle_embed::local::Directory;
-use thistle_money::NetworkId;
-use thistle_program::output::Format;
+use serde_json::json;
+use thistle_embed::digest_of;
+use thistle_embed::local::{Directory, check_desk, with_errands};
+use thistle_money::{Amount, NetworkId};
+use thistle_program::files::read_network;
+use thistle_program::output::{Format, notice};
 use thistle_sheets::{Collection, DecimalMark, Report, Sheet};
 use thistle_teller::failure::Code;
 use thistle_wallet::payout::{Aim, Booked, Objection, Payout, PayoutError, Results, Row, is_batch};
@@ -20,6 +23,7 @@ use thistle_wallet::{OpenOrder, OrderState};
 pub use self::list::{list, tell_unfinished};
 use self::results::Printer;
 use crate::Session;
+use crate::desk::PlanOutput;
 use crate::failure::{because, of_payment, unless_coded};
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
@@ -43,6 +47,15 @@ pub struct Args {
     /// Create the payout, and pay nothing until it is run
     #[arg(long, requires = "file", conflicts_with_all = ["amend", "status"])]
     hold: bool,
+    /// At a desk: create or open the payout, write a plan for the signer to this file, and pay nothing
+    #[arg(long, value_name = "PLAN", conflicts_with_all = ["amend", "hold", "dry_run", "status", "results"])]
+    unsigned: Option<PathBuf>,
+    /// Only print the digest of the file's rows, to compare with what `sign` shows
+    #[arg(long, requires = "file", conflicts_with_all = ["amend", "hold", "dry_run", "status", "results", "unsigned"])]
+    pub digest: bool,
+    /// With --digest, the network's network.toml in place of a wallet
+    #[arg(long, value_name = "FILE", requires = "digest")]
+    network: Option<PathBuf>,
     /// Check the file and show the totals, but pay and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -75,7 +88,8 @@ fn decimal_mark() -> impl TypedValueParser<Value = DecimalMark> {
     PossibleValuesParser::new(["point", "comma"]).map(mark)
 }
 
-fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
+/// Reads a payout file.
+pub fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
     let mut bytes = Vec::new();
     std::fs::File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(
@@ -86,9 +100,27 @@ fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Res
     Sheet::read(&bytes, network, mark)
 }
 
+pub fn digest(directory: Result<Directory>, args: &Args, format: Format) -> Result<()> {
+    let network = match &args.network {
+        Some(file) => read_network(file)?,
+        None => directory.context("give --network, or a wallet")?.network()?,
+    };
+    let file = args.file.as_deref().context("give the payout's file")?;
+    let sheet = read_sheet(file, network.id(), args.decimal);
+    let sheet = sheet.with_context(|| format!("cannot use {}", file.display()))?;
+    let digest = digest_of(sheet.rows().iter().map(|row| (row.address, row.amount, &*row.memo)));
+    let (rows, total) =
+        (sheet.rows().len(), Amount(sheet.rows().iter().map(|row| row.amount.0).sum()));
+    format.print(
+        &json!({ "rows": rows, "total": total, "digest": digest }),
+        format_args!("Rows    {rows}\nTotal   {total} tokens\nDigest  {digest}"),
+    )
+}
+
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let outcome = perform(directory, args, format);
-    if args.dry_run || args.status { outcome } else { outcome.map_err(of_payment) }
+    let pays_nothing = args.dry_run || args.status || args.unsigned.is_some();
+    if pays_nothing { outcome } else { outcome.map_err(of_payment) }
 }
 
 fn perform(directory: Directory, args: &Args, format: Format) -> Result<()> {
@@ -111,11 +143,16 @@ fn perform(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let printer = Printer::new(sheet.as_ref(), args.results.as_deref(), file, &directory, format)
         .map_err(unless_coded(Code::Invalid))
         .context("nothing was paid")?;
+    let output = |path| PlanOutput::check(path, file, &directory, format);
+    let output = args.unsigned.as_deref().map(output).transpose()?;
     let session = Session::open_in(args.patience.bound(directory))?;
     let rows = sheet.as_ref().map(Sheet::payments);
     let rows = rows.as_deref();
     let payout = Payout::new(&session.wallet, rows, args.id.as_deref(), began)?.again(args.again);
     let run = Run { session, payout, rows, printer, args };
+    if let Some(output) = output {
+        return run.plan(&output);
+    }
     match (args.dry_run, args.status, args.aim()) {
         (true, ..) => run.rehearse(),
         (_, true, _) => run.show_status(),
@@ -187,6 +224,22 @@ impl Run<'_> {
         let mut report = self.report(&self.payout.results(&booked)?);
         report.refusal = self.payout.last_refusal()?;
         self.printer.hold(report.with_changes(aim, &booked.edits), self.payout.name())
+    }
+
+    fn plan(mut self, output: &PlanOutput) -> Result<()> {
+        check_desk(&self.session.wallet)?;
+        self.session.heed_cancels()?;
+        let booked = self.open()?;
+        // It asks after every coin, since a plan with one that is gone would waste a trip.
+        self.session.sync(self.args.patience.for_sync()).context("no plan was made")?;
+        let plan = self.payout.plan(&booked).context("no plan was made")?;
+        if let left @ 1.. = booked.rows().saturating_sub(plan.purpose.rows().count()) {
+            notice!(
+                "{left} unpaid rows are left for a later plan: a stalled cell cuts them off, or this one is full."
+            );
+        }
+        let wallet = self.session.wallet.clone();
+        output.write(&self.session.block_on(with_errands(&wallet, plan))?)
     }
 
     fn pay(mut self) -> Result<()> {

@@ -21,6 +21,7 @@ use thistle_money::Amount;
 use thistle_protocol::Time;
 
 pub use balance::{Balance, LastBalance};
+pub(crate) use choose::covering;
 pub(crate) use probe::CoinSurvey;
 pub(crate) use tending::MAX_MERGES;
 

@@ -7,6 +7,7 @@
 //! funds    refuses what the wallet cannot afford
 //! booking  a run, up to its first payment
 //! paying   its batches
+//! unsigned a desk's plans, for a payout or a single payment
 //! results  what became of each row
 //! listing  all payouts
 //! cancel   holding a payout by its name, and ending it
@@ -23,6 +24,7 @@ mod past;
 mod paying;
 mod results;
 mod rows;
+mod unsigned;
 
 use std::cell::Cell;
 
@@ -35,6 +37,7 @@ pub use paying::Failure;
 pub use results::{Rehearsal, Results, RowResult, Status};
 pub use thistle_books::payout::{ROWS_PER_BATCH, is_batch};
 pub use thistle_payout_rules::{Digest, MAX_NAME_BYTES, Name, Objection, Problems, Request, Row};
+pub use unsigned::PlanningError;
 
 use crate::context::part;
 use crate::dispatcher::Dispatcher;

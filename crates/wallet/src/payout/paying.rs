@@ -88,7 +88,7 @@ impl Payouts {
         self.dispatcher.take_back_all(|id| Batch::of(id).is_some_and(|it| it.payout == payout));
     }
 
-    fn can_reach(&self, item: &Item) -> bool {
+    pub(super) fn can_reach(&self, item: &Item) -> bool {
         self.client().stalls().is_empty()
             || self.can_reach_recipients(&Order {
                 id: None,

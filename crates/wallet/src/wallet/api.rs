@@ -12,6 +12,7 @@ use thistle_client::Client;
 use thistle_crypto::Signature;
 use thistle_money::{Amount, Coin, Input, Lock, Note, OneTimeKey, TxId, ViewKeys, WalletAddress};
 use thistle_payout_rules::{Name, Row};
+use thistle_signing::Unsigned;
 
 use super::Wallet;
 use crate::context::Result;
@@ -19,7 +20,7 @@ use crate::dispatcher::{Balance, LastBalance};
 use crate::orders::{
     Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Twins,
 };
-use crate::payout::{Cancelled, Ended, Overview, Payout, PayoutError};
+use crate::payout::{Cancelled, Ended, Overview, Payout, PayoutError, PlanningError};
 use crate::rescue::{RescueError, RescueReport};
 use crate::transfers::PaymentProof;
 use crate::trips::Submitted;
@@ -485,6 +486,12 @@ forward! {
     /// Drops the payout's unpaid rows for good. If there is none with this id, it makes an empty one, which no
     /// file matches. [Cancel](Wallet::cancel_by_name) it first, since this does not go on after a restart.
     pub async fn end_payout(&self, id: &str) -> Result<Ended, PayoutError>;
+
+    /// A plan for a signer, as of this desk's last sync. The payment must have an id.
+    pub fn plan_payment(&self, payment: &Payment, asking: &Asking) -> Result<Unsigned, PlanningError>;
+
+    /// A plan that pays nobody. Like any other, it has yet to be given its [errands](Wallet::errands).
+    pub fn plan_upkeep(&self) -> Unsigned;
 
     /// All payouts, oldest first.
     pub fn payouts(&self) -> Result<Vec<Overview>, WalletError>;

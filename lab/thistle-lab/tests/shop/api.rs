@@ -21,7 +21,7 @@ fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists()
     let stranger = |token: &str| Api::new(shop.full.url.clone(), token.to_owned());
     let description = stranger("").get("/openapi.json").unwrap();
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 32);
+    assert_eq!(paths.len(), 34);
     for (path, methods) in paths {
         let path = &path.replace(['{', '}'], "");
         for (method, operation) in methods.as_object().unwrap() {
@@ -40,14 +40,21 @@ fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists()
                 matches!(status, 200 | 400 | 404) && !answer.contains("no such path"),
                 "{path}: {answer}"
             );
-            for name in ["limited", "read", "receive"] {
+            for name in ["limited", "read", "receive", "hold"] {
                 let is_listed = security.as_array().unwrap().contains(&json!({ name: [] }));
                 let expected = if is_listed { status } else { 403 };
                 assert_eq!(call(&shop.api(name).unwrap()).0, expected, "{name} at {path}");
             }
         }
     }
-    for name in ["full.token", "limited.token", "read.token", "receive.token", "webhook.secret"] {
+    for name in [
+        "full.token",
+        "hold.token",
+        "limited.token",
+        "read.token",
+        "receive.token",
+        "webhook.secret",
+    ] {
         let mode =
             market.shop_folder().join("shop").join(name).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");

@@ -152,6 +152,28 @@ fn only_the_full_token_changes_rows_that_it_does_not_pay_for() {
 }
 
 #[test]
+fn the_hold_token_only_proposes_and_its_amendment_voids_an_approval() {
+    let market = Market::open(None);
+    let (to, full) = (address(&market.shop), &market.customer.full);
+    let hold = market.customer.api("hold").unwrap();
+    let terms =
+        |mode, amount| json!({ "id": "2027-03", "mode": mode, "rows": rows(&to, [amount]) });
+    let approval = |of: &Value| json!({ "id": "2027-03", "after_refusal": of["refusal"] });
+    let refuses = |terms, cause| assert_fails(&hold, "/v1/payouts", Some(terms), 403, cause);
+    let held = hold.post("/v1/payouts", &terms("hold", 5)).unwrap();
+    refuses(approval(&held), "only propose");
+    refuses(terms("dry_run", 5), "only propose");
+    refuses(terms("status", 5), "only propose");
+    refuses(with(&terms("amend", 6), "again", true), "`again`");
+
+    let amended = hold.post("/v1/payouts", &terms("amend", 7)).unwrap();
+    assert_eq!(payout(full, &approval(&held)).1["code"], "payout_stopped");
+    assert_eq!(payout(full, &approval(&amended)).1["paid"], 1);
+    refuses(terms("amend", 8), "has been opened");
+    market.await_balance(&market.customer, FORTUNE - 7);
+}
+
+#[test]
 fn a_bad_row_is_named_and_nobody_is_paid() {
     let market = Market::open(None);
     let (to, payer) = (address(&market.shop), &market.customer.full);

@@ -1,0 +1,76 @@
+//! A desk's plans, and their return from its signer. Both travel as the files that the commands use.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{FromRequest, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use thistle_embed::{Amount, Error, Pay, Payout, Signed, Submission};
+use tokio::task::block_in_place;
+use tokio::time::{timeout, timeout_at};
+
+use crate::access::Owner;
+use crate::failure::{Code, Failure};
+use crate::payments::PATIENCE;
+use crate::payouts::{self, Place};
+use crate::shop::Shop;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub(crate) enum Terms {
+    Payment {
+        id: String,
+        to: String,
+        amount: Amount,
+        memo: Option<String>,
+    },
+    /// Its rows come first, with the mode `hold`.
+    Payout {
+        id: String,
+        after_refusal: Option<String>,
+    },
+    Upkeep {},
+}
+
+pub(crate) async fn make(
+    Owner(wallet): Owner,
+    body: Result<Json<Terms>, JsonRejection>,
+) -> Result<Response, Failure> {
+    let planning = match body?.0 {
+        Terms::Upkeep {} => wallet.plan_upkeep(),
+        Terms::Payment { id, to, amount, memo } => {
+            wallet.plan_payment(Pay::new(id, to, amount).memo(memo.unwrap_or_default()))
+        }
+        Terms::Payout { id, after_refusal } => {
+            wallet.plan_payout(Payout::existing(id).after_refusal(after_refusal))
+        }
+    };
+    let plan = timeout(PATIENCE, planning).await.unwrap_or(Err(Error::Unavailable));
+    let plan = plan.map_err(payouts::refusal)?;
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], block_in_place(|| plan.to_bytes()))
+        .into_response())
+}
+
+pub(crate) async fn submit(
+    Owner(wallet): Owner,
+    State(shop): State<Shop>,
+    request: Request,
+) -> Result<Json<Submission>, Failure> {
+    let place = Place::take(&shop).await?;
+    let file = Bytes::from_request(request, &()).await?;
+    let unusable = |cause| Code::Invalid.because(format!("the body paid nothing, since {cause}"));
+    let signed = block_in_place(|| Signed::from_bytes(&file)).map_err(unusable)?;
+    let view = wallet.ask(|wallet| wallet.view_keys().clone()).await?;
+    block_in_place(|| {
+        signed.verify(shop.network, &view).map_err(Error::from)?;
+        shop.journal.keep(&signed).map_err(|error| Code::Unavailable.because(format!("{error:#}")))
+    })?;
+    let paid = timeout_at(place.end, wallet.submit(signed)).await;
+    match paid.unwrap_or(Err(Error::PlanUnfinished)) {
+        Ok(paid) => Ok(Json(paid)),
+        Err(Error::Unavailable | Error::Stopped(_)) => Err(Error::PlanUnfinished.into()),
+        Err(error) => Err(error.into()),
+    }
+}

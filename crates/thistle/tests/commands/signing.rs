@@ -1,0 +1,488 @@
+//! Trips between a desk and a signer that has no network.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::{Command, Output, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use thistle_embed::{
+    Amount, Error, Handle, Pay, Payout, PlanFile, PlanningError, Sheet, Signer, SubmitError,
+    Unsigned,
+};
+use thistle_money::WalletKeys;
+use thistle_signing::{Purpose, Row};
+
+use crate::grants::run_on;
+use crate::holder::Scene;
+use crate::support::{Folder, TOKEN, free_address};
+
+const NETWORK: &str = "net/network.toml";
+const FUNDS: u64 = 1000 * TOKEN;
+const NO_SOCKETS: &str = "#include <stdlib.h>\nint socket(int a, int b, int c) { abort(); }\n";
+const ALSO_AT_FSYNC: &str = "int fsync(int file) { return fdatasync(file); }\n";
+
+/// A scene with a `signer` whose seed has never been online, and its `desk`, which has [`FUNDS`].
+struct Treasury(Scene);
+
+impl Treasury {
+    fn new(coins: u64) -> Self {
+        let treasury = Self(Scene::new());
+        let folder = treasury.folder();
+        fs::rename(folder.shim(NO_SOCKETS), folder.path("no-sockets.so")).unwrap();
+        folder.shim(&format!("{}{ALSO_AT_FSYNC}", include_str!("signal_at_sync.c")));
+        let mut create = offline(folder, &format!("--dir signer create --network {NETWORK}"));
+        assert!(create.env_remove("LD_PRELOAD").output().unwrap().status.success());
+        folder.write("words", &treasury.at_signer("seed-words"));
+        folder.write("desk.key", &treasury.at_signer("desk-key"));
+        let row = format!("{},{}\n", treasury.at_signer("address").trim(), Amount(FUNDS / coins));
+        folder.write("funds.csv", &format!("address,amount\n{}", row.repeat(coins as usize)));
+        folder.run("wallet --dir net/treasury payout funds.csv");
+        treasury.restore_desk("desk");
+        treasury
+    }
+
+    fn folder(&self) -> &Folder {
+        &self.0.folder
+    }
+
+    fn restore_desk(&self, name: &str) {
+        let _ = fs::remove_dir_all(self.folder().path(name));
+        run_on(
+            self.folder(),
+            &format!("wallet --dir {name} watch --network {NETWORK}"),
+            "desk.key",
+        );
+    }
+
+    fn restore_signer(&self) {
+        fs::remove_dir_all(self.folder().path("signer")).unwrap();
+        let mut restore =
+            offline(self.folder(), &format!("--dir signer restore --offline --network {NETWORK}"));
+        restore.stdin(fs::File::open(self.folder().path("words")).unwrap());
+        assert!(restore.output().unwrap().status.success());
+    }
+
+    fn try_signer(&self, line: &str) -> (bool, String) {
+        let Output { status, stdout, stderr } =
+            offline(self.folder(), &format!("--dir signer {line}")).output().unwrap();
+        assert!(matches!(status.code(), Some(0..=100)), "`{line}`: {status}");
+        (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
+    }
+
+    fn at_signer(&self, line: &str) -> String {
+        let (is_done, text) = self.try_signer(line);
+        assert!(is_done, "`{line}` failed:\n{text}");
+        text
+    }
+
+    fn signer_refuses(&self, line: &str, cause: &str) {
+        let (is_done, text) = self.try_signer(&format!("{line} --out refused"));
+        assert!(!is_done && text.contains(cause), "`{line}` did not say {cause:?}, but:\n{text}");
+        assert!(!self.folder().path("refused").exists());
+    }
+
+    /// Signs the plan `name` into `name.signed`, and gives what was shown.
+    fn sign(&self, name: &str) -> Value {
+        self.at_signer(&format!("sign {name} --out {name}.signed --yes --json")).parse().unwrap()
+    }
+
+    fn at_desk(&self, line: &str) -> Value {
+        self.folder().json(&format!("wallet --dir desk {line}"))
+    }
+
+    fn desk_refuses(&self, line: &str, cause: &str) {
+        self.folder().refuses(&format!("wallet --dir desk {line}"), cause);
+    }
+
+    fn bytes(&self, name: &str) -> Vec<u8> {
+        fs::read(self.folder().path(name)).unwrap()
+    }
+
+    /// Writes a payout to Bob of 1, 2, 3... base units, and gives its total.
+    fn write_rows(&self, name: &str, rows: u64) -> u64 {
+        let row = |units| format!("{},{},row {units}\n", self.0.bob, Amount(units));
+        self.folder().write(
+            name,
+            &format!("address,amount,memo\n{}", String::from_iter((1..=rows).map(row))),
+        );
+        rows * (rows + 1) / 2
+    }
+
+    /// Checks that Bob has had just this much, that no key is burnt, and that all the rest can be spent.
+    fn assert_paid(&self, units: u64) {
+        let folder = self.folder();
+        assert_eq!(["bob", "desk"].map(|it| folder.synced_balance(it)), [units, FUNDS - units]);
+        self.at_desk(&format!("send {} all --unsigned rest", self.0.bob));
+        self.sign("rest");
+        self.at_desk("submit rest.signed");
+        assert_eq!(["bob", "desk"].map(|it| folder.synced_balance(it)), [FUNDS, 0]);
+        let audit = folder.json(&format!("audit --network {NETWORK}"));
+        assert_eq!(audit["unspent"], audit["genesis_supply"]);
+    }
+
+    /// Whether the command ended before that sync.
+    fn ends_before(&self, sync: u64, line: &str) -> bool {
+        let mut command = self.folder().command(&format!("wallet {line}"));
+        command.env("LD_PRELOAD", self.folder().path("shim.so")).stdout(Stdio::null());
+        command.env("SIGNAL", Signal::KILL.as_raw().to_string()).env("AT_SYNC", sync.to_string());
+        let status = command.status().unwrap();
+        assert!(status.success() || status.code().is_none(), "`{line}`: {status}");
+        status.success()
+    }
+}
+
+/// A wallet command in an empty network namespace, which dies if it asks for a socket.
+fn offline(folder: &Folder, line: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--user", "--map-root-user", "--net", env!("CARGO_BIN_EXE_thistle"), "wallet"]);
+    command.args(line.split(' ')).current_dir(folder.path("")).stdin(Stdio::null());
+    command.env("THISTLE_PASSPHRASE", "").env("LD_PRELOAD", folder.path("no-sockets.so"));
+    command
+}
+
+#[test]
+fn one_trip_makes_a_single_payment_once() {
+    let treasury = Treasury::new(1);
+    let (folder, bob) = (treasury.folder(), &treasury.0.bob);
+    treasury.desk_refuses(&format!("send {bob} 5"), "--unsigned");
+    treasury.desk_refuses(&format!("send {bob} 1001 --unsigned plan"), "the wallet has 1000");
+    treasury
+        .desk_refuses(&format!("send {bob} 5 --unsigned desk/keys.json"), "wallet's own folder");
+    folder.refuses(&format!("wallet --dir alice send {bob} 5 --unsigned plan"), "only a desk");
+    let send = format!("send {bob} 5 --memo rent --unsigned plan");
+    let planned = treasury.at_desk(&send);
+    treasury.desk_refuses("submit plan", "not signed yet");
+    treasury.desk_refuses("sign plan --out signed --yes", "has no seed");
+    folder.refuses("wallet --dir alice sign plan --out signed --yes", "for another wallet");
+    treasury.signer_refuses("sign plan", "add --yes");
+    let shown = treasury.at_signer("sign plan --dry-run");
+    assert!(shown.contains(&format!(" 5  NEW  {bob}  \"rent\"")), "{shown}");
+    assert!(!folder.path("signer/journal").exists());
+
+    treasury.sign("plan");
+    assert_eq!(["bob", "desk"].map(|it| folder.synced_balance(it)), [0, FUNDS]);
+    let [first, again] = [(); 2].map(|()| treasury.at_desk("submit plan.signed"));
+    assert_eq!([&first["repeated"], &again["repeated"]], [false, true]);
+    assert_eq!([&again["id"], &again["key"]], [&planned["id"], &first["key"]]);
+    folder.run(&format!("wallet --dir desk prove {}", first["key"].as_str().unwrap()));
+    treasury.desk_refuses(&send, "give a new --id");
+    treasury.assert_paid(5 * TOKEN);
+    assert_eq!(folder.json("wallet --dir bob history")[0]["memo"], "rent");
+}
+
+#[test]
+fn one_trip_merges_many_coins_and_pays_a_large_payout() {
+    let treasury = Treasury::new(40);
+    let (folder, bob) = (treasury.folder(), &treasury.0.bob);
+    let total = treasury.write_rows("march.csv", 2600) + 900 * TOKEN;
+    folder.write("march.csv", &format!("{}{bob},900,bonus\n", folder.read("march.csv")));
+    treasury.at_desk("payout march.csv --id 2027-03 --unsigned plan");
+    let second = folder.json(&format!("wallet payout march.csv --digest --network {NETWORK}"));
+    let digest = second["digest"].as_str().unwrap();
+    treasury.signer_refuses(&format!("sign plan --yes --digest {}", "0".repeat(64)), "not those");
+    treasury.at_signer(&format!("sign plan --dry-run --digest {digest} --rows rows.csv"));
+    assert_eq!(folder.json("wallet --dir bob payout rows.csv --digest"), second);
+    let shown = treasury.sign("plan");
+    let figures = ["rows", "total", "coins", "transactions"].map(|it| shown[it].as_u64().unwrap());
+    assert_eq!(figures, [2601, total, 37, 3 + 1 + 6]);
+
+    assert_eq!(treasury.at_desk("submit plan.signed")["total"], total);
+    assert_eq!(treasury.at_desk("payout march.csv --id 2027-03 --status")["collected"], 2601);
+    treasury.desk_refuses("payout march.csv --id 2027-03 --unsigned plan", "nothing to sign");
+    treasury.desk_refuses("payout march.csv --id 2027-3 --unsigned plan", "--again");
+    treasury.assert_paid(total);
+}
+
+#[test]
+fn a_trip_clears_the_inboxes_and_the_signer_keeps_their_notes() {
+    let treasury = Treasury::new(5);
+    let folder = treasury.folder();
+    assert_eq!(treasury.at_desk("sync --unsigned plan")["clears"], 5);
+    assert_eq!(treasury.sign("plan")["total"], 0);
+    treasury.at_desk("submit plan.signed");
+    assert_eq!(treasury.at_desk("sync --unsigned plan")["clears"], 0);
+    treasury.restore_desk("desk");
+    let kept =
+        fs::read_dir(folder.path("signer/journal/notes")).unwrap().next().unwrap().unwrap().path();
+    assert_eq!(fs::read_to_string(&kept).unwrap().lines().count(), 5);
+    assert_eq!(treasury.at_desk(&format!("import --file {}", kept.display()))["spendable"], FUNDS);
+    treasury.assert_paid(0);
+}
+
+#[test]
+fn a_seed_that_has_been_online_goes_offline_and_keeps_its_ids() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    folder.run(&format!("wallet --dir alice send {bob} 1 --id before"));
+    scene.rebuild("watch", "desk", "wallet --dir alice desk-key --move --yes");
+    let send = |id| format!("wallet --dir desk send {bob} 1 --id {id} --unsigned plan");
+    folder.refuses(&send("before"), "nothing to sign");
+    folder.run(&send("after"));
+    assert!(
+        offline(folder, "--dir alice sign plan --out signed --yes")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    folder.run("wallet --dir desk submit signed");
+    assert_eq!(["bob", "desk"].map(|it| folder.synced_balance(it)), [2 * TOKEN, 98 * TOKEN]);
+}
+
+#[test]
+fn lost_files_and_lost_machines_pay_nothing_twice() {
+    let treasury = Treasury::new(1);
+    let (folder, total) = (treasury.folder(), treasury.write_rows("march.csv", 600));
+    treasury.0.copy("desk", "old-desk");
+    treasury.at_desk("payout march.csv --id 2027-03 --unsigned plan");
+    let name = treasury.sign("plan")["plan"].take();
+    let signed = treasury.bytes("plan.signed");
+    treasury.at_signer(&format!("sign {} --out again --yes", name.as_str().unwrap()));
+    assert_eq!(treasury.bytes("again"), signed);
+
+    // Both machines and both files are lost, but a courier has kept a copy.
+    treasury.restore_desk("desk");
+    treasury.restore_signer();
+    treasury.at_desk("payout --id 2027-03 --unsigned second");
+    assert_eq!(treasury.sign("second")["plan"], name);
+    std::thread::scope(|scope| {
+        scope.spawn(|| folder.run("wallet --dir old-desk submit plan.signed"));
+        treasury.at_desk("submit second.signed");
+    });
+    treasury.restore_desk("third-desk");
+    assert_eq!(folder.json("wallet --dir third-desk submit again")["repeated"], true);
+
+    treasury.restore_signer();
+    let listed = treasury.at_signer("journal --restore desk/journal --json");
+    assert_eq!(listed.parse::<Value>().unwrap()["plans"][0]["plan"], name);
+    let entry = format!("signer/journal/{}.signed", name.as_str().unwrap());
+    fs::write(folder.path(&entry), &signed[..100]).unwrap();
+    treasury.signer_refuses("sign plan --yes", "restore that from a backup");
+    treasury.at_signer("journal --restore again");
+    assert_eq!(treasury.sign("plan")["repeated"], true);
+    treasury.assert_paid(total);
+}
+
+#[test]
+fn a_trip_that_is_killed_at_each_sync_pays_once() {
+    let treasury = Treasury::new(1);
+    let (folder, mut total) = (treasury.folder(), 0);
+    treasury.restore_desk("other");
+    for sync in 1.. {
+        assert!(sync < 100, "no command makes so many");
+        total += treasury.write_rows("rows.csv", 3);
+        let id = format!("round-{sync}");
+        let plan = format!("payout rows.csv --id {id} --again --unsigned {id}");
+        let mut has_ended = treasury.ends_before(sync, &format!("--dir desk {plan}"));
+        treasury.at_desk(&plan);
+        has_ended &=
+            treasury.ends_before(sync, &format!("--dir signer sign {id} --out {id}.signed --yes"));
+        let was_given_out = folder.path(format!("{id}.signed")).exists();
+        let is_remembered = treasury.sign(&id)["repeated"] == true;
+        assert!(is_remembered || !was_given_out, "signatures left before the journal had them");
+        has_ended &= treasury.ends_before(sync, &format!("--dir desk submit {id}.signed"));
+        folder.run(&format!(
+            "wallet --dir {} submit {id}.signed",
+            ["desk", "other"][sync as usize % 2]
+        ));
+        if has_ended {
+            break;
+        }
+    }
+    treasury.assert_paid(total);
+}
+
+#[test]
+fn a_plan_that_is_void_pays_nothing_and_holds_its_coins_until_it_is_forgotten() {
+    let treasury = Treasury::new(1);
+    let bob = &treasury.0.bob;
+    treasury.write_rows("march.csv", 3);
+    treasury.at_desk("payout march.csv --id 2027-03 --unsigned first");
+    treasury.sign("first");
+    let total = treasury.write_rows("march.csv", 2);
+    treasury.at_desk("payout march.csv --id 2027-03 --amend");
+    treasury.desk_refuses("submit first.signed", "is void");
+    let void = treasury.folder().output("wallet --dir desk submit first.signed --json");
+    let code = serde_json::from_slice::<Value>(&void.stdout).unwrap()["code"].take();
+    assert_eq!((void.status.code(), code), (Some(1), json!("cancelled")));
+    treasury.at_desk("payout march.csv --id 2027-03 --unsigned second");
+    treasury.signer_refuses("sign second --yes", "pays some of these rows");
+    assert!(!treasury.try_signer("sign first --forget").0);
+    assert!(treasury.try_signer("sign second --forget --yes").1.contains("has no plan"));
+    treasury.at_signer("sign first --forget --yes");
+    treasury.sign("second");
+
+    treasury.at_desk(&format!("send {bob} 7 --id early --unsigned early"));
+    treasury.signer_refuses("sign early --yes", "spends some of these coins");
+    treasury.at_desk("submit second.signed");
+    treasury.desk_refuses("submit first.signed", "is void");
+    treasury.at_desk(&format!("send {bob} 7 --id unwanted --unsigned unwanted"));
+    treasury.sign("unwanted");
+    treasury.at_desk("cancel unwanted");
+    treasury.desk_refuses("submit unwanted.signed", "is void");
+    treasury.at_signer("sign unwanted.signed --forget --yes");
+    treasury.assert_paid(total);
+}
+
+#[test]
+fn a_desk_that_lies_has_nobody_paid_whom_the_signer_did_not_show() {
+    let treasury = Treasury::new(1);
+    let (folder, total) = (treasury.folder(), treasury.write_rows("march.csv", 100));
+    let digest = treasury.at_desk("payout march.csv --digest")["digest"].take();
+    treasury.at_desk("payout march.csv --id 2027-03 --unsigned plan");
+    let honest = PlanFile::from_bytes(&treasury.bytes("plan")).unwrap().into_plan();
+    let thief = WalletKeys::from_seed(b"thief").view().public();
+    let forge = |lie: &dyn Fn(&mut Unsigned)| {
+        let mut plan = honest.clone();
+        lie(&mut plan);
+        fs::write(folder.path("lie"), plan.to_bytes()).unwrap();
+    };
+    fn items(plan: &mut Unsigned) -> &mut Vec<(u32, Row)> {
+        let Purpose::Payout { items, .. } = &mut plan.purpose else { panic!("it is a payout") };
+        items
+    }
+    for units in [total, FUNDS + 1] {
+        forge(&|plan| plan.coins[0].input.amount.0 = units);
+        treasury.signer_refuses("sign lie --yes", "its amount is false");
+    }
+    forge(&|plan| plan.wallet = thief);
+    treasury.signer_refuses("sign lie --yes", "for another wallet");
+
+    let hiding = "\r\u{1b}[2K\u{1b}[1A\u{9b}8m\u{202e}";
+    let theft = Row { to: thief, amount: Amount(FUNDS - total), memo: hiding.into() };
+    let lies: [&dyn Fn(&mut Unsigned); 3] = [
+        &|plan| items(plan).push((100, theft.clone())),
+        &|plan| items(plan)[50].1 = theft.clone(),
+        &|plan| plan.purpose = Purpose::Payment { id: hiding.into(), row: theft.clone() },
+    ];
+    for lie in lies {
+        forge(lie);
+        let shown = treasury.at_signer("sign lie --dry-run --rows rows.csv");
+        assert!(shown.contains(&format!(
+            "{}  NEW  {}",
+            theft.amount,
+            thief.address(honest.network)
+        )));
+        assert!(shown.chars().all(|it| it == '\n' || (' '..='~').contains(&it)), "{shown:?}");
+        assert!(!folder.read("rows.csv").contains(|it: char| it.is_control() && it != '\n'));
+        treasury.signer_refuses(
+            &format!("sign lie --yes --digest {}", digest.as_str().unwrap()),
+            "not those",
+        );
+    }
+
+    treasury.sign("plan");
+    forge(&|plan| items(plan)[50].1.to = thief);
+    treasury.signer_refuses("sign lie --yes", "has signed otherwise");
+    let signed = treasury.bytes("plan.signed");
+    let PlanFile::Signed(whole) = PlanFile::from_bytes(&signed).unwrap() else { panic!() };
+    let mut contents = borsh::to_vec(&whole).unwrap();
+    let payee = borsh::to_vec(&honest.purpose.rows().next().unwrap().to).unwrap();
+    let at = contents.windows(64).position(|it| it == payee).unwrap();
+    contents[at..at + 64].copy_from_slice(&borsh::to_vec(&thief).unwrap());
+    let redirected = borsh::from_slice::<thistle_embed::Signed>(&contents).unwrap().to_bytes();
+    for (bytes, cause) in [
+        (&redirected[..], "changed after it was signed"),
+        (&signed[..signed.len() - 1], "cut short"),
+        (&[&signed[..], b"\n"].concat(), "damaged"),
+        (b"address,amount\n", "not a Thistle plan"),
+    ] {
+        fs::write(folder.path("lie"), bytes).unwrap();
+        treasury.desk_refuses("submit lie", cause);
+        assert!(treasury.try_signer("journal --restore lie").1.contains(cause));
+    }
+    treasury.at_desk("submit plan.signed");
+    treasury.assert_paid(total);
+}
+
+/// The status and the body of the answer.
+fn post(at: SocketAddr, token: &str, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
+    let (mut socket, mut answer, length) =
+        (TcpStream::connect(at).unwrap(), Vec::new(), body.len());
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer {}\r\nConnection: close\r\n\
+         Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n",
+        token.trim()
+    );
+    socket.write_all(&[head.as_bytes(), body].concat()).unwrap();
+    socket.read_to_end(&mut answer).unwrap();
+    let body = answer.split_off(answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+    (str::from_utf8(&answer[9..12]).unwrap().parse().unwrap(), body)
+}
+
+#[test]
+fn a_served_desk_plans_and_submits_what_the_hold_token_has_proposed() {
+    let treasury = Treasury::new(1);
+    let (folder, bob, at) = (treasury.folder(), &treasury.0.bob, free_address());
+    let mut server = folder.start(&format!("wallet --dir desk serve --listen {at}"), "serve.log");
+    server.wait_for_line("Tokens:");
+    let [full, hold] = ["full", "hold"].map(|it| folder.read(&format!("desk/shop/{it}.token")));
+    let ask = |token: &str, path: &str, body: &[u8]| {
+        let mut answers = (0..10).map(|_| post(at, token, path, body));
+        answers.find(|(status, _)| *status < 503).unwrap()
+    };
+    let json_of =
+        |(status, body): (u16, Vec<u8>)| (status, serde_json::from_slice::<Value>(&body).unwrap());
+    let plan = |terms: &Value| ask(&full, "/v1/plans", terms.to_string().as_bytes());
+    let submit = |name| json_of(ask(&full, "/v1/plans/submit", &treasury.bytes(name)));
+    let total = treasury.write_rows("march.csv", 501);
+    let held =
+        json_of(ask(&hold, "/v1/payouts/file?id=2027-03&mode=hold", &treasury.bytes("march.csv")))
+            .1;
+    let unapproved = json_of(plan(&json!({ "payout": { "id": "2027-03" } }))).1;
+    assert_eq!(
+        [&unapproved["code"], &unapproved["refusal"]],
+        [&json!("payout_stopped"), &held["refusal"]]
+    );
+    let dear = json!({ "payment": { "id": "dear", "to": bob, "amount": FUNDS + 1 } });
+    assert_eq!(json_of(plan(&dear)).1["code"], "insufficient_funds");
+
+    for terms in [
+        json!({ "payout": { "id": "2027-03", "after_refusal": held["refusal"] } }),
+        json!({ "payment": { "id": "rent", "to": bob, "amount": 5, "memo": "rent" } }),
+    ] {
+        let (status, file) = plan(&terms);
+        assert_eq!(status, 200, "{}", String::from_utf8_lossy(&file));
+        fs::write(folder.path("plan"), file).unwrap();
+        assert_eq!(submit("plan").0, 400);
+        let shown = treasury.sign("plan");
+        let (status, paid) = submit("plan.signed");
+        assert_eq!((status, &paid["digest"]), (200, &shown["digest"]), "{paid}");
+        assert_eq!(submit("plan.signed").1["repeated"], true);
+        assert_eq!(json_of(plan(&terms)).1["code"], "conflict");
+    }
+    drop(server);
+    treasury.restore_signer();
+    assert!(treasury.at_signer("journal --restore desk/journal").contains("Signed plans: 2"));
+    treasury.assert_paid(total + 5);
+}
+
+#[test]
+fn the_library_makes_a_trip_at_both_ends() {
+    let treasury = Treasury::new(1);
+    let (folder, total) = (treasury.folder(), treasury.write_rows("march.csv", 501));
+    let desk = Handle::open(folder.path("desk"), "").wait().unwrap();
+    let mut signer = Signer::open(folder.path("signer"), "").unwrap();
+    let pay = |id| desk.plan_payment(Pay::new(id, &treasury.0.bob, Amount(5))).wait();
+    let void = signer.propose(pay("void").unwrap()).unwrap().sign().unwrap();
+    assert!(!desk.cancel("void").wait().unwrap());
+    assert!(matches!(desk.submit(void.clone()).wait(), Err(Error::Submit(SubmitError::Void(_)))));
+
+    let sheet = Sheet::read(&treasury.bytes("march.csv"), desk.network(), None).unwrap();
+    let plan = desk.plan_payout(Payout::new("2027-03", sheet)).wait().unwrap();
+    assert!(matches!(signer.propose(plan.clone()), Err(Error::SignedOtherwise(_))));
+    signer.forget(void.name()).unwrap();
+    let proposal = signer.propose(plan).unwrap();
+    assert_eq!(proposal.review().summary.total, Amount(total));
+    assert_eq!(desk.submit(proposal.sign().unwrap()).wait().unwrap().summary.rows, 501);
+
+    let signed = signer.propose(pay("rent").unwrap()).unwrap().sign().unwrap();
+    assert!(desk.submit(signed).wait().unwrap().key.is_some());
+    assert!(matches!(pay("rent"), Err(Error::Planning(PlanningError::Paid))));
+    assert_eq!(signer.journal().unwrap().len(), 2);
+    desk.close().wait().unwrap();
+    drop(signer);
+    treasury.assert_paid(total + 5);
+}
