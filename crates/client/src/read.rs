@@ -114,6 +114,21 @@ impl Client {
         Ok((result?, records.is_some_and(|records| self.is_after_settles(records.held.iter()))))
     }
 
+    /// A spend of `key` that any member holds, marked or not. `None` needs an answer from every member, and
+    /// shows that the key's spend has reached none but liars. The only error is [`Error::Unavailable`].
+    pub async fn spend_at_any(&self, key: OneTimeKey) -> Result<Option<Compact>, Error> {
+        let size = self.quorum().size();
+        let is_enough = |held: &[&Record], heard: Heard| !held.is_empty() || heard.all >= size;
+        let records = self.gather(key, Request::Read(key.address()), is_enough).await?;
+        match records.held.first() {
+            None if records.is_enough => Ok(None),
+            first => {
+                let alike = records.held.iter().filter(|it| Some(it.tx) == first.map(|it| it.tx));
+                best_form(alike).map(Some).ok_or(Error::Unavailable)
+            }
+        }
+    }
+
     /// Whether `f+1` members lack a mark at `key`. One of them is honest, but that does not show
     /// the key unspent: it may only lag.
     pub async fn is_disputed(&self, key: OneTimeKey) -> Result<bool, Error> {

@@ -37,7 +37,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         "moved": report.moved, "unfinished": report.unfinished, "frozen": report.frozen,
         "withheld": report.withheld, "unknown_notes": report.unknown_notes,
         "has_stalled_records": report.has_stalled_records, "lacks_records": report.lacks_records,
-        "dropped_orders": report.dropped_orders,
+        "dropped_orders": report.dropped_orders, "unknown_orders": report.unknown_orders,
     });
     let left = "some money may be left in this wallet. Keep its folder and its words, and run this again later";
     let failure = (!report.is_whole()).then(|| because(Code::Unavailable, left));
@@ -77,6 +77,11 @@ fn describe(report: &RescueReport) -> String {
     for id in &report.dropped_orders {
         lines.push(format!(
             "The waiting payment with the id {id:?} will never be paid from this folder."
+        ));
+    }
+    for id in &report.unknown_orders {
+        lines.push(format!(
+            "This folder will never pay the id {id:?}, but another may have. Ask its payee before you pay again."
         ));
     }
     lines.join("\n")

@@ -146,6 +146,15 @@ impl Books {
         Ok(())
     }
 
+    /// Puts a bound coin back into the balance. Only a rescue may.
+    pub(super) fn unbind_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+        if let Some(State::Spending(coin)) = self.state(key)? {
+            self.store.delete(COINS, &key.0.0);
+            coin.map(|coin| self.add_coin(&coin, false)).transpose()?;
+        }
+        Ok(())
+    }
+
     /// Forgets all of a coin but that it is gone.
     pub(crate) fn retire_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         self.bind_coin(key)?;

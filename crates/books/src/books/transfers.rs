@@ -190,6 +190,19 @@ impl Books {
         Ok(())
     }
 
+    /// Ends an open transaction as if it had never been, and frees the coins that no other has.
+    pub(crate) fn forget_transfer(&mut self, id: &TxId) -> Result<(), StoreError> {
+        let Some(open) = self.open.remove(id) else { return Ok(()) };
+        [OPEN, TOLD].into_iter().for_each(|it| self.store.delete(it, &id.0.0));
+        for input in &open.built.plan.inputs {
+            if !self.open.values().any(|other| other.built.plan.inputs.contains(input)) {
+                self.unbind_coin(&input.key)?;
+            }
+        }
+        self.events.push(Event::Ended(*id));
+        Ok(())
+    }
+
     pub fn told_lines(&self, id: &TxId) -> Result<Option<Vec<Vec<bool>>>, StoreError> {
         self.store.load(TOLD, &id.0.0)
     }

@@ -82,9 +82,13 @@ impl Books {
     /// Uses the transaction's coins and ids for good.
     pub(super) fn log_intent(&mut self, built: &Built) {
         built.plan.inputs.iter().for_each(|input| self.log_use(&input.key));
-        for order in &built.plan.orders {
+        self.take_ids(&built.plan, built.id());
+    }
+
+    pub(super) fn take_ids(&mut self, plan: &Plan, transaction: TxId) {
+        for order in &plan.orders {
             if let Some(id) = &order.id {
-                let (transaction, total) = (built.id(), Amount(order.total()));
+                let total = Amount(order.total());
                 self.log_id(id, IdState::Taken { transaction, order: order.digest(), total });
             }
         }

@@ -87,8 +87,9 @@ impl Books {
         let plan = self.plan_of(intent)?;
         self.events.extend(intent.sum(&plan).map(Event::Sum));
         if !self.admits(&plan, &intent.lives(&plan))? {
-            return Ok(());
+            return Ok(self.note_unadmitted(&plan, intent.transaction)?);
         }
+        self.note_proposal(&intent.transaction)?;
         if !plan.orders.is_empty() && !intent.follows_income(&plan) {
             self.events.push(Event::Unordered);
         }

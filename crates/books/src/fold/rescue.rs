@@ -5,10 +5,10 @@ use std::rc::Rc;
 use thistle_money::{Amount, Assembled, TxId};
 use thistle_store::{StoreError, StoreExt};
 
-use super::tables::{HEAD, SWEEPS};
+use super::IdState;
+use super::tables::{HEAD, SALVAGED, SWEEPS};
 use crate::books::{Author, Books, Fate};
-use crate::order::{Life, Stop};
-use crate::plan::Built;
+use crate::plan::{Built, Plan};
 
 /// The store's [`Stage`], unless that is the first.
 const STAGE: &[u8] = b"rescue";
@@ -23,6 +23,18 @@ pub enum Stage {
     Outdated,
 }
 
+/// What a store knows of a transaction that it has first met in its rescue.
+/// It is stored: add variants at the end, and change nothing.
+#[derive(PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+enum Met {
+    /// The salvaged log has its intent, which may have lost.
+    Proposed,
+    /// Nothing had signed that intent, so it was taken back with the orders of these ids.
+    Withdrawn(Vec<String>),
+    /// It is final, and only its spends were seen.
+    Followed,
+}
+
 impl Books {
     pub fn stage_of_rescue(&self) -> Result<Stage, StoreError> {
         Ok(self.store.load(HEAD, STAGE)?.unwrap_or_default())
@@ -32,13 +44,57 @@ impl Books {
         self.store.save(HEAD, STAGE, &stage);
     }
 
-    /// A home that returns may have the id's intent, and the owner may have paid it anew by then.
-    pub fn drop_for_rescue(&mut self, id: &str) -> Result<(), StoreError> {
-        self.log_stop(id, Life::FIRST, Stop::Close)
+    fn met(&self, transaction: &TxId) -> Result<Option<Met>, StoreError> {
+        self.store.load(SALVAGED, &transaction.0.0)
+    }
+
+    /// Notes an intent that counts.
+    pub(super) fn note_proposal(&mut self, transaction: &TxId) -> Result<(), StoreError> {
+        if self.stage_of_rescue()? != Stage::Unneeded {
+            self.store.save(SALVAGED, &transaction.0.0, &Met::Proposed);
+        }
+        Ok(())
+    }
+
+    /// Notes one that does not. Its coins may be used only because the rescue has followed it.
+    pub(super) fn note_unadmitted(&mut self, plan: &Plan, id: TxId) -> Result<(), StoreError> {
+        if self.met(&id)? == Some(Met::Followed) {
+            self.take_ids(plan, id);
+        }
+        Ok(())
+    }
+
+    /// Whether nothing but the salvaged log says that the open transaction was decided.
+    pub fn is_only_proposed(&self, transaction: &TxId) -> Result<bool, StoreError> {
+        Ok(self.met(transaction)? == Some(Met::Proposed))
+    }
+
+    /// Takes back an open transaction that nothing has signed, and frees its coins. Its ids stay taken.
+    pub fn withdraw_for_rescue(&mut self, built: &Built) -> Result<(), StoreError> {
+        let ids = built.plan.ids().map(str::to_owned).collect();
+        self.store.save(SALVAGED, &built.id().0.0, &Met::Withdrawn(ids));
+        self.forget_transfer(&built.id())
+    }
+
+    /// The ids that this store will never pay: those of its waiting orders, and of what it has taken back.
+    pub fn dropped_for_rescue(&self) -> Result<Vec<String>, StoreError> {
+        let mut dropped = Vec::new();
+        for id in self.placed_orders()?.into_iter().filter_map(|it| it.order.id) {
+            if matches!(self.id_state(&id)?, IdState::Open(_)) {
+                dropped.push(id);
+            }
+        }
+        for (_, met) in self.range(SALVAGED, &[], usize::MAX)? {
+            if let Met::Withdrawn(ids) = met {
+                dropped.extend(ids);
+            }
+        }
+        Ok(dropped)
     }
 
     /// Takes the change of a final transaction that the salvaged log lacks.
     pub fn follow_for_rescue(&mut self, assembled: &Assembled) -> Result<(), StoreError> {
+        self.store.save(SALVAGED, &assembled.id().0.0, &Met::Followed);
         for input in &assembled.transaction().inputs {
             self.log_use(&input.key);
             self.retire_coin(&input.key)?;

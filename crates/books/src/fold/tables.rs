@@ -78,6 +78,8 @@ pub(crate) const REMARKS: Table = Table(113);
 pub(crate) const OWN_INTENTS: Table = Table(116);
 /// A sweep's id to itself and its amount.
 pub(crate) const SWEEPS: Table = Table(170);
+/// A transaction to how a rescue has `Met` it.
+pub(crate) const SALVAGED: Table = Table(179);
 /// A request's id to what its last order here named as counted.
 pub(crate) const COUNTED: Table = Table(171);
 /// An open transaction that was signed elsewhere to its `Presigned`.

@@ -276,6 +276,7 @@ impl Machine {
                 orders.transfers.await_order(&built.id(), position).await;
                 Stage::Ended(match orders.read(|books| books.fate(&built.id()))? {
                     Some(Fate::Burnt) => Err(Refusal::Burnt),
+                    None if orders.is_rescued() => return Err(WalletError::Rescued),
                     _ => Ok(built.receipt(position)),
                 })
             }
@@ -387,6 +388,7 @@ impl Machine {
         if orders.read(|books| books.fate(&transaction))? == Some(Fate::Burnt) {
             return Ok(Stage::Ended(Err(Refusal::Burnt)));
         }
+        orders.check_unrescued()?;
         orders.persist(async |_| orders.old.recall_old_payment(&self.placed).await).await?;
         Ok(Stage::Finishing(transaction))
     }

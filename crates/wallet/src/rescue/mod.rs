@@ -4,8 +4,8 @@
 //! copy runs, and all that this one can find out:
 //!
 //! ```text
-//! salvage the log ─► claim the notes ─► survey ─► finish the open transactions ─► sweep
-//!                                         ^─────────── their change ───────────┘
+//! salvage the log ─► claim the notes ─► survey ─► end the open transactions ─► sweep
+//!                                         ^────────── their change ─────────┘
 //! ```
 //!
 //! `survey` reads every coin's key before anything is signed, and `sweep` moves the coins that are free.
@@ -42,8 +42,10 @@ pub struct RescueReport {
     /// The store began from the seed alone, or has met payments that neither it nor the homes have. The last home
     /// may lack the latest income, so coins may be unknown.
     pub lacks_records: bool,
-    /// The ids of the orders that were waiting here, and that this store will never pay.
+    /// The ids of the orders that were waiting here or only proposed, and that this store will never pay.
     pub dropped_orders: Vec<String>,
+    /// Those ids come here instead if the store `lacks_records`, since another may have paid them.
+    pub unknown_orders: Vec<String>,
 }
 
 impl RescueReport {
@@ -169,19 +171,17 @@ impl Rescue {
 
     fn report_rescue(&self, survey: &Survey<'_>) -> Result<RescueReport> {
         self.heed_stalls()?;
-        let mut dropped_orders = Vec::new();
-        for id in self.read(Books::placed_orders)?.into_iter().filter_map(|it| it.order.id) {
-            if !self.is_id_taken(&id)? {
-                self.write(|books| books.drop_for_rescue(&id))?;
-                dropped_orders.push(id);
-            }
-        }
+        let lacks_records = self.is_outdated() || self.is_restoring();
+        let unpaid = self.read(Books::dropped_for_rescue)?;
+        let (dropped_orders, unknown_orders) =
+            if lacks_records { (Vec::new(), unpaid) } else { (unpaid, Vec::new()) };
         Ok(RescueReport {
             moved: self.read(Books::swept)?,
             unknown_notes: self.receiving.count_unknown(),
             has_stalled_records: self.receiving.hides_records(),
-            lacks_records: self.is_outdated() || self.is_restoring(),
+            lacks_records,
             dropped_orders,
+            unknown_orders,
             ..survey.what_is_left()?
         })
     }

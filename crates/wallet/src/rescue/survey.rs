@@ -32,16 +32,18 @@ pub(super) struct Survey<'a> {
     claimed: BTreeSet<OneTimeKey>,
     /// The open transactions that this survey has tried to finish.
     tried: BTreeSet<TxId>,
+    /// Those that it has tried to take back.
+    doubted: BTreeSet<TxId>,
 }
 
 impl<'a> Survey<'a> {
     pub fn new(rescue: &'a Rescue, to: PublicKeys) -> Self {
-        let (traces, claimed, tried) = Default::default();
-        Self { rescue, to, traces, claimed, tried }
+        let (traces, claimed, tried, doubted) = Default::default();
+        Self { rescue, to, traces, claimed, tried, doubted }
     }
 
-    /// Reads every coin, and finishes the open transactions that it may. Those that nothing has signed come last,
-    /// since any change may show the salvaged log outdated. It fails if a group is silent and not listed, for that
+    /// Reads every coin, and ends the open transactions that it may. Those that nothing has signed come last,
+    /// since any change may show the store outdated. It fails if a group is silent and not listed, for that
     /// may hold a spend which names other coins.
     pub async fn run(&mut self) -> Result<()> {
         loop {
@@ -52,15 +54,66 @@ impl<'a> Survey<'a> {
             if due.is_empty() && !self.rescue.is_outdated() {
                 due = self.untried(false)?;
             }
-            if due.is_empty() {
+            if !due.is_empty() {
+                self.tried.extend(&due);
+                self.rescue.finish_cleared(&due).await?;
+            } else if !self.withdraw_proposals().await? {
                 return Ok(());
             }
-            self.tried.extend(&due);
-            self.rescue.finish_cleared(&due).await?;
         }
     }
 
-    /// The open transactions whose coins have signed no other, and that are or are not `begun`.
+    /// Takes back the intents that may have lost, and that nothing has signed. Their coins will sign a sweep, so
+    /// every member must deny a spend, and not just a majority. False if there were none to try.
+    async fn withdraw_proposals(&mut self) -> Result<bool> {
+        let (rescue, mut proposals) = (self.rescue, Vec::new());
+        for transfer in rescue.transfers.unsaved() {
+            let id = transfer.built.id();
+            if self.is_unsigned(&transfer)
+                && rescue.read(|books| books.is_only_proposed(&id))?
+                && self.doubted.insert(id)
+            {
+                proposals.push(transfer);
+            }
+        }
+        let coins = proposals.iter().flat_map(|it| &it.built.plan.inputs).copied();
+        let coins = Vec::from_iter(coins.filter(|it| self.traces[&it.key] == Trace::None));
+        let client = rescue.client();
+        let read = async |coin: Input| (coin, client.spend_at_any(coin.key).await);
+        let readings = stream::iter(coins).map(read).buffer_unordered(READS_IN_FLIGHT);
+        let (mut unheard, mut unknown) = (BTreeSet::new(), Vec::new());
+        for (coin, reading) in readings.collect::<Vec<_>>().await {
+            match reading {
+                Ok(None) => {}
+                Ok(Some(spend)) => {
+                    let signed = self.identify(coin, &spend, &mut unknown)?;
+                    self.traces.insert(coin.key, Trace::Signed(signed));
+                }
+                Err(_) => _ = unheard.insert(coin.key),
+            }
+        }
+        for assembled in unknown {
+            self.follow(&assembled).await?;
+        }
+        for transfer in proposals.iter().filter(|it| self.is_unsigned(it)) {
+            if transfer.built.plan.inputs.iter().all(|it| !unheard.contains(&it.key)) {
+                rescue.write(|books| books.withdraw_for_rescue(&transfer.built))?;
+            }
+        }
+        Ok(!proposals.is_empty())
+    }
+
+    /// Whether each of its coins has been seen to have signed nothing, or another transaction.
+    fn is_unsigned(&self, transfer: &Transfer) -> bool {
+        transfer.built.plan.inputs.iter().all(|it| match self.traces.get(&it.key) {
+            Some(Trace::None) => true,
+            Some(Trace::Signed(id)) => *id != transfer.built.id(),
+            Some(Trace::Burnt | Trace::Hidden) | None => false,
+        })
+    }
+
+    /// The open transactions whose coins have signed no other, and that are or are not `begun`. One that is not
+    /// must be known to be decided.
     fn untried(&self, begun: bool) -> Result<Vec<TxId>> {
         let mut found = Vec::new();
         for transfer in self.rescue.transfers.all() {
@@ -74,7 +127,8 @@ impl<'a> Survey<'a> {
             let is_begun = transfer.is_saved()
                 || inputs.iter().any(is_signed)
                 || self.rescue.read(|books| books.is_sweep(&id))?;
-            if is_safe && is_begun == begun && !self.tried.contains(&id) {
+            let is_decided = is_begun || !self.rescue.read(|books| books.is_only_proposed(&id))?;
+            if is_safe && is_decided && is_begun == begun && !self.tried.contains(&id) {
                 found.push(id);
             }
         }

@@ -1,7 +1,7 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
 use thistle_money::{Address, Amount, OneTimeKey, Source};
-use thistle_protocol::Request;
+use thistle_protocol::{Message, Request};
 use thistle_wallet::{Payment, Receipt, RescueError, RescueReport, SendError, WalletError};
 use thistle_world::{Id, Verdict};
 
@@ -219,28 +219,93 @@ fn a_rescue_that_is_killed_at_any_moment_is_finished_by_its_folder_or_from_the_w
     }
 }
 
-#[test]
-fn an_intent_that_only_the_last_home_has_is_finished_and_its_change_is_moved() {
-    for is_from_words in [false, true] {
-        let mut scene = Scene::new();
-        scene.town.go_online(&scene.owner);
-        scene.town.send(&scene.owner, named("first", &scene.bank, 10)).unwrap();
-        scene.town.world.run_for(2 * SECOND);
-        silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
-        ask_and_give_up(&mut scene.town, &scene.owner, named("proposed", &scene.bank, 1500));
-        scene.town.world.run_for(5 * SECOND);
-        scene.town.crash(&scene.owner);
-        scene.freeze();
-        let disk = scene.owner.disk.clone();
-        let copy = if is_from_words {
-            scene.town.seed_only(scene.owner.name)
-        } else {
-            scene.town.open(scene.owner.name, disk)
-        };
-        expect_all(&scene.rescue(&copy), 7000 - 1510);
-        assert!(copy.wallet.receipt("proposed").unwrap().is_some());
-        assert_eq!(scene.banked(), 1510);
+/// Opens the owner's folder, or its words.
+fn survivor(scene: &mut Scene, is_from_words: bool) -> Holder {
+    match is_from_words {
+        true => scene.town.seed_only(scene.owner.name),
+        false => scene.town.open(scene.owner.name, scene.owner.disk.clone()),
     }
+}
+
+/// The owner dies when its payment `proposed` has reached only the last home, and the others freeze.
+fn propose_to_the_last_home() -> Scene {
+    let mut scene = Scene::new();
+    scene.town.go_online(&scene.owner);
+    scene.town.send(&scene.owner, named("first", &scene.bank, 10)).unwrap();
+    scene.town.world.run_for(2 * SECOND);
+    silence(&mut scene.town, &scene.owner, scene.homes[..2].to_vec());
+    ask_and_give_up(&mut scene.town, &scene.owner, named("proposed", &scene.bank, 1500));
+    scene.town.world.run_for(5 * SECOND);
+    scene.town.crash(&scene.owner);
+    scene.freeze();
+    scene
+}
+
+#[test]
+fn an_intent_that_only_the_last_home_has_is_taken_back_and_its_coins_are_moved() {
+    for order in [[false, true], [true, false]] {
+        let mut scene = propose_to_the_last_home();
+        for is_from_words in order {
+            let mut copy = survivor(&mut scene, is_from_words);
+            for _ in 0..2 {
+                let report = scene.rescue(&copy);
+                expect_all(&report, 7000 - 10);
+                let unpaid = [report.dropped_orders, report.unknown_orders];
+                assert_eq!(unpaid[usize::from(is_from_words)], ["proposed"], "{unpaid:?}");
+                copy = scene.town.run_again(&copy);
+            }
+            assert_eq!((copy.wallet.receipt("proposed").unwrap(), scene.banked()), (None, 10));
+        }
+    }
+}
+
+/// The key of the owner's first coin of so many units.
+fn coin_of(scene: &Scene, units: u64) -> OneTimeKey {
+    let index = 3 * scene.owner.name + COINS.iter().position(|it| *it == units).unwrap() as u32;
+    scene.town.world.genesis().output(index).unwrap().0.key
+}
+
+#[test]
+fn the_coins_of_such_an_intent_are_withheld_while_one_member_is_silent() {
+    let mut scene = propose_to_the_last_home();
+    let (copy, coin) = (survivor(&mut scene, false), coin_of(&scene, 2000).address());
+    let member = scene.town.world.group(coin)[0];
+    let silent = scene.town.world.filter(move |it| match request(it) {
+        Some(request) if it.to == member && request.address() == coin => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let report = scene.rescue(&copy);
+    assert_eq!((report.withheld.0, report.dropped_orders.len()), (2000, 0), "{report:?}");
+    scene.town.world.lift(silent);
+    expect_all(&scene.rescue(&copy), 7000 - 10);
+    assert_eq!(scene.banked(), 10);
+}
+
+#[test]
+fn an_intent_whose_spend_one_slow_member_has_is_finished_and_its_change_is_moved() {
+    let mut scene = Scene::new();
+    let (id, coin) = (scene.owner.id, coin_of(&scene, 2000).address());
+    let slow = scene.town.world.group(coin)[0];
+    silence(&mut scene.town, &scene.owner, scene.homes[..1].to_vec());
+    let held = scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { .. }) if it.from == id && it.to == slow => Verdict::Hold,
+        Some(Request::Write { .. }) if it.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    ask_and_give_up(&mut scene.town, &scene.owner, named("signed", &scene.bank, 1500));
+    scene.town.world.run_for(5 * SECOND);
+    scene.town.crash(&scene.owner);
+    scene.freeze();
+    scene.town.world.filter(move |it| match it.message {
+        Message::Replication(_) if it.from == slow => Verdict::Drop,
+        Message::Reply { .. } if it.from == slow => Verdict::Delay(ROUND_TRIP),
+        _ => Verdict::Pass,
+    });
+    scene.town.world.lift(held);
+    let words = survivor(&mut scene, true);
+    expect_all(&scene.rescue(&words), 7000 - 1500);
+    assert!(words.wallet.receipt("signed").unwrap().is_some());
+    assert_eq!(scene.banked(), 1500);
 }
 
 #[test]
@@ -250,7 +315,7 @@ fn a_running_server_is_rescued_with_its_payments_under_way() {
     scene.town.go_online(&owner);
     scene.town.send(&owner, named("first", &scene.bank, 10)).unwrap();
     let silent = silence(&mut scene.town, &owner, scene.homes[..2].to_vec());
-    let _orders = ["a", "b", "c"].map(|id| {
+    let orders = ["a", "b", "c"].map(|id| {
         let order = scene.town.start(&owner, named(id, &scene.bank, 100));
         scene.town.world.run_for(SECOND);
         order
@@ -261,6 +326,8 @@ fn a_running_server_is_rescued_with_its_payments_under_way() {
     let paid = scene.banked();
     assert_eq!(paid, 310 - 100 * report.dropped_orders.len() as u64);
     expect_all(&report, 7000 - paid);
+    let receipts = orders.into_iter().filter_map(|mut it| it.try_take()?.ok());
+    assert_eq!(paid, 10 + 100 * receipts.count() as u64);
 }
 
 #[test]
@@ -368,7 +435,6 @@ fn strand_the_rent(scene: &mut Scene) -> Holder {
 }
 
 #[test]
-#[should_panic(expected = "the rent is paid")] // Known bug: older-folder-rescues-a-lost-payment
 fn an_intent_that_has_lost_to_a_cancel_is_not_paid() {
     let mut scene = Scene::new();
     let second = strand_the_rent(&mut scene);
@@ -381,7 +447,6 @@ fn an_intent_that_has_lost_to_a_cancel_is_not_paid() {
 }
 
 #[test]
-#[should_panic(expected = "the rent is paid twice")] // Known bug: older-folder-rescues-a-lost-payment
 fn an_id_that_has_been_paid_with_unknown_income_is_not_paid_again() {
     let mut scene = Scene::new();
     let second = strand_the_rent(&mut scene);
@@ -474,7 +539,6 @@ fn an_intent_whose_coin_cannot_be_read_is_not_signed() {
 
 /// The backup has an order that the folder then paid, which only the frozen homes recorded.
 #[test]
-#[should_panic(expected = "it calls a paid order dropped")] // Known bug: backup-calls-a-paid-order-dropped
 fn a_backup_that_has_dropped_an_order_learns_from_the_homes_that_it_was_paid() {
     let mut scene = Scene::new();
     let silent = silence(&mut scene.town, &scene.owner, scene.homes.to_vec());
@@ -490,19 +554,21 @@ fn a_backup_that_has_dropped_an_order_learns_from_the_homes_that_it_was_paid() {
     scene.town.crash(&scene.owner);
     let lost = scene.freeze();
     let copy = scene.town.open(scene.owner.name, backup);
-    assert!(scene.try_rescue(&copy).unwrap().lacks_records);
+    let report = scene.try_rescue(&copy).unwrap();
+    assert!(report.lacks_records && report.dropped_orders.is_empty(), "{report:?}");
+    assert_eq!(report.unknown_orders, ["rent"]);
     scene.town.reopen(&lost);
     let copy = scene.town.run_again(&copy);
     let report = scene.rescue(&copy);
     expect_all(&report, 300);
     assert_eq!((report.lacks_records, scene.banked()), (true, 6700));
-    assert_eq!(report.dropped_orders, [""; 0], "it calls a paid order dropped");
+    assert!(report.dropped_orders.is_empty() && report.unknown_orders.is_empty(), "{report:?}");
 }
 
 /// The last home has an intent that lost. The other two decided another with its coin, or with another coin and its id.
 #[test]
 fn an_intent_that_has_lost_is_never_signed() {
-    for (units, withheld) in [(1500, 0), (3000, 2000)] {
+    for units in [1500, 3000] {
         let mut scene = Scene::new();
         let second = strand_the_rent(&mut scene);
         scene.town.send(&second, named("rent", &scene.bank, units)).unwrap();
@@ -512,8 +578,8 @@ fn an_intent_that_has_lost_is_never_signed() {
         let words = scene.town.seed_only(scene.owner.name);
         for _ in 0..2 {
             let report = scene.rescue(&words);
-            assert_eq!((report.withheld.0, report.lacks_records), (withheld, true), "{report:?}");
-            assert_eq!(report.moved.0 + report.frozen.0, 6000 - units - withheld);
+            assert_eq!((report.withheld.0, report.lacks_records), (0, true), "{report:?}");
+            assert_eq!(report.moved.0 + report.frozen.0, 6000 - units);
         }
         assert_eq!(scene.banked(), 1000 + units);
     }
