@@ -19,6 +19,7 @@ mod stops;
 mod terms;
 mod trade;
 mod transfers;
+mod twins;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;

@@ -68,6 +68,7 @@ impl Books {
         if let Some(sequence) = self.store.load::<u64>(POSTED, &name)? {
             if let Cause::Sent { .. } = posting.cause {
                 self.index_requests_anew();
+                self.index_posting(sequence, &posting);
             }
             self.store.save(HISTORY, &sequence.to_be_bytes(), &posting);
             return Ok(());

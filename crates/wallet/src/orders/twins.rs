@@ -1,6 +1,6 @@
 //! Twins: payments with one payee, amount and memo. Either may be the other, entered again under a new id.
 
-use thistle_books::{Books, Direction, Entry, Kind, Order, Payee, Recipient, SendError};
+use thistle_books::{Direction, Entry, Kind, Order, Recipient, SendError};
 use thistle_money::OneTimeKey;
 
 use super::Orders;
@@ -24,27 +24,23 @@ pub struct Twins {
     pub sent: Vec<String>,
 }
 
-/// A payee that this copy has yet to learn may be any.
-fn twin_in(entry: Entry, recipient: &Recipient) -> Option<String> {
-    let Kind::Sent { to, id, .. } = entry.kind else { return None };
-    let is_twin = to.is_none_or(|to| Payee::Address(to) == recipient.payee)
-        && (entry.amount, &entry.memo) == (recipient.amount, &recipient.memo);
-    is_twin.then(|| id.unwrap_or_else(|| entry.key.to_string()))
+fn name_of(entry: Entry) -> String {
+    match entry.kind {
+        Kind::Sent { id: Some(id), .. } => id,
+        _ => entry.key.to_string(),
+    }
 }
 
 impl Orders {
     pub fn twins(&self, recipient: &Recipient, since: Option<OneTimeKey>) -> Result<Twins> {
         let waiting = self.orders()?.into_iter().filter(|it| it.recipients.contains(recipient));
-        let mut twins = Twins { waiting: waiting.map(|it| it.id).collect(), sent: Vec::new() };
         let first = self.read(|books| {
             let Some(key) = since else { return Ok(None) };
             Ok(books.sequence_of(Direction::Out, &key)?.or(books.sequence_of(Direction::In, &key)?))
         })?;
-        for after in (first.unwrap_or(0)..self.last_sequence()).step_by(Books::POSTINGS_PER_READ) {
-            let entries = self.history(after, Books::POSTINGS_PER_READ)?.into_iter();
-            twins.sent.extend(entries.filter_map(|entry| twin_in(entry, recipient)));
-        }
-        Ok(twins)
+        let sent = self.write(|books| books.sent_to(recipient, first.unwrap_or(0)))?.into_iter();
+        let sent = sent.filter(|entry| entry.sequence <= self.last_sequence());
+        Ok(Twins { waiting: waiting.map(|it| it.id).collect(), sent: sent.map(name_of).collect() })
     }
 
     /// Fails if the order has a twin that its author had not seen. One that is under way is past asking.

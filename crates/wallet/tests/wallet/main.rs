@@ -61,6 +61,7 @@ mod town;
 mod treasurers;
 mod troubling_notes;
 mod turns;
+mod twins;
 mod undecided;
 mod verdicts;
 mod waiting_notes;
