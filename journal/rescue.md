@@ -19,12 +19,13 @@ The list of stalled cells can still change the output's counter. A folder that f
 
 | Option | Why not, or why |
 |---|---|
-| Sweep their coins | The frozen homes may have decided the intent, and a copy may have signed it. |
+| Sweep their coins on a majority's read | The frozen homes may have decided the intent, and a copy may have signed it. |
 | Leave their coins | A server that is paying when the homes freeze proposes into the last home. With one large coin, that would strand the whole wallet. |
-| **Finish them** | It is what any leader does that hears that home, and the caller was told that the payment may go through. |
+| Finish them | Built first. It is what any leader does that hears that home. But [it paid what had lost](bugs/older-folder-rescues-a-lost-payment.md) to a cancel, or to a payment with unknown coins. |
+| **Finish those that a coin has signed, and sweep the others' coins once all members deny a spend** | It pays nothing that lost. |
 
 Finishing them all, as the first plan had it, is wrong in two ways, and each has a case in `an_intent_that_has_lost_is_never_signed`. The intent's coin may have signed the winner, and would burn. Or the winner paid the same id with another coin, and the id would pay twice.
-So every key is read first, and any spend that the books lack marks the head as outdated for good. Unsigned intents then keep their coins, which are reported as withheld.
+So every key is read first, and any spend that the books lack marks the store as outdated for good.
 
 ## Why the folder is given up
 
@@ -41,8 +42,7 @@ The first attempt did so after every fact. That cost each payment 7 requests and
 
 ## What is left
 
-- A false word can burn coins. So can a spend that a dead copy left with members that do not answer, if the last home lacks its intent too.
-- An intent that lost to a cancel, or to a payment with unknown coins, leaves no spend to see. [A folder that lacks the winner pays it](bugs/older-folder-rescues-a-lost-payment.md).
+- A false word can burn coins. So can a spend that a dead copy left with members that do not answer, if the last home lacks its intent too, or one that only liars have.
 - From the words, income is lost if its note was cleared while the last home was out of reach. So is the change of a payment whose first coin was such income, and a payment to an address that only they know.
 - If all slots of a page are frozen too, a folder that needs the page cannot begin.
 - Coins that a release before 0.5.0 may have bound, and that the folder has not checked, are withheld.

@@ -1,15 +1,15 @@
-# A backup's rescue calls a paid order dropped
+# A backup's rescue called a paid order dropped
 
-**Open.** It needs a rescue from a backup that has a waiting order, and a last home that missed its payment.
+**Found by** an independent tester (a model), in [the fix for homes that return](rescue-meets-homes-that-return.md). No release had it.
 
-**Found by** an independent tester (a model), in [the fix for homes that return](rescue-meets-homes-that-return.md).
+**How it showed.** A backup is made while `rent` waits. The folder then pays it through two homes, and those freeze. A rescue from the backup listed `rent` in `dropped_orders`, with `lacks_records`.
+It still did after the homes had returned. The rescue paid nothing twice, but an owner who trusted the list might.
 
-**How it shows.** A backup is made while `rent` waits. The folder then pays it through two homes, and those freeze. A rescue from the backup lists `rent` in `dropped_orders`, with `lacks_records`.
-It still does after the homes have returned. The coins all move, and the rescue pays nothing twice, but an owner who trusts the list may.
+**Cause.** While the homes are frozen, nothing that the backup can read has the id. The rescue then closed the id in its own books, so that a repeat would not pay it. The intent that a returning home showed did not count there.
 
-**Cause.** While the homes are frozen, nothing that the backup can read has the id. The rescue then closes the id in its own books, so the intent that a returning home shows does not count there.
+**Fix.** A store that lacks records reports such ids as `unknown_orders`. No id is closed, since [a rescue no longer finishes an intent that nothing has signed](older-folder-rescues-a-lost-payment.md).
+An intent whose transaction the rescue has already followed takes its ids, so they leave the list when the homes return.
 
-**Why it is open.** Without that closing, a repeat pays an order that it had called dropped. A fix must fold the intent, and then finish it only if one of its coins has signed it.
-That was not built, and it would mend only the report after the homes return. The manual says to ask the payee.
+**Cost.** A row for each followed transaction. The words always lack records, so they call no order dropped.
 
-**Test.** `a_backup_that_has_dropped_an_order_learns_from_the_homes_that_it_was_paid` in `crates/wallet/tests/wallet/rescues.rs`, expected to fail.
+**Test.** `a_backup_that_has_dropped_an_order_learns_from_the_homes_that_it_was_paid` in `crates/wallet/tests/wallet/rescues.rs`.

@@ -9,6 +9,6 @@
 
 **Cause.** Each repeat reads the log again. Only the coins that were swept were kept from its later entries, and a contradiction was an error as in a working wallet.
 
-**Fix.** The folder closes each id that it reports as dropped, in its own books. A contradiction marks the folder as outdated, and the rescue goes on.
+**Fix.** The folder closed each id that it reported as dropped, in its own books. It now [finishes no intent that nothing has signed](backup-calls-a-paid-order-dropped.md) instead. A contradiction marks the folder as outdated, and the rescue goes on.
 
 **Tests.** `an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return` and `a_rescue_goes_on_when_homes_return_with_another_log` in `crates/wallet/tests/wallet/rescues.rs`.

@@ -84,7 +84,7 @@ fn the_books_neither_send_nor_wait() {
 fn the_fold_has_no_further_way_in() {
     let logging = ["fold", "save_cursor", "upgrade", "load_fence"];
     let ahead_of_the_log = ["preview_old", "preview_items", "explain_by_tickets"];
-    let rescuing = ["drop_for_rescue", "follow_for_rescue", "open_sweep", "enter_stage"];
+    let rescuing = ["withdraw_for_rescue", "follow_for_rescue", "open_sweep", "enter_stage"];
     let own_tables = ["log_old_later", "keep_hidden_facts", "end_draft", "log_posted", "see_final"];
     let mut found = BTreeSet::new();
     for (_, code) in sources(&folder("../books/src/fold")) {
