@@ -90,12 +90,17 @@ impl Handle {
     }
 }
 
+/// Reads on in the log, whatever else the wallet may lack.
+pub(crate) async fn read_log(wallet: &Wallet) -> Result<(), WalletError> {
+    match wallet.read_archive().await {
+        Err(WalletError::UnreadPages | WalletError::Undecided) => Ok(()),
+        read => read,
+    }
+}
+
 /// The first value in the log is the name's for good, whichever copy offered it.
 async fn attach_address(wallet: &Wallet, name: &str) -> Result<(), WalletError> {
-    match wallet.read_archive().await {
-        Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => {}
-        Err(error) => return Err(error),
-    }
+    read_log(wallet).await?;
     if wallet.attachment(name)?.is_some() {
         return Ok(());
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use thistle_sheets::Report;
+use thistle_sheets::{ContactError, Report};
 use thistle_signing::{Conflict, PlanError};
 use thistle_wallet::payout::{Failure, Objection, PayoutError, PlanningError};
 use thistle_wallet::{ProofError, RescueError, SendError, SubmitError, Waiting, WalletError};
@@ -126,6 +126,9 @@ pub enum Error {
          be paid: see the history, or the payout's status"
     )]
     PlanBurnt,
+    /// A contact was not changed, or may not be paid.
+    #[error(transparent)]
+    Contact(#[from] ContactError),
     /// A rescue did not begin.
     #[error(transparent)]
     Rescue(RescueError),

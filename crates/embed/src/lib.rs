@@ -38,6 +38,7 @@ mod calls;
 #[cfg(unix)]
 mod cancels;
 mod clock;
+mod contacts;
 #[cfg(unix)]
 mod directory;
 mod error;
@@ -64,10 +65,12 @@ mod session;
 mod signer;
 #[cfg(unix)]
 mod stops;
+mod sweeps;
 mod treasury;
 mod turns;
 mod vault;
 
+pub use contacts::ContactList;
 pub use error::Error;
 pub use export::Export;
 pub use handle::Handle;
@@ -81,11 +84,12 @@ pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
 #[cfg(unix)]
 pub use signer::{JournalEntry, Proposal, Signer};
+pub use sweeps::PayAll;
 pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
 pub use thistle_sheets::history::{Day, Form as HistoryForm, NoDay, Query as HistoryQuery};
 pub use thistle_sheets::{
-    Changes, Collection, DecimalMark, Dropped, Line, Report, RowResult, Search, Sheet,
-    Summary as PayoutSummary,
+    Changes, Collection, Contact, ContactError, DecimalMark, Dropped, Line, Report, RowResult,
+    Search, Sheet, Summary as PayoutSummary,
 };
 pub use thistle_signing::{
     Conflict, File as PlanFile, FileError as PlanFileError, MAX_FILE_BYTES as MAX_PLAN_BYTES,
@@ -116,6 +120,7 @@ pub mod local {
     pub use crate::secret::{Secret, new_seed, seed_words};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};
+    pub use crate::sweeps::amount_under;
     pub use crate::treasury::{end_payout, list_payouts};
     pub use crate::vault::{Passphrase, composed};
 }

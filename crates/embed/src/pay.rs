@@ -200,7 +200,7 @@ impl Handle {
     }
 }
 
-fn check_id(id: &str) -> Result<(), SendError> {
+pub(crate) fn check_id(id: &str) -> Result<(), SendError> {
     let is_valid = (1..=MAX_ID_BYTES).contains(&id.len());
     is_valid.then_some(()).ok_or(SendError::Invalid(InvalidPayment::Id))
 }

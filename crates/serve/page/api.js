@@ -12,7 +12,9 @@
  * @typedef {Terms & { refusal: string | null }} RefusedOrder
  * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
  * @typedef {{ amount: bigint, repeated: boolean }} Receipt
+ * @typedef {{ name: string, address: string }} Contact
  * @typedef {{
+ *   contacts: { contacts: Contact[], complete: boolean },
  *   status: Status,
  *   balance: Balance,
  *   address: { address: string, uri: string, qr_svg: string },

@@ -1,11 +1,11 @@
 // The elements of index.html. Text from the network goes in through textContent alone.
 
 /**
- * @typedef {"connection" | "locking" | "untold" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note" | "statement-result"} MessageId
- * @typedef {"unlock" | "receive" | "send" | "find" | "statement"} FormId
- * @typedef {Record<MessageId | "wallet" | "jumps" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history", HTMLElement>
+ * @typedef {"connection" | "locking" | "untold" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note" | "statement-result" | "contact-result"} MessageId
+ * @typedef {"unlock" | "receive" | "send" | "find" | "statement" | "contacts"} FormId
+ * @typedef {Record<MessageId | "wallet" | "jumps" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history" | "contact-list" | "new-contact", HTMLElement>
  *   & Record<FormId, HTMLFormElement>
- *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search" | "first-day" | "last-day", HTMLInputElement>
+ *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search" | "first-day" | "last-day" | "contact-name" | "contact-address", HTMLInputElement>
  *   & Record<"request" | "to", HTMLTextAreaElement>
  *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older" | "unfold", HTMLButtonElement>
  *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }

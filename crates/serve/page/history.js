@@ -2,6 +2,7 @@
 
 import { toTokens } from "./amounts.js";
 import { get } from "./api.js";
+import { namePayee } from "./contacts.js";
 import { element, failure, make, onSubmit, say } from "./elements.js";
 import { areTwins } from "./twins.js";
 
@@ -49,7 +50,7 @@ export function row(style, name, amount, { unix_ms, memo, to }, facts) {
   const summary = make("summary", "");
   summary.append(make("span", "type", name), make("bdi", "memo", memo), make("span", "amount", amount));
   summary.append(make("span", "time", new Date(unix_ms).toLocaleString()));
-  if (to) summary.append(make("span", "to", `to ${to.slice(0, 16)}…${to.slice(-8)}`));
+  if (to) summary.append(namePayee(make("span", "to"), to));
   const list = make("dl", "");
   for (const [label, text] of Object.entries({ To: to, ...facts })) {
     if (text) list.append(make("dt", "", label), make("dd", "", text));

@@ -3,6 +3,7 @@
 import { toTokens } from "./amounts.js";
 import { get, host, lock, pause, sentence } from "./api.js";
 import { awaitCancels, followCancels, hasCancels, resumeCancels } from "./cancels.js";
+import { showContacts } from "./contacts.js";
 import { element, failure, say } from "./elements.js";
 import { showHistory } from "./history.js";
 import { findLostOrders, getOrders, showOrders } from "./orders.js";
@@ -102,6 +103,7 @@ export function showWallet(wallet) {
   if (mayPay) resumeCancels(wallet.address);
   if (!element("send").hidden) startSending(wallet.address);
   showRequest();
+  showContacts(wallet);
   follow(wallet);
 }
 

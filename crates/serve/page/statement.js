@@ -25,7 +25,7 @@ async function save() {
 
 /** @param {import("./api.js").Wallet} wallet */
 export function offerStatement({ access }) {
-  element("statement").hidden = access === "receive";
+  element("statement").hidden = !["full", "limited", "read"].includes(access);
 }
 
 onSubmit("statement", save);

@@ -11,7 +11,9 @@ use thistle_wallet::Wallet;
 use crate::access::{Access, Reader};
 use crate::failure::{Code, Failure};
 use crate::shop::Shop;
-use crate::{events, invoices, monitoring, page, payments, payouts, plans, proofs, requests};
+use crate::{
+    contacts, events, invoices, monitoring, page, payments, payouts, plans, proofs, requests,
+};
 
 const MAX_BODY_BYTES: usize = 16 * 1024;
 /// A kilobyte for each recipient.
@@ -34,6 +36,9 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payments/{id}/cancel", post(payments::cancel))
         .route("/v1/payments/{id}/prepare", post(payments::prepare))
         .route("/v1/payment-ids", post(payments::mint))
+        .route("/v1/sweeps", post(payments::send_all))
+        .route("/v1/contacts", get(contacts::list).post(contacts::add))
+        .route("/v1/contacts/remove", post(contacts::remove))
         .route("/v1/batch-payments", batches)
         .route("/v1/payouts", get(payouts::list).post(payouts::of_rows).layer(payout_limit))
         .route("/v1/payouts/end", post(payouts::end))

@@ -9,6 +9,7 @@ mod allowance;
 mod api;
 mod books;
 mod clerk;
+mod contacts;
 mod copying;
 mod events;
 mod invoice;
@@ -26,12 +27,14 @@ mod proofs;
 mod requests;
 mod server;
 mod shop;
+mod sweeping;
 mod webhook;
 
 use std::net::SocketAddr;
 
 pub use access::DailyLimit;
 pub use server::Server;
+pub use sweeping::Sweeping;
 use thistle_teller::failure;
 
 /// The arguments of `thistle wallet serve`.
@@ -54,4 +57,7 @@ pub struct Args {
     /// Also take shop/NAME.token, which can pay at most this much in any 24 hours. May be repeated
     #[arg(long, value_name = "NAME=TOKENS")]
     pub daily_limit: Vec<DailyLimit>,
+    /// Where the money above a threshold goes.
+    #[command(flatten)]
+    pub sweeping: Sweeping,
 }

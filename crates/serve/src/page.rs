@@ -8,12 +8,13 @@ use axum::routing::get;
 use crate::shop::Shop;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 16] = [
+const FILES: [(&str, &str, &str); 17] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/amounts.js", SCRIPT, include_str!("../page/amounts.js")),
     ("/api.js", SCRIPT, include_str!("../page/api.js")),
     ("/cancels.js", SCRIPT, include_str!("../page/cancels.js")),
+    ("/contacts.js", SCRIPT, include_str!("../page/contacts.js")),
     ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
     ("/history.js", SCRIPT, include_str!("../page/history.js")),
     ("/page.js", SCRIPT, include_str!("../page/page.js")),

@@ -6,7 +6,7 @@ use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde_json::Value;
-use thistle_embed::{Line, Pay};
+use thistle_embed::{Line, Pay, PayAll};
 pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, TwinsQuery, check_id};
 use thistle_wallet::{OrderState, Wallet};
@@ -37,6 +37,17 @@ pub(crate) async fn send(
     check_id(&payment.id)?;
     let _name = shop.doubles.hold(&payment.id);
     payments::send(&wallet, payment).await.map(Json)
+}
+
+pub(crate) async fn send_all(
+    Payer(wallet): Payer,
+    State(shop): State<Shop>,
+    body: Result<Json<PayAll>, JsonRejection>,
+) -> Result<Json<Value>, Failure> {
+    let Json(pay) = body?;
+    check_id(&pay.id)?;
+    let _name = shop.doubles.hold(&pay.id);
+    payments::send_all(&wallet, pay).await.map(Json)
 }
 
 #[derive(Deserialize)]

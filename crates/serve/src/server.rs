@@ -67,6 +67,7 @@ impl Server {
         wallet: Wallet,
         client: Client,
     ) -> Result<Self> {
+        args.sweeping.check(&wallet, client.network().id())?;
         let connections = listener::make_room()?;
         let folder = wallet_folder.join("shop");
         make_folder(&folder, Readers::Owner)?;
@@ -102,6 +103,7 @@ impl Server {
             error
         });
         let ((handle, desk), address) = (Desk::new(&wallet, &client), socket.local_addr()?);
+        runtime.spawn(args.sweeping.run(handle.clone()));
         let copied = watch::Sender::default();
         let shop = Shop {
             network,

@@ -1,7 +1,9 @@
 //! Errors as the API reports them: a code for programs and a message for people.
 
 use serde::{Deserialize, Serialize};
-use thistle_embed::{Error, Objection, PayoutFailure, PlanningError, RowResult, SubmitError};
+use thistle_embed::{
+    ContactError, Error, Objection, PayoutFailure, PlanningError, RowResult, SubmitError,
+};
 use thistle_wallet::{SendError, WalletError};
 
 /// What went wrong, for programs.
@@ -146,6 +148,12 @@ impl Failure {
     }
 }
 
+impl From<&ContactError> for Code {
+    fn from(error: &ContactError) -> Self {
+        if matches!(error, ContactError::Name) { Code::Invalid } else { Code::Conflict }
+    }
+}
+
 impl From<&Objection> for Code {
     fn from(objection: &Objection) -> Self {
         match objection {
@@ -188,7 +196,11 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let code = match error {
             Error::Barred(_) => Code::OverLimit,
-            Error::Proof(_) | Error::InvalidRequest(_) | Error::Other(_) => Code::Invalid,
+            Error::Proof(_)
+            | Error::InvalidRequest(_)
+            | Error::Other(_)
+            | Error::Send(SendError::Invalid(_)) => Code::Invalid,
+            Error::Contact(ref error) => error.into(),
             Error::Wallet(WalletError::WatchOnly | WalletError::Desk) => Code::Forbidden,
             Error::Wallet(WalletError::TooManyAddresses) | Error::ForeignCursor => Code::Conflict,
             Error::Wallet(_) | Error::Unavailable => Code::Unavailable,

@@ -43,6 +43,7 @@ fn rule_of(field: &str) -> Option<String> {
         "amount" => {
             format!("a whole number of base units, from 1 to {}; a token is 1000000", u64::MAX)
         }
+        "keep" => "a whole number of base units".to_owned(),
         "expires_in_s" => format!("a whole number of seconds, from 1 to {}", u32::MAX),
         "after" | "before" => "an event's number".to_owned(),
         "limit" => format!("1 to {MAX_PAGE_ITEMS}"),

@@ -4,6 +4,7 @@
 //! the wallet in a browser gives them to the same page from a Worker.
 
 mod balance;
+pub mod contacts;
 pub mod failure;
 #[cfg(feature = "http")]
 mod http;

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_embed::{Error, Handle, Outcome, Pay, Reply};
+use thistle_embed::{Error, Handle, Outcome, Pay, PayAll, Reply};
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
 use thistle_wallet::{
     InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, Recipient, RefusedOrder,
@@ -159,6 +159,11 @@ pub async fn send(wallet: &Handle, payment: NewPayment) -> Result<Value, Failure
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
     let seen = unless_twin.map(|Past { since, beside }| Seen { since, beside });
     answer(wallet, id, wallet.with_patience(PATIENCE).pay(pay.unless_twin(seen))).await
+}
+
+/// Pays all, or repeats the answer for an id that has.
+pub async fn send_all(wallet: &Handle, pay: PayAll) -> Result<Value, Failure> {
+    answer(wallet, pay.id.clone(), wallet.with_patience(PATIENCE).pay_all(pay)).await
 }
 
 /// The equal payments that wait, or were sent `since`, as far as this copy knows.

@@ -101,6 +101,9 @@ fn of_library(error: &thistle_embed::Error) -> Option<Code> {
         Expired => Code::Expired,
         Wallet(error) => Failure::from(Wallet(error.clone())).code,
         Send(error) => Failure::from(error.clone()).code,
+        InvalidRequest(_) => Code::Invalid,
+        Contact(error) => error.into(),
+        Wallet(error) => Failure::from(Wallet(error.clone())).code,
         Other(error) => return code_of(error),
         _ => return Code::of_plan(error),
     })

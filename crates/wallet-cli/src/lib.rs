@@ -2,12 +2,14 @@
 
 mod asking;
 mod cancel;
+mod contacts;
 pub mod decoders;
 mod desk;
 mod desk_key;
 mod failure;
 mod history;
 mod meanwhile;
+mod moving;
 mod passphrase;
 mod patience;
 mod payout;
@@ -89,8 +91,10 @@ enum Command {
     Balance(report::BalanceArgs),
     /// List the payments in and out, or close a month
     History(history::Args),
-    /// Pay an address or a payment request
+    /// Pay an address, a contact or a payment request
     Send(send::Args),
+    /// Add, remove and list names for addresses, which every copy of the wallet shares
+    Contact(contacts::Args),
     /// Stop a payment that has not finished, on every copy of the wallet
     Cancel(cancel::Args),
     /// Pay every row of a CSV file, exactly once; or finish or correct such a payout
@@ -111,6 +115,8 @@ enum Command {
     CheckProof(proofs::CheckArgs),
     /// Check every ancestor of your coins for yourself
     Verify(proofs::VerifyArgs),
+    /// Move all the money to a new wallet, as after a leak of the seed words
+    MoveTo(moving::Args),
     /// Move the coins to a new wallet, if two of this one's homes are frozen for good
     Rescue(rescue::Args),
     /// Show the key that lets a watch-only wallet follow this one
@@ -168,6 +174,8 @@ pub fn run(args: Args) -> Result<()> {
         Command::Cancel(args) => cancel::run(directory?, &args, format).map_err(of_payment),
         Command::Payout(args) if args.digest => payout::digest(directory, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
+        Command::Contact(args) => contacts::run(directory?, args, format),
+        Command::MoveTo(args) => moving::run(directory?, &args, format).map_err(of_payment),
         Command::Payouts(patience) => payout::list(directory?, &patience, format),
         Command::Upgrade(args) => upgrade::run(directory?, &args, format),
         Command::Prove(args) => proofs::prove(directory?, &args, format),

@@ -5,17 +5,19 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use thistle_crypto::hash;
-use thistle_embed::local::{Directory, check_desk, unix_ms};
+use thistle_embed::local::{Directory, amount_under, check_desk, unix_ms};
 use thistle_embed::{Error, PlanningError};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
+use thistle_sheets::Contacts;
 use thistle_teller::failure::Code;
 use thistle_wallet::{
     Asking, Counted, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri,
-    Receipt, Recipient, SendError, StopsHeard, Waiting,
+    Receipt, Recipient, SendError, StopsHeard, Waiting, Wallet, WalletError,
 };
 
 use crate::Session;
+use crate::contacts::address_of;
 use crate::desk::PlanOutput;
 use crate::failure::{because, tell, unless_coded};
 use crate::meanwhile::Meanwhile;
@@ -25,7 +27,7 @@ use crate::untold::{Batches, Untold, tell_unpaid};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// An address, or a `thistle:` payment request
+    /// An address, a contact's name, or a `thistle:` payment request
     address: String,
     /// Tokens, with up to 6 decimals, or `all`; a payment request may give it
     #[arg(allow_negative_numbers = true)]
@@ -92,8 +94,8 @@ impl Asked {
     }
 }
 
-fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
-    let given = PaymentUri::parse(&args.address, network)?;
+fn asked(args: &Args, to: &str, network: NetworkId) -> Result<Asked> {
+    let given = PaymentUri::parse(to, network)?;
     let mut request = given.clone();
     let naming = args.id.clone().map(Naming::Given);
     let naming = naming.or(request.payment_id().map(Naming::Request)).unwrap_or(Naming::Minted);
@@ -109,21 +111,33 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
         ensure!(request.memo.is_empty(), "the request has a memo of its own; leave out --memo");
         request.memo.clone_from(memo);
     }
-    let counted = Counted::in_request(&args.address);
+    let counted = Counted::in_request(to);
     Ok(Asked { given, request: PaymentUri { amount, ..request }, naming, counted })
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began = directory.stops_heard();
-    let asked = asked(&args, directory.network()?.id()).map_err(unless_coded(Code::Invalid));
-    let asked = asked.context("this command paid nothing")?;
+    let network = directory.network()?.id();
+    let ask = |to: &str| {
+        let asked = asked(&args, to, network).map_err(unless_coded(Code::Invalid));
+        asked.context("this command paid nothing")
+    };
+    let given = (!Contacts::may_be_name(&args.address)).then(|| ask(&args.address)).transpose()?;
+    let to_contact = |session: &mut Session| {
+        ask(&address_of(session, &args.address, &args.patience)?.to_string())
+    };
     if let Some(path) = &args.unsigned {
         let output = PlanOutput::check(path, None, &directory, format)?;
-        return plan(directory, &asked, &output, &args.patience).context("no plan was made");
+        let mut session = Session::open_for_network(args.patience.bound(directory), None)
+            .context("no plan was made")?;
+        let asked = given.map_or_else(|| to_contact(&mut session), Ok)?;
+        return plan(session, &asked, &output, &args.patience).context("no plan was made");
     }
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
-    let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
+    let mut session =
+        Session::open_for_network(directory, given.as_ref().map(|it| it.request.address))?;
+    let asked = given.map_or_else(|| to_contact(&mut session), Ok)?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;
     let mut earlier = Untold::list(&session)?;
@@ -137,13 +151,12 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
 
 /// A trip may be begun anew days later, at another desk. So with no id given, the terms are the id.
 fn plan(
-    directory: Directory,
+    mut session: Session,
     asked: &Asked,
     output: &PlanOutput,
     patience: &Patience,
 ) -> Result<()> {
     let Asked { request, naming, counted, .. } = asked;
-    let mut session = Session::open_for_network(patience.bound(directory), None)?;
     check_desk(&session.wallet)?;
     let id = match naming {
         Naming::Given(id) | Naming::Request(id) => Some(id.clone()),
@@ -526,7 +539,7 @@ fn print(
 fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -> Result<Amount> {
     let balance = session.sync(patience.for_sync()).context("no new payment was begun")?.balance;
     if let Some(id) = id
-        && let Some(amount) = amount_of(session, id, patience)?
+        && let Some(amount) = ask_after(session, id, patience, amount_under)?
     {
         ensure!(session.wallet.was_whole_balance(id, amount)?, not_all(id, amount));
         return Ok(amount);
@@ -554,21 +567,18 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
     Ok(balance.spendable)
 }
 
-/// What the id pays, or has paid.
-fn amount_of(session: &mut Session, id: &str, patience: &Patience) -> Result<Option<Amount>> {
-    if let OrderState::UnderWay(order) = session.wallet.order(id)? {
-        return Ok(Some(order.recipients[0].amount));
-    }
-    Ok(match id_use(session, id, patience)? {
-        IdUse::Paid(amount) => Some(amount),
-        IdUse::Proposed(amount) => amount,
-        IdUse::Unpaid | IdUse::Closed => None,
-    })
+fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse> {
+    ask_after(session, id, patience, Wallet::id_use)
 }
 
-fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse> {
+fn ask_after<T>(
+    session: &mut Session,
+    id: &str,
+    patience: &Patience,
+    question: impl AsyncFnOnce(&Wallet, &str) -> Result<T, WalletError>,
+) -> Result<T> {
     let (wallet, client) = (session.wallet.clone(), session.client());
-    let used = session.block_on(client.timeout(patience.for_payment(), wallet.id_use(id)))?;
+    let used = session.block_on(client.timeout(patience.for_payment(), question(&wallet, id)))?;
     Ok(used.with_context(|| {
         format!(
             "too few nodes said in time whether the id {id:?} has paid, so no new payment was begun"

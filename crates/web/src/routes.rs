@@ -11,7 +11,7 @@ use thistle_embed::Handle;
 use thistle_embed::local::unix_ms;
 use thistle_teller::failure::{Code, Failure};
 use thistle_teller::limits::{MAX_WAIT_S, NETWORK_PATIENCE};
-use thistle_teller::{balance, payments, requests};
+use thistle_teller::{balance, contacts, payments, requests};
 use thistle_wallet::{LastBalance, Waiting, Wallet};
 
 use crate::history;
@@ -56,6 +56,10 @@ fn parse<T: DeserializeOwned>(query: &str) -> Result<T, Failure> {
     serde_urlencoded::from_str(query).map_err(|error| Code::Invalid.because(error))
 }
 
+fn parse_body<T: DeserializeOwned>(body: &str) -> Result<T, Failure> {
+    serde_json::from_str(body).map_err(|error| Code::Invalid.because(error))
+}
+
 impl Routes {
     pub fn new(wallet: Wallet, client: Client, handle: Handle) -> Self {
         Self { wallet, client, handle, told: RefCell::default() }
@@ -77,10 +81,10 @@ impl Routes {
             "request" => requests::read(&text, handle.network()),
             "payment-ids" => payments::mint(handle).await,
             "payments" if body.is_empty() => payments::under_way(handle, limit, &search).await,
-            "payments" => {
-                let payment = serde_json::from_str(body).map_err(|it| Code::Invalid.because(it))?;
-                payments::send(handle, payment).await
-            }
+            "payments" => payments::send(handle, parse_body(body)?).await,
+            "contacts" if body.is_empty() => contacts::list(handle).await,
+            "contacts" => contacts::add(handle, parse_body(body)?).await,
+            "contacts/remove" => contacts::remove(handle, parse_body(body)?).await,
             "twins" => payments::twins(handle, parse(query)?).await,
             "payment" => payments::find(handle, id).await,
             "payment/cancel" => payments::cancel(handle, id).await,

@@ -32,6 +32,7 @@ pub struct Served {
 
 fn on_loopback() -> Args {
     Args {
+        sweeping: Default::default(),
         listen: ([127, 0, 0, 1], 0).into(),
         webhook: None,
         webhook_events: 1,

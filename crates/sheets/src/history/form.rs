@@ -7,7 +7,19 @@ use thistle_money::Amount;
 use super::row::time_of;
 use super::{Query, Row};
 
-const CSV_HEADER: &str = "sequence,time,kind,amount,address,memo,id,key,transaction,payout\n";
+const COLUMNS: [&str; 11] = [
+    "sequence",
+    "time",
+    "kind",
+    "amount",
+    "address",
+    "memo",
+    "id",
+    "key",
+    "transaction",
+    "payout",
+    "contact",
+];
 
 /// How a history is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,61 +51,70 @@ pub(super) struct Balances {
     pub is_complete: bool,
 }
 
-impl Form {
-    pub(super) fn head(self, query: &Query, balances: Option<Balances>) -> String {
+/// How one history is written.
+#[derive(Clone, Copy)]
+pub(super) struct Layout {
+    pub form: Form,
+    pub balances: Option<Balances>,
+    /// Only then has the CSV their column.
+    pub has_contacts: bool,
+}
+
+impl Layout {
+    pub fn head(self, query: &Query) -> String {
         let time = query.from.map(|it| time_of(it.first_ms()));
-        match (self, balances) {
+        let opening = self.balances.map(|it| self.balance("opening", time, it.opening));
+        match (self.form, self.balances) {
             (Form::Json, None) => "[".to_owned(),
             (Form::Json, Some(Balances { opening, closing, is_complete })) => format!(
                 r#"{{"opening":{},"closing":{},"complete":{is_complete},"entries":["#,
                 opening.0, closing.0
             ),
-            (Form::Csv, None) => CSV_HEADER.to_owned(),
-            (Form::Csv, Some(it)) => {
-                CSV_HEADER.to_owned() + &self.balance("opening", time, it.opening)
-            }
-            (Form::Text, None) => String::new(),
-            (Form::Text, Some(it)) => self.balance("opening", time, it.opening),
+            (Form::Csv, _) => self.csv([COLUMNS.map(str::to_owned)]) + &opening.unwrap_or_default(),
+            (Form::Text, _) => opening.unwrap_or_default(),
         }
     }
 
-    pub(super) fn foot(self, query: &Query, balances: Option<Balances>) -> String {
-        match (self, balances) {
+    pub fn foot(self, query: &Query) -> String {
+        let time = query.to.map(|it| time_of(it.last_ms()));
+        match (self.form, self.balances) {
             (Form::Json, None) => "]\n".to_owned(),
             (Form::Json, Some(_)) => "]}\n".to_owned(),
             (_, None) => String::new(),
-            (_, Some(it)) => {
-                self.balance("closing", query.to.map(|it| time_of(it.last_ms())), it.closing)
-            }
+            (_, Some(it)) => self.balance("closing", time, it.closing),
         }
     }
 
     fn balance(self, kind: &str, time: Option<String>, amount: Net) -> String {
         let time = time.unwrap_or_default();
-        match self {
-            Form::Csv => format!(",{time},{kind},{amount},,,,,,\n"),
-            _ => format!("      {time:<20}  {kind:<8} {amount:>14}\n"),
+        if self.form != Form::Csv {
+            return format!("      {time:<20}  {kind:<8} {amount:>14}\n");
         }
+        let mut cells = COLUMNS.map(|_| String::new());
+        cells[1..4].clone_from_slice(&[time, kind.to_owned(), amount.to_string()]);
+        self.csv([cells])
     }
 
-    pub(super) fn rows(self, rows: &[Row], are_first: bool) -> String {
-        match self {
+    pub fn rows(self, rows: &[Row], are_first: bool) -> String {
+        match self.form {
             Form::Text => rows.iter().map(line).collect(),
-            Form::Csv => csv(rows),
+            Form::Csv => self.csv(rows.iter().map(Row::cells)),
             Form::Json => {
+                let comma = (!are_first && !rows.is_empty()).then(String::new);
                 let rows = rows.iter().map(|it| serde_json::to_string(it).expect("a row is plain"));
-                let comma = (!are_first && rows.len() > 0).then(String::new);
                 Vec::from_iter(comma.into_iter().chain(rows)).join(",")
             }
         }
     }
-}
 
-fn csv(rows: &[Row]) -> String {
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    rows.iter().for_each(|row| writer.write_record(row.cells()).expect("memory takes it"));
-    let bytes = writer.into_inner().expect("memory takes it");
-    String::from_utf8(bytes).expect("each cell is text")
+    fn csv(self, rows: impl IntoIterator<Item = [String; COLUMNS.len()]>) -> String {
+        let (mut writer, width) =
+            (csv::Writer::from_writer(Vec::new()), COLUMNS.len() - usize::from(!self.has_contacts));
+        rows.into_iter()
+            .for_each(|cells| writer.write_record(&cells[..width]).expect("memory takes it"));
+        let bytes = writer.into_inner().expect("memory takes it");
+        String::from_utf8(bytes).expect("each cell is text")
+    }
 }
 
 fn line(row: &Row) -> String {
@@ -101,6 +122,9 @@ fn line(row: &Row) -> String {
     let mut line = format!("{:>4}  {}  {:<8} {:>14}", number, row.time, row.kind, row.amount);
     if let Some(address) = row.address.filter(|_| row.kind != "received") {
         let _ = write!(line, "  to {address}");
+    }
+    if let Some(contact) = &row.contact {
+        let _ = write!(line, "  contact {contact:?}");
     }
     // Quoted and escaped, so that a memo cannot pass for another line or move the cursor.
     if !row.memo.is_empty() {

@@ -11,11 +11,11 @@ use thistle_money::WalletAddress;
 use thistle_wallet::{Entry, Kind, OpenOrder, Place, Wallet, WalletError};
 
 pub use self::day::{Day, NoDay};
-use self::form::Balances;
 pub use self::form::Form;
+use self::form::{Balances, Layout};
 pub use self::query::Query;
 use self::row::Row;
-use crate::Search;
+use crate::{Contacts, Search};
 
 /// A wallet's thread does nothing else while it reads these.
 const ENTRIES_PER_READ: usize = 256;
@@ -25,8 +25,7 @@ const ENTRIES_PER_READ: usize = 256;
 pub struct Reader {
     query: Query,
     search: Option<Search>,
-    form: Form,
-    balances: Option<Balances>,
+    layout: Layout,
     place: Place,
     end: Place,
     head: String,
@@ -34,6 +33,7 @@ pub struct Reader {
     has_ended: bool,
     orders: std::vec::IntoIter<OpenOrder>,
     payouts: HashMap<String, String>,
+    contacts: HashMap<WalletAddress, String>,
     /// Deriving one takes curve multiplications.
     addresses: HashMap<u32, Option<WalletAddress>>,
 }
@@ -67,13 +67,17 @@ impl Reader {
             return Ok(None);
         }
         let end = wallet.walk_history(place, last, &mut count).await?;
+        let contacts = Contacts::of(wallet)?;
+        let contacts =
+            HashMap::from_iter(contacts.iter().rev().map(|it| (it.address, it.name.clone())));
         let balances = query.is_dated().then_some(balances);
+        let layout = Layout { form, balances, has_contacts: !contacts.is_empty() };
         Ok(Some(Reader {
             search: query.search.as_deref().map(Search::new).filter(|it| !it.is_empty()),
-            head: form.head(&query, balances),
+            head: layout.head(&query),
             query,
-            form,
-            balances,
+            layout,
+            contacts,
             place,
             end,
             rows_written: 0,
@@ -103,15 +107,16 @@ impl Reader {
             Some(mut rows) => {
                 for row in &mut rows {
                     row.payout = row.id.as_ref().and_then(|id| self.payouts.get(id)).cloned();
+                    row.contact = row.address.and_then(|it| self.contacts.get(&it)).cloned();
                 }
                 rows.retain(|row| self.query.wants(row, self.search.as_ref()));
-                let text = self.form.rows(&rows, self.has_found_none());
+                let text = self.layout.rows(&rows, self.has_found_none());
                 self.rows_written += rows.len();
                 text
             }
             None => {
                 self.has_ended = true;
-                self.form.foot(&self.query, self.balances)
+                self.layout.foot(&self.query)
             }
         };
         Ok(Some(std::mem::take(&mut self.head) + &text))

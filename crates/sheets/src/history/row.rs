@@ -28,6 +28,9 @@ pub(super) struct Row {
     pub transaction: Option<TxId>,
     /// The id of the payout that this was a row of.
     pub payout: Option<String>,
+    /// The name of the contact who was paid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
     /// What to pass as `after` to go on from here. Only a list that was asked for so has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<u64>,
@@ -60,6 +63,7 @@ impl Row {
             key: Some(entry.key),
             transaction,
             payout: None,
+            contact: None,
             cursor,
             is_being_refused: false,
         }
@@ -80,12 +84,13 @@ impl Row {
             key: None,
             transaction: None,
             payout: None,
+            contact: None,
             cursor: None,
             is_being_refused: order.waiting == Waiting::Refusal,
         }
     }
 
-    pub fn cells(&self) -> [String; 10] {
+    pub fn cells(&self) -> [String; 11] {
         fn shown(value: Option<impl ToString>) -> String {
             value.map(|it| it.to_string()).unwrap_or_default()
         }
@@ -100,6 +105,7 @@ impl Row {
             shown(self.key),
             shown(self.transaction),
             shown(self.payout.as_deref().map(inert)),
+            shown(self.contact.as_deref().map(inert)),
         ]
     }
 }

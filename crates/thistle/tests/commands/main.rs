@@ -4,6 +4,7 @@
 mod advice;
 mod audit;
 mod cold;
+mod contacts;
 mod cursors;
 #[cfg(target_os = "linux")]
 mod destinations;
@@ -65,6 +66,7 @@ mod stalled_shops;
 mod statements;
 mod stores;
 mod support;
+mod sweeps;
 mod treasurer;
 mod turnover;
 mod undecided_notes;

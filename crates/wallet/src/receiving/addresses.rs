@@ -8,6 +8,15 @@ use super::Receiving;
 use crate::context::{Result, STALL};
 
 impl Receiving {
+    pub fn is_own_address(&self, address: WalletAddress) -> Result<bool> {
+        for number in self.address_numbers()? {
+            if self.address_at(number)? == Some(address) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub fn address_at(&self, index: u32) -> Result<Option<WalletAddress>> {
         let address = || self.keys.view.receiver(index).address(self.keys.network);
         Ok(self.read(|books| books.has_address(index))?.then(address))

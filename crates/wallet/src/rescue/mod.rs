@@ -132,10 +132,8 @@ impl Rescue {
     }
 
     fn payee_of_rescue(&self, to: WalletAddress) -> Result<PublicKeys, RescueError> {
-        for number in self.address_numbers()? {
-            if self.receiving.address_at(number)? == Some(to) {
-                return Err(RescueError::OwnAddress);
-            }
+        if self.receiving.is_own_address(to)? {
+            return Err(RescueError::OwnAddress);
         }
         let keys = to.keys_on(self.keys.network);
         keys.map_err(|error| RescueError::Invalid(InvalidPayment::Address(error)))

@@ -231,6 +231,9 @@ forward! {
     /// The address with this index. The main one is 0, and the others come from [`Wallet::fresh_address`].
     pub fn address_at(&self, index: u32) -> Result<Option<WalletAddress>, WalletError>;
 
+    /// Whether this copy knows it for one of the wallet's own.
+    pub fn is_own_address(&self, address: WalletAddress) -> Result<bool, WalletError>;
+
     /// A new address, which no copy has given out and nobody can link to the wallet's others. It is logged before it is
     /// returned, so that a restore looks in its inbox.
     pub async fn fresh_address(&self) -> Result<WalletAddress, WalletError>;

@@ -2,6 +2,7 @@
 
 mod api;
 mod browser;
+mod contacts;
 mod copies;
 mod cursors;
 mod derived_ids;
@@ -29,6 +30,7 @@ mod proxy;
 mod refused_requests;
 mod stalls;
 mod storm;
+mod sweeps;
 mod treasury;
 mod twins;
 mod webhooks;

@@ -1,0 +1,131 @@
+//! A wallet's names for other people's addresses.
+//!
+//! They are the sum of a list of changes, each an attachment with its number. A number's first writer has it for
+//! good, and has seen all the changes before. So all copies agree, and earlier releases pass over them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use thistle_money::WalletAddress;
+use thistle_wallet::{Wallet, WalletError};
+use unicode_normalization::UnicodeNormalization;
+
+const MAX_NAME_BYTES: usize = 64;
+const MAX_CONTACTS: usize = 1000;
+const MAX_CHANGES: usize = 10_000;
+
+/// A name for an address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Contact {
+    /// As it was added. Case does not count.
+    pub name: String,
+    /// What `send` pays for it.
+    pub address: WalletAddress,
+}
+
+/// Why the contacts cannot be changed or used so.
+#[derive(Debug, thiserror::Error)]
+pub enum ContactError {
+    /// The text cannot be a name.
+    #[error(
+        "a contact's name is 1 to {MAX_NAME_BYTES} bytes, has no control characters, and does not begin with \"thistle\""
+    )]
+    Name,
+    /// The name has another address.
+    #[error("the contact {0:?} has another address. To change that, remove it first")]
+    Taken(String),
+    /// A copy with the seed pays no address that it has only read in a log which desks write.
+    #[error(
+        "this wallet's desks can change its contacts, so a copy with the seed pays none. Give the address"
+    )]
+    Untrusted,
+    /// A limit is reached.
+    #[error(
+        "a wallet has at most {MAX_CONTACTS} contacts, and adds none after {MAX_CHANGES} changes to them"
+    )]
+    Full,
+}
+
+/// A name gets an address, or loses it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Change {
+    name: String,
+    address: Option<WalletAddress>,
+}
+
+/// The contacts that one copy knows.
+#[derive(Clone, Default)]
+pub struct Contacts {
+    /// By their names in lower case.
+    all: BTreeMap<String, Contact>,
+    changes: usize,
+}
+
+fn tidy(name: &str) -> String {
+    name.trim().nfc().collect()
+}
+
+impl Contacts {
+    /// As far as this copy has read the log.
+    pub fn of(wallet: &Wallet) -> Result<Contacts, WalletError> {
+        let mut contacts = Contacts::default();
+        while let Some(next) = wallet.attachment(&contacts.next_place())? {
+            let change = borsh::from_slice(&next.value).map_err(|_| WalletError::NewerFormat)?;
+            let Change { name, address } = change;
+            let key = name.to_lowercase();
+            match address {
+                Some(address) => contacts.all.insert(key, Contact { name, address }),
+                None => contacts.all.remove(&key),
+            };
+            contacts.changes += 1;
+        }
+        Ok(contacts)
+    }
+
+    /// Whether `text` can be a name. No address or request can.
+    pub fn may_be_name(text: &str) -> bool {
+        let name = tidy(text);
+        // The others change the direction of the text around them.
+        let is_control = |it: char| {
+            it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        };
+        (1..=MAX_NAME_BYTES).contains(&name.len())
+            && !name.contains(is_control)
+            && !name.to_lowercase().starts_with("thistle")
+    }
+
+    /// The contact with this name, in any case.
+    pub fn find(&self, name: &str) -> Option<&Contact> {
+        self.all.get(&tidy(name).to_lowercase())
+    }
+
+    /// In the order of their names.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Contact> {
+        self.all.values()
+    }
+
+    /// The name of the attachment for the next change.
+    pub fn next_place(&self) -> String {
+        format!("contact:{}", self.changes)
+    }
+
+    /// The attachment's value that gives `name` this `address`, or removes it. `None` if that is so already.
+    pub fn change(
+        &self,
+        name: &str,
+        address: Option<WalletAddress>,
+    ) -> Result<Option<Vec<u8>>, ContactError> {
+        match (self.find(name), address) {
+            _ if !Self::may_be_name(name) => Err(ContactError::Name),
+            (known, _) if known.map(|it| it.address) == address => Ok(None),
+            (Some(known), Some(_)) => Err(ContactError::Taken(known.name.clone())),
+            (_, Some(_)) if self.all.len() >= MAX_CONTACTS || self.changes >= MAX_CHANGES => {
+                Err(ContactError::Full)
+            }
+            _ => Ok(Some(
+                borsh::to_vec(&Change { name: tidy(name), address }).expect("memory takes it"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Names for addresses, at several copies of a wallet.
+
+use crate::failures::failure;
+use crate::holder::Scene;
+use crate::support::TOKEN;
+
+#[test]
+fn every_copy_pays_the_address_that_a_name_has_now() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let eve = folder.create_wallet("eve", "net/network.toml");
+    let refusal = |line: &str| failure(folder, &format!("wallet --dir {line}")).1["code"].clone();
+    for changed in [true, false] {
+        let added = folder.json(&format!("wallet --dir alice contact add =Zoë {bob}"));
+        assert_eq!(added["changed"], changed);
+    }
+    assert_eq!(refusal(&format!("alice contact add =ZOË {eve}")), "conflict");
+    for name in ["thistle1x", "a\u{1b}[2J", "a\u{202e}b", &"n".repeat(65)] {
+        assert_eq!(refusal(&format!("alice contact add {name} {eve}")), "invalid");
+    }
+    assert_eq!(refusal("alice contact remove nobody"), "not_found");
+    assert_eq!(refusal("alice send nobody 1"), "invalid");
+
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    scene.rebuild("watch", "watcher", "wallet --dir alice view-key");
+    assert_eq!(refusal(&format!("watcher contact add Eve {eve}")), "forbidden");
+    folder.run("wallet --dir again send =zoe\u{308} 1");
+    folder.run("wallet --dir watcher sync");
+    let named = folder.json("wallet --dir watcher history --search zoe");
+    assert_eq!((named.as_array().unwrap().len(), &named[0]["contact"]), (1, &"=Zoë".into()));
+    let csv = folder.run("wallet --dir again history --csv");
+    assert!(csv.contains("payout,contact\n") && csv.ends_with(",'=Zoë\n"), "{csv}");
+
+    // The other copy has not synced since.
+    folder.run("wallet --dir alice contact remove =zoë");
+    folder.run(&format!("wallet --dir alice contact add =Zoë {eve}"));
+    folder.run("wallet --dir again send =Zoë 2");
+    assert_eq!(["bob", "eve"].map(|it| folder.synced_balance(it)), [TOKEN, 2 * TOKEN]);
+}
+
+#[test]
+fn of_two_copies_that_add_a_name_at_once_only_one_succeeds() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let eve = folder.create_wallet("eve", "net/network.toml");
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    for round in 0..5 {
+        let add = |copy, address: &str| {
+            let output =
+                folder.output(&format!("wallet --dir {copy} contact add n{round} {address}"));
+            output.status.success().then(|| address.to_owned())
+        };
+        let winners = std::thread::scope(|scope| {
+            let other = scope.spawn(|| add("again", &eve));
+            Vec::from_iter(add("alice", &scene.bob).into_iter().chain(other.join().unwrap()))
+        });
+        let [winner] = &winners[..] else { panic!("{winners:?}") };
+        for copy in ["alice", "again"] {
+            let list = folder.json(&format!("wallet --dir {copy} contact list"));
+            assert_eq!(list["contacts"][round]["address"], *winner);
+        }
+    }
+}
