@@ -103,7 +103,6 @@ fn of_library(error: &thistle_embed::Error) -> Option<Code> {
         Send(error) => Failure::from(error.clone()).code,
         InvalidRequest(_) => Code::Invalid,
         Contact(error) => error.into(),
-        Wallet(error) => Failure::from(Wallet(error.clone())).code,
         Other(error) => return code_of(error),
         _ => return Code::of_plan(error),
     })
