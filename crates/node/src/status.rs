@@ -98,6 +98,9 @@ pub struct Status {
     pub unsealed: usize,
     /// Its cells that lack members.
     pub stalled: Vec<Stall>,
+    /// How many cells it lists as long stalled, anywhere in the network.
+    #[serde(default)]
+    pub stalled_anywhere: usize,
     /// Its store is empty or old, and a stalled cell needs the one that it had before.
     #[serde(default)]
     pub awaits_old_disk: bool,
@@ -190,6 +193,7 @@ impl Status {
             sealed: count(CellState::Sealed),
             unsealed: count(CellState::Sealing) + count(CellState::Stalled),
             stalled: stalled.into_iter().map(stall).collect(),
+            stalled_anywhere: 0,
             awaits_old_disk,
             is_on_copy: shared.membership.is_provisional(),
             unreleased: count(CellState::Releasing),
@@ -210,6 +214,7 @@ impl Status {
     /// Adds the former cells that `stalls` touches. Their present members may all answer, and still wait
     /// for earlier ones, whom a node outside the group does not ask.
     pub(crate) fn with_listed_stalls(mut self, stalls: &Stalls) -> Self {
+        self.stalled_anywhere = stalls.cells().len();
         for (cell, CellStatus { name, .. }) in former_cells(&self.cells) {
             if stalls.touches(cell) && self.stalled.iter().all(|stall| stall.cell != *name) {
                 self.stalled.push(Stall { cell: name.clone(), silent: Vec::new() });
