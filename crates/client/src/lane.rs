@@ -35,9 +35,11 @@ impl Lane {
             | Request::Accept { .. }
             | Request::Post { .. }
             | Request::Clear(..) => Self::Store,
-            Request::Scan { .. } | Request::Spends(_) | Request::Draw(_) | Request::Accuse(_) => {
-                Self::Rationed
-            }
+            Request::Scan { .. }
+            | Request::Spends(_)
+            | Request::News(Some(_))
+            | Request::Draw(_)
+            | Request::Accuse(_) => Self::Rationed,
             _ => Self::Read,
         }
     }

@@ -328,6 +328,11 @@ impl Handover {
         self.territory.at(position).is_some_and(|patch| patch.is_member)
     }
 
+    /// The cells in which this node is sealed. No two overlap.
+    pub fn sealed_cells(&self) -> impl Iterator<Item = Cell> {
+        self.territory.patches().iter().filter(|patch| patch.is_sealed()).map(|patch| patch.cell)
+    }
+
     /// Whether this node is sealed in all of its cells that touch `cell`.
     pub fn is_sealed_throughout(&self, cell: Cell) -> bool {
         let patches = self.territory.patches().iter();

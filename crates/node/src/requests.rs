@@ -219,6 +219,7 @@ impl Requests {
             Request::Draw(_)
             | Request::Scan { .. }
             | Request::Spends(_)
+            | Request::News(Some(_))
             | Request::Accuse(_)
             | Request::StandingAside(_)
                 if !self.strangers.is_free(shared.now) =>
@@ -231,6 +232,11 @@ impl Requests {
             }
             Request::Spends(keys) => {
                 let (reply, read) = scan::spends(shared, keys)?;
+                self.strangers.charge(shared.now, read);
+                reply
+            }
+            Request::News(after) => {
+                let (reply, read) = scan::news(shared, *after)?;
                 self.strangers.charge(shared.now, read);
                 reply
             }
@@ -258,7 +264,9 @@ impl Requests {
         let reply = shared.within_share(asker, reply);
         match request {
             // These rest on records at any address.
-            Request::Scan { .. } | Request::Spends(_) => shared.reply(asker, GroupId::NONE, reply),
+            Request::Scan { .. } | Request::Spends(_) | Request::News(_) => {
+                shared.reply(asker, GroupId::NONE, reply)
+            }
             // An escrow is stored beside the records.
             Request::Draw(request) if matches!(**request, DrawRequest::Entrust(..)) => {
                 shared.reply(asker, GroupId::NONE, reply)

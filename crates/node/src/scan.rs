@@ -1,11 +1,14 @@
 //! Lists settles, and marked and burnt spends, for an auditor.
 
+use std::collections::BTreeSet;
+
 use thistle_crypto::Hash;
+use thistle_handover::Handover;
 use thistle_money::{Address, OneTimeKey};
 use thistle_overlay::Prefix;
 use thistle_protocol::limits::MAX_FETCHED_SPENDS;
-use thistle_protocol::replication::{Item, Key, Kind};
-use thistle_protocol::{Reply, Scanned};
+use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind};
+use thistle_protocol::{News, Reply, Scanned};
 
 use crate::Result;
 use crate::shared::Shared;
@@ -30,16 +33,8 @@ pub(crate) fn page(
     let through = shared.records.walk(prefix.cell(), after, |key, item| {
         read += 1 + borsh::object_length(&item).unwrap_or(0) / BYTES_PER_ITEM;
         if let (Kind::Spend, Item::Spend(record)) = (key.kind, item)
-            && (record.is_marked() || record.rival.is_some())
+            && let Some(scanned) = Scanned::of(&record, is_brief)
         {
-            let spend = (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten();
-            let scanned = Scanned {
-                key: record.held.key(),
-                settles: record.held.is_settle().then_some(record.tx),
-                mark: record.held.mark(),
-                is_burnt: record.rival.is_some(),
-                digest: spend.as_ref().map(Scanned::digest_of),
-            };
             bytes += borsh::object_length(&scanned).unwrap_or(0);
             records.push(scanned);
         }
@@ -47,6 +42,35 @@ pub(crate) fn page(
     })?;
     let (resume_after, sealed_in) = (through.map(|key| key.address), sealed_in(shared, prefix));
     Ok((Reply::Scanned { records, resume_after, sealed_in }, read))
+}
+
+/// Where this node works and what it has marked since `after`, and how many items were read for that.
+pub(crate) fn news(shared: &mut Shared, after: Option<Cursor>) -> Result<(Reply, usize)> {
+    let (mut read, newest) = (0, shared.records.log_end());
+    let mut news = News {
+        level: shared.membership.level(),
+        sealed: shared.handover.iter().flat_map(Handover::sealed_cells).collect(),
+        records: None,
+        copied: Vec::new(),
+        end: newest,
+        has_more: false,
+    };
+    if let Some(after) = after.filter(|after| shared.records.keeps(after)) {
+        let (entries, chunks, end) = shared.records.changed_since(after)?;
+        read += (end.entries - after.entries) as usize;
+        let records = news.records.insert(Vec::new());
+        for Entry { key, version } in entries {
+            let is_listed = version.spend().is_some_and(|it| it.is_marked() || it.is_burnt);
+            if is_listed && let Some(record) = shared.records.spend(&key.address)? {
+                read +=
+                    ITEMS_PER_LOOKUP + borsh::object_length(&record).unwrap_or(0) / BYTES_PER_ITEM;
+                records.extend(Scanned::of(&record, false));
+            }
+        }
+        news.copied.extend(BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.cell)));
+        (news.end, news.has_more) = (end, end != newest);
+    }
+    Ok((Reply::News(news.into()), read))
 }
 
 /// A page of the spends of `keys`, and how many items were read for it.

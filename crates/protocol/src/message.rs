@@ -12,7 +12,7 @@ use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Known, Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Level, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState,
+    Acknowledgement, Level, News, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState,
     Stance, Unknown, handover, reach, replication, stalls, stream, trimmed,
 };
 
@@ -217,6 +217,8 @@ pub enum Request {
     /// A request for a slot, in which values leave out their known start. A slot is shown as a
     /// [`Reply::Abridged`]. A member that lacks the start of an `Accept`'s value only shows its slot.
     Abridged(Known, #[borsh(deserialize_with = "crate::slot::read_request")] Box<Request>),
+    /// What one node has marked since this place in its log, for an auditor. Gets [`Reply::News`].
+    News(Option<replication::Cursor>),
 }
 
 impl Request {
@@ -233,7 +235,7 @@ impl Request {
     /// The level that brought it. A node that is still below that refuses it as unsupported.
     pub fn level(&self) -> Level {
         match self {
-            Self::Date(_) | Self::Abridged(..) => Level::SECOND,
+            Self::Date(_) | Self::Abridged(..) | Self::News(_) => Level::SECOND,
             _ => Level::FIRST,
         }
     }
@@ -270,6 +272,7 @@ impl Request {
             | Self::RosterSum
             | Self::Scan { .. }
             | Self::Spends(_)
+            | Self::News(_)
             | Self::StandingAside(_) => Address(Hash::default()),
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),
@@ -370,6 +373,8 @@ pub enum Reply {
         /// The sender's vote for that value stood until this request, whose promise hides it.
         had_voted: bool,
     },
+    /// Where the sender works, and a page of its changes.
+    News(Box<News>),
 }
 
 /// Why bytes are not a message.

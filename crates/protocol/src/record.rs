@@ -246,6 +246,18 @@ pub struct Scanned {
 }
 
 impl Scanned {
+    /// How `record` is listed, if it is marked or burnt.
+    pub fn of(record: &Record, is_brief: bool) -> Option<Self> {
+        let spend = (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten();
+        (record.is_marked() || record.rival.is_some()).then(|| Self {
+            key: record.held.key(),
+            settles: record.held.is_settle().then_some(record.tx),
+            mark: record.held.mark(),
+            is_burnt: record.rival.is_some(),
+            digest: spend.as_ref().map(Self::digest_of),
+        })
+    }
+
     /// Covers every byte of `spend`.
     pub fn digest_of(spend: &Compact) -> Hash {
         hash("thistle/scanned", spend)

@@ -407,6 +407,11 @@ impl Samples {
         let slot = Box::new(Slot::empty(self.slot.owner));
         let body = Reply::Abridged { slot, is_cut: true, had_voted: false };
         messages.push(Message::Reply { id: 1, group, body });
+        let end = Cursor { log: 1, entries: 2 };
+        messages.push(Message::request(1, group, Request::News(Some(end))));
+        let (sealed, copied, records) = (vec![Cell::new(3, 1)], vec![Cell::ALL], Some(Vec::new()));
+        let news = News { level: Level::SECOND, sealed, records, copied, end, has_more: true };
+        messages.push(Message::Reply { id: 1, group, body: Reply::News(news.into()) });
         messages
     }
 }

@@ -2,9 +2,10 @@
 //! with the message. If not, the real node gets it.
 
 use thistle_money::{Lock, Spend};
-use thistle_overlay::GroupId;
+use thistle_overlay::{Cell, GroupId, Prefix};
+use thistle_protocol::replication::Cursor;
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{Message, Refusal, Reply, Request, position_of};
+use thistle_protocol::{Level, Message, News, Refusal, Reply, Request, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Share};
 
 use crate::forgery::Offer;
@@ -103,6 +104,14 @@ impl Scene<'_> {
                 let sealed_in = Some(self.roster.zone(prefix.first()).digest());
                 Reply::Scanned { records: self.false_scan(*prefix), resume_after: None, sealed_in }
             }
+            Request::News(after) => Reply::News(Box::new(News {
+                level: Level::SECOND,
+                sealed: vec![Cell::ALL],
+                records: after.map(|_| self.false_scan(Prefix::ROOT)),
+                copied: Vec::new(),
+                end: Cursor { log: 0, entries: 0 },
+                has_more: false,
+            })),
             Request::HasSeat(key) => Reply::HasSeat(self.roster.get(key).is_none()),
             Request::SeatAt(position) => {
                 let seat = self.roster.live().iter().find(|seat| seat.position == *position);

@@ -217,10 +217,7 @@ impl Records {
         form: Form,
     ) -> Result<Answer> {
         let end = self.log_end();
-        let kept = self.totals.log_start..=end.entries;
-        let Some(after) =
-            after.filter(|after| after.log == end.log && kept.contains(&after.entries))
-        else {
+        let Some(after) = after.filter(|after| self.keeps(after)) else {
             return Ok(Answer::Start(end));
         };
         let settled = self.log.marks.front().map_or(end.entries, |(_, entries)| *entries);
@@ -257,6 +254,19 @@ impl Records {
             }
             _ => Answer::Tail { entries, chunks, end, more },
         })
+    }
+
+    /// A page of all that has changed since `after`, which it [keeps](Self::keeps), and where that ends.
+    pub fn changed_since(&mut self, after: Cursor) -> Result<(Vec<Entry>, Vec<Chunk>, Cursor)> {
+        let span = after.entries..self.totals.log_end;
+        let (listed, chunks, entries) = self.read_log(span, &[Cell::ALL], MAX_PAGE_ENTRIES)?;
+        Ok((listed.split(|_| false).0, chunks, Cursor { entries, ..after }))
+    }
+
+    /// Whether the log can be read from `place` on.
+    pub fn keeps(&self, place: &Cursor) -> bool {
+        let end = self.log_end();
+        place.log == end.log && (self.totals.log_start..=end.entries).contains(&place.entries)
     }
 
     /// Up to `most` of the entries and chunks in `cells` that follow the start of `span`, and how far that got.
