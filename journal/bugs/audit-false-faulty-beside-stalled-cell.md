@@ -9,6 +9,6 @@ So the tally counted the money as unverified, and again as unspent.
 
 **Fix.** A walk hands on the worse of its own verdict and the cached one.
 
-**Test.** `keys_that_were_burnt_late_invent_no_money_beside_a_stalled_cell`, in `lab/probes/tests/audit.rs`. Without the fix, 3 of its 20 seeds give `faulty`.
+**Test.** `keys_that_were_burnt_late_invent_no_money_beside_a_stalled_cell`, in `lab/probes/tests/audit/main.rs`. Without the fix, 3 of its 20 seeds give `faulty`.
 
 **Cost.** None.

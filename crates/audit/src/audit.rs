@@ -9,12 +9,12 @@ use thistle_protocol::ShortId;
 
 use crate::{
     Error, Fault, Progress, Walker,
-    cache::{Cursor, Entry},
+    cache::{Cursor, Entry, Saved},
 };
 
 /// Transactions judged at once. Each goes as far as the cache allows before the next starts, so this
 /// only overlaps the reads of parents that were saved during the sweep.
-const JUDGE_WINDOW: usize = 256;
+const JUDGE_WINDOW: usize = 1024;
 
 /// What an audit comes to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -27,6 +27,16 @@ pub enum AuditVerdict {
     Incomplete,
     /// A group has saved a spend that the rules forbid.
     Faulty,
+}
+
+impl AuditVerdict {
+    pub(crate) fn of(is_faulty: bool, unverified: &[String]) -> Self {
+        match (is_faulty, unverified) {
+            (true, _) => Self::Faulty,
+            (false, []) => Self::Sound,
+            (false, _) => Self::Incomplete,
+        }
+    }
 }
 
 /// The state of the currency, as of some moment during the audit for each transaction.
@@ -74,13 +84,8 @@ impl Audit {
 
     fn judge(&self) -> AuditVerdict {
         let total = Amount::checked_sum([self.unspent, self.destroyed, self.unverified_value]);
-        if !self.faults.is_empty() || total != Some(self.genesis_supply) {
-            AuditVerdict::Faulty
-        } else if self.unverified.is_empty() {
-            AuditVerdict::Sound
-        } else {
-            AuditVerdict::Incomplete
-        }
+        let is_faulty = !self.faults.is_empty() || total != Some(self.genesis_supply);
+        AuditVerdict::of(is_faulty, &self.unverified)
     }
 }
 
@@ -134,30 +139,44 @@ impl Walker {
         self.run(false, async {
             self.unverified.replace(Some(Default::default()));
             self.sweep().await?;
-            self.pick_settled_spends().await?;
-            self.judge_all().await?;
-            let mut audit = Audit {
-                genesis_supply: self.client.network().genesis().supply,
-                unverified: self
-                    .unverified
-                    .borrow()
-                    .iter()
-                    .flatten()
-                    .map(|it| it.cell().to_string())
-                    .collect(),
-                faults: self.faults(),
-                this_run: self.progress(),
-                ..Audit::default()
-            };
-            for key in self.disputed.take() {
-                if !self.cache().has_saved(key)? {
-                    audit.disputed.push(key);
-                }
-            }
-            self.tally(&mut audit).await?;
-            Ok(Audit { verdict: audit.judge(), ..audit })
+            self.conclude().await
         })
         .await
+    }
+
+    /// Judges all that the cache holds, and adds it up.
+    pub(crate) async fn conclude(&self) -> Result<Audit, Error> {
+        self.pick_settled_spends().await?;
+        self.judge_all().await?;
+        let mut audit = Audit {
+            genesis_supply: self.client.network().genesis().supply,
+            unverified: self.unverified_cells(),
+            faults: self.faults(),
+            this_run: self.progress(),
+            ..Audit::default()
+        };
+        for key in self.disputed.take() {
+            if !self.cache().has_saved(key)? {
+                audit.disputed.push(key);
+            }
+        }
+        self.tally(&mut audit).await?;
+        Ok(Audit { verdict: audit.judge(), ..audit })
+    }
+
+    /// Judges what has come into the cache since the last call, and at the first call all of it.
+    pub(crate) async fn judge_new(&self) -> Result<(), Error> {
+        let leads = self.unjudged.borrow_mut().as_mut().map(|it| std::mem::take(&mut it.leads));
+        let Some(leads) = leads else {
+            self.unjudged.replace(Some(Default::default()));
+            self.pick_settled_spends().await?;
+            return self.judge_all().await;
+        };
+        let judge = async |lead| {
+            let Some(saved) = self.cache().saved(lead)? else { return Ok(()) };
+            self.judge_if_finished(lead, saved).await
+        };
+        stream::iter(leads).map(Ok).try_for_each_concurrent(JUDGE_WINDOW, judge).await
     }
 
     /// A burnt key may have several marked spends, and its settle says which one counts.
@@ -178,21 +197,27 @@ impl Walker {
             stream::iter(std::iter::from_fn(|| self.cache().next_page(&mut cursor).transpose()));
         let entries =
             pages.map_err(Error::from).map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
-        entries.try_for_each_concurrent(JUDGE_WINDOW, |entry| self.judge_if_finished(entry)).await
+        let judge = async |entry: Entry| {
+            if entry.verdict.is_none() && entry.saved.transaction.is_some() {
+                return self.judge_if_finished(entry.key, entry.saved).await;
+            }
+            self.rest.step(&self.client).await;
+            Ok(())
+        };
+        entries.try_for_each_concurrent(JUDGE_WINDOW, judge).await
     }
 
-    async fn judge_if_finished(
-        &self,
-        Entry { key, saved, verdict, .. }: Entry,
-    ) -> Result<(), Error> {
+    async fn judge_if_finished(&self, lead: OneTimeKey, saved: Saved) -> Result<(), Error> {
         self.rest.step(&self.client).await;
-        // It may have been judged as an ancestor since its page was read.
-        if saved.transaction.is_some()
-            && verdict.is_none()
-            && self.cache().verdict(key)?.is_none()
-            && let Some(transaction) = self.finished(saved)?
-        {
+        // It may have been judged as an ancestor meanwhile.
+        if self.cache().verdict(lead)?.is_some() {
+            return Ok(());
+        }
+        let tx = saved.tx;
+        if let Some(transaction) = self.finished(saved)? {
             self.judge(transaction).await?;
+        } else if let Some(unjudged) = &mut *self.unjudged.borrow_mut() {
+            unjudged.unfinished.insert(tx, lead);
         }
         Ok(())
     }

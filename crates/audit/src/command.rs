@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     fs,
     io::{self, IsTerminal, Write},
+    net::SocketAddr,
     path::{Path, PathBuf},
     rc::Rc,
     time::{Duration, Instant},
@@ -19,12 +20,13 @@ use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 
-use crate::{Audit, AuditVerdict, Error, Progress, Verification, Walker};
+use crate::{Audit, AuditVerdict, Error, Fault, Progress, Round, Verification, Walker};
 
 /// Check every spend back to genesis, and add up the money
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   thistle audit --network net/network.toml
+  thistle audit --network net/network.toml --follow --metrics 127.0.0.1:9401
   thistle audit --network net/network.toml --picture payment.svg --around TRANSACTION_ID
 
 It is safe to interrupt, and to run while payments go on. It exits 0 only if the currency is sound.")]
@@ -44,14 +46,55 @@ pub struct Args {
     /// The payment to draw: its transaction id, or a key that it pays
     #[arg(long, value_name = "HEX", requires = "picture")]
     around: Option<Hash>,
+    /// Go on auditing what is new, until stopped
+    #[arg(long, conflicts_with = "picture")]
+    pub follow: bool,
+    /// Serve the verdict to Prometheus at this TCP address
+    #[arg(long, value_name = "IP:PORT", requires = "follow")]
+    pub metrics: Option<SocketAddr>,
     #[command(flatten)]
     format: Format,
 }
 
+impl Args {
+    fn cache(&self) -> PathBuf {
+        self.cache.clone().unwrap_or_else(|| self.network.with_file_name("audit-cache"))
+    }
+
+    fn genesis(&self) -> PathBuf {
+        self.genesis.clone().unwrap_or_else(|| self.network.with_file_name(GENESIS_FILE))
+    }
+}
+
+/// Runs `thistle audit --follow`, and shows each round to `on_round` too. It ends only by failing.
+pub fn follow(args: &Args, mut on_round: impl FnMut(&Round)) -> anyhow::Result<()> {
+    let (mut driver, mut host) = Driver::host(&read_network(&args.network)?)?;
+    let client = host.client();
+    let (walker, line) = open(&client, &args.cache(), &args.genesis())?;
+    let (mut line, mut last) = (Some(line), Round::default());
+    let show = |round: &Round| {
+        drop(line.take());
+        on_round(round);
+        if round.members == 0 {
+            notice!("{}{}", nobody_answers(&args.network), client.gateway_failures());
+        }
+        let is_same = (round.this_run, &round.faults, &round.unverified)
+            == (last.this_run, &last.faults, &last.unverified);
+        // Its metrics are worth serving even if nobody reads this.
+        if args.format.json || round.round == 1 || !is_same {
+            let is_new = |fault: &&Fault| !last.faults.contains(fault);
+            let faults = round.faults.iter().filter(is_new).copied().collect();
+            _ = args.format.print(round, Round { faults, ..round.clone() });
+        }
+        last = round.clone();
+    };
+    driver.block_on(&mut host, walker.follow(show, || false))??;
+    Ok(())
+}
+
 /// Runs `thistle audit`. It fails if the currency is not sound.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cache = args.cache.unwrap_or_else(|| args.network.with_file_name("audit-cache"));
-    let genesis = args.genesis.unwrap_or_else(|| args.network.with_file_name(GENESIS_FILE));
+    let (cache, genesis) = (args.cache(), args.genesis());
     let inputs = [(&*args.network, "network file"), (&*genesis, "list of genesis outputs")];
     let cannot_write = |file: &Path| format!("cannot write {}", file.display());
     let check = |file| Destination::check(file, &inputs).with_context(|| cannot_write(file));
@@ -117,7 +160,7 @@ fn open(
         client.network().genesis(),
     )
     .with_context(unusable)?;
-    let walker = DiskStore::open(cache_dir)
+    let walker = DiskStore::open_large(cache_dir)
         .map_err(Error::from)
         .and_then(|store| Walker::new(client.clone(), Box::new(store), genesis))
         .with_context(|| format!("cannot open {}", cache_dir.display()))?;

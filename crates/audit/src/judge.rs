@@ -76,6 +76,11 @@ impl Walker {
                         self.cache_mut().put_verdict(frame.lead, frame.verdict)?;
                         self.count(|progress| progress.transactions_checked += 1);
                         checked += 1;
+                        if frame.verdict == Verdict::Unverified
+                            && let Some(unjudged) = &mut *self.unjudged.borrow_mut()
+                        {
+                            unjudged.leads.push(frame.lead);
+                        }
                     }
                     on_path.remove(&frame.lead);
                     let Some(child) = descendants.pop() else { return Ok(frame.verdict) };

@@ -7,29 +7,39 @@
 //! 2. `judge` follows each transaction's inputs back to genesis;
 //! 3. `tally` adds up what is unspent (the audit only).
 //!
-//! All three work from a `cache` on disk. Only `command` touches files, sockets or the terminal.
+//! All three work from a `cache` on disk. `follow` takes the place of repeated sweeps: it asks each member
+//! of a `census` what is new. That census alone gives the network's [`Health`]. Only `command` touches files, sockets or the terminal.
 
 mod audit;
 mod cache;
+mod census;
+mod chores;
 mod command;
 mod error;
 mod fault;
+mod feeds;
 mod fetch;
+mod follow;
+mod health;
 mod judge;
 mod listing;
 mod picture;
 mod reader;
 mod rest;
 mod settles;
+mod sightings;
 mod stranded;
 mod sweep;
 mod tally;
+mod unjudged;
 mod verify;
 mod walker;
 
 pub use audit::{Audit, AuditVerdict};
-pub use command::{Args, audit_network, run, verify_to_genesis};
+pub use command::{Args, audit_network, follow, run, verify_to_genesis};
 pub use error::Error;
 pub use fault::{Cause, Fault, MAX_FAULTS};
+pub use follow::Round;
+pub use health::{CrowdedMachine, Health, StalledCell};
 pub use verify::{CoinReport, Standing, Verification};
 pub use walker::{Progress, Walker};

@@ -25,8 +25,8 @@ const PENDING_RETRIES: usize = 8;
 const SIGNATURES_PER_BATCH: usize = 64;
 
 impl Walker {
-    /// Verifies spends that a group calls saved, and caches them. The cache must not have their keys
-    /// yet: verdicts rest on the first spend that was seen.
+    /// Verifies spends that a group calls saved, and caches them. One whose key the cache has
+    /// already is dropped: verdicts rest on the first spend that was seen.
     pub(crate) fn admit(&self, spends: Vec<Compact>) -> Result<(), Error> {
         let network = self.client.network().id();
         let ids = if spends.len() <= SIGNATURES_PER_BATCH {
@@ -39,6 +39,9 @@ impl Walker {
         };
         for (spend, id) in spends.into_iter().zip(ids) {
             let key = spend.key();
+            if self.cache().has_saved(key)? {
+                continue;
+            }
             let Some(tx) = id else {
                 self.blame(key, Cause::Invalid);
                 continue;
@@ -51,6 +54,9 @@ impl Walker {
             } else {
                 None
             };
+            if let Some(unjudged) = &mut *self.unjudged.borrow_mut() {
+                unjudged.note(key, tx, transaction.is_some());
+            }
             self.cache_mut().put_saved(key, &Saved { tx, transaction })?;
             self.count(|progress| progress.spends_read += 1);
         }

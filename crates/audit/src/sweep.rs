@@ -6,7 +6,7 @@ use std::{cell::RefCell, future::pending, pin::pin, time::Duration};
 
 use futures_util::{
     StreamExt, TryStreamExt,
-    future::{Either, select, try_join_all},
+    future::{Either, select},
     stream,
 };
 use thistle_client::Client;
@@ -24,8 +24,10 @@ use crate::{
 
 /// The address space is swept in at least `2^LEAST_SLICE_BITS` slices at once.
 const LEAST_SLICE_BITS: u8 = 4;
-/// Each zone costs its slice several round trips, so a large fleet gets more. Each can hold a few MB.
-const MOST_SLICE_BITS: u8 = 6;
+/// Each zone costs its slice several round trips, so a large fleet gets more.
+const MOST_SLICE_BITS: u8 = 12;
+/// Each can hold about a MB.
+const SLICES_AT_ONCE: usize = 256;
 const READS_PER_SLICE: usize = READ_WINDOW >> LEAST_SLICE_BITS;
 /// A listing that stands still for this long looks its zone up again, as the members may have changed.
 /// One that a slow link is still carrying does not stand still, and a new start would only lengthen the queue.
@@ -46,7 +48,7 @@ const FETCH_BATCH: usize = 384;
 const MAX_UNVERIFIED: usize = 2048;
 
 /// A key whose record needs a read of its own, and the transaction if it is the settle that is meant.
-type Doubtful = (OneTimeKey, Option<TxId>);
+pub(crate) type Doubtful = (OneTimeKey, Option<TxId>);
 
 impl Walker {
     /// On return the cache holds every spend that was saved before the call, and maybe later ones,
@@ -54,12 +56,17 @@ impl Walker {
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
         let depth = zone(&self.client, Position(0)).await.map_or(0, |zone| zone.prefix.depth());
         let bits = depth.clamp(LEAST_SLICE_BITS, MOST_SLICE_BITS);
-        let slices =
-            (0..1u64 << bits).map(|slice| Prefix::of(Position(slice << (64 - bits)), bits));
+        self.sweep_slices(&Prefix::ROOT.parts(bits)).await
+    }
+
+    /// The same, for a part of the address space.
+    pub(crate) async fn sweep_slices(&self, slices: &[Prefix]) -> Result<(), Error> {
         let unverified = RefCell::default();
-        let swept = try_join_all(slices.map(|slice| self.sweep_slice(slice, &unverified))).await;
+        let sweep = |slice: &Prefix| self.sweep_slice(*slice, &unverified);
+        let swept =
+            stream::iter(slices).map(Ok).try_for_each_concurrent(SLICES_AT_ONCE, sweep).await;
         self.admit(unverified.take())?;
-        swept.map(drop)
+        swept
     }
 
     async fn sweep_slice(
@@ -156,7 +163,7 @@ impl Walker {
     }
 
     /// The records of which some member says more than the cache holds.
-    fn news(&self, passed: Vec<Reports>) -> Result<Vec<Reports>, Error> {
+    pub(crate) fn news(&self, passed: Vec<Reports>) -> Result<Vec<Reports>, Error> {
         let cache = self.cache();
         let mut news = Vec::new();
         for reports in passed {
@@ -174,7 +181,11 @@ impl Walker {
     }
 
     /// Leaves to `fetch` each spend that a majority lists alike, marked and unburnt. Returns all other keys.
-    fn absorb(&self, news: Vec<Reports>, fetch: &mut Fetch) -> Result<Vec<Doubtful>, Error> {
+    pub(crate) fn absorb(
+        &self,
+        news: Vec<Reports>,
+        fetch: &mut Fetch,
+    ) -> Result<Vec<Doubtful>, Error> {
         let quorum = self.client.network().quorum();
         let majority = quorum.majority();
         let mut doubtful: Vec<Doubtful> = Vec::new();
@@ -215,7 +226,7 @@ impl Walker {
     }
 
     /// Fetches the agreed spends for the cache. Returns the keys that need a read all the same.
-    async fn fetch_all(
+    pub(crate) async fn fetch_all(
         &self,
         fetch: &Fetch<'_>,
         unverified: &RefCell<Vec<Compact>>,
@@ -225,9 +236,7 @@ impl Walker {
             match spend {
                 Some(spend) if !is_burnt => unverified.borrow_mut().push(spend),
                 agreed => {
-                    if !self.cache().has_saved(key)? {
-                        self.admit(Vec::from_iter(agreed))?;
-                    }
+                    self.admit(Vec::from_iter(agreed))?;
                     doubtful.push((key, None));
                 }
             }
@@ -248,7 +257,11 @@ impl Walker {
     /// A spend that few have marked stays undecided for as long as two members are silent. It is named
     /// and left out, which cannot change the verdict: if it is saved, then either its group has checked
     /// it, or has liars enough to hide it altogether. A child of it would still have it read.
-    async fn read_doubtful(&self, key: OneTimeKey, settles: Option<TxId>) -> Result<(), Error> {
+    pub(crate) async fn read_doubtful(
+        &self,
+        key: OneTimeKey,
+        settles: Option<TxId>,
+    ) -> Result<(), Error> {
         if let Some(tx) = settles {
             // A settle matters only under a child or after a burn, and either has it read again.
             return match self.read_settle(Lock { key, tx }).await {
@@ -266,7 +279,7 @@ impl Walker {
     }
 }
 
-async fn zone(client: &Client, position: Position) -> Result<Zone, Error> {
+pub(crate) async fn zone(client: &Client, position: Position) -> Result<Zone, Error> {
     let mut address = Hash::default();
     address.0[..8].copy_from_slice(&position.0.to_be_bytes());
     client.zone(Address(address)).await.map_err(|_| Error::Unavailable(position))

@@ -12,7 +12,7 @@ use thistle_money::{GenesisTree, OneTimeKey, Output, TxId};
 use thistle_overlay::{Position, Prefix};
 use thistle_store::Store;
 
-use crate::{Cause, Error, Fault, MAX_FAULTS, cache::Cache, rest::Rest};
+use crate::{Cause, Error, Fault, MAX_FAULTS, cache::Cache, rest::Rest, unjudged::Unjudged};
 
 /// How much of a slow walk an interruption can lose.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,12 +41,15 @@ pub struct Walker {
     /// Whether the ancestors of each spend that arrives are read ahead.
     pub(crate) reads_ahead: Cell<bool>,
     pub(crate) rest: Rest,
-    /// The parts of the address space that an audit has given up on. `None` in a walk that may not.
+    /// The parts of the address space that an audit has given up on. No two overlap.
+    /// `None` in a walk that may not give up.
     pub(crate) unverified: RefCell<Option<BTreeSet<Prefix>>>,
     /// Keys whose spends an audit has left out, since their groups dispute them.
     pub(crate) disputed: RefCell<BTreeSet<OneTimeKey>>,
     /// The transactions that the caller takes keys to have signed.
     pub(crate) payers: RefCell<BTreeMap<OneTimeKey, TxId>>,
+    /// `None` unless an audit is following, and has been through its whole cache.
+    pub(crate) unjudged: RefCell<Option<Unjudged>>,
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
@@ -73,6 +76,7 @@ impl Walker {
             unverified: RefCell::default(),
             disputed: RefCell::default(),
             payers: RefCell::default(),
+            unjudged: RefCell::default(),
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),
@@ -97,6 +101,7 @@ impl Walker {
         self.rest.end();
         self.unverified.take();
         self.disputed.take();
+        self.unjudged.take();
         self.faults.take();
         self.progress.take();
         let syncing = async {
@@ -130,7 +135,18 @@ impl Walker {
     }
 
     pub(crate) fn is_unverified(&self, position: Position) -> bool {
-        self.unverified.borrow().iter().flatten().any(|prefix| prefix.contains(position))
+        self.touches_unverified(Prefix::of(position, 64))
+    }
+
+    pub(crate) fn touches_unverified(&self, prefix: Prefix) -> bool {
+        let unverified = self.unverified.borrow();
+        let up_to = ..=Prefix::of(prefix.last(), 64);
+        let nearest = unverified.as_ref().and_then(|all| all.range(up_to).next_back());
+        nearest.is_some_and(|nearest| nearest.last() >= prefix.first())
+    }
+
+    pub(crate) fn unverified_cells(&self) -> Vec<String> {
+        self.unverified.borrow().iter().flatten().map(|it| it.cell().to_string()).collect()
     }
 
     /// Lets an audit go on past a group that did not answer, by giving up on the addresses around it.
@@ -151,9 +167,9 @@ impl Walker {
 
     pub(crate) fn give_up_on(&self, prefix: Prefix) {
         if let Some(unverified) = &mut *self.unverified.borrow_mut()
-            && !unverified.iter().any(|wider| wider.cell().covers(prefix.cell()))
+            && unverified.range(..=prefix).next_back().is_none_or(|it| it.last() < prefix.last())
         {
-            unverified.retain(|narrower| !prefix.cell().covers(narrower.cell()));
+            unverified.extract_if(prefix..=Prefix::of(prefix.last(), 64), |_| true).for_each(drop);
             unverified.insert(prefix);
         }
     }

@@ -1,4 +1,4 @@
-//! `GET /metrics`, in the Prometheus text format.
+//! `GET /metrics`, in the Prometheus text format, and `GET /health`.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -20,11 +20,27 @@ pub struct Sample {
     help: String,
     labels: Vec<String>,
     value: u64,
+    /// Why this value makes `/health` fail, if it does.
+    #[serde(default)]
+    ailment: Option<String>,
 }
 
 impl Sample {
-    fn of((name, help, value): (&str, &str, u64)) -> Self {
-        Self { name: name.into(), help: help.into(), labels: Vec::new(), value }
+    /// From its name after `thistle_`, its help and its value.
+    pub fn of((name, help, value): (&str, &str, u64)) -> Self {
+        Self { name: name.into(), help: help.into(), labels: Vec::new(), value, ailment: None }
+    }
+
+    /// One that is 1 unless there is an `ailment`, which `/health` then tells.
+    pub fn verdict(name: &str, help: &str, ailment: Option<&str>) -> Self {
+        Self {
+            ailment: ailment.map(Into::into),
+            ..Self::of((name, help, ailment.is_none().into()))
+        }
+    }
+
+    fn up(answers: bool) -> Self {
+        Self::verdict("up", "1 if the node answers.", (!answers).then_some("it does not answer"))
     }
 }
 
@@ -33,10 +49,10 @@ fn label(name: &str, value: &str) -> String {
     format!("{name}=\"{value}\"")
 }
 
-/// The page for several nodes, each with its name, and its samples if it answered.
-pub fn render_many(nodes: impl Iterator<Item = (String, Option<Vec<Sample>>)>) -> String {
-    render(nodes.flat_map(|(name, samples)| {
-        let up = Sample::of(("up", "1 if the node answers.", samples.is_some().into()));
+/// The samples of several nodes, each with its name, and its own samples if it answered.
+pub fn of_many(nodes: impl Iterator<Item = (String, Option<Vec<Sample>>)>) -> Vec<Sample> {
+    Vec::from_iter(nodes.flat_map(|(name, samples)| {
+        let up = Sample::up(samples.is_some());
         samples.into_iter().flatten().chain([up]).map(move |mut sample| {
             sample.labels.insert(0, label("node", &name));
             sample
@@ -44,10 +60,10 @@ pub fn render_many(nodes: impl Iterator<Item = (String, Option<Vec<Sample>>)>) -
     }))
 }
 
-/// The format wants all samples of one name together.
-fn render(samples: impl IntoIterator<Item = Sample>) -> String {
+/// The page of metrics. Its format wants all samples of one name together.
+pub fn render(samples: impl IntoIterator<Item = Sample>) -> String {
     let mut families = BTreeMap::new();
-    for Sample { name, help, labels, value } in samples {
+    for Sample { name, help, labels, value, .. } in samples {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         let head = || format!("# HELP thistle_{name} {help}\n# TYPE thistle_{name} {kind}\n");
         let labels =
@@ -59,13 +75,23 @@ fn render(samples: impl IntoIterator<Item = Sample>) -> String {
 }
 
 pub(crate) fn of_node(address: SocketAddr, reporter: Reporter) -> Result<Listener, DaemonError> {
-    listen(address, move || Some(render(samples(&reporter.status().ok()?))))
+    listen(address, move || {
+        Some(samples(&reporter.status().ok()?).into_iter().chain([Sample::up(true)]).collect())
+    })
 }
 
-/// Serves what `page` gives, until the listener is dropped.
+/// One line for each ailment.
+fn ailments(samples: &[Sample]) -> String {
+    let line = |Sample { labels, ailment, .. }: &Sample| {
+        Some([&labels[..], &[format!("not well: {}\n", ailment.as_ref()?)]].concat().join(" "))
+    };
+    samples.iter().filter_map(line).collect()
+}
+
+/// Serves the samples that `page` gives, until the listener is dropped.
 pub fn listen(
     address: SocketAddr,
-    mut page: impl FnMut() -> Option<String> + Send + 'static,
+    mut page: impl FnMut() -> Option<Vec<Sample>> + Send + 'static,
 ) -> Result<Listener, DaemonError> {
     let start = || {
         let listener = TcpListener::bind(address)?;
@@ -77,21 +103,26 @@ pub fn listen(
     start().map_err(|cause| DaemonError::Metrics { address, cause })
 }
 
-fn answer(mut socket: &TcpStream, page: impl FnOnce() -> Option<String>) -> io::Result<()> {
+fn answer(mut socket: &TcpStream, page: impl FnOnce() -> Option<Vec<Sample>>) -> io::Result<()> {
     socket.set_read_timeout(Some(PATIENCE))?;
     socket.set_write_timeout(Some(PATIENCE))?;
-    let asks_for_metrics = read_request(socket, |bytes| {
+    let path = read_request(socket, |bytes| {
         let mut headers = [httparse::EMPTY_HEADER; MOST_HEADERS];
         let mut request = httparse::Request::new(&mut headers);
         let is_complete = request.parse(bytes).map_err(io::Error::other)?.is_complete();
-        Ok(is_complete.then_some((request.method, request.path) == (Some("GET"), Some("/metrics"))))
+        let path = request.path.filter(|_| request.method == Some("GET"));
+        Ok(is_complete.then(|| path.unwrap_or_default().to_owned()))
     });
-    let (code, body) = match asks_for_metrics {
-        Ok(true) => match page() {
-            Some(page) => ("200 OK", page),
+    let (code, body) = match path.as_deref() {
+        Ok(path @ ("/metrics" | "/health")) => match page() {
+            Some(samples) if path == "/metrics" => ("200 OK", render(samples)),
+            Some(samples) => match ailments(&samples) {
+                none if none.is_empty() => ("200 OK", "well\n".into()),
+                ailments => ("503 Service Unavailable", ailments),
+            },
             None => ("503 Service Unavailable", "the node does not answer\n".into()),
         },
-        Ok(false) => ("404 Not Found", "only GET /metrics is served\n".into()),
+        Ok(_) => ("404 Not Found", "only GET /metrics and GET /health are served\n".into()),
         Err(_) => ("400 Bad Request", "this is not a short HTTP request\n".into()),
     };
     let length = body.len();
@@ -149,6 +180,11 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
         ("cells_unsealed", "Cells in which it is catching up.", node.unsealed as u64),
         ("cells_stalled", "Cells that wait for silent members.", node.stalled.len() as u64),
         (
+            "cells_stalled_anywhere",
+            "Cells that it lists as long stalled, in the whole network.",
+            node.stalled_anywhere as u64,
+        ),
+        (
             "cells_crowded",
             "Cells that the loss of one machine would stall.",
             node.crowded_cells() as u64,
@@ -181,7 +217,12 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
         ),
         ("sent_bytes_total", "Bytes of datagrams sent.", status.traffic.sent_bytes),
     ];
-    let upgrades = upgrades(node);
+    metrics.iter().copied().map(Sample::of).chain(other_samples(status)).collect()
+}
+
+/// Those that have labels or a verdict, or that not every node has.
+fn other_samples(status: &Status) -> impl Iterator<Item = Sample> {
+    let node = &status.node;
     let gateway = status.gateway.iter().flat_map(thistle_gateway::Status::metrics);
     let causes = node.causes.iter().map(|(cause, count)| Sample {
         labels: vec![label("cause", cause)],
@@ -189,15 +230,9 @@ pub(crate) fn samples(status: &Status) -> Vec<Sample> {
     });
     let mut release = Sample::of(("build_info", "The running release.", 1));
     release.labels.push(label("version", &status.release));
-    metrics
-        .iter()
-        .copied()
-        .chain(upgrades)
-        .chain(gateway)
-        .map(Sample::of)
-        .chain(causes)
-        .chain([release])
-        .collect()
+    let help = "1 if it serves all its cells, or stands aside.";
+    let well = Sample::verdict("well", help, status.ailment());
+    upgrades(node).into_iter().chain(gateway).map(Sample::of).chain(causes).chain([release, well])
 }
 
 fn upgrades(node: &thistle_node::Status) -> Vec<(&'static str, &'static str, u64)> {

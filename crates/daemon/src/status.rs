@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
 use thistle_gateway::Gauge;
 use thistle_money::NetworkId;
+use thistle_node::{Phase, Reach};
 use thistle_protocol::Time;
 use thistle_runtime::Driver;
 
@@ -46,6 +47,27 @@ pub struct Status {
     /// On the store's file system, a backup could pass for it.
     #[serde(default)]
     pub disk_hides_backups: bool,
+}
+
+impl Status {
+    /// Neighbours poll a node every few seconds, so one that hears nothing for this long is cut off.
+    pub const SILENCE_S: u64 = 10;
+
+    /// Whether strangers can reach the node.
+    pub fn is_reachable(&self) -> bool {
+        self.node.whereabouts.reach == Reach::Reached && self.traffic.silent_s < Self::SILENCE_S
+    }
+
+    /// Why the node is not doing its work, if it is not. To stand aside is to do it.
+    pub fn ailment(&self) -> Option<&'static str> {
+        match self.node.phase {
+            _ if !self.node.stalled.is_empty() => Some("some of its cells are stalled"),
+            Phase::Member if !self.is_reachable() => Some("it is not reached"),
+            Phase::Member if self.node.unsealed > 0 => Some("it is catching up"),
+            Phase::Member | Phase::Aside => None,
+            _ => Some("it is no member"),
+        }
+    }
 }
 
 /// What has passed through the socket since the node started.

@@ -1,10 +1,12 @@
 //! The `thistle` program.
 
+mod audit;
 mod cluster;
 mod demo;
 mod devnet;
 mod genesis;
 mod grants;
+mod health;
 mod network;
 mod node;
 mod outlook;
@@ -22,6 +24,7 @@ Examples:
   thistle devnet --nodes 12 --dir net
   thistle wallet --dir alice create --network net/network.toml
   thistle wallet --dir net/treasury send ADDRESS 25
+  thistle health --network net/network.toml
   thistle audit --network net/network.toml";
 
 /// A payment currency with no ledger
@@ -45,6 +48,8 @@ enum Command {
     Wallet(thistle_wallet_cli::Args),
     /// Walk the graph from genesis, and check that no money was invented
     Audit(thistle_audit::Args),
+    /// Ask every member whether the network is well
+    Health(health::Args),
     /// Join, run, inspect and retire a node
     Node(Box<node::Args>),
     /// Add, run, list, upgrade and retire all the nodes of a machine together
@@ -70,7 +75,8 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::run(&args),
         Command::Devnet(args) => devnet::run(&args),
         Command::Wallet(args) => thistle_wallet_cli::run(args),
-        Command::Audit(args) => thistle_audit::run(args),
+        Command::Audit(args) => audit::run(args),
+        Command::Health(args) => health::run(&args),
         Command::Node(args) => node::run(*args),
         Command::Nodes(args) => node::many::run(args),
         Command::Network(args) => network::run(&args),

@@ -57,6 +57,18 @@ fn play(name: &str, options: &str) -> Value {
 }
 
 #[test]
+fn an_audit_follows_a_run_with_crashes_and_its_network_file_is_published() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = format!("--nodes 16 --follow-audit --publish {}", folder.path().display());
+    let report = play("crashes", &options);
+    assert_eq!(report["audit"]["verdict"], "sound", "{report}");
+    let network = std::fs::read_to_string(folder.path().join("network.toml")).unwrap();
+    let network = thistle_protocol::Network::from_toml(&network).unwrap();
+    let genesis = std::fs::read(folder.path().join("genesis.bin")).unwrap();
+    thistle_money::GenesisTree::from_bytes(&genesis, network.genesis()).unwrap();
+}
+
+#[test]
 fn payers_spend_coins_with_parents_over_unequal_links_and_the_costs_add_up() {
     let folder = tempfile::tempdir().unwrap();
     let history = folder.path().join("history");

@@ -10,18 +10,19 @@ use std::{
 };
 
 use thistle_audit::{Audit, Error, Verification, Walker};
-use thistle_client::Host;
+use thistle_client::{Client, Host};
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::*;
 use thistle_overlay::{GroupId, Position, Quorum, Roster, Seat};
 use thistle_protocol::{
-    Held, Machine, Message, Network, Peer, Record, Reply, Request, Rules, Scanned, SpendState, Time,
+    Held, Level, Machine, Message, Network, News, Peer, Record, Reply, Request, Rules, Scanned,
+    SpendState, Time, replication::Cursor,
 };
 use thistle_store::MemoryStore;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(80);
 pub const COIN: u64 = 1 << 20;
-const NODES: u16 = 20;
+const NODES: usize = 20;
 const PAGE_RECORDS: usize = 40;
 
 /// Changes a member's reply, or withholds it.
@@ -38,6 +39,7 @@ pub struct Script {
     pub lie: Lie,
     /// Whole spends sent in replies so far.
     pub spends_sent: usize,
+    pub requests: usize,
     pub now: Time,
     /// How long the auditor's processor takes to check one transaction.
     pub check_time: Duration,
@@ -47,11 +49,15 @@ pub struct Script {
 
 impl Script {
     pub fn new(coins: u32) -> Script {
+        Script::of(NODES, coins)
+    }
+
+    pub fn of(nodes: usize, coins: u32) -> Script {
         let peer = |port: u16| Peer {
             key: SecretKey::from_seed(&hash("node", &port).0).public(),
             address: SocketAddr::from(([127, 0, 0, 1], port)),
         };
-        let peers: Vec<Peer> = (1..=NODES).map(peer).collect();
+        let peers: Vec<Peer> = (1..=nodes as u16).map(peer).collect();
         let seats = Rules::seat_founders(&peers);
         let rules = Rules::new(Quorum::default(), Amount(COIN), &seats);
         let keys = WalletKeys::from_seed(b"script");
@@ -70,11 +76,16 @@ impl Script {
             cache: MemoryStore::new(),
             lie: Box::new(|_, _, reply| Some(reply)),
             spends_sent: 0,
+            requests: 0,
             now: Time(0),
             check_time: Duration::ZERO,
-            file: Network::new(tree.genesis(), rules, peers).unwrap(),
+            file: Network::new(tree.genesis(), rules, peers[..NODES].to_vec()).unwrap(),
             tree,
         }
+    }
+
+    pub fn seeds(&self) -> Vec<Peer> {
+        self.file.seeds.clone()
     }
 
     /// Signs `coins` into `parts` coins of nearly equal value, and saves nothing.
@@ -146,13 +157,22 @@ impl Script {
         limit: Duration,
         work: impl AsyncFnOnce(Walker) -> T + 'static,
     ) -> Option<T> {
+        self.run_client(limit, async move |_, walker| work(walker).await)
+    }
+
+    pub fn run_client<T: 'static>(
+        &mut self,
+        limit: Duration,
+        work: impl AsyncFnOnce(Client, Walker) -> T + 'static,
+    ) -> Option<T> {
         let mut host = Host::new(&self.file, self.keys.view().public().scan, [1; 32], self.now);
         let walker =
             Walker::new(host.client(), Box::new(self.cache.clone()), self.tree.clone()).unwrap();
         let (checked, mut charged) = (Rc::new(Cell::new(0)), 0);
         let count = Rc::clone(&checked);
         let walker = walker.with_progress(move |it| count.set(it.transactions_checked as u32));
-        let mut task = host.client().spawn(async move { work(walker).await });
+        let client = host.client();
+        let mut task = host.client().spawn(async move { work(client, walker).await });
         let mut replies: VecDeque<(Time, Peer, Message)> = VecDeque::new();
         let end = self.now + limit;
         while self.now < end {
@@ -182,6 +202,7 @@ impl Script {
         let Message::Request { id, body: request, .. } = message else {
             panic!("a client sent {message:?}")
         };
+        self.requests += 1;
         let seat = *self.roster.get(&to.key).unwrap();
         let position = Position::of(&request.address().0);
         let (group, reply) = match request {
@@ -226,6 +247,19 @@ impl Script {
                 self.spends_sent += spends.len();
                 (GroupId::NONE, Reply::Spends(spends))
             }
+            Request::News(after) => {
+                let groups = seat.groups_around(self.roster.live(), self.roster.quorum());
+                let own = groups.into_iter().filter(|(_, members)| members.contains(&seat));
+                let news = News {
+                    level: Level::SECOND,
+                    sealed: own.map(|(cell, _)| cell).collect(),
+                    records: after.map(|_| Vec::new()),
+                    copied: Vec::new(),
+                    end: Cursor { log: 1, entries: 0 },
+                    has_more: false,
+                };
+                (GroupId::NONE, Reply::News(news.into()))
+            }
             _ => panic!("a walk sent {request:?}"),
         };
         Some(Message::Reply { id, group, body: (self.lie)(&seat, &request, reply)? })
@@ -237,12 +271,5 @@ pub fn saved(spend: &Spend) -> Record {
 }
 
 pub fn scanned(record: &Record, is_brief: bool) -> Scanned {
-    let spend = (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten();
-    Scanned {
-        key: record.held.key(),
-        settles: record.held.is_settle().then_some(record.tx),
-        mark: record.held.mark(),
-        is_burnt: record.rival.is_some(),
-        digest: spend.as_ref().map(Scanned::digest_of),
-    }
+    Scanned::of(record, is_brief).unwrap()
 }

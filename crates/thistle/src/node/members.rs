@@ -42,6 +42,9 @@ pub struct Args {
     /// Leave out the seats that this node has known for less than this, such as 30d, 12h, 5m or 90s
     #[arg(long, value_name = "AGE", value_parser = parse_age, default_value = "0s")]
     min_age: Duration,
+    /// Leave out the nodes that stand aside, which serve nobody
+    #[arg(long)]
+    serving: bool,
 }
 
 fn parse_id(text: &str) -> Result<String, String> {
@@ -77,6 +80,8 @@ struct Member {
     age_s: u64,
     /// It runs, and leaves its groups to members on its machine.
     stands_aside: bool,
+    /// It is a member, and has answered.
+    serves: bool,
 }
 
 /// A seat that is no member now, and may be one at any moment.
@@ -126,7 +131,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     }
     members.sort_unstable_by_key(|member| member.key);
     // From behind a broken link, the roster is as old as the break.
-    let answers = members.iter().filter(|member| member.answered && !member.stands_aside).count();
+    let answers = members.iter().filter(|member| member.serves).count();
     ensure!(
         answers >= quorum.majority(),
         "the members are unknown, since only {answers} of the {live_count} in this node's roster answered"
@@ -137,6 +142,18 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     for Member { key, address, age_s, .. } in &young {
         notice!("left out: {key} at {address} has been known here for only {}", show_age(*age_s));
     }
+    let mut machines = BTreeMap::<_, usize>::new();
+    for member in members.iter().filter(|member| member.stands_aside) {
+        *machines.entry(member.address.ip()).or_default() += 1;
+    }
+    for (machine, count) in machines {
+        match args.serving {
+            true => notice!("left out: {count} nodes at {machine} stand aside"),
+            false => notice!("{count} nodes at {machine} stand aside; --serving leaves them out"),
+        }
+    }
+    let aside =
+        Vec::from_iter(members.extract_if(.., |member| args.serving && member.stands_aside));
     let file = payout_file(&members, args);
     let away = |Seat { key, address, stage, .. }| {
         let state = if stage == Stage::SEATED { "joining" } else { "evicted" };
@@ -144,7 +161,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         Away { key, address, state }
     };
     let lacks = |list: &[Member], key| list.binary_search_by_key(&key, |it| it.key).is_err();
-    let is_left_out = |seat: &Seat| lacks(&members, seat.key) && lacks(&young, seat.key);
+    let is_left_out = |seat: &Seat| [&members, &young, &aside].iter().all(|it| lacks(it, seat.key));
     let away: Vec<_> = listing.away.into_iter().filter(is_left_out).map(away).collect();
     if long_gone > 0 {
         notice!("left out: {long_gone} older seats that were retired or evicted");
@@ -155,8 +172,8 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         );
     }
     let report = serde_json::json!({
-        "members": members, "young": young, "away": away, "long_gone": long_gone,
-        "silent_zones": silent_zones
+        "members": members, "young": young, "aside": aside, "away": away,
+        "long_gone": long_gone, "silent_zones": silent_zones
     });
     format.print(&report, file)
 }
@@ -164,8 +181,8 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
 fn payout_file(members: &[Member], args: &Args) -> String {
     let payout = args.id.as_ref().map_or("payout".to_owned(), |id| format!("payout {id}"));
     let payout = payout.replace('"', "\"\"");
-    let mut rows = vec!["address,amount,node,age_s,memo".to_owned()];
-    for Member { key, address, answered, payout_address, age_s, .. } in members {
+    let mut rows = vec!["address,amount,node,age_s,serves,memo".to_owned()];
+    for Member { key, address, answered, payout_address, age_s, serves, .. } in members {
         match payout_address {
             Some(deposit) => {
                 // An exchange needs its own memo. A request encodes that, so it needs no quoting.
@@ -173,7 +190,7 @@ fn payout_file(members: &[Member], args: &Args) -> String {
                     true => format!("\"{payout} for node {}\"", short_key(key)),
                     false => String::new(),
                 };
-                rows.push(format!("{deposit},{},{key},{age_s},{memo}", args.amount));
+                rows.push(format!("{deposit},{},{key},{age_s},{serves},{memo}", args.amount));
             }
             None if *answered => notice!("left out: {key} at {address} has no payout address"),
             None => notice!("left out: {key} at {address} did not answer"),
@@ -193,9 +210,10 @@ async fn ask(client: &Client, seat: Seat, ages: &SeatAges) -> Member {
         key: seat.key,
         address: seat.address,
         answered: answer.is_some(),
-        payout_address: answer.flatten().filter(is_payable),
         position: seat.position,
         age_s: ages.of(seat.position).as_secs(),
+        serves: answer.is_some() && seat.stage.is_live(),
+        payout_address: answer.flatten().filter(is_payable),
         stands_aside: !seat.stage.is_live(),
     }
 }

@@ -4,17 +4,10 @@ use thistle_daemon::Status;
 use thistle_node::Reach;
 use thistle_runtime::WIRE_VERSION;
 
-/// Neighbours poll a node every few seconds, so one that hears nothing for this long is cut off.
-const SILENCE_S: u64 = 10;
-
-pub fn is_reachable(status: &Status) -> bool {
-    status.node.whereabouts.reach == Reach::Reached && status.traffic.silent_s < SILENCE_S
-}
-
 pub fn summary(status: &Status) -> &'static str {
     match status.node.whereabouts.reach {
-        _ if is_reachable(status) => "reachable",
-        Reach::Untested if status.traffic.silent_s < SILENCE_S => "in doubt",
+        _ if status.is_reachable() => "reachable",
+        Reach::Untested if status.traffic.silent_s < Status::SILENCE_S => "in doubt",
         _ => "not reached",
     }
 }
@@ -38,8 +31,8 @@ pub fn advice(status: &Status) -> Vec<String> {
              UDP through to that port from anywhere, or correct `advertise` and restart.",
             seen_at.map(|at| format!(" Its neighbours hear it from {at}.")).unwrap_or_default()
         )),
-        _ if !traffic.other_versions.is_empty() || is_reachable(status) => None,
-        _ if traffic.silent_s >= SILENCE_S => Some(format!(
+        _ if !traffic.other_versions.is_empty() || status.is_reachable() => None,
+        _ if traffic.silent_s >= Status::SILENCE_S => Some(format!(
             "Nothing reaches the node. Let UDP through to {address}, and check that other nodes are up. \
              If all that it knew have left, put a current network.toml in its directory."
         )),
@@ -48,7 +41,7 @@ pub fn advice(status: &Status) -> Vec<String> {
         )),
         _ => Some(format!("Ask again in 10 s: the node is testing whether strangers can reach {address}.")),
     });
-    if address != configured_address && is_reachable(status) {
+    if address != configured_address && status.is_reachable() {
         advice.push(format!(
             "{configured_address} does not lead to this node, so it has moved to {address}. \
              Correct `advertise`, if that is for good."

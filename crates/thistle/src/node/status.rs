@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use thistle_daemon::{DaemonError, NodeDirectory, Status, control};
@@ -19,6 +19,8 @@ const LOW_DISK_BYTES: u64 = 2048 * MIB;
 #[derive(Serialize)]
 struct Report<'a> {
     running: bool,
+    /// The node does its work, and knows of no stalled cell.
+    well: bool,
     /// Whether strangers can reach the node.
     reachable: bool,
     #[serde(flatten)]
@@ -48,10 +50,14 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
         }
         Err(error) => return Err(error.into()),
     };
-    let reachable = super::reach::is_reachable(&status);
+    let has_stalls = !status.node.stalled.is_empty() || status.node.stalled_anywhere > 0;
+    let (well, reachable) = (!has_stalls && status.ailment().is_none(), status.is_reachable());
     let report =
-        Report { running: true, reachable, status: &status, advice: advice(&status, quorum) };
-    format.print(&report, render(&report)?)
+        Report { running: true, well, reachable, status: &status, advice: advice(&status, quorum) };
+    format.print(&report, render(&report)?)?;
+    // Scripts read the stalled cells from the JSON, and take a failure for a node that is down.
+    ensure!(format.json || !has_stalls, "cells are stalled");
+    Ok(())
 }
 
 pub fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
@@ -118,6 +124,12 @@ pub fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
         advice.push(format!(
             "Cell {} is stalled. It resumes by itself when enough of {awaited}.",
             stall.cell
+        ));
+    }
+    if status.node.stalled.is_empty() && status.node.stalled_anywhere > 0 {
+        advice.push(format!(
+            "Elsewhere in the network {} cells are stalled. `thistle health` names whom they lack.",
+            status.node.stalled_anywhere
         ));
     }
     let unheard = status.node.cells.iter().flat_map(|cell| &cell.unheard);

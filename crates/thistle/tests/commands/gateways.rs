@@ -85,7 +85,7 @@ fn commands_pay_sync_restore_and_audit_whether_udp_is_dropped_rejected_or_refuse
     assert_eq!(folder.json(&format!("audit --network {NETWORK}"))["unspent"], 5000 * TOKEN);
     let again = folder.json(&format!("network --from n0 --out {NETWORK}"));
     assert_eq!(again["gateways"][0], "ws://127.0.0.10:7480");
-    assert!(folder.run("node status --dir n0").contains("gateway  127.0.0.10:7480, "));
+    assert!(folder.status("n0").contains("gateway  127.0.0.10:7480, "));
     assert!(metrics(&nodes[0]).contains("\nthistle_gateway_up 1\n"));
     assert!(gateway(&folder, 0).returned_bytes > 0 && gateway(&folder, 0).forbidden_datagrams == 0);
 

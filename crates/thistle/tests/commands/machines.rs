@@ -58,6 +58,12 @@ fn the_third_node_of_a_machine_stands_aside_and_says_why_and_payments_outlive_th
     let members = list["members"].as_array().unwrap();
     let aside = members.iter().filter(|it| it["stands_aside"] == true && it["answered"] == true);
     assert_eq!((members.len(), aside.count(), &list["away"]), (9, 1, &serde_json::json!([])));
+    assert_eq!(members.iter().filter(|it| it["serves"] == true).count(), 8);
+    let serving = folder.json("node members --dir n8 --serving");
+    let counts = ["members", "aside", "away"].map(|name| serving[name].as_array().unwrap().len());
+    assert_eq!((counts, &serving["aside"][0]["serves"]), ([8, 1, 0], &false.into()));
+    let said = String::from_utf8(folder.output("node members --dir n8").stderr).unwrap();
+    assert!(said.contains("1 nodes at 127.0.13.1 stand aside; --serving"), "{said}");
 
     nodes[..3].iter_mut().for_each(Process::kill);
     let alice = folder.create_wallet("alice", NETWORK);

@@ -23,6 +23,7 @@ mod front_ends;
 mod gateways;
 mod grants;
 mod hardships;
+mod health;
 mod holder;
 #[cfg(target_os = "linux")]
 mod interrupted_payouts;

@@ -92,7 +92,7 @@ fn status_logs_and_metrics_describe_the_live_node() {
     let status = folder.json("node status --dir n0");
     assert_eq!((&status["reachable"], &status["members"]), (&true.into(), &7.into()), "{status}");
     assert!(status["sealed"].as_u64() > Some(0) && status["store_bytes"].as_u64() > Some(0));
-    assert!(folder.run("node status --dir n0").contains("0 stalled"));
+    assert!(folder.status("n0").contains("0 stalled"));
     folder.refuses("node run --dir n0", "another process is using the store");
 
     let events: Vec<Value> = nodes[0].log().lines().map(|line| line.parse().unwrap()).collect();
@@ -126,12 +126,12 @@ fn a_node_that_is_cut_off_says_so_and_names_its_stalled_cells() {
 
     let neighbour = thistle_daemon::NodeDirectory::open(folder.path("n1")).unwrap().peer().address;
     nodes[1].signal(Signal::STOP);
-    let text = folder.run("node status --dir n0");
+    let text = folder.status("n0");
     assert!(text.contains(&neighbour.to_string()) && !text.contains("is stalled"), "{text}");
     nodes[2..].iter().for_each(|node| node.signal(Signal::STOP));
-    assert!(folder.run("node status --dir n0").contains("is stalled"));
+    assert!(folder.status("n0").contains("is stalled"));
     wait_until("it advises", || {
-        let text = folder.run("node status --dir n0");
+        let text = folder.status("n0");
         text.contains("not reached")
             && text.contains("Let UDP through")
             && text.contains("is stalled")

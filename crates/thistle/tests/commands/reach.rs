@@ -123,7 +123,7 @@ fn a_port_that_lets_in_only_replies_is_found_before_a_join_pays_and_named_in_a_m
     firewall("ip daddr != 127.0.0.10");
     assert_eq!(folder.json("node status --dir n0")["reachable"], false);
     nodes[0].wait_for_line("strangers cannot reach the node");
-    assert!(folder.run("node status --dir n0").contains("Strangers cannot reach 127.0.0.10:7400"));
+    assert!(folder.status("n0").contains("Strangers cannot reach 127.0.0.10:7400"));
     assert!(metrics(&nodes[0]).contains("\nthistle_reachable 0\n"));
 
     shell("nft flush ruleset");
@@ -170,7 +170,7 @@ fn three_running_nodes_whose_public_address_changes_move_and_payments_go_on() {
         members.iter().filter(|it| it.address.ip() == Ipv4Addr::new(192, 0, 2, 3)).count() == 3
     });
     pay_many(&folder, "bob");
-    assert!(folder.run("node status --dir n1").contains("has moved to 192.0.2.3:7401"));
+    assert!(folder.status("n1").contains("has moved to 192.0.2.3:7401"));
     assert!(nodes[1].log().contains("address has changed"));
 }
 
@@ -185,7 +185,7 @@ fn a_mistyped_address_is_named_and_not_used() {
     configure(&folder, "n1", &format!("advertise = \"{mistyped}\""));
     nodes[1] = start(&folder, "n1");
     folder.wait_until_sealed("n1");
-    let advice = folder.run("node status --dir n1");
+    let advice = folder.status("n1");
     assert!(advice.contains(&format!("{mistyped} does not lead to this node")), "{advice}");
     assert!(member_addresses(&folder).contains(&real.to_string()));
     assert!(metrics(&nodes[1]).contains("\nthistle_address_changed 1\n"));
@@ -198,7 +198,7 @@ fn a_mistyped_address_is_named_and_not_used() {
     );
     nodes[1] = start(&folder, "n1");
     folder.wait_until_sealed("n1");
-    let advice = folder.run("node status --dir n1");
+    let advice = folder.status("n1");
     assert!(!advice.contains("does not lead"), "{advice}");
     assert!(metrics(&nodes[1]).contains("\nthistle_address_changed 0\n"));
 }
@@ -248,7 +248,7 @@ fn a_copy_of_a_running_node_stops_and_each_names_the_other() {
             &format!("another copy of this node is running at {original}"),
         );
         nodes[1].wait_for_line("another copy of this node was started");
-        assert!(folder.run("node status --dir n1").contains(&format!("was started at {listen}")));
+        assert!(folder.status("n1").contains(&format!("was started at {listen}")));
         assert!(metrics(&nodes[1]).contains("\nthistle_copy_running 1\n"));
         assert!(control::status(&folder.path("n1")).unwrap().node.is_serving());
         assert_eq!(member_addresses(&folder), before);

@@ -40,11 +40,11 @@ fn assert_shut(folder: &Folder) {
             let status = status(folder, &node);
             status["awaits_old_disk"] == true && status["cells"][0]["state"] == "stalled"
         });
-        assert!(folder.run(&format!("node status --dir {node}")).contains("volume mounted?"));
+        assert!(folder.status(&node).contains("volume mounted?"));
     }
     let stalled = status(folder, "n0")["stalled"].take();
     assert_eq!(stalled[0]["silent"].as_array().map(Vec::len), Some(3), "{stalled}");
-    assert!(folder.run("node status --dir n0").contains("is stalled"));
+    assert!(folder.status("n0").contains("is stalled"));
     folder.refuses("node give-up-store --dir n4", "--yes");
     folder.refuses("node give-up-store --dir n0 --yes", "not waiting");
 }
@@ -109,7 +109,7 @@ fn copied_stores_wait_for_their_operators_word_if_a_group_needs_them() {
 
     restart(&folder, &mut nodes, move_by_copying);
     wait_until("a node waits", || status(&folder, "n4")["awaits_old_disk"] == true);
-    assert!(folder.run("node status --dir n4").contains("run `thistle node moved`"));
+    assert!(folder.status("n4").contains("run `thistle node moved`"));
     folder.refuses("node moved --dir n4", "--yes");
     restart(&folder, &mut nodes, |store| {
         folder.run(&format!("node moved --yes --original-is-gone --dir {store}/.."));
@@ -163,7 +163,7 @@ fn a_retired_nodes_backup_is_told_why_it_stays_out_and_lists_no_members() {
     wait_until("the backup knows", || {
         status(&folder, "backup")["waiting_for"].as_str().is_some_and(|why| why.contains("retired"))
     });
-    assert!(folder.run("node status --dir backup").contains("cells    unknown"));
+    assert!(folder.status("backup").contains("cells    unknown"));
     folder.refuses("node members --dir backup", "the members are unknown");
     let list = folder.json("node members --dir n0");
     let count = |field: &str| list[field].as_array().unwrap().len();

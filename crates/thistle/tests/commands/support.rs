@@ -77,6 +77,17 @@ impl Folder {
         serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
     }
 
+    /// What `node status` prints. It must succeed, unless that speaks of stalled cells.
+    pub fn status(&self, node: &str) -> String {
+        let Output { status, stdout, stderr } = self.output(&format!("node status --dir {node}"));
+        let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert!(
+            status.success() || stdout.contains("next ") && stderr.contains("cells are stalled"),
+            "{stdout}\n{stderr}"
+        );
+        stdout
+    }
+
     /// Checks that a command fails, without a panic, and says `cause`.
     pub fn refuses(&self, line: &str, cause: &str) {
         let output = self.output(line);

@@ -155,7 +155,7 @@ fn sleepers_restores_and_new_nodes_get_in_after_every_node_has_left() {
         folder.start("wallet --dir stranded-shop serve --listen 127.0.0.1:0", "s.log");
     stranded.wait_for_line(ADVICE);
     unnamed_node.wait_for_line(ADVICE);
-    assert!(folder.run("node status --dir unnamed-node").contains("network.toml"));
+    assert!(folder.status("unnamed-node").contains("network.toml"));
     let routes = fs::read(folder.path("stranded-shop/routes")).unwrap();
     folder.run("network --from heir4 --out stranded-shop/network.toml");
     folder.run("network --from heir4 --out unnamed-node/network.toml");

@@ -43,6 +43,7 @@ use thistle_overlay::Quorum;
 use thistle_runtime::now;
 
 use self::{
+    audit::Auditor,
     cast::Cast,
     course::Course,
     director::Director,
@@ -130,6 +131,12 @@ pub struct Args {
     /// Run the product's audit at the end.
     #[arg(long)]
     audit: bool,
+    /// Have that audit follow the run from its start, so that it finishes soon after.
+    #[arg(long)]
+    follow_audit: bool,
+    /// Write network.toml and genesis.bin in this folder, for `thistle health` and `thistle audit` on this machine.
+    #[arg(long, value_name = "DIR")]
+    publish: Option<PathBuf>,
     /// Spend at most this long on the last sync of wallets, and as long on reading spends back. [default: do all]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     check_s: Option<u32>,
@@ -217,7 +224,7 @@ pub fn run(args: &Args) -> Result<Report> {
         is_hasty: args.hasty,
         releases: args.releases.clone(),
         is_aged: args.aged,
-        has_outsiders: args.real_wallets,
+        has_outsiders: args.real_wallets || args.publish.is_some(),
         directory: args.directory(),
         sites: args.sites.concat(),
         machines: shared.into(),
@@ -272,7 +279,8 @@ fn play(
     scribe: &Scribe,
     flood_cores: Option<CpuSet>,
 ) -> Result<(Figures, Course, Option<thistle_bench::real::Report>)> {
-    let (sender, tidings) = mpsc::channel();
+    args.publish.iter().try_for_each(|folder| audit::publish(fleet, folder))?;
+    let (auditor, (sender, tidings)) = (Auditor::start(args, fleet), mpsc::channel());
     let shared = args.wallet_sites.concat().into_iter().map(|site| (site, threads));
     let sites = shared.chain(args.busy_sites.concat().into_iter().map(|site| (site, 1)));
     let troupe = Troupe::start(fleet, &Vec::from_iter(sites), threads, &sender)?;
@@ -336,7 +344,7 @@ fn play(
     director.await_probes()?;
     let real = real.map(join).transpose()?;
     order_checks(&game, args.check_s.map(|seconds| Duration::from_secs(seconds.into())));
-    let audit = if args.audit { audit::audit(&game, &args.directory())? } else { None };
+    let audit = auditor.finish(&game)?;
     join(conductor)?;
     witnesses.into_iter().chain(floods).chain(survey).try_for_each(join)?;
     report::record_payments(&game);

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use thistle_daemon::control;
-use thistle_daemon::metrics::{Sample, render_many};
+use thistle_daemon::metrics::{Sample, of_many};
 
 use super::folder::{Folder, should_run};
 
@@ -25,7 +25,7 @@ impl Scraper {
         Self { folder, askers: BTreeMap::new() }
     }
 
-    pub fn page(&mut self) -> Option<String> {
+    pub fn page(&mut self) -> Option<Vec<Sample>> {
         let (names, (sender, answers)) = (self.folder.names().ok()?, mpsc::channel());
         self.askers.retain(|_, asker| !asker.is_finished());
         let mut nodes = Vec::from_iter(names.iter().map(|name| Some((name.clone(), None))));
@@ -44,7 +44,7 @@ impl Scraper {
             self.askers.remove(&names[index]);
             nodes[index] = answer.map(|samples| (names[index].clone(), samples));
         }
-        Some(render_many(nodes.into_iter().flatten()))
+        Some(of_many(nodes.into_iter().flatten()))
     }
 }
 

@@ -1,5 +1,8 @@
 //! The audit, against the product's nodes.
 
+mod follow;
+mod health;
+
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use thistle_audit::{Audit, AuditVerdict, Cause, Fault, Standing, Walker};

@@ -1,0 +1,139 @@
+//! Whether the whole network is well, right now.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    net::{IpAddr, SocketAddr},
+};
+
+use serde::Serialize;
+use thistle_client::Client;
+use thistle_overlay::{Cell, Seat, crowding_machines};
+
+use crate::census::{Answer, Census, news};
+
+/// The text names this many of each list, and counts the rest.
+const MAX_SHOWN: usize = 10;
+
+/// What all members have said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Health {
+    /// Nothing is `stalled` or `unknown`.
+    pub well: bool,
+    /// The live members.
+    pub members: usize,
+    /// Those that gave no answer.
+    pub silent: Vec<SocketAddr>,
+    /// How many of the others follow each level, by their own word.
+    pub levels: BTreeMap<u16, usize>,
+    /// The cells in which no majority works.
+    pub stalled: Vec<StalledCell>,
+    /// The machines whose loss would stall cells.
+    pub crowded: Vec<CrowdedMachine>,
+    /// The cells whose members could not be learnt, by name.
+    pub unknown: Vec<String>,
+}
+
+/// A cell in which no majority works.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct StalledCell {
+    /// Its name.
+    pub cell: String,
+    /// Its members that are silent, or are not sealed there.
+    pub missing: Vec<SocketAddr>,
+}
+
+/// A machine that has more than `f` members of some groups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CrowdedMachine {
+    /// Its address.
+    pub machine: IpAddr,
+    /// The cells of those groups.
+    pub cells: Vec<String>,
+}
+
+impl Health {
+    /// Asks every member of the client's network.
+    pub async fn of(client: &Client) -> Health {
+        let mut census = Census::new(client);
+        census
+            .take(async |roster, seat| {
+                let news = news(client, roster, seat, None).await?;
+                Some(Answer { level: news.level, sealed: news.sealed })
+            })
+            .await;
+        let (roster, mut levels) = (&census.roster, BTreeMap::new());
+        let answer = |seat: &Seat| census.answers.get(&seat.key);
+        for answer in roster.live().iter().filter_map(answer) {
+            *levels.entry(answer.level.0).or_default() += 1;
+        }
+        // A group's cell may lie in several zones.
+        let mut stalled = BTreeMap::<_, (Cell, BTreeSet<_>)>::new();
+        let mut crowded = BTreeMap::<_, BTreeMap<_, Cell>>::new();
+        for part in &census.parts {
+            if !census.works(part) {
+                let (cell, missing) =
+                    stalled.entry(&part.members).or_insert((part.cell, [].into()));
+                *cell = cell.hull(part.cell);
+                let idle = part.members.iter().filter(|seat| !part.workers.contains(&seat.key));
+                missing.extend(idle.map(|seat| seat.address));
+            }
+            for machine in crowding_machines(part.members.iter().map(Seat::peer), roster.quorum()) {
+                let cell = crowded.entry(machine).or_default().entry(&part.members);
+                cell.and_modify(|cell| *cell = cell.hull(part.cell)).or_insert(part.cell);
+            }
+        }
+        let stall = |(cell, missing): (Cell, BTreeSet<_>)| StalledCell {
+            cell: cell.to_string(),
+            missing: Vec::from_iter(missing),
+        };
+        let crowd = |(machine, cells): (_, BTreeMap<_, _>)| CrowdedMachine {
+            machine,
+            cells: cells.values().map(Cell::to_string).collect(),
+        };
+        let silent = roster.live().iter().filter(|seat| answer(seat).is_none());
+        Health {
+            well: stalled.is_empty() && census.unknown.is_empty(),
+            members: roster.live().len(),
+            silent: silent.map(|seat| seat.address).collect(),
+            levels,
+            stalled: stalled.into_values().map(stall).collect(),
+            crowded: crowded.into_iter().map(crowd).collect(),
+            unknown: census.unknown.iter().map(|prefix| prefix.cell().to_string()).collect(),
+        }
+    }
+}
+
+/// The first few of `items` between `separator`s, and how many more there are.
+pub(crate) fn some_of(items: impl IntoIterator<Item: ToString>, separator: &str) -> String {
+    let mut items = items.into_iter();
+    let mut shown = Vec::from_iter(items.by_ref().take(MAX_SHOWN).map(|it| it.to_string()));
+    shown.extend(Some(items.count()).filter(|rest| *rest > 0).map(|it| format!("and {it} more")));
+    if shown.is_empty() { "none".into() } else { shown.join(separator) }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const NEXT_LINE: &str = "\n         ";
+        if !self.unknown.is_empty() {
+            let cells = some_of(&self.unknown, ", ");
+            return write!(formatter, "NOT WELL: nobody named the members of the cells {cells}.");
+        }
+        let levels = self.levels.iter().map(|(level, count)| format!("{count} at level {level}"));
+        let stalled = self.stalled.iter().map(|StalledCell { cell, missing }| {
+            format!("cell {cell} lacks {}", some_of(missing, ", "))
+        });
+        let crowded = self.crowded.iter().map(|CrowdedMachine { machine, cells }| {
+            format!("{} cells would stall without {machine}", cells.len())
+        });
+        writeln!(formatter, "Members  {}", self.members)?;
+        writeln!(formatter, "Silent   {}", some_of(&self.silent, ", "))?;
+        writeln!(formatter, "Levels   {}", some_of(levels, ", "))?;
+        writeln!(formatter, "Stalled  {}", some_of(stalled, NEXT_LINE))?;
+        writeln!(formatter, "Crowded  {}", some_of(crowded, NEXT_LINE))?;
+        match self.stalled.len() {
+            0 => write!(formatter, "Well: in every cell a majority of the members is at work."),
+            cells => write!(formatter, "NOT WELL: too few members are at work in {cells} cells."),
+        }
+    }
+}
