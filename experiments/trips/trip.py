@@ -48,7 +48,7 @@ def main() -> None:
     os.environ["THISTLE_PASSPHRASE"] = ""
     with tempfile.TemporaryDirectory() as folder:
         os.chdir(folder)
-        command = [str(programs / "thistle"), *"devnet --nodes 7 --dir net".split()]
+        command = [str(programs / "thistle"), "devnet", "--nodes", "7", "--dir", "net"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as devnet:
             try:
                 assert devnet.stdout and any("ready" in line for line in devnet.stdout)

@@ -181,10 +181,12 @@ fn import_file(session: &Session, path: &Path) -> Result<()> {
         let mut line = String::new();
         if file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? == 0 {
             break;
-        } else if line.trim().is_empty() {
+        }
+        let line = line.trim_start_matches('\u{feff}').trim();
+        if line.is_empty() {
             continue;
         }
-        let note = line.trim().parse().with_context(|| format!("line {number}"))?;
+        let note = line.parse().with_context(|| format!("line {number}"))?;
         match session.wallet.import(&note) {
             Err(WalletError::Note(NoteError::NotOurs)) => {}
             imported => {

@@ -53,6 +53,9 @@ fn genesis_pays_a_file_of_addresses_and_makes_no_seed() {
     run_on(&folder, &restore("bob-again"), "bob.words");
     folder.run(&format!("wallet --dir bob-again send {carol} 1000"));
 
+    let notes = folder.read("launch/genesis-notes.txt").replace('\n', "\r\n");
+    folder.write("launch/genesis-notes.txt", &format!("\u{feff}{notes}\r\n"));
+
     // Ada's seed is never online.
     run_on(&folder, &(restore("signer") + " --offline"), "ada.words");
     folder.write("desk.key", &folder.run("wallet --dir signer desk-key"));

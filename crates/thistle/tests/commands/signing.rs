@@ -163,6 +163,8 @@ fn one_trip_makes_a_single_payment_once() {
 
     treasury.sign("plan");
     assert_eq!(["bob", "desk"].map(|it| folder.synced_balance(it)), [0, FUNDS]);
+    let mut cut_off = offline(folder, "--dir desk submit plan.signed --timeout 1");
+    assert_eq!(cut_off.env_remove("LD_PRELOAD").output().unwrap().status.code(), Some(3));
     let [first, again] = [(); 2].map(|()| treasury.at_desk("submit plan.signed"));
     assert_eq!([&first["repeated"], &again["repeated"]], [false, true]);
     assert_eq!([&again["id"], &again["key"]], [&planned["id"], &first["key"]]);
