@@ -271,7 +271,7 @@ pub enum SubmitError {
     Frozen,
     /// This id, or this batch of a payout, can no longer be paid as it was planned.
     #[error(
-        "the signed file is void, since `{0}` has been paid, cancelled or amended. It paid nothing"
+        "the signed file is void, since {0:?} has been paid, cancelled or amended. It paid nothing"
     )]
     Void(String),
     /// The outcome is unknown, and a repeat finds it out.

@@ -8,7 +8,7 @@ use thistle_client::Client;
 use thistle_money::{OneTimeKey, TxId};
 use thistle_signing::{PlanName, Purpose, Signed, Summary, Unsigned};
 use thistle_wallet::payout::{self, Aim, PlanningError};
-use thistle_wallet::{Asking, Payment, StopsHeard, Wallet};
+use thistle_wallet::{Asking, Payment, StopsHeard, SubmitError, Wallet};
 
 use crate::calls::sync;
 use crate::payouts::naming_hold;
@@ -102,7 +102,14 @@ impl Handle {
             let mut repeated = false;
             if !transactions.is_empty() {
                 let submitted = client.timeout(patience, wallet.submit(transactions)).await;
-                let submitted = submitted.ok_or(Error::PlanUnfinished)??;
+                let submitted =
+                    submitted.ok_or(Error::PlanUnfinished)?.map_err(|error| match error {
+                        // No user knows a payout by the ids of its batches.
+                        SubmitError::Void(_) => {
+                            SubmitError::Void(signed.plan().purpose.id().into())
+                        }
+                        error => error,
+                    })?;
                 await_all(&wallet, &client, &submitted.transactions, patience).await?;
                 repeated = submitted.is_repeat;
             }

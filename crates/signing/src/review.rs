@@ -185,7 +185,7 @@ impl fmt::Display for Review {
         let Summary { collects, clears, .. } = summary;
         writeln!(
             formatter,
-            "Upkeep         {clears} notes are cleared, and {collects} old coins collected"
+            "Upkeep         notes to clear: {clears}, old coins to collect: {collects}"
         )?;
         let (new, earlier) = (self.new_addresses, self.earlier_plans);
         writeln!(formatter, "New addresses  {new} (plans in the journal: {earlier})")?;

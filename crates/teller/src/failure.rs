@@ -179,6 +179,7 @@ impl From<&PayoutFailure> for Code {
                 Code::PayoutUnfunded
             }
             PayoutFailure::Batch(error) if !error.is_refusal() => Code::OutcomeUnknown,
+            PayoutFailure::Unsigned => Code::Forbidden,
             PayoutFailure::Untold(_) | PayoutFailure::Silence => Code::OutcomeUnknown,
             _ => Code::PayoutStopped,
         }

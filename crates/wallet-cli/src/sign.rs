@@ -132,7 +132,7 @@ pub fn run(directory: &Directory, args: &Args, format: Format) -> Result<()> {
     };
     if !args.yes {
         notice!("{review}\n");
-        confirm("Whoever gets the signed file can have all this paid, so check it first")?;
+        confirm("Check all this first: whoever gets the signed file can have it paid")?;
     }
     let signed = proposal.sign().context("no signature was given out")?;
     out.write(&signed.to_bytes(), Readers::Owner).with_context(|| {

@@ -198,6 +198,50 @@ fn one_trip_merges_many_coins_and_pays_a_large_payout() {
 }
 
 #[test]
+fn a_desk_plans_no_payment_that_a_send_would_refuse() {
+    let treasury = Treasury::new(1);
+    let (folder, bob) = (treasury.folder(), &treasury.0.bob);
+    let request = |tokens| folder.run(&format!("wallet --dir bob address --amount {tokens}"));
+    let [paid, owed] = [2, 3].map(|tokens| request(tokens).trim().to_owned());
+    treasury.at_desk(&format!("send {bob} 2 --id by-hand --unsigned plan"));
+    treasury.sign("plan");
+    treasury.at_desk("submit plan.signed");
+    treasury.at_desk("cancel closed");
+    folder.write("held.csv", &format!("address,amount\n{owed},3\n"));
+    treasury.at_desk("payout held.csv --id held --hold");
+    for (terms, code) in [
+        (paid, "conflict"),
+        (format!("{bob} 4 --id by-hand"), "conflict"),
+        (format!("{bob} 4 --id closed"), "cancelled"),
+        (owed, "cancelled"),
+        (format!("thistle:{bob}?req-expires=5 4"), "expired"),
+        (format!("{bob} 4 --id rows-{}-1-0-1", "0".repeat(32)), "invalid"),
+        (format!("{bob} 0"), "invalid"),
+    ] {
+        let output =
+            folder.output(&format!("wallet --dir desk send {terms} --unsigned refused --json"));
+        let told = serde_json::from_slice::<Value>(&output.stdout).unwrap();
+        assert_eq!(
+            (output.status.code(), &told["code"]),
+            (Some(1), &json!(code)),
+            "{terms}: {told}"
+        );
+        assert!(!folder.path("refused").exists());
+    }
+}
+
+#[test]
+fn more_coins_than_a_plan_takes_are_merged_by_a_trip_of_their_own() {
+    let treasury = Treasury::new(5000);
+    let (bob, own) = (&treasury.0.bob, treasury.at_signer("address"));
+    treasury.desk_refuses(&format!("send {bob} all --unsigned plan"), "hold only 819.2 tokens");
+    treasury.at_desk(&format!("send {} 819.2 --unsigned plan", own.trim()));
+    assert_eq!(treasury.sign("plan")["transactions"], 256 + 16 + 1);
+    treasury.at_desk("submit plan.signed");
+    treasury.assert_paid(0);
+}
+
+#[test]
 fn a_trip_clears_the_inboxes_and_the_signer_keeps_their_notes() {
     let treasury = Treasury::new(5);
     let folder = treasury.folder();
@@ -301,11 +345,12 @@ fn a_plan_that_is_void_pays_nothing_and_holds_its_coins_until_it_is_forgotten() 
     let treasury = Treasury::new(1);
     let bob = &treasury.0.bob;
     treasury.write_rows("march.csv", 3);
+    treasury.desk_refuses("payout march.csv --id 2027-03", "add --unsigned");
     treasury.at_desk("payout march.csv --id 2027-03 --unsigned first");
     treasury.sign("first");
     let total = treasury.write_rows("march.csv", 2);
     treasury.at_desk("payout march.csv --id 2027-03 --amend");
-    treasury.desk_refuses("submit first.signed", "is void");
+    treasury.desk_refuses("submit first.signed", "is void, since \"2027-03\"");
     let void = treasury.folder().output("wallet --dir desk submit first.signed --json");
     let code = serde_json::from_slice::<Value>(&void.stdout).unwrap()["code"].take();
     assert_eq!((void.status.code(), code), (Some(1), json!("cancelled")));

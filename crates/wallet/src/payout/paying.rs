@@ -47,6 +47,9 @@ pub enum Failure {
          not be reached to tell them. {REPEAT}"
     )]
     Untold(usize),
+    /// The run is at a desk, and has finished only what was signed.
+    #[error("the payout is unfinished: {}", SendError::Desk)]
+    Unsigned,
     /// The run's patience has ended.
     #[error("the payout is unfinished: too few nodes answered in time. {REPEAT}")]
     Silence,
@@ -134,7 +137,7 @@ impl Payout<'_> {
             }
             Some(refusal) => Some(Failure::Batch(refusal.into())),
             None if payouts.is_desk() && !self.due_batches(booked.version)?.is_empty() => {
-                Some(Failure::Batch(SendError::Desk))
+                Some(Failure::Unsigned)
             }
             None if unknown > 0 && unknown == results.untold => Some(Failure::Untold(unknown)),
             None => Some(Failure::Silence),

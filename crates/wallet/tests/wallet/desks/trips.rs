@@ -50,10 +50,7 @@ fn any_desk_lists_and_finishes_a_payout_and_none_pays_its_unsigned_rows() {
     let rows = payroll(&town, &shop, 1001);
     let file = sign_payout(&mut town, &desk, &coins, &rows);
     let second = new_desk(&mut town, COLD);
-    assert_eq!(
-        pay(&mut town, &second, &[], MARCH).unwrap().1,
-        Some(Failure::Batch(SendError::Desk))
-    );
+    assert_eq!(pay(&mut town, &second, &[], MARCH).unwrap().1, Some(Failure::Unsigned));
     town.ask(&desk, async move |wallet| wallet.submit(file).await).unwrap();
     town.crash(&desk);
     let (results, failure) = pay(&mut town, &second, &[], MARCH).unwrap();
