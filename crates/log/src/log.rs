@@ -245,14 +245,24 @@ impl Log {
     /// Abandons the log, and folds all that the homes outside stalled cells show, however few they are. That may
     /// lack decided entries, and may have some that never were.
     pub async fn salvage(&self) -> Result<(), Error> {
+        self.salvage_until(|| false).await
+    }
+
+    /// The same, but for all that follows a [move](Owner::moves_to). It asks nothing of the next homes.
+    pub async fn salvage_to_move(&self) -> Result<(), Error> {
+        self.salvage_until(|| self.0.cursor.borrow().moved.is_some()).await
+    }
+
+    async fn salvage_until(&self, is_done: impl Fn() -> bool) -> Result<(), Error> {
         self.abandon();
-        loop {
+        while !is_done() {
             self.check_unended()?;
             match self.wait_among(&self.0.salvages).await {
                 Some(Err(Error::Moved)) => {}
                 answer => return answer.unwrap_or(Err(Error::Halted)),
             }
         }
+        Ok(())
     }
 
     /// Whether too many homes are in listed stalled cells to leave a quorum.

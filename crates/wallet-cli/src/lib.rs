@@ -117,7 +117,7 @@ enum Command {
     Verify(proofs::VerifyArgs),
     /// Move all the money to a new wallet, as after a leak of the seed words
     MoveTo(moving::Args),
-    /// Move the coins to a new wallet, if two of this one's homes are frozen for good
+    /// Move the coins to a new wallet, if two of this one's homes are frozen for good, or its desk's key was stolen
     Rescue(rescue::Args),
     /// Show the key that lets a watch-only wallet follow this one
     ViewKey,

@@ -1,11 +1,13 @@
 //! `rescue`.
 
+use std::fs;
 use std::io::{IsTerminal, stdin};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_embed::local::Directory;
-use thistle_money::{Amount, WalletAddress};
+use thistle_money::{Amount, Note, WalletAddress};
 use thistle_program::output::Format;
 use thistle_teller::failure::Code;
 use thistle_wallet::RescueReport;
@@ -23,16 +25,29 @@ pub struct Args {
     /// Vouch, without being asked, that no other copy of this wallet runs or ever will
     #[arg(long)]
     yes: bool,
+    /// A desk's key was stolen, so believe nothing that desks have recorded. Run this in a new folder, after `restore --offline`
+    #[arg(long)]
+    stolen_desk: bool,
+    /// Files with a note on each line: those in the signer's journal/notes, and any that were imported by hand
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "stolen_desk")]
+    notes: Vec<PathBuf>,
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let mut session = Session::open_in(directory)?;
     let wallet = session.wallet.clone();
-    session.block_on(wallet.check_rescue(args.address))??;
+    let notes = args.notes.iter().map(|it| read_notes(it)).collect::<Result<Vec<_>>>()?.concat();
+    match args.stolen_desk {
+        true => wallet.check_rescue_from_thief(args.address)?,
+        false => session.block_on(wallet.check_rescue(args.address))??,
+    }
     if !args.yes {
         confirm()?;
     }
-    let report = session.block_on(wallet.rescue(args.address))??;
+    let report = match args.stolen_desk {
+        true => session.block_on(wallet.rescue_from_thief(args.address, &notes))??,
+        false => session.block_on(wallet.rescue(args.address))??,
+    };
     let value = json!({
         "moved": report.moved, "unfinished": report.unfinished, "frozen": report.frozen,
         "withheld": report.withheld, "unknown_notes": report.unknown_notes,
@@ -43,6 +58,16 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let failure = (!report.is_whole()).then(|| because(Code::Unavailable, left));
     print_before(failure.as_ref(), format, &value, describe(&report))?;
     failure.map_or(Ok(()), Err)
+}
+
+fn read_notes(path: &Path) -> Result<Vec<Note>> {
+    let name = path.display();
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
+    let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty());
+    let parse = |(at, line): (u64, &str)| {
+        line.parse().with_context(|| format!("nothing was changed: line {at} of {name} is no note"))
+    };
+    lines.map(parse).collect()
 }
 
 fn confirm() -> Result<()> {

@@ -601,7 +601,7 @@ fn send(
     let why = match session.block_on(attempt).unwrap_or_else(|error| Err(error.into())) {
         Ok(receipt) => return Ok(Ok(receipt)),
         Err(Error::Expired) => return Ok(Err(SendError::Expired)),
-        Err(Error::Send(end @ (SendError::WatchOnly | SendError::Outdated))) => {
+        Err(Error::Send(end @ (SendError::WatchOnly | SendError::Desk | SendError::Outdated))) => {
             return Ok(Err(end));
         }
         Err(Error::Send(refusal)) if refusal.is_refusal() => return Ok(Err(refusal)),

@@ -7,6 +7,7 @@ mod bookmark;
 mod claims;
 mod coins;
 mod dates;
+mod distrust;
 mod frost;
 mod kept;
 mod name_cancels;

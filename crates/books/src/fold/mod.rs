@@ -12,6 +12,8 @@ mod fence;
 mod formats;
 mod logged;
 mod moved;
+#[cfg(test)]
+mod moved_tests;
 pub mod old;
 pub mod payout;
 mod rescue;

@@ -22,7 +22,7 @@ pub(crate) struct SpareNotes(RefCell<BTreeSet<(u32, NoteId)>>);
 /// Each member checks two signatures for a clearance, and keeps it for good.
 const CLEARING_GAP: Duration = Duration::from_millis(40);
 
-/// A desk remembers no more notes to clear: those of 16 trips.
+/// A run remembers no more notes to clear: those of 16 trips.
 const MAX_LEFT: usize = 16 * MAX_ERRANDS;
 
 /// The notes that the next clearance will name.
@@ -30,7 +30,7 @@ const MAX_LEFT: usize = 16 * MAX_ERRANDS;
 pub(crate) struct Clearing {
     gathered: RefCell<BTreeMap<u32, Vec<NoteId>>>,
     due_at: Cell<Time>,
-    /// Those that a desk would have cleared in this run.
+    /// Those that this run would have cleared, if the wallet took no desks.
     left: RefCell<BTreeSet<(u32, NoteId)>>,
 }
 
@@ -132,7 +132,8 @@ impl Context {
     /// Clears notes, by their addresses' numbers, or leaves them to a caller that is waiting to.
     pub(super) async fn clear_soon(&self, notes: BTreeMap<u32, Vec<NoteId>>) {
         let Clearing { gathered, due_at, left } = &self.clearing;
-        if self.is_desk() {
+        // A thief of a desk's key could take a payment out of the log. So only the signer clears, and keeps the notes.
+        if self.takes_desks() != Ok(false) {
             let each = notes.iter().flat_map(|(number, ids)| ids.iter().map(|id| (*number, *id)));
             let room = MAX_LEFT.saturating_sub(left.borrow().len());
             return left.borrow_mut().extend(each.take(room));
@@ -158,7 +159,7 @@ impl Context {
         let _ = join(clear(&inboxes.first, &first), clear(&inboxes.spare, &spare)).await;
     }
 
-    /// As many as one trip takes of the notes that this desk has done with, and that their inboxes still have.
+    /// As many as one trip takes of the notes that this copy has done with, and that their inboxes still have.
     pub async fn uncleared_notes(&self) -> Result<Vec<Uncleared>> {
         let (mut found, mut room, left) = (Vec::new(), MAX_ERRANDS, &self.clearing.left);
         let numbers = BTreeSet::from_iter(left.borrow().iter().map(|(number, _)| *number));

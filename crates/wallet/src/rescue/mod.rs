@@ -12,6 +12,7 @@
 
 mod survey;
 mod sweep;
+mod theft;
 
 use thistle_books::{Books, InvalidPayment, Stage, WalletError};
 use thistle_client::sync::Semaphore;
@@ -67,6 +68,12 @@ pub enum RescueError {
          Nothing was changed; to move its money, `send` all of it"
     )]
     Needless,
+    /// The store has read what a thief may have written.
+    #[error(
+        "this folder has read what desks have written, which a thief may have forged. Nothing was changed; \
+         `restore --offline` the seed words into a new folder, and run this there"
+    )]
+    Tainted,
     /// The address cannot be paid.
     #[error("{0}. Nothing was changed")]
     Invalid(InvalidPayment),
@@ -142,7 +149,7 @@ impl Rescue {
     /// The notes stay in their inboxes, since nothing logs them. So another store finds them too.
     async fn find_coins(&self) -> Result<()> {
         self.heed_stalls()?;
-        match self.log.salvage().await {
+        match self.salvage().await? {
             // Homes have returned, and an earlier salvage has folded entries that lost.
             Err(thistle_log::Error::Contradicted) => self.enter_stage(Stage::Outdated)?,
             salvaged => salvaged?,

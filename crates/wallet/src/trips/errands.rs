@@ -8,9 +8,6 @@ use crate::context::Result;
 
 impl Trips {
     pub async fn errands(&self) -> Result<Errands> {
-        if !self.is_desk() {
-            return Ok(Errands::default());
-        }
         self.watching.refresh().await?;
         let uncleared = self.uncleared_notes().await?;
         Ok(Errands { uncollected: self.receiving.uncollected_notes()?, uncleared })

@@ -542,8 +542,8 @@ forward! {
     /// Finishes these transactions of the log, and returns once all have ended. False if any is burnt.
     pub async fn await_transactions(&self, transactions: &[TxId]) -> Result<bool, WalletError>;
 
-    /// What a desk would have the signer sign beside its payments. It [refreshes](Wallet::refresh) first. Any other
-    /// copy has none.
+    /// What a desk would have the signer sign beside its payments. It [refreshes](Wallet::refresh) first. A wallet
+    /// that takes no desks has none.
     pub async fn errands(&self) -> Result<Errands, WalletError>;
 
     /// Collects the old coins, and clears the notes, that the signer has signed for. It may be repeated at any desk.
@@ -560,6 +560,13 @@ forward! {
     /// store [can do nothing else](WalletError::Rescued). The call may be cut short and repeated at any time, and at
     /// another store if `to` is the same.
     pub async fn rescue(&self, to: WalletAddress) -> Result<RescueReport, RescueError>;
+
+    /// A [rescue](Self::rescue) for a wallet whose desk's key was stolen. It needs a store that has not read the log since
+    /// that [took desks](Self::takes_desks), and the `notes` that are in no inbox: those of genesis, and the cleared ones.
+    pub async fn rescue_from_thief(&self, to: WalletAddress, notes: &[Note]) -> Result<RescueReport, RescueError>;
+
+    /// Fails if that would not begin. It changes nothing.
+    pub fn check_rescue_from_thief(&self, to: WalletAddress) -> Result<(), RescueError>;
 
     /// Fails if a [rescue](Self::rescue) would not begin. It changes nothing.
     pub async fn check_rescue(&self, to: WalletAddress) -> Result<(), RescueError>;

@@ -108,6 +108,23 @@ impl Log {
 }
 
 #[test]
+fn one_trip_does_not_take_an_item_twice() {
+    let log = Log::with(&[row(1), row(2), row(3)]);
+    let admits = |batches: [std::ops::Range<u32>; 2]| {
+        let plan = |items| crate::Plan {
+            entropy: Hash([0; 32]),
+            unix_ms: 0,
+            inputs: Vec::new(),
+            orders: vec![log.batch(items)],
+            change: Vec::new(),
+            steering: Default::default(),
+        };
+        log.0.admits_all(&batches.map(|items| (plan(items), vec![Life::FIRST]))).unwrap()
+    };
+    assert!(admits([0..1, 1..3]) && !admits([0..2, 1..3]), "an item pays twice");
+}
+
+#[test]
 fn an_item_is_taken_once() {
     let mut log = Log::with(&[row(1), row(2), row(3)]);
     log.pays_items(0..2).unwrap();

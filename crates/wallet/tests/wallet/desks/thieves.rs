@@ -11,10 +11,11 @@ use thistle_log::{Cursor, Halted, Log, Owner};
 use thistle_money::DeskSecret;
 use thistle_protocol::Request;
 use thistle_store::short::List;
+use thistle_wallet::{RescueError, WalletError};
 use thistle_world::Verdict;
 
 use super::*;
-use crate::town::{request, settled};
+use crate::town::{plain, request, settled};
 
 /// Folds nothing.
 struct Thief(Client);
@@ -41,8 +42,8 @@ fn stolen_keys(town: &Town) -> Keyring {
     Keyring::of_desk(&DeskKey::new(&seed(COLD), town.world.network().id())).unwrap()
 }
 
-fn forge(town: &mut Town, record: &Record) {
-    let (id, keys, entry) = (town.world.add_client(), stolen_keys(town), record.encode());
+fn forge(town: &mut Town, entry: Vec<u8>) {
+    let (id, keys) = (town.world.add_client(), stolen_keys(town));
     let log = Log::movable(keys.log_keys(), keys.next_log_key(), Cursor::default());
     let (running, thief) = (log.clone(), Thief(town.world.client(id)));
     drop(town.world.spawn(id, async move { running.run(thief).await }));
@@ -81,7 +82,7 @@ fn no_record_that_a_thief_can_write_makes_a_copy_with_the_seed_sign() {
             Verdict::Pass
         });
         let built = Built::new(plan, &coins, &keys).unwrap();
-        forge(&mut town, &thefts(&built, &coins, keys.logging().unwrap())[kind]);
+        forge(&mut town, thefts(&built, &coins, keys.logging().unwrap())[kind].encode());
         let restored = town.seed_only(COLD);
         let reports = [&hot, &restored].map(|copy| town.try_sync(copy).unwrap());
         town.world.run_for(Duration::from_secs(60));
@@ -92,4 +93,46 @@ fn no_record_that_a_thief_can_write_makes_a_copy_with_the_seed_sign() {
             town.drain(&hot, 1000);
         }
     }
+}
+
+#[test]
+fn the_seed_and_the_cleared_notes_get_all_the_money_out_of_a_wrecked_log() {
+    let mut town = Town::new(1, 7, &[(COLD, 600), (COLD, 400), (2, 100)]);
+    let (coins, hot, shop) = (grants(&town, 2), town.create(COLD), town.create(2));
+    super::moving::admit(&mut town, &hot);
+    town.crash(&hot);
+    let desk = new_desk(&mut town, COLD);
+    let orders = ["a", "b"].map(|id| order(&town, &named(id, &shop, 100))).to_vec();
+    let (file, change) = sign(&town, &coins, orders);
+    submit(&mut town, &desk, &file).unwrap();
+    town.send(&shop, plain(&desk, 20)).unwrap();
+    let errands = town.ask(&desk, async |wallet| wallet.errands().await).unwrap();
+    let signed =
+        errands.sign(keys(&town, COLD).spending().unwrap(), &town.world.genesis().genesis());
+    town.ask(&desk, async |wallet| wallet.run_errands(&signed.unwrap()).await).unwrap();
+    let fresh = town.ask(&desk, async |wallet| wallet.fresh_address().await).unwrap();
+    town.send(&shop, Payment::to(fresh, Amount(3))).unwrap();
+    town.crash(&desk);
+
+    forge(&mut town, Record::Lost { coin: change[0].input, unix_ms: 0 }.encode());
+    let tainted = town.restore(COLD);
+    town.crash(&tainted);
+    forge(&mut town, vec![200]);
+    let (stuck, new) = (town.seed_only(COLD), town.create(3));
+    assert_eq!(town.try_sync(&stuck), Err(WalletError::NewerFormat));
+    let (tainted, to) = (town.open(COLD, tainted.disk.clone()), new.wallet.address());
+    assert_eq!(tainted.wallet.check_rescue_from_thief(to), Err(RescueError::Tainted));
+
+    let mut clean = town.seed_only(COLD);
+    assert_eq!(
+        clean.wallet.check_rescue_from_thief(hot.wallet.address()),
+        Err(RescueError::OwnAddress)
+    );
+    for (notes, moved) in [(vec![], 803), (errands.uncleared[0].notes.clone(), 823)] {
+        let report =
+            town.ask(&clean, async move |wallet| wallet.rescue_from_thief(to, &notes).await);
+        assert_eq!(report.map(|it| (it.moved.0, it.withheld.0)), Ok((moved, 0)));
+        clean = town.run_again(&clean);
+    }
+    town.drain(&new, 823);
 }

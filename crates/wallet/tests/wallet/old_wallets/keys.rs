@@ -151,3 +151,29 @@ fn an_open_transaction_is_finished_with_its_old_keys_and_settled_however_much_wa
         town.drain(&bob, 1000);
     }
 }
+
+#[test]
+fn a_desk_has_one_that_was_not_collected_by_a_trip_and_until_then_logs_no_coin() {
+    for is_collected_by_seed in [false, true] {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, shop) = (town.create(1), town.restore(OLD));
+        town.ask(&shop, async |wallet| wallet.admit_desks().await).unwrap();
+        let loose = loosen(&mut town, &payer, 100);
+        let (spend, note, _) = loose.old_promise(&town, &shop, 0);
+        post(&mut town, &shop, vec![note]);
+        assert!(write(&mut town, spend));
+        let [desk, second] = [(); 2].map(|()| crate::desks::new_desk(&mut town, OLD));
+        let waiting = look(&mut town, &desk);
+        assert_eq!((waiting.spendable.0, waiting.pending.0, waiting.complete), (0, 100, true));
+        if !is_collected_by_seed {
+            let errands = town.ask(&desk, async |wallet| wallet.errands().await).unwrap();
+            assert_eq!((errands.collections(), errands.clearings()), (1, 1));
+            let keys = WalletKeys::from_seed(&crate::town::seed(OLD).0);
+            let signed = errands.sign(&keys, town.world.network().genesis()).unwrap();
+            town.ask(&second, async move |wallet| wallet.run_errands(&signed).await).unwrap();
+            assert_eq!(town.sync(&desk).balance, settled(100));
+        }
+        town.drain(&shop, 100);
+        assert_eq!((town.sync(&desk).balance, desk.received()), (settled(0), vec!["cheat".into()]));
+    }
+}
