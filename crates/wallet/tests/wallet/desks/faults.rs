@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use thistle_money::OneTimeKey;
 use thistle_protocol::Request;
-use thistle_world::Verdict;
+use thistle_world::{Links, Verdict};
 
 use super::*;
 use crate::copies::kill_after;
 use crate::restoring::watch_only;
-use crate::town::{request, settled, silence};
+use crate::town::{request, seeds, settled, silence};
 
 /// Two merges and one of those, a split, and three payments of 100.
 fn three_payments(town: &Town, coins: &[Coin], shop: &Holder) -> File {
@@ -177,5 +177,37 @@ fn a_desk_waits_for_a_payment_that_a_copy_with_the_seed_has_left_half_done() {
             (takings(&mut town, &shop), desk.balance()),
             (vec!["rent".into()], settled(990))
         );
+    }
+}
+
+#[test]
+fn two_desks_pay_a_payout_once_on_lossy_links_while_nodes_and_desks_are_killed() {
+    for world_seed in seeds("THISTLE_DESK_SEEDS", 0..6) {
+        let (mut town, coins, first, shop) = scene(world_seed, &[100; 20]);
+        let rows = payroll(&town, &shop, 1001);
+        let file = sign_payout(&mut town, &first, &coins, &rows);
+        let mut desks = [first, open_desk(&mut town, COLD, MemoryStore::new())];
+        let (delay, jitter) = (Duration::from_millis(30), Duration::from_millis(60));
+        town.world.set_links(Links { delay, jitter, loss: 0.05, ..Links::default() });
+        let nodes = town.world.group(coins[0].input.key.address());
+        for round in 0..6u8 {
+            let [node, pause, which, keeps_disk, ..] =
+                hash("storm", &(world_seed, round)).0.map(usize::from);
+            let down = [node, node + 1].map(|at| nodes[at % nodes.len()]);
+            down.iter().for_each(|node| town.world.crash(*node));
+            let _trips = desks.each_ref().map(|desk| start(&mut town, desk, &file));
+            town.world.run_for(Duration::from_millis(8 * pause as u64));
+            let desk = &mut desks[which % 2];
+            town.crash(desk);
+            let disk = if keeps_disk % 2 == 0 { desk.disk.clone() } else { MemoryStore::new() };
+            *desk = open_desk(&mut town, COLD, disk);
+            down.iter().for_each(|node| town.world.restart(*node));
+        }
+        for desk in &desks {
+            submit(&mut town, desk, &file).unwrap();
+            town.sync(desk);
+            assert_eq!((count_sent(desk), desk.balance()), (1001, settled(999)), "{world_seed}");
+        }
+        assert_eq!(takings(&mut town, &shop), ["0", "1000", "500"], "{world_seed}");
     }
 }
