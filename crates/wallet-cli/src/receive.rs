@@ -175,25 +175,29 @@ pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result
     collect(&mut session, &args.patience, format)
 }
 
-fn import_file(session: &Session, path: &Path) -> Result<()> {
-    let (mut file, mut has_any) = (BufReader::new(File::open(path)?), false);
+/// Visits the notes of a file that has one on each line.
+pub fn read_notes(path: &Path, mut visit: impl FnMut(Note) -> Result<()>) -> Result<()> {
+    let mut file = BufReader::new(File::open(path)?);
     for number in 1u64.. {
         let mut line = String::new();
         if file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? == 0 {
             break;
         }
         let line = line.trim_start_matches('\u{feff}').trim();
-        if line.is_empty() {
-            continue;
-        }
-        let note = line.parse().with_context(|| format!("line {number}"))?;
-        match session.wallet.import(&note) {
-            Err(WalletError::Note(NoteError::NotOurs)) => {}
-            imported => {
-                has_any = imported.map(|()| true).with_context(|| format!("line {number}"))?
-            }
+        if !line.is_empty() {
+            let note = line.parse().map_err(anyhow::Error::from);
+            note.and_then(&mut visit).with_context(|| format!("line {number}"))?;
         }
     }
+    Ok(())
+}
+
+fn import_file(session: &Session, path: &Path) -> Result<()> {
+    let mut has_any = false;
+    read_notes(path, |note| match session.wallet.import(&note) {
+        Err(WalletError::Note(NoteError::NotOurs)) => Ok(()),
+        imported => Ok(imported.map(|()| has_any = true)?),
+    })?;
     ensure!(has_any, "none of its notes is for this wallet");
     Ok(())
 }

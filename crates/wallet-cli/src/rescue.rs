@@ -1,19 +1,19 @@
 //! `rescue`.
 
-use std::fs;
 use std::io::{IsTerminal, stdin};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_embed::local::Directory;
-use thistle_money::{Amount, Note, WalletAddress};
+use thistle_money::{Amount, WalletAddress};
 use thistle_program::output::Format;
 use thistle_teller::failure::Code;
 use thistle_wallet::RescueReport;
 
 use crate::Session;
 use crate::failure::{because, print_before};
+use crate::receive::read_notes;
 
 const WARNING: &str = "Go on only if no other copy of this wallet runs, or ever will: one that pays meanwhile \
     can burn its coins. This folder can then do nothing but `rescue` again.";
@@ -36,7 +36,14 @@ pub struct Args {
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let mut session = Session::open_in(directory)?;
     let wallet = session.wallet.clone();
-    let notes = args.notes.iter().map(|it| read_notes(it)).collect::<Result<Vec<_>>>()?.concat();
+    let mut notes = Vec::new();
+    for path in &args.notes {
+        let read = read_notes(path, |note| {
+            notes.push(note);
+            Ok(())
+        });
+        read.with_context(|| format!("nothing was changed: cannot use {}", path.display()))?;
+    }
     match args.stolen_desk {
         true => wallet.check_rescue_from_thief(args.address)?,
         false => session.block_on(wallet.check_rescue(args.address))??,
@@ -56,18 +63,8 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     });
     let left = "some money may be left in this wallet. Keep its folder and its words, and run this again later";
     let failure = (!report.is_whole()).then(|| because(Code::Unavailable, left));
-    print_before(failure.as_ref(), format, &value, describe(&report))?;
+    print_before(failure.as_ref(), format, &value, describe(&report, args))?;
     failure.map_or(Ok(()), Err)
-}
-
-fn read_notes(path: &Path) -> Result<Vec<Note>> {
-    let name = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {name}"))?;
-    let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty());
-    let parse = |(at, line): (u64, &str)| {
-        line.parse().with_context(|| format!("nothing was changed: line {at} of {name} is no note"))
-    };
-    lines.map(parse).collect()
 }
 
 fn confirm() -> Result<()> {
@@ -79,7 +76,7 @@ fn confirm() -> Result<()> {
     Ok(())
 }
 
-fn describe(report: &RescueReport) -> String {
+fn describe(report: &RescueReport, args: &Args) -> String {
     let mut lines = vec![format!("Moved: {} tokens in all. `sync` the new wallet.", report.moved)];
     for (label, amount, why) in [
         ("Unfinished", report.unfinished, "whose nodes have yet to answer"),
@@ -94,7 +91,11 @@ fn describe(report: &RescueReport) -> String {
     if report.has_stalled_records {
         lines.push("A stalled cell may hide payments to this wallet.".to_owned());
     }
-    if report.lacks_records {
+    if args.stolen_desk {
+        let advice = "Compare that with the wallet's last known balance. If some is missing, run this again \
+            with --notes for each payment whose note was cleared or handed over.";
+        lines.push(advice.to_owned());
+    } else if report.lacks_records {
         let advice = "This folder may lack the wallet's last payments, so some coins may be unknown to it. \
             If there is a newer folder, run this there too.";
         lines.push(advice.to_owned());

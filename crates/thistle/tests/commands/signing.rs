@@ -533,3 +533,51 @@ fn the_library_makes_a_trip_at_both_ends() {
     drop(signer);
     treasury.assert_paid(total + 5);
 }
+
+#[test]
+fn a_desk_key_that_cannot_be_used_says_why() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let watch = |name: &str, network: &str, key: &str| {
+        folder.write("key", key);
+        let mut watch = folder.command(&format!("wallet --dir {name} watch --network {network}"));
+        let output = watch.stdin(fs::File::open(folder.path("key")).unwrap()).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (key, _other) = (folder.run("wallet --dir alice desk-key"), folder.devnet("other"));
+    for (network, key, cause) in [
+        (NETWORK, &key[..key.len() - 9], "not a whole desk key"),
+        ("other/network.toml", &key[..], "for another network"),
+        (NETWORK, &key[..], "desk-key --move"),
+    ] {
+        let (is_done, told) = watch("desk", network, key);
+        assert!(!is_done && told.contains(cause), "{told}");
+    }
+    assert_eq!(folder.run("wallet --dir alice desk-key --move"), key);
+    assert!(watch("desk", NETWORK, &key).0);
+    assert_eq!(folder.synced_balance("desk"), 100 * TOKEN);
+    folder.refuses("wallet --dir desk desk-key --move", "needs the seed");
+    folder.refuses("wallet --dir desk seed-words", "no seed words");
+    scene.rebuild("watch", "eye", "wallet --dir desk view-key");
+    folder.refuses("wallet --dir eye desk-key", "watch-only");
+}
+
+#[test]
+fn the_words_and_the_signers_notes_rescue_a_wallet_whose_desk_is_stolen() {
+    let treasury = Treasury::new(4);
+    let (folder, bob) = (treasury.folder(), &treasury.0.bob);
+    treasury.at_desk(&format!("send {bob} 300 --unsigned plan"));
+    treasury.sign("plan");
+    treasury.at_desk("submit plan.signed");
+    let rescue = |name| format!("wallet --dir {name} rescue {bob} --stolen-desk --yes --json");
+    run_on(folder, &format!("wallet --dir hot restore --network {NETWORK}"), "words");
+    folder.refuses(&rescue("hot"), "restore --offline");
+    run_on(folder, &format!("wallet --dir clean restore --offline --network {NETWORK}"), "words");
+    folder.refuses(&(rescue("clean") + " --notes words"), "line 1");
+    let kept = fs::read_dir(folder.path("signer/journal/notes")).unwrap();
+    let kept =
+        String::from_iter(kept.map(|it| format!(" --notes {}", it.unwrap().path().display())));
+    let output = folder.output(&(rescue("clean") + &kept));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["moved"], folder.synced_balance("bob")), (&json!(700 * TOKEN), FUNDS));
+}
