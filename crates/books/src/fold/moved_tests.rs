@@ -170,5 +170,8 @@ fn the_records_of_desks_keep_their_encodings_and_their_keys() {
     assert_eq!([0, 1, 2].map(|at| entries[at][0]), [12, 13, 14]);
     assert!(!entries[2].windows(64).any(|it| it == [3; 64]), "a view key reads signatures");
     let pins = entries.map(|it| hex::encode(&hash("pin", &it).0[..8]));
-    assert_eq!(pins, ["", "", "", ""]);
+    assert_eq!(
+        pins,
+        ["a3c70174e482db1d", "2ced6011421e3b74", "92396f60d02845d6", "b7daa0df8235fb2f"]
+    );
 }
