@@ -211,3 +211,15 @@ fn two_desks_pay_a_payout_once_on_lossy_links_while_nodes_and_desks_are_killed()
         assert_eq!(takings(&mut town, &shop), ["0", "1000", "500"], "{world_seed}");
     }
 }
+
+#[test]
+fn a_trip_with_a_frozen_coin_ties_up_no_other_and_pays_once_the_cell_reopens() {
+    let (mut town, coins, desk, shop) = scene_on(1, 30, &[500, 400]);
+    let file = three_payments(&town, &coins, &shop);
+    let (lost, _) = town.make_stall(coins[0].input.key.address());
+    assert_eq!(submit(&mut town, &desk, &file), Err(SubmitError::Frozen));
+    assert_eq!(desk.wallet.is_id_taken("a"), Ok(false));
+    town.reopen(&lost);
+    assert_eq!(submit(&mut town, &desk, &file), Ok(false));
+    assert_eq!(takings(&mut town, &shop), ["a", "b", "c"]);
+}

@@ -54,7 +54,12 @@ fn grants(town: &Town, count: usize) -> Vec<Coin> {
 
 /// A wallet with these coins whose seed has never been online, its desk, and a shop.
 fn scene(world_seed: u64, units: &[u64]) -> (Town, Vec<Coin>, Holder, Holder) {
-    let mut town = Town::new(world_seed, 7, &Vec::from_iter(units.iter().map(|it| (COLD, *it))));
+    scene_on(world_seed, 7, units)
+}
+
+fn scene_on(world_seed: u64, nodes: usize, units: &[u64]) -> (Town, Vec<Coin>, Holder, Holder) {
+    let mut town =
+        Town::new(world_seed, nodes, &Vec::from_iter(units.iter().map(|it| (COLD, *it))));
     let (coins, desk) =
         (grants(&town, units.len()), open_desk(&mut town, COLD, MemoryStore::new()));
     coins.iter().for_each(|coin| desk.wallet.import_coin(coin.clone()).unwrap());
