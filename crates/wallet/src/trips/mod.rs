@@ -128,6 +128,7 @@ impl Trips {
         for id in trip.built.iter().flat_map(|it| it.plan.ids()) {
             self.persist(async |_| self.old.consult_old_id(id).await).await?;
         }
+        self.heed_stalls()?;
         // Once it is logged, one coin that cannot be spent would tie up all the others.
         self.lives_of(trip)?;
         self.dispatcher.ask_after_all(&self.roots_of(trip)?).await?;
