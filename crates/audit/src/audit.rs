@@ -192,6 +192,7 @@ impl Walker {
     /// The sweep is no snapshot: it may hold a child and not its parent. Judging reads what is missing,
     /// so the transactions with a verdict always include their ancestors, and their books must balance.
     async fn judge_all(&self) -> Result<(), Error> {
+        self.cache_mut().sync()?;
         let mut cursor = Cursor::START;
         let pages =
             stream::iter(std::iter::from_fn(|| self.cache().next_page(&mut cursor).transpose()));

@@ -1,41 +1,42 @@
 //! What has been read and checked so far. Any prefix of its writes is consistent, so a run may be
 //! killed at any moment.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
 use thistle_money::{NetworkId, OneTimeKey, Source, Transaction, TxId};
-use thistle_store::{Store, StoreError, StoreExt, Table, decode};
+use thistle_store::{Store, StoreError, StoreExt, Table, decode, encode};
 
-use crate::Error;
+use crate::{
+    Error,
+    rows::{ROWS, Row, Rows},
+};
 
-const VERSION: u8 = 1;
-/// Bounds both the writes held in memory and the work lost to an interruption.
-const SYNC_BYTES: usize = 1 << 20;
+/// A cache of version 1 is taken over. Only its burnt keys are used, and the rest is read again.
+const VERSION: u8 = 2;
+/// These bound both the writes held in memory and the work lost to an interruption.
+const SYNC_BYTES: usize = 4 << 20;
+const SYNC_ROWS: usize = 16_384;
 
 /// The widest are 42 kB each.
 const PAGE_SPENDS: usize = 1024;
 
-/// `Header`, under the empty key.
+/// The identity, and the `Header`.
 const HEADER: Table = Table(0);
-/// Key -> `Saved`.
-const SAVED: Table = Table(1);
 /// Keys whose burn proof was checked.
 const BURNT: Table = Table(2);
-/// First input key -> `Mark`, once the spends of all inputs are known to be saved.
-const MARKS: Table = Table(3);
-/// Source and index of an output -> first input key of the finished transaction that spent it.
-const SPENDERS: Table = Table(4);
 /// Sequence number -> a key that is worth reading ahead.
 const HINTS: Table = Table(5);
-/// Key -> the transaction of its saved settle.
-const SETTLED: Table = Table(6);
-/// Keys whose spends rest on settles. Those of releases before 0.5.0 rest on spends.
-const AFTER_SETTLES: Table = Table(7);
+/// Source and index of an output -> first input key of the finished transaction that spent it.
+const SPENDERS: Table = Table(9);
 
 /// A saved spend whose signature and sums were checked.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Saved {
     pub tx: TxId,
     /// Only at the transaction's first input.
@@ -72,8 +73,8 @@ pub(crate) enum Verdict {
     Tainted,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Mark {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Mark {
     Sound,
     /// Holds for one run only, so that every run finds and names the fault anew.
     Tainted {
@@ -84,15 +85,18 @@ enum Mark {
     },
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Header {
     run: u64,
     hints: u64,
+    settles: u64,
 }
 
 pub(crate) struct Cache {
     store: Box<dyn Store>,
     header: Header,
+    rows: RefCell<Rows>,
+    burnt: BTreeSet<OneTimeKey>,
     /// Not stored: the reads of an interrupted run may never have ended, so each run starts from the first.
     next_hint: u64,
     unsynced_bytes: usize,
@@ -112,15 +116,24 @@ fn is_empty(store: &dyn Store) -> Result<bool, StoreError> {
 
 impl Cache {
     pub fn open(mut store: Box<dyn Store>, network: NetworkId) -> Result<Cache, Error> {
-        let identity = [&[VERSION], &network.0.0[..]].concat();
+        let identity = |version: u8| [&[version], &network.0.0[..]].concat();
         match store.get(HEADER, b"identity")? {
-            Some(found) if found != identity => return Err(Error::ForeignCache),
-            Some(_) => {}
-            None if is_empty(&*store)? => store.put(HEADER, b"identity", identity),
-            None => return Err(Error::NotACache),
+            Some(found) if found == identity(VERSION) => {}
+            Some(found) if found != identity(1) => return Err(Error::ForeignCache),
+            None if !is_empty(&*store)? => return Err(Error::NotACache),
+            _ => store.put(HEADER, b"identity", identity(VERSION)),
         }
-        let header = store.load(HEADER, &[])?.unwrap_or(Header { run: 0, hints: 0 });
-        Ok(Cache { store, header, next_hint: 0, unsynced_bytes: 0 })
+        let header = store.load(HEADER, b"header")?.unwrap_or_default();
+        let burnt = store.range::<()>(BURNT, &[], usize::MAX)?;
+        let burnt = burnt.iter().map(|(key, ())| decode(BURNT, key)).collect::<Result<_, _>>()?;
+        Ok(Cache {
+            store,
+            header,
+            rows: RefCell::default(),
+            burnt,
+            next_hint: 0,
+            unsynced_bytes: 0,
+        })
     }
 
     pub fn begin_run(&mut self) {
@@ -129,7 +142,8 @@ impl Cache {
     }
 
     pub fn sync(&mut self) -> Result<(), StoreError> {
-        self.store.save(HEADER, &[], &self.header);
+        self.rows.get_mut().flush(&mut *self.store);
+        self.store.save(HEADER, b"header", &self.header);
         self.unsynced_bytes = 0;
         self.store.sync()
     }
@@ -140,41 +154,55 @@ impl Cache {
         key: &[u8],
         value: &impl BorshSerialize,
     ) -> Result<(), StoreError> {
-        let bytes = borsh::to_vec(value).expect("encoding into memory cannot fail");
+        let bytes = encode(value);
         self.unsynced_bytes += key.len() + bytes.len();
         self.store.put(table, key, bytes);
-        if self.unsynced_bytes >= SYNC_BYTES { self.sync() } else { Ok(()) }
+        self.sync_if_due()
+    }
+
+    fn sync_if_due(&mut self) -> Result<(), StoreError> {
+        let is_due =
+            self.unsynced_bytes >= SYNC_BYTES || self.rows.get_mut().changed() >= SYNC_ROWS;
+        if is_due { self.sync() } else { Ok(()) }
+    }
+
+    fn read<T>(&self, key: OneTimeKey, read: impl FnOnce(&Row) -> T) -> Result<T, StoreError> {
+        self.rows.borrow_mut().read(&*self.store, key, read)
+    }
+
+    fn change(&mut self, key: OneTimeKey, change: impl FnOnce(&mut Row)) -> Result<(), StoreError> {
+        change(self.rows.get_mut().change(&*self.store, key)?);
+        self.sync_if_due()
     }
 
     pub fn saved(&self, key: OneTimeKey) -> Result<Option<Saved>, StoreError> {
-        self.store.load(SAVED, &key.0.0)
+        self.read(key, |row| row.saved.clone())
     }
 
     pub fn has_saved(&self, key: OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.store.get(SAVED, &key.0.0)?.is_some())
+        self.read(key, |row| row.saved.is_some())
     }
 
-    pub fn put_saved(&mut self, key: OneTimeKey, saved: &Saved) -> Result<(), StoreError> {
-        self.put(SAVED, &key.0.0, saved)
+    pub fn put_saved(&mut self, key: OneTimeKey, saved: Saved) -> Result<(), StoreError> {
+        self.unsynced_bytes += borsh::object_length(&saved).unwrap_or(0);
+        self.change(key, |row| row.saved = Some(saved))
     }
 
-    /// Every saved spend, a page at a time in order of key.
+    /// Every saved spend as of the last sync, a page at a time in order of key.
     pub fn next_page(&self, cursor: &mut Cursor) -> Result<Option<Vec<Entry>>, StoreError> {
         let Cursor::At(from) = std::mem::replace(cursor, Cursor::End) else { return Ok(None) };
         let mut page = BTreeMap::new();
-        self.scan(SAVED, &from, |key: OneTimeKey, saved| {
+        self.scan(ROWS, &from, |key: OneTimeKey, Row { saved, mark, .. }| {
             if page.len() == PAGE_SPENDS {
                 *cursor = Cursor::At(key.0.0);
                 return false;
             }
-            page.insert(key, Entry { key, saved, verdict: None, spent: Vec::new() });
+            let verdict = mark.and_then(|mark| self.current(mark));
+            page.extend(saved.map(|saved| (key, Entry { key, saved, verdict, spent: Vec::new() })));
             true
         })?;
-        // Three scans in step cost a fraction of a look-up for each transaction and output.
+        // Two scans in step cost a fraction of a look-up for each output.
         let last = page.keys().next_back().copied();
-        self.scan(MARKS, &from, |lead, mark| {
-            page.get_mut(&lead).map(|entry| entry.verdict = self.current(mark)).is_some()
-        })?;
         let first = output_key(Source::Lead(OneTimeKey(PublicKey(from))), 0);
         self.scan(SPENDERS, &first, |(source, index): (Source, [u8; 4]), _: OneTimeKey| {
             let Source::Lead(lead) = source else { return false };
@@ -199,62 +227,51 @@ impl Cache {
         outcome.map(drop)
     }
 
-    pub fn is_burnt(&self, key: OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.store.get(BURNT, &key.0.0)?.is_some())
+    pub fn is_burnt(&self, key: OneTimeKey) -> bool {
+        self.burnt.contains(&key)
     }
 
     pub fn put_burnt(&mut self, key: OneTimeKey) -> Result<(), StoreError> {
+        self.burnt.insert(key);
         self.put(BURNT, &key.0.0, &())
     }
 
     pub fn settled(&self, key: OneTimeKey) -> Result<Option<TxId>, StoreError> {
-        self.store.load(SETTLED, &key.0.0)
+        self.read(key, |row| row.settled)
     }
 
+    /// The key must have no settle yet.
     pub fn put_settled(&mut self, key: OneTimeKey, tx: TxId) -> Result<(), StoreError> {
-        self.put(SETTLED, &key.0.0, &tx)
+        self.header.settles += 1;
+        self.change(key, |row| row.settled = Some(tx))
     }
 
     /// Whether a burn keeps the outputs of the key's transaction from being spent.
     pub fn blocks_children(&self, key: OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.is_burnt(key)? && self.settled(key)?.is_none())
+        Ok(self.is_burnt(key) && self.settled(key)?.is_none())
     }
 
     pub fn is_after_settles(&self, key: OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.store.get(AFTER_SETTLES, &key.0.0)?.is_some())
+        self.read(key, |row| row.is_after_settles)
     }
 
     pub fn put_after_settles(&mut self, key: OneTimeKey) -> Result<(), StoreError> {
-        self.put(AFTER_SETTLES, &key.0.0, &())
+        self.change(key, |row| row.is_after_settles = true)
     }
 
-    pub fn count_settled(&self) -> Result<u64, StoreError> {
-        let mut count = 0;
-        self.scan(SETTLED, &[], |_: OneTimeKey, _: TxId| {
-            count += 1;
-            true
-        })?;
-        Ok(count)
-    }
-
-    fn burnt(&self) -> Result<Vec<OneTimeKey>, StoreError> {
-        let mut burnt = Vec::new();
-        self.scan(BURNT, &[], |key: OneTimeKey, ()| {
-            burnt.push(key);
-            true
-        })?;
-        Ok(burnt)
+    pub fn count_settled(&self) -> u64 {
+        self.header.settles
     }
 
     pub fn burnt_unsettled(&self) -> Result<Vec<OneTimeKey>, StoreError> {
         let unsettled = |key| self.settled(key).map(|tx| tx.is_none().then_some(key)).transpose();
-        self.burnt()?.into_iter().filter_map(unsettled).collect()
+        self.burnt.iter().copied().filter_map(unsettled).collect()
     }
 
     /// The burnt keys that are settled, and whose spends are not here.
     pub fn settled_without_spend(&self) -> Result<Vec<(OneTimeKey, TxId)>, StoreError> {
         let mut found = Vec::new();
-        for key in self.burnt()? {
+        for &key in &self.burnt {
             if !self.has_saved(key)? {
                 found.extend(self.settled(key)?.map(|tx| (key, tx)));
             }
@@ -262,18 +279,13 @@ impl Cache {
         Ok(found)
     }
 
-    pub fn count_burnt(&self) -> Result<u64, StoreError> {
-        let mut count = 0;
-        self.scan(BURNT, &[], |_: OneTimeKey, ()| {
-            count += 1;
-            true
-        })?;
-        Ok(count)
+    pub fn count_burnt(&self) -> u64 {
+        self.burnt.len() as u64
     }
 
     /// `None` until the transaction with this first input is known to be finished, and is judged.
     pub fn verdict(&self, lead: OneTimeKey) -> Result<Option<Verdict>, StoreError> {
-        Ok(self.store.load(MARKS, &lead.0.0)?.and_then(|mark| self.current(mark)))
+        Ok(self.read(lead, |row| row.mark)?.and_then(|mark| self.current(mark)))
     }
 
     fn current(&self, mark: Mark) -> Option<Verdict> {
@@ -290,7 +302,7 @@ impl Cache {
             Verdict::Unverified => Mark::Unverified { run: self.header.run },
             Verdict::Tainted => Mark::Tainted { run: self.header.run },
         };
-        self.put(MARKS, &lead.0.0, &mark)
+        self.change(lead, |row| row.mark = Some(mark))
     }
 
     /// The first input of the finished transaction that spent an output.
@@ -341,5 +353,5 @@ impl Cache {
 
 /// Keeps the outputs of one transaction together and in order.
 fn output_key(source: Source, index: u32) -> Vec<u8> {
-    borsh::to_vec(&(source, index.to_be_bytes())).expect("encoding into memory cannot fail")
+    encode(&(source, index.to_be_bytes()))
 }

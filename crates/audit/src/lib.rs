@@ -26,6 +26,7 @@ mod listing;
 mod picture;
 mod reader;
 mod rest;
+mod rows;
 mod settles;
 mod sightings;
 mod stranded;

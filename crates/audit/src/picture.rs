@@ -183,7 +183,7 @@ fn describe(
         return Ok((lines, "#ffd0d0"));
     }
     for input in &transaction.inputs {
-        if cache.is_burnt(input.key)? {
+        if cache.is_burnt(input.key) {
             lines.push("an input was burnt later".to_owned());
             return Ok((lines, "#ffe9c0"));
         }

@@ -57,7 +57,7 @@ impl Walker {
             if let Some(unjudged) = &mut *self.unjudged.borrow_mut() {
                 unjudged.note(key, tx, transaction.is_some());
             }
-            self.cache_mut().put_saved(key, &Saved { tx, transaction })?;
+            self.cache_mut().put_saved(key, Saved { tx, transaction })?;
             self.count(|progress| progress.spends_read += 1);
         }
         Ok(())
@@ -136,7 +136,7 @@ impl Walker {
         let mut backoff = self.client.backoff();
         for _ in 0..PENDING_RETRIES {
             let is_pending = !self.cache().has_saved(key)? && self.refresh(key).await?;
-            let is_burnt = self.cache().is_burnt(key)?;
+            let is_burnt = self.cache().is_burnt(key);
             let named = if is_burnt { name().await? } else { None };
             if let Some(tx) = named.filter(|_| is_pending)
                 && let Some(marked) = self.marked(key, tx).await?

@@ -172,7 +172,7 @@ impl Walker {
                 news.extend((cache.settled(key)? != settles).then_some(reports));
             } else if (reports.iter().any(|(_, report)| report.mark != Mark::None)
                 && !cache.has_saved(key)?)
-                || (reports.iter().any(|(_, report)| report.is_burnt) && !cache.is_burnt(key)?)
+                || (reports.iter().any(|(_, report)| report.is_burnt) && !cache.is_burnt(key))
             {
                 news.push(reports);
             }

@@ -16,6 +16,7 @@ use crate::{
 impl Walker {
     /// Fills in the sums and counts of `audit`, from the transactions that have a verdict.
     pub(crate) async fn tally(&self, audit: &mut Audit) -> Result<(), StoreError> {
+        self.cache_mut().sync()?;
         let unfinished = self.count_finished(audit)?;
         self.count_unfinished(unfinished, audit).await?;
         audit.destroyed = audit.tickets;
@@ -25,8 +26,8 @@ impl Walker {
 
     fn count_finished(&self, audit: &mut Audit) -> Result<Unfinished, StoreError> {
         let (cache, mut unfinished) = (self.cache(), Unfinished::default());
-        audit.burnt_keys = cache.count_burnt()?;
-        audit.settles = cache.count_settled()?;
+        audit.burnt_keys = cache.count_burnt();
+        audit.settles = cache.count_settled();
         self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, &mut unfinished, audit)?;
         let mut cursor = Cursor::START;
         while let Some(page) = cache.next_page(&mut cursor)? {
@@ -89,7 +90,7 @@ impl Walker {
             if !is_whole && (is_saved || self.is_unverified(position_of(&output.key.address()))) {
                 add(&mut audit.unverified_value, output.amount);
             // A burnt parent cannot undo a spend that was saved before.
-            } else if cache.is_burnt(output.key)? || (is_parent_burnt == Some(true) && !is_saved) {
+            } else if cache.is_burnt(output.key) || (is_parent_burnt == Some(true) && !is_saved) {
                 add(&mut audit.burnt, output.amount);
             } else if let Some(saved) = saved {
                 add(unfinished.values.entry(saved.tx).or_default(), output.amount);

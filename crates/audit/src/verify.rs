@@ -161,7 +161,7 @@ impl Walker {
         if verdict.is_some() && cache.has_saved(coin.key)? {
             return Ok(Standing::Spent);
         }
-        if parents.iter().try_fold(cache.is_burnt(coin.key)?, |any, key| {
+        if parents.iter().try_fold(cache.is_burnt(coin.key), |any, key| {
             cache.blocks_children(*key).map(|it| any || it)
         })? {
             return Ok(Standing::Burnt);

@@ -7,6 +7,7 @@ use thistle_crypto::hash;
 use thistle_money::*;
 use thistle_overlay::Position;
 use thistle_protocol::{Reply, Request, Time};
+use thistle_store::{Store, Table};
 
 use crate::script::{COIN, Script, saved, scanned};
 
@@ -406,4 +407,14 @@ fn a_long_stretch_of_checking_does_not_time_out_the_read_of_a_late_parent() {
     let audit = script.audit();
     assert!(audit.is_sound(), "{audit}");
     assert_eq!((audit.transactions, audit.this_run.transactions_checked), (6_000, 6_000));
+}
+
+#[test]
+fn a_cache_of_version_1_is_taken_over() {
+    let mut script = Script::new(2);
+    script.chain(&script.coins[0], 3);
+    script.cache.put(Table(0), b"identity", [&[1], &script.network.0.0[..]].concat());
+    script.cache.put(Table(0), &[], vec![0; 16]);
+    assert_eq!(script.audit().this_run.spends_read, 3);
+    assert_eq!(script.audit().this_run.spends_read, 0);
 }

@@ -1,11 +1,17 @@
 //! What a network of 40,000 members costs, in requests and in round trips.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    slice::from_ref,
+    time::Duration,
+};
 
-use thistle_audit::{AuditVerdict, Health};
-use thistle_protocol::{Reply, Time};
+use thistle_audit::{AuditVerdict, Health, Round};
+use thistle_money::{Lock, Spend};
+use thistle_protocol::{Held, Record, Reply, Time, position_of};
 
-use crate::script::{ROUND_TRIP, Script};
+use crate::script::{ROUND_TRIP, Script, saved};
 
 const NODES: usize = 40_000;
 
@@ -38,25 +44,51 @@ fn health_names_every_silent_member_when_a_fifth_are_lost() {
     assert!(trips < 400);
 }
 
+/// Spends and settles of `count` payments, as they would come in 10 s at the full load.
+fn payments(script: &Script, count: usize) -> Vec<Record> {
+    let settle = |spend: &Spend| {
+        let lock = Lock { key: spend.key, tx: spend.signed().unwrap().tx };
+        Record { held: Held::Settle { key: lock.key, is_marked: true }, ..Record::of_settle(lock) }
+    };
+    let spends = script.coins[..count].iter().flat_map(|coin| script.sign(from_ref(coin), 2).0);
+    spends.flat_map(|spend| [saved(&spend), settle(&spend)]).collect()
+}
+
 #[test]
-fn a_round_of_following_takes_one_request_for_each_member() {
-    let (mut script, rounds) = (Script::of(NODES, 1), Rc::new(RefCell::new(Vec::new())));
-    let (seen, asked) = (Rc::clone(&rounds), Rc::new(RefCell::new(0)));
+fn a_round_of_the_full_load_takes_under_two_requests_for_each_member() {
+    const PAYMENTS: usize = 60_000;
+    let mut script = Script::of(NODES, PAYMENTS as u32);
+    let (mut coming, roster) = (payments(&script, PAYMENTS), script.roster.clone());
+    let (records, logs) = (Rc::clone(&script.records), Rc::clone(&script.logs));
+    let asked = Rc::new(Cell::new(0));
     let counted = Rc::clone(&asked);
     script.lie = Box::new(move |_, _, reply| {
-        *counted.borrow_mut() += 1;
+        counted.update(|count| count + 1);
         Some(reply)
     });
-    let audit = script.run(Duration::MAX, async move |walker| {
-        let note =
-            |round: &thistle_audit::Round| seen.borrow_mut().push((round.clone(), asked.take()));
-        walker.follow(note, || !seen.borrow().is_empty()).await
+    let outcome = script.run(Duration::MAX, async move |walker| {
+        let rounds = RefCell::new(Vec::new());
+        let on_round = |round: &Round| {
+            rounds.borrow_mut().push((round.clone(), asked.take()));
+            for record in coming.drain(..) {
+                for member in roster.group(position_of(&record.address())).members() {
+                    logs.borrow_mut().entry(member.position).or_default().push(record.address());
+                }
+                records.borrow_mut().insert(record.address(), record);
+            }
+        };
+        (walker.follow(on_round, || rounds.borrow().len() == 2).await.unwrap(), rounds.take())
     });
-    assert!(audit.unwrap().unwrap().is_sound());
-    let [first, (second, requests)] = &rounds.take()[..] else {
-        panic!("there were not two rounds")
+    let (audit, rounds) = outcome.unwrap();
+    println!("{rounds:?}");
+    assert!(audit.is_sound() && audit.settles == PAYMENTS as u64, "{audit}");
+    let [(first, _), (busy, requests), (idle, idle_requests)] = &rounds[..] else {
+        panic!("there were not three rounds")
     };
-    println!("{first:?}, and then {second:?} in {requests} requests");
-    assert_eq!((second.verdict, second.zones_listed, *requests), (AuditVerdict::Sound, 0, NODES));
-    assert!(first.0.took_ms < 30_000 && second.took_ms < 3000);
+    assert_eq!(
+        (busy.verdict, busy.this_run.transactions_checked),
+        (AuditVerdict::Sound, PAYMENTS as u64)
+    );
+    assert_eq!((busy.zones_listed, idle.this_run.single_reads, *idle_requests), (0, 0, NODES));
+    assert!(*requests < 2 * NODES && first.took_ms < 15_000 && busy.took_ms < 5000);
 }

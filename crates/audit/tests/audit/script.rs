@@ -35,6 +35,8 @@ pub struct Script {
     pub network: NetworkId,
     pub roster: Roster,
     pub records: Rc<RefCell<BTreeMap<Address, Record>>>,
+    /// Where each member's records have changed, in order.
+    pub logs: Rc<RefCell<BTreeMap<Position, Vec<Address>>>>,
     pub cache: MemoryStore,
     pub lie: Lie,
     /// Whole spends sent in replies so far.
@@ -73,6 +75,7 @@ impl Script {
             network: tree.genesis().id(),
             roster: Roster::new(rules.quorum, seats),
             records: Rc::default(),
+            logs: Rc::default(),
             cache: MemoryStore::new(),
             lie: Box::new(|_, _, reply| Some(reply)),
             spends_sent: 0,
@@ -250,12 +253,20 @@ impl Script {
             Request::News(after) => {
                 let groups = seat.groups_around(self.roster.live(), self.roster.quorum());
                 let own = groups.into_iter().filter(|(_, members)| members.contains(&seat));
+                let (logs, held) = (self.logs.borrow(), self.records.borrow());
+                let log = logs.get(&seat.position).map_or(&[][..], |log| log);
+                let since = |after: Cursor| {
+                    log[after.entries as usize..]
+                        .iter()
+                        .map(|it| scanned(&held[it], false))
+                        .collect()
+                };
                 let news = News {
                     level: Level::SECOND,
                     sealed: own.map(|(cell, _)| cell).collect(),
-                    records: after.map(|_| Vec::new()),
+                    records: after.map(since),
                     copied: Vec::new(),
-                    end: Cursor { log: 1, entries: 0 },
+                    end: Cursor { log: 1, entries: log.len() as u64 },
                     has_more: false,
                 };
                 (GroupId::NONE, Reply::News(news.into()))
