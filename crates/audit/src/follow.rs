@@ -34,8 +34,9 @@ const LONGEST_TURN: Duration = Duration::from_secs(5);
 /// Agreed records that are fetched together, and how many such batches are under way.
 const BATCH: usize = 256;
 const BATCHES_AT_ONCE: usize = 128;
-/// The last round is repeated this often while it leaves cells unverified.
-const LAST_ROUNDS: usize = 3;
+/// The last round is repeated while it leaves cells unverified: so often in all, and so often with nothing new.
+const LAST_ROUNDS: usize = 20;
+const IDLE_LAST_ROUNDS: usize = 3;
 
 /// How a following audit stands after one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -112,13 +113,16 @@ impl Walker {
             retries: RefCell::default(),
         };
         let rounds = async {
-            let (mut census, mut last_rounds) = (Census::new(&self.client), 0);
+            let (mut census, mut last_rounds, mut idle) = (Census::new(&self.client), 0, 0);
             loop {
                 let (start, is_last) = (self.client.now(), is_ending());
+                let spends_before = self.progress().spends_read;
                 let round = follower.round(&mut census, is_last).await?;
                 on_round(&round);
                 last_rounds += usize::from(is_last);
-                if is_last && (round.unverified.is_empty() || last_rounds == LAST_ROUNDS) {
+                idle += usize::from(is_last && round.this_run.spends_read == spends_before);
+                let is_out_of_tries = last_rounds == LAST_ROUNDS || idle == IDLE_LAST_ROUNDS;
+                if is_last && (round.unverified.is_empty() || is_out_of_tries) {
                     return self.conclude().await;
                 } else if !is_ending() {
                     let paced = Duration::from_secs(round.members as u64) / MEMBERS_PER_S;
