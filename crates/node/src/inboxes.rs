@@ -2,10 +2,11 @@
 //! Passes, and clearances of plain inboxes, have been checked by now.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use thistle_crypto::puzzle;
 use thistle_money::{Address, Hint, Note};
-use thistle_overlay::GroupId;
+use thistle_overlay::{Group, GroupId};
 use thistle_protocol::inbox::{
     Clearance, Countersignature, NoteId, Pass, hint_toll_subject, toll_subject,
 };
@@ -19,11 +20,44 @@ use crate::{Result, places, toll};
 /// The places of all watchers, which subnets [share](places). A watch takes two.
 const MAX_PLACES: usize = 128 * 1024;
 const MAX_WATCHERS_PER_INBOX: usize = 16;
+/// An inbox is busy while it takes over so many notes in each period: 1,000 a second.
+const BUSY_NOTES: u32 = 250;
+const BUSY_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Inboxes {
     watchers: BTreeMap<Address, Vec<(Asker, Time)>>,
     places: usize,
+    traffic: Traffic,
+}
+
+/// The notes that each watched inbox has taken in this period, and in the last.
+#[derive(Default)]
+struct Traffic {
+    period_ends: Time,
+    notes: [BTreeMap<Address, u32>; 2],
+}
+
+impl Traffic {
+    /// Counts a note, and says whether its inbox was busy in the last period. One burst does not make it so.
+    fn is_busy(&mut self, now: Time, inbox: &Address) -> bool {
+        if now >= self.period_ends {
+            let is_next = now < self.period_ends + BUSY_PERIOD;
+            let last = is_next.then(|| std::mem::take(&mut self.notes[0]));
+            self.notes = [BTreeMap::new(), last.unwrap_or_default()];
+            self.period_ends = now + BUSY_PERIOD;
+        }
+        *self.notes[0].entry(*inbox).or_default() += 1;
+        self.notes[1].get(inbox).is_some_and(|notes| *notes > BUSY_NOTES)
+    }
+}
+
+/// Whether this member is among the `f+1` that push the note. All of a busy inbox's would use up its watcher's share.
+fn is_pusher(shared: &Shared, group: &Group, id: NoteId) -> bool {
+    let size = group.members().len();
+    let first = usize::from(u16::from_le_bytes([id.0[14], id.0[15]]));
+    let place = group.index_of(&shared.key);
+    place.is_none_or(|place| (first + place) % size < shared.network.quorum().witnesses())
 }
 
 impl Inboxes {
@@ -52,11 +86,17 @@ impl Inboxes {
 
     /// A push promises nothing, so it does not wait for the sync. A watcher that has had its share of bytes
     /// is only told that there is more to list.
-    pub fn push(&self, shared: &mut Shared, inbox: &Address, id: NoteId) -> Result {
+    pub fn push(&mut self, shared: &mut Shared, inbox: &Address, id: NoteId) -> Result {
         if self.watchers.contains_key(inbox)
             && let Some(note) = shared.records.note(inbox, id)?
         {
-            let group = shared.sealed_group(inbox).map_or(GroupId::NONE, |group| group.id());
+            let group = shared.sealed_group(inbox);
+            if self.traffic.is_busy(shared.now, inbox)
+                && group.as_ref().is_some_and(|group| !is_pusher(shared, group, id))
+            {
+                return Ok(());
+            }
+            let group = group.map_or(GroupId::NONE, |group| group.id());
             let more = Reply::NoteIds { ids: Vec::new(), more: true, notes: Vec::new() };
             self.tell(shared, inbox, group, Reply::Notes(vec![*note]), Some(more));
         }

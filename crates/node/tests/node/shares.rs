@@ -13,8 +13,8 @@ use thistle_protocol::limits::{BASE_WORK, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::{Message, Reply, Request, SpendState};
 use thistle_world::{Envelope, Id, Purse, Verdict};
 
-use crate::Scene;
 use crate::inboxes::note;
+use crate::{SOON, Scene};
 
 fn sum(scene: &mut Scene, measure: impl Fn(&Envelope) -> usize + 'static) -> Rc<Cell<usize>> {
     let total = Rc::new(Cell::new(0));
@@ -266,4 +266,37 @@ fn a_write_brings_no_more_places_for_certificates_than_a_spend_can_have_parents(
         panic!("it is no write")
     };
     assert_eq!(parents.len(), thistle_money::MAX_INPUTS, "it swells in the backlog");
+}
+
+#[test]
+fn a_busy_inboxs_watcher_gets_every_note_pushed_by_three_members_within_its_share() {
+    let mut scene = Scene::new(7);
+    let (shop, nodes) = (scene.client, scene.world.nodes());
+    let (pass, payer) = (pass(&scene, shop), scene.world.add_client());
+    for node in &nodes {
+        scene.world.send(shop, *node, Message::request(0, GroupId::NONE, watch(pass)));
+    }
+    scene.world.run_for(SOON);
+    let pushes = Rc::new([const { Cell::new(0) }; 6000]);
+    let counts = Rc::clone(&pushes);
+    sum(&mut scene, move |it| {
+        if let Message::Reply { body: Reply::Notes(notes), .. } = &it.message {
+            let number = u32::from_le_bytes(*notes[0].0.first_chunk().unwrap());
+            counts[number as usize].update(|count| count + 1);
+        }
+        0
+    });
+    for number in 0..pushes.len() as u32 {
+        let (inbox, note) = (Address::of(&pass.inbox), Box::new(note(number)));
+        let nonce = puzzle::solve(&toll_subject(&inbox, NoteId::of(&note)), 4 * BASE_WORK);
+        let post =
+            Message::request(number.into(), GroupId::NONE, Request::Post { inbox, note, nonce });
+        nodes.iter().for_each(|node| scene.world.send(payer, *node, post.clone()));
+        if number % 6 == 0 {
+            scene.world.run_for(Duration::from_millis(1));
+        }
+    }
+    scene.world.run_for(SOON);
+    assert!(pushes[..500].iter().all(|it| it.get() == 7), "a burst is pushed by fewer");
+    assert!(pushes[3000..].iter().all(|it| it.get() == 3), "{:?}", &pushes[3000..]);
 }
