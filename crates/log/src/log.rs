@@ -69,6 +69,8 @@ pub(crate) struct Shared {
     pub is_leading: Cell<bool>,
     /// Wakes the loops of the run.
     pub changed: Notify,
+    /// Notified when this copy's turn has had a head decided, and when it ends.
+    pub led: Notify,
     end: OnceCell<Error>,
 }
 
@@ -138,6 +140,7 @@ impl Log {
             has_turn,
             is_leading,
             changed,
+            led: Notify::new(),
             end,
         }))
     }

@@ -57,6 +57,7 @@ impl Run<'_> {
     pub async fn read_once(&self) -> Result<Reading, Error> {
         let asked_at = self.folded();
         let head = self.peek(!self.shared.has_turn.get()).await?;
+        self.await_own_pages(&head).await;
         let Some(open) = self.catch_up(&head, asked_at).await? else {
             return Ok(Reading::default());
         };
@@ -65,6 +66,20 @@ impl Run<'_> {
         let is_unclear = head.decided < head.tail.end() && !self.shared.has_turn.get();
         let mut reading = Reading { is_ahead: is_unclear && open.is_empty(), open };
         Box::pin(self.follow_open_move(&mut reading)).await.map(|()| reading)
+    }
+
+    /// A busy leader sees its heads before it hears that they are decided. It would fetch the pages that it has just stored.
+    async fn await_own_pages(&self, head: &Head) {
+        let is_behind =
+            || self.shared.is_leading.get() && self.folded().entries < head.tail.start.entries;
+        let folded = async {
+            while is_behind() {
+                self.shared.led.notified().await;
+            }
+        };
+        if is_behind() {
+            self.client().timeout(self.homes.timeout(), folded).await;
+        }
     }
 
     /// `peeks` counts this one until its peek has ended.

@@ -321,6 +321,7 @@ impl<'a> Term<'a> {
         run.is_streaming.set(index + 1 < self.flights.len());
         run.fold(*first, entries.drain(..(end - *first) as usize))?;
         *first = *end;
+        run.shared.led.notify_all();
         if *stage != Stage::Starting {
             run.turns.borrow_mut().stop_waiting();
         }
@@ -336,6 +337,7 @@ impl Drop for Term<'_> {
         let shared = self.run.shared;
         shared.has_turn.set(false);
         shared.is_leading.set(false);
+        shared.led.notify_all();
         shared.wants_backup.set(false);
         shared.finishes.answer(&Ok(()));
         self.flights.iter().for_each(|flight| shared.confirms.add(&flight.confirms));

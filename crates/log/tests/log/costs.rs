@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures_util::future::join;
 use thistle_log::Reading;
-use thistle_protocol::{Message, Refusal, Reply};
+use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_world::{Plan, Verdict, World};
 
 use crate::stage::{Copy, count, entry, longest, millis, set_round_trip, world};
@@ -289,4 +289,27 @@ fn a_page_is_linked_by_the_next_entrys_head_or_else_at_the_end() {
     let pages = count(world, |sent| sent.home.is_none());
     copy.confirm(world).unwrap();
     assert_eq!(pages.get(), 0, "a page was stored twice");
+}
+
+#[test]
+fn a_busy_leaders_readings_fetch_none_of_its_own_pages() {
+    let (world, copy) = &mut far_world();
+    copy.append(world, entry(0, 100));
+    let fetches = count(world, |it| it.home.is_none() && matches!(it.request, Request::Peek(_)));
+    let client = world.client(copy.id);
+    copy.timed(world, async move |log| {
+        let write = async {
+            for number in 1..1000 {
+                log.append(entry(number, 1000)).unwrap();
+                client.sleep(millis(1)).await;
+            }
+        };
+        let read = async {
+            for _ in 0..10 {
+                log.read().await.unwrap();
+            }
+        };
+        join(write, read).await
+    });
+    assert_eq!(fetches.get(), 0);
 }
