@@ -34,6 +34,11 @@ impl Usage {
         Self::read(&format!("/proc/{process}"))
     }
 
+    /// The time of its first thread alone.
+    pub fn of_first_thread(process: u32) -> Self {
+        Self::read(&format!("/proc/{process}/task/{process}"))
+    }
+
     fn read(folder: &str) -> Self {
         let read = |file: &str| fs::read_to_string(format!("{folder}/{file}")).unwrap_or_default();
         let number = |text: &str| text.parse::<u64>().ok();

@@ -37,7 +37,13 @@ enum Command {
     /// Fill the nodes, destroy one under load, and time the return to full replication.
     Repair(thistle_bench::repair::Args),
     /// Pay one shop's invoices at a fixed rate, with every step through the wallet's HTTP API.
-    Shop(thistle_bench::shop::Args),
+    Shop {
+        #[command(flatten)]
+        args: thistle_bench::shop::Args,
+        /// Run the nodes at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
+        #[arg(long = "site", value_name = "SITES", value_parser = run::addresses)]
+        sites: Vec<run::Addresses>,
+    },
     /// Time payments through a gateway and by UDP, and hold thousands of wallets on that gateway.
     Gateway(thistle_bench::gateway::Args),
     /// Pass many seats through a small fleet, and compare the last with the first.
@@ -100,7 +106,9 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Run(args) => print(run::run(&args)?),
         Command::Saturate(args) => print(thistle_bench::saturate::run(&args)?),
         Command::Repair(args) => print(thistle_bench::repair::run(&args)?),
-        Command::Shop(args) => print(thistle_bench::shop::run(&args)?),
+        Command::Shop { args, sites } => {
+            print(thistle_bench::shop::run(&args, sites.concat(), site::token())?)
+        }
         Command::Gateway(args) => print(thistle_bench::gateway::run(&args)?),
         Command::Turnover(args) => print(thistle_bench::turnover::run(&args)?),
         Command::Check { history } => print(

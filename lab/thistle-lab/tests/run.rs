@@ -394,6 +394,16 @@ fn await_line(log: &mut impl BufRead, words: &str) {
 }
 
 #[test]
+fn a_shop_with_only_its_view_key_is_paid_through_nodes_at_a_site() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = Site::start(21, folder.path());
+    let options = format!("--rate 10 --seconds 3 --nodes 7 --watch-only --site {}", site.address);
+    let report = report(&lab(&format!("shop {options}"), b""));
+    assert_eq!(report["payments_offered"], 30);
+    assert!(report["paid_ms"].is_object() && report["violations"] == 0, "{report}");
+}
+
+#[test]
 fn nodes_and_wallets_run_at_sites_that_know_the_token() {
     let folder = tempfile::tempdir().unwrap();
     let mut sites = [1, 2, 3, 4].map(|number| Site::start(number, folder.path()));

@@ -30,6 +30,11 @@ impl Server {
     pub fn usage(&self) -> Usage {
         Usage::of(self.process.0.id())
     }
+
+    /// That of the thread which keeps the wallet.
+    pub fn serial_usage(&self) -> Usage {
+        Usage::of_first_thread(self.process.0.id())
+    }
 }
 
 struct Process(Child);

@@ -30,6 +30,8 @@ pub struct Load {
     pub other_payees: Vec<String>,
     /// What the shop has been paid, by the payers' answers.
     pub takings: AtomicU64,
+    /// New invoices whose status was `unknown`. They are paid all the same.
+    pub unknown: AtomicU64,
 }
 
 pub fn price(number: u32) -> u64 {
@@ -71,7 +73,11 @@ impl Load {
         if self.other_payees.is_empty() {
             let terms = json!({ "reference": id, "amount": amount });
             let mut invoice = self.shop.call("/v1/invoices", Some(terms)).await?;
-            ensure!(invoice["status"] == "open", "a new invoice is {invoice}");
+            if invoice["status"] == "unknown" {
+                self.unknown.fetch_add(1, Ordering::Relaxed);
+            } else {
+                ensure!(invoice["status"] == "open", "a new invoice is {invoice}");
+            }
             payment["to"] = invoice["uri"].take();
         } else {
             let other = &self.other_payees[number as usize % self.other_payees.len()];

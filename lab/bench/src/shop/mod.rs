@@ -3,12 +3,14 @@
 mod caller;
 mod load;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::value_parser;
 use futures_util::future::try_join_all;
 use rayon::prelude::*;
@@ -47,6 +49,9 @@ pub struct Args {
     /// Make no invoices, and send 9 payments in 10 to this many offline wallets.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
     payees: u32,
+    /// Serve the shop from its view key. A second server has the seed, and clears the notes.
+    #[arg(long)]
+    watch_only: bool,
     /// Milliseconds added to every round trip among nodes and wallets.
     #[arg(long, default_value_t = 0)]
     rtt_ms: u16,
@@ -61,8 +66,9 @@ pub struct Args {
 /// What `shop` prints. Waits run from when a payment was due.
 #[derive(Debug, Serialize)]
 pub struct Report {
-    /// Sends that failed, payments that the shop did not show exactly once, and wrong balances.
+    /// Sends that failed, payments that the shop did not show exactly once, wrong balances, and unknown invoices.
     pub violations: u64,
+    unknown_invoices: u64,
     payments_offered: u32,
     /// From the start until the last was answered.
     sent_per_s: f64,
@@ -76,6 +82,10 @@ pub struct Report {
     final_ms: Option<Percentiles>,
     /// The median and the 99th percentile of that, for each tenth of the run.
     final_ms_by_tenth: Vec<[f64; 2]>,
+    /// From when the payer had the bill until that event.
+    paid_ms: Option<Percentiles>,
+    /// The CPU time of the one thread that keeps the shop's wallet.
+    serial_us_per_payment: f64,
     shop: Cost,
     payers: Cost,
     nodes: Cost,
@@ -87,19 +97,26 @@ struct Cost {
     rss_mib_max: f64,
 }
 
-/// Runs the benchmark.
-pub fn run(args: &Args) -> Result<Report> {
+/// Runs the benchmark. The nodes are at the `sites` that share the `token`, or here if there is none.
+pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report> {
     raise_limit((u64::from(args.payers) + 2) * u64::from(args.connections) + 1024)?;
     let round_trip = Duration::from_millis(args.rtt_ms.into());
     let plan = Plan::new(args.nodes, vec![genesis_output(0)]);
-    let fleet = Fleet::start(Plan { round_trip, has_outsiders: true, ..plan })?;
+    let fleet = Fleet::start(Plan { round_trip, has_outsiders: true, sites, token, ..plan })?;
     let program = args.program.clone().unwrap_or(fleet.program().with_file_name("thistle"));
     let scratch = tempfile::tempdir()?;
     let network_file = scratch.path().join("network.toml");
     std::fs::write(&network_file, fleet.current_network().to_toml())?;
     let create =
         |it: u8| Folder::create(&program, scratch.path().join(it.to_string()), &network_file);
-    let folders = (0..=args.payers).map(create).collect::<Result<Vec<_>>>()?;
+    let mut folders = (0..=args.payers).map(create).collect::<Result<Vec<_>>>()?;
+    let mut _keeper = None;
+    if args.watch_only {
+        let (key, path) = (folders[0].run(&["view-key"])?, scratch.path().join("watcher"));
+        let key = key["view_key"].as_str().context("`view-key` gave none")?;
+        let watcher = Folder::make(&program, path, &network_file, "watch", key)?;
+        _keeper = Some(std::mem::replace(&mut folders[0], watcher).serve(fleet.program())?);
+    }
     let payers = Vec::from_iter(folders[1..].iter().map(|it| it.address));
     Bank::open(&fleet, 0)?.pay(&payers, PAYER_BALANCE)?;
     let servers = folders.iter().map(|it| it.serve(fleet.program())).collect::<Result<Vec<_>>>()?;
@@ -119,14 +136,16 @@ pub fn run(args: &Args) -> Result<Report> {
         shop_address: folders[0].address.to_string(),
         payers: payers.iter().map(caller).collect(),
         takings: 0.into(),
+        unknown: 0.into(),
     });
     let usage = || {
         let payers = payers.iter().fold(Usage::default(), |sum, it| sum.plus(&it.usage()));
-        anyhow::Ok([shop.usage(), payers, fleet.usage()?])
+        anyhow::Ok([shop.usage(), payers, fleet.usage()?, shop.serial_usage()])
     };
     let before = usage()?;
+    let threads = (args.rate / 1500).clamp(2, 6) as usize;
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let ((billed, sent), paid, incomplete) = runtime.block_on(async {
         let ask = |(at, it)| tokio::spawn(Arc::clone(&load).ask_balances(caller(it), at == 0));
         tokio::try_join!(
@@ -153,12 +172,16 @@ pub fn run(args: &Args) -> Result<Report> {
         Percentiles::of(times.map(|(number, at)| *at - load.due(*number)).collect())
     };
     let length = sent.iter().map(|(_, at)| *at - load.start).max().unwrap_or(Duration::MAX);
-    let [shop, payers, nodes] = [0, 1, 2].map(|at| Cost {
+    let [shop, payers, nodes, serial] = [0, 1, 2, 3].map(|at| Cost {
         cpu_us_per_payment: (after[at].since(&before[at]).cpu / load.count).as_micros() as f64,
         rss_mib_max: after[at].rss_mib_max,
     });
+    let billed_at = HashMap::<u32, Instant>::from_iter(billed.iter().copied());
+    let since_billed = paid.iter().filter_map(|(number, at)| Some(*at - *billed_at.get(number)?));
+    let unknown_invoices = load.unknown.load(Ordering::Relaxed);
     Ok(Report {
-        violations: (missing + paid.len() - shown + wrong) as u64,
+        violations: (missing + paid.len() - shown + wrong) as u64 + unknown_invoices,
+        unknown_invoices,
         payments_offered: load.count,
         sent_per_s: rounded(sent.len() as f64 / length.as_secs_f64()),
         incomplete_balances: incomplete.into_iter().sum::<Result<u32>>()?,
@@ -168,6 +191,8 @@ pub fn run(args: &Args) -> Result<Report> {
         final_ms_by_tenth: (0..PARTS)
             .filter_map(|part| waits(&paid, Some(part)).map(|it| [it.p50.round(), it.p99.round()]))
             .collect(),
+        paid_ms: Percentiles::of(since_billed.collect()),
+        serial_us_per_payment: serial.cpu_us_per_payment,
         shop,
         payers,
         nodes,

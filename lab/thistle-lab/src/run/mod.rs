@@ -155,9 +155,9 @@ impl Args {
 }
 
 /// Clap would take a bare `Vec` to mean that the option repeats.
-type Addresses = Vec<SocketAddr>;
+pub type Addresses = Vec<SocketAddr>;
 
-fn addresses(text: &str) -> Result<Addresses> {
+pub fn addresses(text: &str) -> Result<Addresses> {
     let list = match text.strip_prefix('@') {
         Some(path) => {
             std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?
