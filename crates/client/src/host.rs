@@ -9,6 +9,7 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Time, stalls};
 
 use crate::accuse::Evidence;
+use crate::deputies::{Deputies, Duty, Staff};
 use crate::executor::Executor;
 use crate::helpers::{Helpers, Job};
 use crate::links::Links;
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub identity: PublicKey,
     pub executor: Rc<Executor>,
     pub helpers: Helpers,
+    pub deputies: Deputies,
     pub inbox_sizes: RefCell<InboxSizes>,
     pub links: RefCell<Links>,
     pub random: RefCell<ChaCha20Rng>,
@@ -71,6 +73,7 @@ impl Host {
             identity,
             executor: Rc::new(Executor::new(now)),
             helpers: Helpers::default(),
+            deputies: Deputies::default(),
             inbox_sizes: RefCell::default(),
             links: RefCell::new(Links::new(ChaCha8Rng::from_rng(&mut random))),
             random: RefCell::new(random),
@@ -115,6 +118,13 @@ impl Host {
     /// Lets a busy host give its [computations](Client::compute) to `hand_over`. It needs a waker too.
     pub fn set_helpers(&self, hand_over: fn(Job)) {
         self.client.shared.helpers.hand_over.get_or_init(|| hand_over);
+    }
+
+    /// Lets this host [delegate](Client::delegate) to up to `count` others while it is busy. `hire` sees that a
+    /// new one serves the duty, or drops it.
+    pub fn set_deputies(&self, count: usize, hire: impl FnMut(Duty) + 'static) {
+        let staff = Staff::new(&self.client, count, Box::new(hire));
+        self.client.shared.deputies.staff.replace(Some(staff));
     }
 
     /// The lowest level that some group serves, if a request has found since the last call that it has
@@ -187,6 +197,7 @@ impl Machine for Host {
 impl Drop for Host {
     fn drop(&mut self) {
         self.client.shared.executor.drop_tasks();
+        drop(self.client.shared.deputies.staff.take());
         drop(self.client.shared.observers.take());
     }
 }

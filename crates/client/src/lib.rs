@@ -16,6 +16,7 @@ mod atlas;
 mod certifier;
 mod client;
 mod date;
+mod deputies;
 mod error;
 mod exchange;
 mod executor;
@@ -48,6 +49,7 @@ mod window;
 mod write;
 
 pub use client::{Backoff, Client};
+pub use deputies::Duty;
 pub use error::Error;
 pub use executor::{Sleep, Task, yield_now};
 pub use helpers::Job;

@@ -3,15 +3,66 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::Future;
-use std::rc::Rc;
+use std::pin::Pin;
+use std::rc::{Rc, Weak};
+use std::task::{Context, Poll, Waker};
 
 use futures_channel::oneshot;
-use futures_util::FutureExt;
 
 /// Wakes every task that waits for some state to change. Clones share their waiters.
 #[derive(Clone, Default)]
 pub struct Notify {
-    waiters: Rc<RefCell<Vec<oneshot::Sender<()>>>>,
+    waiters: Rc<RefCell<Waiters>>,
+}
+
+#[derive(Default)]
+struct Waiters {
+    /// By their numbers, in ascending order. One that has gone stays as `None` until the next sweep.
+    list: Vec<(u64, Option<Waker>)>,
+    gone: usize,
+    next: u64,
+}
+
+impl Waiters {
+    /// `None` once it has been notified.
+    fn find(&mut self, number: u64) -> Option<&mut Option<Waker>> {
+        let index = self.list.binary_search_by_key(&number, |(number, _)| *number).ok()?;
+        Some(&mut self.list[index].1)
+    }
+}
+
+/// A [`Notify`] that has gone ends its waiters.
+impl Drop for Waiters {
+    fn drop(&mut self) {
+        self.list.drain(..).filter_map(|(_, waker)| waker).for_each(Waker::wake);
+    }
+}
+
+struct Notified(Weak<RefCell<Waiters>>, u64);
+
+impl Future for Notified {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        let Some(waiters) = self.0.upgrade() else { return Poll::Ready(()) };
+        let mut waiters = waiters.borrow_mut();
+        let Some(Some(waker)) = waiters.find(self.1) else { return Poll::Ready(()) };
+        waker.clone_from(context.waker());
+        Poll::Pending
+    }
+}
+
+impl Drop for Notified {
+    fn drop(&mut self) {
+        let Some(waiters) = self.0.upgrade() else { return };
+        let mut waiters = waiters.borrow_mut();
+        let waker = waiters.find(self.1).and_then(Option::take);
+        waiters.gone += usize::from(waker.is_some());
+        if waiters.gone * 2 > waiters.list.len() {
+            waiters.list.retain(|(_, waker)| waker.is_some());
+            waiters.gone = 0;
+        }
+    }
 }
 
 impl Notify {
@@ -22,22 +73,17 @@ impl Notify {
 
     /// Ends at the first [`notify_all`](Self::notify_all) after this call, awaited yet or not.
     pub fn notified(&self) -> impl Future<Output = ()> + Unpin + use<> {
-        let (sender, receiver) = oneshot::channel();
-        let mut waiters = self.waiters.borrow_mut();
-        if waiters.len() == waiters.capacity() {
-            waiters.retain(|waiter| !waiter.is_canceled());
-            // Doubling what is left keeps the sweeps rare.
-            let left = waiters.len();
-            waiters.reserve(left);
-        }
-        waiters.push(sender);
-        receiver.map(drop)
+        let waiters = &mut *self.waiters.borrow_mut();
+        waiters.next += 1;
+        waiters.list.push((waiters.next, Some(Waker::noop().clone())));
+        Notified(Rc::downgrade(&self.waiters), waiters.next)
     }
 
     /// Wakes all who wait now.
     pub fn notify_all(&self) {
-        // Dropping a sender ends its receiver.
-        drop(self.waiters.take());
+        let waiters = &mut *self.waiters.borrow_mut();
+        waiters.gone = 0;
+        waiters.list.drain(..).filter_map(|(_, waker)| waker).for_each(Waker::wake);
     }
 }
 

@@ -18,6 +18,7 @@ use thistle_tunnel::Pilot;
 use crate::{
     Link, RuntimeError, Statistics, Waker,
     crowding::System,
+    deputies::Totals,
     intake::{Arrival, Intake, STRANGERS_PER_TURN, TRUSTED_PER_TURN},
     now,
     pacing::Pacing,
@@ -49,9 +50,13 @@ pub struct Driver {
     streams: Streams,
     intake: Intake,
     pacing: Pacing,
-    waker: Waker,
+    pub(crate) waker: Waker,
+    /// The least time between turns that have no work left over.
+    pub(crate) spacing: Duration,
+    pub(crate) deputies: Totals,
+    pub(crate) is_deputy: bool,
     encoded: Vec<u8>,
-    statistics: Statistics,
+    pub(crate) statistics: Statistics,
     tap: Option<Tap>,
     pub(crate) versions: Versions,
     /// When the machine began its last turn, and how long it took.
@@ -104,6 +109,9 @@ impl Driver {
             intake: Intake::new(),
             pacing: Pacing::new(role),
             waker: Waker::new()?,
+            spacing: Duration::ZERO,
+            deputies: Totals::default(),
+            is_deputy: false,
             encoded: Vec::new(),
             statistics: Statistics::default(),
             tap: None,
@@ -136,6 +144,7 @@ impl Driver {
     /// The totals so far.
     pub fn statistics(&self) -> Statistics {
         Statistics { datagrams_shed: self.intake.shed, ..self.statistics }
+            .plus(&self.deputies.get())
     }
 
     /// The trusted peers that have lately spoken another wire version, and which.
@@ -175,7 +184,9 @@ impl Driver {
         if deadline.into_iter().chain(self.intake.next_deadline()).all(|due| due > self.last_start)
         {
             // Not on the socket, so that senders need wake nobody.
-            std::thread::sleep(self.pacing.pause(now()));
+            std::thread::sleep(
+                self.pacing.pause(now()).max(self.last_start + self.spacing - now()),
+            );
         }
         let deadline = deadline.into_iter().chain(self.streams.next_deadline()).min();
         let received = self.statistics.datagrams_received;

@@ -4,11 +4,13 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Condvar, LazyLock, Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
 use thistle_client::Job;
+
+use crate::load::SPARE_CORES;
 
 /// More would wait for the one thread that feeds them.
 const MAX_THREADS: usize = 8;
@@ -22,8 +24,6 @@ struct Pool {
 
 static POOL: Mutex<Pool> = Mutex::new(Pool { jobs: VecDeque::new(), threads: 0, idle: 0 });
 static HAS_WORK: Condvar = Condvar::new();
-static SPARE_CORES: LazyLock<usize> =
-    LazyLock::new(|| thread::available_parallelism().map_or(0, |cores| cores.get() - 1));
 
 fn pool() -> MutexGuard<'static, Pool> {
     POOL.lock().expect("no job runs under the lock")

@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    ops::ControlFlow::{self, Break, Continue},
     pin::pin,
     sync::{
         Arc,
@@ -18,6 +19,7 @@ use thistle_protocol::{Family, Machine, Network};
 use thistle_transport::Role;
 use thistle_tunnel::{Pilot, Piloted};
 
+use crate::load::{Load, SPARE_CORES, thread_cpu};
 use crate::{Driver, RuntimeError, Waker, names, now, random_seed, versions::Versions, wire::Wire};
 
 impl Driver {
@@ -39,7 +41,10 @@ impl Driver {
             Err(_) if !network.gateways().is_empty() => Wire::without_udp(),
             wire => wire.map_err(|cause| RuntimeError::Family { family, cause })?,
         };
-        Self::piloted_host(wire, network)
+        let (driver, host) = Self::piloted_host(wire, network)?;
+        let network = network.clone();
+        driver.allow_deputies(&host, move || Self::host(&network));
+        Ok((driver, host))
     }
 
     /// A client of `network` with a random identity, at `address`. It uses no gateway.
@@ -82,21 +87,75 @@ impl Driver {
         let signal = Arc::new(Signal { is_woken: AtomicBool::new(true), thread, driver });
         let waker = signal.clone().into();
         let mut future = pin!(future);
-        // The host's clock stood still while nobody drove it.
-        host.advance(now());
-        loop {
+        // Without an output, it gives how long the next turn may wait.
+        let mut poll = || {
             if signal.is_woken.swap(false, Ordering::AcqRel)
                 && let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker))
             {
-                self.with_pilot(host, |driver, machine| driver.transmit(machine));
-                return Ok(output);
+                return Break(output);
             }
             let is_woken = signal.is_woken.load(Ordering::Acquire);
-            let max_wait = if is_woken { Duration::ZERO } else { Duration::MAX };
+            Continue(if is_woken { Duration::ZERO } else { Duration::MAX })
+        };
+        let mut load = Load::new(now(), thread_cpu());
+        // The host's clock stood still while nobody drove it.
+        host.advance(now());
+        let output = loop {
+            let max_wait = match poll() {
+                Break(output) => break output,
+                Continue(max_wait) => max_wait,
+            };
             self.with_pilot(host, |driver, machine| driver.turn(machine, max_wait))?;
-            self.versions.check(now(), self.statistics().messages_received > 0)?;
-            host.take_outdated().map_or(Ok(()), |lowest| Err(RuntimeError::Outdated { lowest }))?;
-        }
+            self.versions.check(now(), self.statistics.messages_received > 0)?;
+            check_level(host)?;
+            let is_busy = load.is_busy(now(), thread_cpu);
+            host.client().set_host_busy(is_busy);
+            if is_busy
+                && *SPARE_CORES > 0
+                && !self.is_deputy
+                && self.statistics.messages_received > 0
+                && self.socket.tunnels.is_idle()
+                && let Some(output) = self.drive_busy(host, &mut load, &mut poll)?
+            {
+                break output;
+            }
+        };
+        self.with_pilot(host, |driver, machine| driver.transmit(machine));
+        Ok(output)
+    }
+
+    /// Drives `host` with a porter and deputies, until `poll` has an output, the `load` has fallen, or the pilot
+    /// wants a gateway.
+    fn drive_busy<T>(
+        &mut self,
+        host: &mut Host,
+        load: &mut Load,
+        poll: &mut impl FnMut() -> ControlFlow<T, Duration>,
+    ) -> Result<Option<T>, RuntimeError> {
+        let mut pilot = self.pilot.take();
+        let outcome = self.with_porter(|hatch| {
+            while load.is_busy(now(), thread_cpu)
+                && !hatch.is_closed()
+                && !pilot.as_ref().is_some_and(|pilot| pilot.has_action())
+            {
+                let max_wait = match poll() {
+                    Break(output) => return Ok(Some(output)),
+                    Continue(max_wait) => max_wait.min(load.next_look() - now()),
+                };
+                let last_start = host.client().now();
+                match &mut pilot {
+                    Some(pilot) => {
+                        hatch.turn(&mut Piloted { host, pilot }, last_start, max_wait)?
+                    }
+                    None => hatch.turn(host, last_start, max_wait)?,
+                }
+                check_level(host)?;
+            }
+            Ok(None)
+        });
+        self.pilot = pilot;
+        self.with_pilot(host, |_, _| ());
+        outcome
     }
 
     /// Does `work` on the host as its pilot sees it, and then what the pilot asks.
@@ -119,6 +178,10 @@ impl Driver {
         self.pilot = Some(pilot);
         outcome
     }
+}
+
+fn check_level(host: &Host) -> Result<(), RuntimeError> {
+    host.take_outdated().map_or(Ok(()), |lowest| Err(RuntimeError::Outdated { lowest }))
 }
 
 struct Signal {

@@ -1,7 +1,8 @@
-//! Drives a [`Machine`](thistle_protocol::Machine) on a real socket and clock, on one thread.
+//! Drives a [`Machine`](thistle_protocol::Machine) on a real socket and clock. Only a busy host gets more than one thread.
 
 mod bucket;
 mod crowding;
+mod deputies;
 mod dial;
 mod driver;
 mod error;
@@ -9,9 +10,11 @@ mod helpers;
 mod host;
 mod intake;
 mod letterbox;
+mod load;
 pub mod metered;
 pub mod names;
 mod pacing;
+mod porter;
 mod singles;
 mod socket;
 mod statistics;

@@ -31,4 +31,40 @@ pub struct Statistics {
     pub sending: Duration,
     /// The time spent in commits that had something to store.
     pub committing: Duration,
+    /// The processor time of a host's porters and deputies. All other totals include theirs.
+    pub other_threads: Duration,
+}
+
+impl Statistics {
+    pub(crate) fn plus(&self, other: &Self) -> Self {
+        self.combine(other, u64::saturating_add, Duration::saturating_add)
+    }
+
+    pub(crate) fn minus(&self, other: &Self) -> Self {
+        self.combine(other, u64::saturating_sub, Duration::saturating_sub)
+    }
+
+    fn combine(
+        &self,
+        other: &Self,
+        counts: fn(u64, u64) -> u64,
+        times: fn(Duration, Duration) -> Duration,
+    ) -> Self {
+        Self {
+            messages_received: counts(self.messages_received, other.messages_received),
+            messages_sent: counts(self.messages_sent, other.messages_sent),
+            datagrams_received: counts(self.datagrams_received, other.datagrams_received),
+            datagrams_sent: counts(self.datagrams_sent, other.datagrams_sent),
+            bytes_received: counts(self.bytes_received, other.bytes_received),
+            bytes_sent: counts(self.bytes_sent, other.bytes_sent),
+            datagrams_shed: counts(self.datagrams_shed, other.datagrams_shed),
+            datagrams_rejected: counts(self.datagrams_rejected, other.datagrams_rejected),
+            datagrams_foreign: counts(self.datagrams_foreign, other.datagrams_foreign),
+            messages_malformed: counts(self.messages_malformed, other.messages_malformed),
+            send_failures: counts(self.send_failures, other.send_failures),
+            sending: times(self.sending, other.sending),
+            committing: times(self.committing, other.committing),
+            other_threads: times(self.other_threads, other.other_threads),
+        }
+    }
 }

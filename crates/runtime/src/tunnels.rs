@@ -65,6 +65,11 @@ impl Tunnels {
         }
     }
 
+    /// Whether no gateway is in use or being dialled.
+    pub fn is_idle(&self) -> bool {
+        self.dials.is_empty() && self.open.is_none() && self.ended.is_none()
+    }
+
     /// What the gateway that is in use takes in one turn.
     pub fn room_bytes(&self) -> Option<usize> {
         self.open.as_ref().map(|_| if self.has_unsent { 0 } else { BUFFER_BYTES })

@@ -7,6 +7,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
 };
 
 /// Makes a driver's current or next turn stop waiting.
@@ -40,6 +46,19 @@ impl Waker {
     /// Readable from a wake until [`Self::silence`].
     pub(crate) fn chime(&self) -> &UnixDatagram {
         &self.0.chime
+    }
+
+    /// Waits for a wake, a signal or the timeout.
+    pub(crate) fn wait(&self, timeout: Duration) -> io::Result<()> {
+        if !self.0.is_ringing.load(Ordering::Acquire) {
+            let mut chime = [PollFd::new(self.chime(), PollFlags::IN)];
+            match poll(&mut chime, Timespec::try_from(timeout).ok().as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.silence();
+        Ok(())
     }
 
     pub(crate) fn silence(&self) {

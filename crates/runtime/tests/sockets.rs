@@ -381,3 +381,19 @@ mod letterbox {
         assert!(matches!(second, Err(RuntimeError::Bind { .. })));
     }
 }
+
+#[test]
+fn a_busy_host_has_a_deputy_on_another_thread_unless_it_has_only_one_core() {
+    let seed = |number| Peer {
+        key: SecretKey::from_seed(&[number; 32]).public(),
+        address: ([127, 0, 0, 1], number.into()).into(),
+    };
+    let (mut driver, mut host) = Driver::host(&network_of(vec![seed(1), seed(2)])).unwrap();
+    let client = host.client();
+    let worker = async {
+        client.set_host_busy(true);
+        client.delegate(Address(Hash([0; 32])), async |_| std::thread::current().id()).await
+    };
+    let is_own = driver.block_on(&mut host, worker).unwrap() == std::thread::current().id();
+    assert_eq!(is_own, std::thread::available_parallelism().unwrap().get() == 1);
+}

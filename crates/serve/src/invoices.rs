@@ -9,6 +9,7 @@ use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{Query, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
+use futures_util::FutureExt;
 use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
@@ -21,7 +22,7 @@ use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, Status, memo_of};
 use crate::names::{Name, Subject, ambiguous, other_reading};
 use crate::payments::PATIENCE;
-use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
+use crate::shop::{NETWORK_PATIENCE, Shop, level, page_limit, unix_ms};
 
 const MAX_REFERENCE_BYTES: usize = 64;
 
@@ -145,6 +146,15 @@ impl Found {
     }
 }
 
+/// An invoice's terms as the wallet has them, and the length of its list of trade by then.
+struct Logged(Option<Attachment>, u64);
+
+impl Logged {
+    fn of(wallet: &Wallet, memo: &str) -> Result<Self, WalletError> {
+        Ok(Self(wallet.attachment(memo)?, wallet.trades_made()))
+    }
+}
+
 /// If the books are behind the wallet on this invoice's terms, it waits up to `patience` for them.
 async fn look_up(
     shop: &Shop,
@@ -152,7 +162,16 @@ async fn look_up(
     patience: Duration,
 ) -> Result<Option<Found>, Failure> {
     let name = memo_of(reference);
-    let attachment = shop.wallet.ask(move |wallet| wallet.attachment(&name)).await??;
+    let logged = shop.wallet.ask(move |wallet| Logged::of(wallet, &name)).await??;
+    look_in_books(shop, reference, logged, patience).await
+}
+
+async fn look_in_books(
+    shop: &Shop,
+    reference: &str,
+    Logged(attachment, last_trade): Logged,
+    patience: Duration,
+) -> Result<Option<Found>, Failure> {
     let read = || {
         let reference = reference.to_owned();
         shop.clerk.read(move |books| books.invoice(&reference))
@@ -162,7 +181,7 @@ async fn look_up(
         .as_ref()
         .is_some_and(|it| Terms::of(it).ok() != invoice.as_ref().map(|it| it.terms))
     {
-        if !shop.has_terms(patience).await? {
+        if !shop.has_copied((0, last_trade), patience).await {
             return Err(Code::Unavailable.because("the books are catching up; repeat this request"));
         }
         invoice = read().await?;
@@ -237,26 +256,28 @@ pub(crate) async fn create(
     let asked = Terms { amount, lifetime_s: expires_in_s, created_unix_ms: unix_ms() };
     let (offer, end) = ([&asked.to_bytes()[..], &shop.nonce].concat(), Instant::now() + PATIENCE);
     let left = || end.saturating_duration_since(Instant::now());
-    let agreement = async {
-        let known = reference.clone();
-        if shop.clerk.read(move |books| books.invoice(&known)).await?.is_some() {
-            return Ok(());
-        }
-        let (name, unanswered) = (memo_of(&reference), shop.unanswered.clone());
-        let agreed = shop.wallet.run(async move |wallet, client| {
-            let agreed =
-                client.timeout(PATIENCE, agree_on(&wallet, name, offer, &unanswered)).await;
-            agreed.unwrap_or(Err(WalletError::Unavailable))
-        });
-        agreed.await?.map_err(|error| {
-            Code::Unavailable.because(format!(
-                "the invoice may not be made yet, so repeat this request: {error}"
-            ))
-        })
-    };
-    // Writing to the log is no look: another copy may have settled an early payment, and not logged it yet.
-    let ((), has_all_payments) = try_join(agreement, shop.has_payments(Some(&reference))).await?;
-    let found = look_up(&shop, &reference, left().max(NETWORK_PATIENCE)).await?;
+    let (known, name, unanswered) =
+        (reference.clone(), memo_of(&reference), shop.unanswered.clone());
+    let is_known = shop.clerk.read(move |books| books.invoice(&known)).await?.is_some();
+    // All in one call, since each costs the wallet's thread a task.
+    let asked = shop.wallet.run(async move |wallet, client| {
+        let agreement = async {
+            if is_known {
+                return Ok(());
+            }
+            let agreed = agree_on(&wallet, name.clone(), offer, &unanswered);
+            client.timeout(PATIENCE, agreed).await.unwrap_or(Err(WalletError::Unavailable))
+        };
+        // Writing to the log is no look: another copy may have settled an early payment, and not logged it yet.
+        let ((), level) = try_join(agreement, level(&wallet, Some(&name)).map(Ok)).await?;
+        Ok::<_, WalletError>((level, Logged::of(&wallet, &name)))
+    });
+    let (level, logged) = asked.await?.map_err(|error| {
+        Code::Unavailable
+            .because(format!("the invoice may not be made yet, so repeat this request: {error}"))
+    })?;
+    let has_all_payments = shop.has_reached(level).await;
+    let found = look_in_books(&shop, &reference, logged?, left().max(NETWORK_PATIENCE)).await?;
     let found = found.ok_or_else(Failure::busy)?;
     let terms = found.invoice.terms;
     let is_ours = found.attachment.as_ref().is_some_and(|it| it.value.ends_with(&shop.nonce));

@@ -34,7 +34,8 @@ use crate::{Args, api, listener, payouts};
 
 const BOOKS_FOLDER: &str = "books";
 const LOG_ORDER_FOLDER: &str = "log-order";
-const HTTP_THREADS: usize = 2;
+/// One answers about 5,000 requests a second. Between these bounds, there is one for each two cores.
+const HTTP_THREADS: (usize, usize) = (2, 4);
 const OWNER_ONLY: u32 = 0o700;
 
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
@@ -87,8 +88,9 @@ impl Server {
         let open = || Books::open(Box::new(DiskStore::open_large(&books)?), address_at);
         let (clerk, clerk_thread) = Clerk::start(open().map_err(|it| books_failed(it, &books))?);
 
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(HTTP_THREADS)
+            .worker_threads((cores / 2).clamp(HTTP_THREADS.0, HTTP_THREADS.1))
             .enable_all()
             .build()?;
         // The handler outlives this. A service manager would take death by SIGHUP for a clean exit.

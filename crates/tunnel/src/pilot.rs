@@ -102,6 +102,11 @@ impl Pilot {
         self.dialer.actions.pop_front()
     }
 
+    /// Whether [`Self::poll_action`] would give one.
+    pub fn has_action(&self) -> bool {
+        !self.dialer.actions.is_empty()
+    }
+
     /// A dialled gateway has sent its welcome.
     pub fn opened(&mut self, now: Time, line: Line, welcome: Welcome) {
         if welcome.network != self.network {

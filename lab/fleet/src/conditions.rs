@@ -103,9 +103,9 @@ impl Links {
             (!is_lost && !conditions.blocks(*from, here)).then(|| conditions.delay(from, &here))
         };
         driver.set_link(Box::new(link), delay - spread);
-        let links = self.clone();
+        let (links, sent) = (self.clone(), kinds::Sent::here());
         driver.set_tap(Box::new(move |message, from| match from {
-            None => kinds::count_sent(message),
+            None => sent.counts().add(message),
             Some(from) if links.0.read().expect("no holder panics").is_outsider(from) => {
                 kinds::count_from_outside(message);
             }

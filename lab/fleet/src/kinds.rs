@@ -6,6 +6,7 @@ use std::{
     fmt::Debug,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem::{Discriminant, discriminant},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use thistle_membership::wire;
@@ -22,7 +23,7 @@ pub struct Counts {
 }
 
 thread_local! {
-    pub static SENT: RefCell<Counts> = RefCell::default();
+    static SENT: RefCell<Sent> = RefCell::default();
     /// The requests that the product's own wallet programs made of this node.
     pub static FROM_OUTSIDE: RefCell<Counts> = RefCell::default();
     static HAS_NEWS: Cell<bool> = const { Cell::new(false) };
@@ -33,8 +34,24 @@ pub fn take_news_from_outside() -> bool {
     HAS_NEWS.take()
 }
 
-pub fn count_sent(message: &Message) {
-    SENT.with_borrow_mut(|counts| counts.add(message));
+/// What a thread has sent, with the threads that work for it.
+#[derive(Clone, Default)]
+pub struct Sent(Arc<Mutex<Counts>>);
+
+impl Sent {
+    /// The calling thread's.
+    pub fn here() -> Self {
+        SENT.with_borrow(Self::clone)
+    }
+
+    /// Counts here what the sockets send that the calling thread goes on to open.
+    pub fn include_this_thread(&self) {
+        SENT.set(self.clone());
+    }
+
+    pub(crate) fn counts(&self) -> MutexGuard<'_, Counts> {
+        self.0.lock().expect("no holder panics")
+    }
 }
 
 pub fn count_from_outside(message: &Message) {
@@ -43,7 +60,7 @@ pub fn count_from_outside(message: &Message) {
 }
 
 impl Counts {
-    fn add(&mut self, message: &Message) {
+    pub fn add(&mut self, message: &Message) {
         let (part, name): (u64, &dyn Fn() -> String) = match message {
             Message::Request { body, .. } => (tag(body.inner()), &|| variant(body.inner())),
             Message::Reply { body, .. } => (tag(body), &|| variant(body)),

@@ -30,7 +30,7 @@ pub use copies::Holding;
 pub use evictions::Eviction;
 pub use faults::Struck;
 pub use fleet::{Fleet, Plan, Side};
-pub use kinds::Kinds;
+pub use kinds::{Kinds, Sent};
 pub use link::{Duty, Link};
 pub use machines::{Machines, Ticks};
 pub use measure::{Percentiles, Usage, thread_cpu};

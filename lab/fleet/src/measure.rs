@@ -70,9 +70,10 @@ impl Usage {
         }
     }
 
-    /// The calling thread's time, with what `driver` has sent, and the size of its whole process.
+    /// The time of the calling thread and of `driver`'s others, with what it has sent, and the size of its whole process.
     pub fn of_thread(driver: &thistle_runtime::Driver) -> Self {
-        let (cpu, sent, machines) = (thread_cpu(), Traffic::of(driver), Machines::here());
+        let cpu = thread_cpu() + driver.statistics().other_threads;
+        let (sent, machines) = (Traffic::of(driver), Machines::here());
         Self { cpu, sent, machines, ..Self::read("/proc/thread-self") }
     }
 

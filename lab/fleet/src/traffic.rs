@@ -70,7 +70,7 @@ impl Totals {
 impl Traffic {
     /// What `driver` has sent. It must be the only one of the calling thread.
     pub fn of(driver: &Driver) -> Self {
-        let kinds = kinds::SENT.with_borrow(|counts| counts.named.iter().cloned().collect());
+        let kinds = kinds::Sent::here().counts().named.iter().cloned().collect();
         Self { totals: Totals::of(driver), kinds, ..Self::default() }
     }
 
@@ -126,10 +126,9 @@ impl Dial {
     /// Shows `totals`, `causes` and the calling thread's counts. New kinds go at the end, so that a reader who
     /// meets a write half done still finds each count in its place.
     pub fn set(&self, totals: Totals, causes: &[(String, u64)]) {
-        let bytes = kinds::SENT.with_borrow(|sent| {
-            kinds::FROM_OUTSIDE.with_borrow(|outside| {
-                borsh::to_vec(&(totals, &sent.named, &outside.named, causes))
-            })
+        let sent = kinds::Sent::here();
+        let bytes = kinds::FROM_OUTSIDE.with_borrow(|outside| {
+            borsh::to_vec(&(totals, &sent.counts().named, &outside.named, causes))
         });
         _ = bytes.and_then(|bytes| self.0.write_all_at(&bytes, 0));
     }

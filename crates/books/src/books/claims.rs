@@ -49,7 +49,8 @@ impl Books {
     }
 
     pub fn are_full(&self) -> Result<bool, StoreError> {
-        Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED)
+        let count = || Ok(self.count(PARKED_SINCE, MAX_PARKED)? >= MAX_PARKED);
+        self.are_full.get().map_or_else(count, Ok).inspect(|it| self.are_full.set(Some(*it)))
     }
 
     pub fn hide_unparked_claims(&mut self) {
@@ -92,11 +93,13 @@ impl Books {
         let id = claim.id();
         self.store.save(PARKED, &id.0, claim);
         self.store.save(PARKED_SINCE, &id.0, &since_unix_ms);
+        self.are_full.take();
     }
 
     /// Returns the claim, if it was parked.
     pub(crate) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         let claim = self.parked(id)?;
+        self.are_full.take();
         for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, CONTESTED] {
             self.store.delete(table, &id.0);
         }

@@ -22,6 +22,7 @@ mod trade;
 mod transfers;
 mod twins;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::rc::{Rc, Weak};
@@ -89,6 +90,8 @@ pub struct Books {
     /// The last entry that a crash cannot take back.
     pub durable_sequence: u64,
     ranks: coins::Ranks,
+    /// The last answer of [`Books::are_full`], until a claim is parked or dropped. Each note asks.
+    are_full: Cell<Option<bool>>,
     open: BTreeMap<TxId, Rc<Open>>,
     pub(crate) events: Vec<Event>,
     /// Without the key that spends.
@@ -146,6 +149,7 @@ impl Books {
             saved_totals: totals.clone(),
             durable_sequence: totals.last_sequence,
             ranks: coins::Ranks::default(),
+            are_full: Cell::default(),
             open: BTreeMap::new(),
             totals,
             events: Vec::new(),

@@ -1,6 +1,7 @@
 //! The client against scripted members, on a virtual clock.
 
 mod denials;
+mod deputies;
 mod inboxes;
 mod large;
 mod load;

@@ -25,8 +25,9 @@ use super::{Context, Result};
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// About 6 MiB.
 const MAX_KEPT: usize = 4096;
-/// While so many are being fetched, hints are ignored.
+/// While so many are being fetched, beyond those that have come lately, hints are ignored.
 const MAX_HINTED: usize = 512;
+const LATELY: Duration = Duration::from_millis(500);
 
 /// Why there is no certificate. All but the last are as in [`Settled`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,8 +195,10 @@ impl Context {
 
     /// Waits at a settle's group for its certificate, which then comes with the note. Nothing is credited because of a hint.
     pub fn take_hint(&self, open: impl FnOnce() -> Option<Address> + Send + 'static) {
-        let Certificates { fetches, unopened_hints, .. } = &self.certificates;
-        let has_room = fetches.borrow().len() + unopened_hints.get() < MAX_HINTED;
+        let Certificates { fetches, unopened_hints, oldest_first, .. } = &self.certificates;
+        let (now, kept) = (self.now(), oldest_first.borrow());
+        let lately = kept.len() - kept.partition_point(|(time, _)| now - *time > LATELY);
+        let has_room = fetches.borrow().len() + unopened_hints.get() < MAX_HINTED + lately;
         if has_room && !self.client().is_network_busy() {
             unopened_hints.update(|count| count + 1);
             self.spawn(async move |this| {
@@ -206,7 +209,8 @@ impl Context {
                     && let Some(_fetching) = certificates.begin(address, Some(this.now()))
                 {
                     this.notice(Notice::Hinted);
-                    let written = this.client().await_settle(address).await?;
+                    let wait = async move |client: Client| client.await_settle(address).await;
+                    let written = this.client().delegate(address, wait).await?;
                     certificates.keep(this.now(), &written);
                 }
                 Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use thistle_books::{Claim, Finding, WalletError};
-use thistle_client::{Error, SHORT_LINGER};
+use thistle_client::{Client, Error, SHORT_LINGER};
 use thistle_money::{Collection, Lock, NoteVersion, Parents, Received};
 
 use super::Receiving;
@@ -103,10 +103,12 @@ impl Inquiry<'_> {
 
     async fn settle(&self, lock: Lock, linger: Duration) -> Settles {
         let client = self.receiving.client();
-        let ask = async || match self.may_write {
+        let may_write = self.may_write;
+        let question = async move |client: Client| match may_write {
             true => client.settle(lock, None, linger).await,
             false => client.peek_at_settle(lock, linger).await,
         };
+        let ask = async || client.delegate(lock.address(), question).await;
         match self
             .receiving
             .unless_stalled(|| lock.address(), self.receiving.certify(lock, ask))

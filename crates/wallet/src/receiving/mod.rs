@@ -348,7 +348,7 @@ impl Receiving {
         if let (Finding::Credited, Some(received)) = (finding, received) {
             self.notice(Notice::Heard(News::Ended { claim: id, key: received.coin.input.key }));
         }
-        let age = self.advance(claim, received, finding, cue)?;
+        let age = self.advance(id, claim, received, finding, cue)?;
         let silent_since = self.unanswered.borrow_mut().remove(&id).unwrap_or(self.now());
         self.answered.borrow_mut().remove(&id);
         if age.is_some() && finding != Finding::Unknown {
@@ -374,12 +374,12 @@ impl Receiving {
     /// Moves the claim on. Returns its age, if it is to be tried again.
     fn advance(
         &self,
+        id: Hash,
         claim: Claim,
         received: Option<&Received>,
         finding: Finding,
         cue: Cue,
     ) -> Result<Option<Duration>> {
-        let id = claim.id();
         let mut overflow = self.overflow.borrow_mut();
         let has_place = match (finding, received) {
             (Finding::Credited | Finding::Dead, _) | (_, None) => true,

@@ -18,6 +18,8 @@ use crate::context::Result;
 /// A note is asked after at once, and then at gaps that double between these bounds.
 const FIRST_GAP: Duration = Duration::from_secs(60);
 const LONGEST_GAP: Duration = Duration::from_secs(24 * 3600);
+/// A busy wallet first waits this long for the log to have the payment, since each member would send it each note.
+const BUSY_WAIT: Duration = Duration::from_secs(5);
 const NOTES_PER_ROUND: usize = 256;
 
 /// When each kept note is next asked after, and the gap that follows.
@@ -47,7 +49,8 @@ impl Receiving {
         }
         let kept = Kept { key, address_number: claim.address_number, note: claim.note.clone() };
         self.write(|books| books.keep_note(&kept))?;
-        self.checks.0.borrow_mut().insert((self.now(), key), FIRST_GAP);
+        let wait = if self.client().is_host_busy() { BUSY_WAIT } else { Duration::ZERO };
+        self.checks.0.borrow_mut().insert((self.now() + wait, key), FIRST_GAP);
         self.signal.notify_all();
         Ok(())
     }

@@ -17,7 +17,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::try_join;
+use futures_util::future::{Either, select, try_join};
 use thistle_books::{Books, WalletError};
 use thistle_client::sync::Notify;
 use thistle_protocol::Time;
@@ -37,6 +37,8 @@ const FREE_ITEMS: u64 = 256;
 /// A balance's patience begins anew if so many coins and notes have had an answer within it, up to so many times.
 const STEADY_ANSWERS: u64 = 128;
 const MAX_PATIENCES: u32 = 4;
+/// A question about one memo has its patience up to so many times while the wallet's thread is busy.
+const BUSY_PATIENCES: u32 = 8;
 
 pub(crate) struct Freshness {
     is_newborn: Cell<bool>,
@@ -286,7 +288,15 @@ impl Watching {
                     .await
                     .is_ok()
         };
-        self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
+        let (client, mut confirm) = (self.client(), Box::pin(confirm));
+        for _ in 0..if scope.memo().is_some() { BUSY_PATIENCES } else { 1 } {
+            match select(&mut confirm, client.sleep(patience)).await {
+                Either::Left((has_looked, _)) => return has_looked && is_confirmed(),
+                Either::Right(_) if client.is_host_busy() => {}
+                Either::Right(_) => break,
+            }
+        }
+        false
     }
 
     pub(super) async fn look_for_moment(&self, deadline: Time) -> bool {

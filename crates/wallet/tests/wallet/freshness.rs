@@ -406,3 +406,24 @@ fn a_look_misses_no_payment_that_another_copy_moves_to_the_archive_meanwhile() {
     let balance = town.world.finish(look);
     assert!(!balance.complete || balance == settled(30), "{balance:?}");
 }
+
+#[test]
+fn a_busy_shop_waits_longer_before_it_calls_an_invoice_unknown() {
+    let mut town = Town::new(1, 7, &[]);
+    let shop = town.create(2);
+    town.serve(&shop);
+    let client = town.world.client(shop.id);
+    let mut look = |patience| {
+        town.world.run_for(Duration::from_secs(1));
+        let (wallet, client) = (shop.wallet.clone(), client.clone());
+        town.world.block_on(shop.id, async move {
+            let start = client.now();
+            (wallet.has_receipts_with("invoice:a", patience).await, client.now() - start)
+        })
+    };
+    let (is_known, took) = look(Duration::from_secs(2));
+    assert!(is_known && !look(took / 4).0);
+    client.set_host_busy(true);
+    assert!(look(took / 4).0, "load alone has made it unknown");
+    assert!(!look(took / 100).0, "it waits without a limit");
+}

@@ -15,7 +15,7 @@ use futures_channel::mpsc::UnboundedReceiver;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::{Client, Host, Operation, Settled};
 use thistle_crypto::Hash;
-use thistle_fleet::Usage;
+use thistle_fleet::{Sent, Usage};
 use thistle_money::{Amount, Note, OneTimeKey, TxId};
 use thistle_overlay::Peer;
 use thistle_protocol::Time;
@@ -102,6 +102,11 @@ impl Setting {
     /// A player for the calling thread, with a new socket and a new transport key.
     pub fn player(&self) -> Result<(Driver, Host, Rc<Player>)> {
         let (driver, host) = (self.connect)()?;
+        let (connect, sent) = (Arc::clone(&self.connect), Sent::here());
+        driver.allow_deputies(&host, move || {
+            sent.include_this_thread();
+            connect()
+        });
         let client = host.client().with_label(self.label);
         let saved_late = Rc::new(RefCell::new(None::<Vec<_>>));
         let keys = Rc::clone(&saved_late);
