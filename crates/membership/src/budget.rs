@@ -39,6 +39,7 @@ fn cost_us(message: &Message) -> u32 {
         Message::Compare { need: Need::Bulk, .. } | Message::Parts { .. } => 150,
         Message::Compare { prefix, .. } if prefix.depth() <= STEP_BITS => 150,
         Message::Bulletin { facts, .. } => 20 + 20 * facts.len() as u32,
+        Message::Batch { words, .. } => 20 + 10 * words.len() as u32,
         Message::News { certificate, .. } if !certificate.is_empty() => 300,
         Message::News { .. } | Message::Equivocation(_) | Message::Vouch { .. } => 100,
         Message::Facts(facts) | Message::Ask { facts, .. } => 20 + facts.len() as u32,

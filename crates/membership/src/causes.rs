@@ -88,6 +88,7 @@ pub enum Origin {
     Votes,
     Certificate,
     Bulletin,
+    Batch,
     Rumour,
     Pages,
 }
@@ -98,6 +99,7 @@ impl Origin {
             Self::Votes => "votes",
             Self::Certificate => "certificate",
             Self::Bulletin => "bulletin",
+            Self::Batch => "batch",
             Self::Rumour => "rumour",
             Self::Pages => "pages",
         }

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Position, Quorum, Seat};
-use thistle_protocol::{Time, reach};
+use thistle_protocol::{Level, Time, reach};
 
 use crate::adopting::pending::{Entry, Pending};
 use crate::adopting::surroundings::Surroundings;
@@ -36,6 +36,8 @@ pub struct Context {
     pub contacts: [Vec<Peer>; 3],
     /// Where a majority of the group was last heard, or else `f+1`. It may be the only one that can prove anything.
     pub company: Option<Position>,
+    /// As of the last time that anything was settled.
+    pub level: Level,
     pub book: Book,
     pub pending: Pending,
     pub bans: Bans,

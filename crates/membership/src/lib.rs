@@ -47,6 +47,7 @@ pub mod wire {
     pub use crate::own_seat::stamps::Stamp;
     pub use crate::roster::fact::{Certificate, Fact, Vouch};
     pub use crate::roster::retention::Retention;
+    pub use crate::spreading::batches::{Change, Word};
     pub use crate::spreading::tree::relays;
     pub use crate::tables::{FACTS, LEVEL};
 }

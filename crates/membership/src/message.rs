@@ -13,6 +13,7 @@ use crate::adopting::surroundings::Surroundings;
 use crate::levels::{Announcement, Proof};
 use crate::own_seat::stamps::Stamp;
 use crate::roster::fact::{Certificate, Fact, Vouch};
+use crate::spreading::batches::Word;
 
 /// The first byte of every message.
 const VERSION: u8 = 1;
@@ -89,7 +90,8 @@ pub enum Message {
     Endorse(Fact),
     /// A juror's lasting word that the fact must be adopted. `again` asks for the same in return.
     Vouch { fact: Fact, vouch: Vouch, again: bool },
-    /// A new fact. With `relay`, pass it on to all who share that many bits of your position.
+    /// A new fact. With `relay`, pass it on to all who share that many bits of your position,
+    /// or for 0 bits in your next [`Self::Batch`].
     /// The certificate is left out when another relay should have sent it.
     News { fact: Fact, certificate: Certificate, relay: Option<u8> },
 
@@ -156,6 +158,9 @@ pub enum Message {
     AskDue { level: Level },
     /// My word for that, and the proof on which I have switched to it, if I have.
     Due { level: Level, word: Signature, proof: Option<Proof> },
+
+    /// I have adopted these, and tell them for all who share `depth` bits of my position. From level 2.
+    Batch { depth: u8, words: Vec<Word> },
 }
 
 impl Message {

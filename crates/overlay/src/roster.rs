@@ -149,13 +149,29 @@ impl Roster {
             return false;
         }
         seat.address = before.address;
+        self.note_change(&before, seat.stage);
+        self.put(seat);
+        true
+    }
+
+    /// Has the members at `positions` leave, in one step. Each departure by itself would move half of
+    /// the members in memory. Any other position is ignored.
+    pub fn remove_members(&mut self, positions: &BTreeSet<Position>) {
+        let members = positions.iter().filter_map(|position| self.resident_at(*position));
+        let mut seats = Vec::from_iter(members.copied().filter(|seat| seat.stage.is_live()));
+        for seat in &mut seats {
+            self.note_change(seat, seat.stage.left());
+            seat.stage = seat.stage.left();
+        }
+        self.put_with(&seats, |all| all.put_left(&seats));
+    }
+
+    fn note_change(&mut self, before: &Seat, stage: Stage) {
         if self.changes.len() == REMEMBERED_CHANGES {
             self.forgotten_step = self.changes.pop_front().map(|(.., step)| step);
         }
         self.changes.push_back((before.position, before.stage, self.next_step()));
-        self.tallies.change(seat.position, before.stage, seat.stage);
-        self.put(seat);
-        true
+        self.tallies.change(before.position, before.stage, stage);
     }
 
     /// Names the next change, for [`Self::join_steps`].
@@ -185,11 +201,16 @@ impl Roster {
     }
 
     fn put(&mut self, seat: Seat) {
+        self.put_with(&[seat], |all| all.put(seat));
+    }
+
+    fn put_with(&mut self, changed: &[Seat], put: impl FnOnce(&mut Seats)) {
+        let Some(last) = changed.last() else { return };
         match &mut self.share {
-            Some(share) => share.put(&mut self.seats, seat),
-            None => Arc::make_mut(&mut self.seats).put(seat),
+            Some(share) => share.put(&mut self.seats, changed, put),
+            None => put(Arc::make_mut(&mut self.seats)),
         }
-        (self.version, self.last_changed) = (self.version + 1, seat.position);
+        (self.version, self.last_changed) = (self.version + changed.len() as u64, last.position);
     }
 
     /// The seat of `key`, live or not. Of two, it is the later live one.

@@ -110,6 +110,24 @@ impl Seats {
         }
     }
 
+    /// Does what [`Self::put`] would for each of `left`, in one pass. They are live now, and in order.
+    pub fn put_left(&mut self, left: &[Seat]) {
+        let places = Vec::from_iter(left.iter().map(|seat| place(&self.live, seat.position)));
+        let ends = places.iter().copied().skip(1).chain([self.live.len()]);
+        for (before, (place, end)) in places.iter().zip(ends).enumerate() {
+            self.live.copy_within(place + 1..end, place - before);
+        }
+        self.live.truncate(self.live.len() - left.len());
+
+        let mut end = self.idle.len();
+        self.idle.extend_from_slice(left);
+        for (before, seat) in left.iter().enumerate().rev() {
+            let place = place(&self.idle[..end], seat.position);
+            self.idle.copy_within(place..end, place + before + 1);
+            (self.idle[place + before], end) = (*seat, place);
+        }
+    }
+
     /// Drops the idle seats at `positions`, which are in order.
     pub fn remove_idle(&mut self, positions: &[Position]) {
         let leaving = self.idle.extract_if(.., |it| positions.binary_search(&it.position).is_ok());
@@ -149,11 +167,13 @@ impl Share {
         share
     }
 
-    /// Does what [`Seats::put`] does, without changing any other roster.
-    pub fn put(&mut self, seats: &mut Arc<Seats>, seat: Seat) {
-        let replaced = seats.at(seat.position).map_or(0, summand);
-        self.sum = self.sum.wrapping_sub(replaced).wrapping_add(summand(&seat));
-        self.find_or_make(seats, |seats| seats.put(seat));
+    /// Has `put` add the `changed` seats, without changing any other roster.
+    pub fn put(&mut self, seats: &mut Arc<Seats>, changed: &[Seat], put: impl FnOnce(&mut Seats)) {
+        for seat in changed {
+            let replaced = seats.at(seat.position).map_or(0, summand);
+            self.sum = self.sum.wrapping_sub(replaced).wrapping_add(summand(seat));
+        }
+        self.find_or_make(seats, put);
     }
 
     fn find_or_make(&self, seats: &mut Arc<Seats>, make: impl FnOnce(&mut Seats)) {
@@ -164,6 +184,32 @@ impl Share {
             make(Arc::make_mut(seats));
             pooled.retain(|_, seats| seats.strong_count() > 0);
             pooled.insert(self.sum, Arc::downgrade(seats));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Stage;
+
+    #[test]
+    fn departures_in_one_pass_leave_what_they_would_one_by_one() {
+        let seat = |number: u64| {
+            let key = PublicKey(hash("seat", &number).0);
+            let stage = if number % 7 == 3 { Stage::FOUNDER.left() } else { Stage::FOUNDER };
+            Seat { position: key_order(&key), key, stage, address: ([127, 0, 0, 1], 1).into() }
+        };
+        for (count, first, step) in
+            [(1, 0, 1), (300, 0, 1), (300, 0, 5), (300, 2, 3), (300, 256, 9)]
+        {
+            let mut singly = Seats::new((0..count).map(seat).collect());
+            let leavers = singly.live.iter().skip(first).step_by(step);
+            let left = Vec::from_iter(leavers.map(|it| Seat { stage: it.stage.left(), ..*it }));
+            let mut together = singly.clone();
+            left.iter().for_each(|seat| singly.put(*seat));
+            together.put_left(&left);
+            assert_eq!((together.live, together.idle), (singly.live, singly.idle));
         }
     }
 }

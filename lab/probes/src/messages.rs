@@ -74,6 +74,10 @@ fn rare_messages(world: &World) -> Vec<Message> {
         WereGrouped { id, position, keys: vec![seat.key] },
         Grouped { id },
         Bulletin { depth: 0, facts: vec![(fact, wire::Surroundings::UNKNOWN)] },
+        Batch {
+            depth: 1,
+            words: vec![wire::Word { change: wire::Change::Other(fact), depth: 0, members: id }],
+        },
         Failing { position },
         Listed { prefix, cutoff, facts: facts() },
         Seek(vec![position]),

@@ -43,6 +43,8 @@ const FAR_DEBT_ALLOWED: Duration = Duration::from_secs(10);
 const MAX_FAR_DEBT: Duration = Duration::from_secs(21);
 /// So many tries of a far poll that requests wait for go to the jury alone.
 const TRIES_AT_JURY: u32 = 3;
+/// By then all tellers have named the members that a fact of a batch leaves.
+const BATCH_WAIT_TICKS: u32 = 2;
 /// The pause between two reviews of all scopes, for each pending fact. It bounds their share of a core.
 const PAUSE_PER_FACT: Duration = Duration::from_micros(20);
 
@@ -95,7 +97,7 @@ impl Question {
     }
 
     /// Whether this node would ask just the same now.
-    fn is_current(&self, context: &Context) -> bool {
+    pub(crate) fn is_current(&self, context: &Context) -> bool {
         let scope = |position| context.pending.scope(context.book.roster(), position);
         Self::new(context, self.id, self.scope) == Some(*self)
             && scope(self.scope.first()).depth() >= self.scope.depth()
@@ -172,7 +174,12 @@ impl Poll {
         let upstream = upstream(context, scope);
         let can_wait = upstream.as_ref().is_some_and(|it| !it.is_jury);
         let upstream = upstream.filter(|_| !has_rumours(context, scope));
-        let begins_at = since.zip(upstream).map(|(since, upstream)| since + upstream.wait);
+        let is_batched = context.pending.under(scope).any(|entry| entry.origin == Origin::Batch);
+        let wait = match is_batched {
+            true => can_wait.then_some(context.tick * BATCH_WAIT_TICKS),
+            false => upstream.map(|it| it.wait),
+        };
+        let begins_at = since.zip(wait).map(|(since, wait)| since + wait);
         Self {
             question,
             groups: Vec::new(),

@@ -179,6 +179,7 @@ impl Membership {
             run: random.random(),
             contacts: [network.seeds.clone(), config.contacts, Vec::new()].map(distinct),
             company: None,
+            level: ascent.active(),
             book,
             pending: Pending::default(),
             bans: Bans::load(store, now, config.ban)?,
@@ -589,6 +590,7 @@ impl Membership {
         );
         self.quick_eviction.trials.save(&self.context, store);
         self.is_unsettled |= self.catches_up_until.take_if(|end| now >= *end).is_some();
+        self.spread.batches.advance(&mut self.context);
         self.poll();
         self.settle(store);
         Ok(())
@@ -604,6 +606,7 @@ impl Membership {
             self.is_unsettled |= self.life.outlive(&self.context);
         }
         self.spread.bulletins.tick(&mut self.context);
+        self.spread.batches.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
         self.patrol.tick(&mut self.context);

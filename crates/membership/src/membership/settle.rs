@@ -28,6 +28,7 @@ impl Membership {
             self.stamper.save(store);
         }
         self.ascent.save(store);
+        self.context.level = self.level();
         if self.level() > Level::FIRST {
             self.context.bans.save(self.context.now, store);
         }
@@ -62,6 +63,7 @@ impl Membership {
                 before.inspect(|it| self.hosting.note_change(context.now, &it.seat, &fact.seat));
             }
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
+            self.spread.batches.add(context.now, fact.position());
             self.petitions.adopted(context, *before, fact);
             if fact.is_departure() {
                 self.stagger.note_departure(context, &fact.seat);

@@ -10,11 +10,12 @@ use thistle_crypto::PublicKey;
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat, Stage};
 use thistle_store::{Store, StoreError, StoreExt};
 
+use crate::adopting::surroundings::scope;
 use crate::message::{Extent, Span};
 use crate::roster::changes::Changes;
 use crate::roster::dates::Dates;
 use crate::roster::fact::{Certificate, Fact};
-use crate::roster::history::{History, neighbourhood};
+use crate::roster::history::{History, NEIGHBOURHOOD_GROUPS, neighbourhood};
 use crate::roster::retention::Retention;
 use crate::{Departed, tables};
 
@@ -189,7 +190,11 @@ impl Book {
     }
 
     fn own_neighbourhood(&self) -> Option<Prefix> {
-        Some(neighbourhood(&self.roster, self.roster.get(&self.owner?)?.position))
+        Some(neighbourhood(&self.roster, self.own_position()?))
+    }
+
+    fn own_position(&self) -> Option<Position> {
+        Some(self.roster.get(&self.owner?)?.position)
     }
 
     /// Whether a change at `position` goes into the history.
@@ -253,6 +258,17 @@ impl Book {
             self.agreed_addresses.remove(&position);
             self.roster.set_address_at(position, fact.seat.address);
         }
+        self.note_adopted(before, fact);
+        self.advance_date();
+        if let Some(scope) = is_near.then(|| self.own_neighbourhood()).flatten() {
+            let member_before = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
+            self.history.add(scope, member_before, fact, certificate.clone());
+        }
+    }
+
+    /// Follows the roster, in which `fact` has replaced the one `before`.
+    fn note_adopted(&mut self, before: Option<Fact>, fact: Fact) {
+        let position = fact.position();
         match fact.moves {
             0 => self.moves.remove(&position),
             moves => self.moves.insert(position, moves),
@@ -272,12 +288,6 @@ impl Book {
             self.changes.add(position, added);
         }
         self.dates.change(before.map_or(Stage::ABSENT, |old| old.seat.stage), fact.seat.stage);
-        self.advance_date();
-
-        if let Some(scope) = is_near.then(|| self.own_neighbourhood()).flatten() {
-            let member_before = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
-            self.history.add(scope, member_before, fact, certificate.clone());
-        }
         self.adopted.push((before, fact));
         self.unsaved.push(fact);
     }
@@ -286,12 +296,38 @@ impl Book {
     pub fn adopt_together(&mut self, facts: &[(Fact, Certificate)]) {
         let (step, entry) = (self.roster.next_step(), self.history.next_number());
         // Arrivals go first, so that the neighbourhood does not widen on the way.
-        for is_live in [true, false] {
-            let part = facts.iter().filter(|(fact, _)| fact.seat.stage.is_live() == is_live);
-            part.for_each(|(fact, certificate)| self.adopt(*fact, certificate));
+        let (arrivals, departures): (Vec<_>, Vec<_>) =
+            facts.iter().partition(|(fact, _)| fact.seat.stage.is_live());
+        arrivals.into_iter().for_each(|(fact, certificate)| self.adopt(*fact, certificate));
+        let around = self.own_position().map(|own| self.widest_around(own, facts));
+        let mut far = BTreeMap::new();
+        for (fact, certificate) in departures {
+            let position = fact.position();
+            let is_far = around.is_some_and(|it| !it.contains(position)) && !self.is_near(position);
+            let member = self.at(position).filter(|it| it.seat.stage.is_live());
+            match member.filter(|member| is_far && member.left() == *fact) {
+                Some(member) => _ = far.insert(position, member),
+                None => self.adopt(*fact, certificate),
+            }
         }
+        self.roster.remove_members(&far.keys().copied().collect());
+        far.into_values().for_each(|member| self.note_adopted(Some(member), member.left()));
+        self.advance_date();
         self.roster.join_steps(step);
         self.history.join_entries(entry);
+    }
+
+    /// Covers the scope and the neighbourhood of `position`, however many of `facts` are adopted.
+    fn widest_around(&self, position: Position, facts: &[(Fact, Certificate)]) -> Prefix {
+        let changed = BTreeSet::from_iter(facts.iter().map(|(fact, _)| fact.position()));
+        let stays = |seat: &&Seat| !changed.contains(&seat.position);
+        let stayers = |prefix| self.roster.live_under(prefix).iter().filter(stays);
+        let wanted = NEIGHBOURHOOD_GROUPS * self.quorum().size();
+        let mut around = scope(&self.roster, position, stayers);
+        while around.depth() > 0 && stayers(around).nth(wanted - 1).is_none() {
+            around = around.widened(1);
+        }
+        around
     }
 
     /// Reaches a seat at another address, without changing its fact. Returns whether that is news.

@@ -15,7 +15,7 @@ use crate::tables;
 /// At 3% churn an hour this is about a day of changes.
 const MAX_ENTRIES: usize = 128;
 /// A neighbourhood holds at least this many groups' worth of members.
-const NEIGHBOURHOOD_GROUPS: usize = 4;
+pub const NEIGHBOURHOOD_GROUPS: usize = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Entry<C = Certificate> {

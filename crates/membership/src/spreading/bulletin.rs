@@ -52,11 +52,16 @@ impl Bulletins {
         let now = context.now;
         self.debt.add_up_to(now, DEBT_PER_FACT, MAX_DEBT);
         if self.debt.left(now) > BURST_DEBT {
-            self.burst_until = now + context.tick * LASTS_TICKS;
+            self.note_burst(context);
         }
         if self.debt.left(now) > CROWDED_DEBT {
             self.crowded_until = self.burst_until;
         }
+    }
+
+    /// Notes that facts are taking the slow road.
+    pub fn note_burst(&mut self, context: &Context) {
+        self.burst_until = context.now + context.tick * LASTS_TICKS;
     }
 
     /// Whether facts come too fast to be sent to everyone singly.

@@ -2,15 +2,17 @@
 //!
 //! The `f+1` closest jurors each tell the neighbourhood, and then start a tree: whoever relays for
 //! a prefix divides it, and hands each part to a few members inside. The fact picks those members,
-//! so all trees coincide and no node is special. In a burst [`crate::spreading::bulletin`] takes the last step.
+//! so all trees coincide and no node is special. In a burst jurors leave it to [`batches`] from level 2 on,
+//! and [`crate::spreading::bulletin`] takes the last step of any tree that has started.
 //! What a tree misses, [`crate::spreading::gossip`] repairs.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use thistle_crypto::PublicKey;
 use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
-use thistle_protocol::Time;
+use thistle_protocol::{Level, Time};
 
 use crate::adopting::proof::{Verdict, judge};
 use crate::adopting::surroundings::Surroundings;
@@ -18,6 +20,7 @@ use crate::causes::Origin;
 use crate::context::Context;
 use crate::message::Message;
 use crate::roster::fact::{Certificate, Fact};
+use crate::spreading::batches::{self, Batches, Word};
 use crate::spreading::bulletin::Bulletins;
 
 /// A prefix is divided by up to this many bits, so 40,000 nodes are three trips away.
@@ -28,6 +31,8 @@ const LEAF_COPIES: usize = 2;
 const NEIGHBOURHOOD_GROUPS: usize = 4;
 /// In a burst only the neighbourhood hears at once. The trees start over this many ticks.
 const BURST_TICKS: u32 = 3;
+/// The depth at which a fact is relayed by batches.
+const IN_BATCHES: u8 = 0;
 const MAX_RECENT: usize = 128;
 const MAX_PARKED: usize = 64;
 /// How long a bare fact waits for its certificate, or a certificate from an unknown jury for the
@@ -61,6 +66,7 @@ pub struct Spread {
     parked: VecDeque<(Time, News)>,
     put_off: BTreeMap<(Time, Fact), (Certificate, Surroundings)>,
     pub bulletins: Bulletins,
+    pub batches: Batches,
 }
 
 /// The place in `prefix` whose nearest members pass `fact` on there.
@@ -170,13 +176,18 @@ impl Spread {
         let Some(rank) = jury.iter().position(|seat| seat.key == context.key) else { return };
         recent.stands_by_until = None;
         let is_put_off = self.bulletins.is_crowded(context.now) && self.put_off.len() < MAX_RECENT;
+        let is_batched = is_put_off && context.level >= Level::SECOND;
         let count = match (is_small, is_put_off) {
             (true, _) => context.small_fleet,
             (false, true) => 2 * NEIGHBOURHOOD_GROUPS * quorum.size(),
             (false, false) => NEIGHBOURHOOD_GROUPS * quorum.size(),
         };
         recent.tell(context, &context.book.nearest_others(fact.position(), count), None);
-        if !is_small && is_put_off {
+        if !is_small && is_batched {
+            let tellers = batches::listeners(context, Prefix::ROOT);
+            recent.tell(context, &tellers, Some(IN_BATCHES));
+            self.batches.note_source(context, IN_BATCHES);
+        } else if !is_small && is_put_off {
             // The position picks the time, so that jurors agree, and neighbours' facts keep their order.
             let share = (fact.position().0 >> 56) as u32;
             let delay = context.tick * BURST_TICKS * share / 256;
@@ -196,7 +207,26 @@ impl Spread {
         }
     }
 
+    /// Takes [`Message::Batch`].
+    pub fn take_batch(
+        &mut self,
+        context: &mut Context,
+        from: PublicKey,
+        depth: u8,
+        words: &[Word],
+    ) {
+        for _ in 0..self.batches.receive(context, from, depth, words) {
+            self.bulletins.count(context);
+            self.bulletins.note_burst(context);
+        }
+    }
+
     pub fn receive(&mut self, context: &mut Context, news: News) {
+        if news.relay == Some(IN_BATCHES)
+            && context.book.is_juror(&news.from.key, news.fact.position())
+        {
+            self.batches.note_source(context, IN_BATCHES);
+        }
         if let Some(news) = self.try_news(context, news) {
             let from_same = self.parked.iter().filter(|(_, other)| other.from.key == news.from.key);
             if self.parked.len() < MAX_PARKED && from_same.count() < MAX_PARKED / 8 {

@@ -13,7 +13,18 @@ use crate::spreading::tree::target;
 
 #[test]
 fn a_burst_of_departures_reaches_a_far_node_in_a_bounded_number_of_bulletins() {
-    let mut fleet = Fleet::found(600, 1);
+    burst_of_departures(Fleet::found(600, 1));
+}
+
+#[test]
+fn a_burst_of_departures_at_the_first_level_reaches_a_far_node_as_well_without_batches() {
+    let mut config = crate::Config::default();
+    config.levels.highest = thistle_protocol::Level::FIRST;
+    let fleet = burst_of_departures(Fleet::found_as(config, 600, 1));
+    assert_eq!(fleet.counted("pending.batch"), 0);
+}
+
+fn burst_of_departures(mut fleet: Fleet) -> Fleet {
     let members = fleet.numbers_of(fleet.roster().live());
     let (watched, leavers) = (members[1], Vec::from_iter(members.into_iter().step_by(4)));
     let heard = Rc::<RefCell<Vec<Message>>>::default();
@@ -36,10 +47,11 @@ fn a_burst_of_departures_reaches_a_far_node_in_a_bounded_number_of_bulletins() {
     let count = |is_kind: fn(&&Message) -> bool| heard.borrow().iter().filter(is_kind).count();
     let singly = count(|message| matches!(message, Message::News { relay: None, .. }));
     assert!(singly < leavers.len() / 2, "{singly} messages for {} facts", leavers.len());
-    let bulletins = count(|message| matches!(message, Message::Bulletin { .. }));
+    let bulletins = count(|it| matches!(it, Message::Bulletin { .. } | Message::Batch { .. }));
     assert!(bulletins <= 3 * crate::Config::default().small_fleet / 4, "{bulletins} bulletins");
     leavers.iter().for_each(|leaver| fleet.kill(*leaver));
     fleet.run_until(seconds(60), Fleet::is_settled);
+    fleet
 }
 
 #[test]

@@ -114,6 +114,10 @@ impl Fleet {
         Self::found_on(config, founding(count, faults, seed), count, seed)
     }
 
+    pub fn found_as(config: Config, count: usize, seed: u64) -> Self {
+        Self::found_on(config, founding(count, 2, seed), count, seed)
+    }
+
     /// A network of `count` founders, of which only the first few ever run.
     pub fn found_partly(count: usize, running: usize, faults: u8, seed: u64) -> Self {
         Self::found_on(Config::default(), founding(count, faults, seed), running, seed)

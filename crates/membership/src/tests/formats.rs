@@ -13,6 +13,7 @@ use crate::message::{Extent, Message, Need, Span};
 use crate::own_seat::life::Record;
 use crate::own_seat::stamps::Stamp;
 use crate::roster::fact::{Fact, Vouch};
+use crate::spreading::batches::{Change, Word};
 use crate::{found, tables};
 
 /// One message of every kind that holds only this crate's types.
@@ -74,6 +75,12 @@ fn messages_keep_their_encoding() {
     assert_eq!(
         Message::Failing { position: Position(2) }.encode(),
         [1, 25, 2, 0, 0, 0, 0, 0, 0, 0]
+    );
+    let word = Word { change: Change::Left(Position(2), 3), depth: 4, members: 5 };
+    let [two, three, five] = [2_u64, 3, 5].map(u64::to_le_bytes);
+    assert_eq!(
+        Message::Batch { depth: 6, words: vec![word] }.encode(),
+        [&[1, 36, 6, 1, 0, 0, 0, 0][..], &two, &three, &[4], &five].concat()
     );
     let (peer, signature) = (fact().seat.peer(), Signature([3; 64]));
     let sighted = &Message::Sighted(peer).encode()[2..];

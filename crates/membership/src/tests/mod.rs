@@ -4,6 +4,7 @@
 mod ageing;
 mod agreement;
 mod bans;
+mod batches;
 mod bursts;
 mod catching_up;
 mod departed;

@@ -193,6 +193,7 @@ fn reach_of_the_tree() {
     let ((network, seats), mut store) = (founding(FULL_SCALE, 2, 4), MemoryStore::new());
     found(&mut store, &network, &secret(0), &seats, thistle_protocol::Levels::SPOKEN.highest);
     let mut context = Context {
+        level: thistle_protocol::Level::FIRST,
         causes: Default::default(),
         bans: Default::default(),
         company: None,

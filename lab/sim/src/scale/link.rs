@@ -177,6 +177,7 @@ fn membership_kind(message: wire::Message) -> &'static str {
         News { certificate, .. } if certificate.is_empty() => "bare_facts",
         News { .. } => "certificates",
         Bulletin { .. } => "bulletins",
+        Batch { .. } => "batches",
         Compare { need: Need::Urgent | Need::Mutual, .. } | Prove(_) => "urgent_comparisons",
         Compare { .. } | Parts { .. } | Facts(_) | Listed { .. } | Seek(_) | SeekOwn | Found(_) => {
             "comparisons"
