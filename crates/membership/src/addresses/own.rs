@@ -28,6 +28,9 @@ const LONGEST_GAP: Duration = Duration::from_secs(4);
 const ROUNDS_BEFORE_MOVING: u32 = 3;
 /// How long a copy at the seat's address gets to speak up: two round trips across the world.
 const HOLD: Duration = Duration::from_secs(1);
+/// After a wide loss nearly all nodes have silent neighbours for minutes, so in a large fleet that is a hint
+/// only this often. It leaves one that moves meanwhile half of the grace period.
+const HINT_GAP_TICKS: u32 = 4;
 /// How long a knock counts, and a copy is remembered.
 const MEMORY_TICKS: u32 = LONGEST_KNOCK_GAP_TICKS + 2;
 
@@ -61,6 +64,8 @@ pub struct Locator {
     hold: Option<Hold>,
     has_started: bool,
     may_doubt: bool,
+    /// For how many ticks in a row its pings have gone unanswered.
+    unanswered_ticks: u32,
     /// The ticks since each juror's last knock at each address.
     knocks: BTreeMap<(SocketAddr, PublicKey), u32>,
     reach: Reach,
@@ -97,6 +102,7 @@ impl Locator {
             hold: None,
             has_started: false,
             may_doubt: true,
+            unanswered_ticks: 0,
             knocks: BTreeMap::new(),
             reach: Reach::Untested,
             seen_at: None,
@@ -191,7 +197,11 @@ impl Locator {
         self.may_doubt = true;
         // Only a survey finds a copy that started at the same time, and that has no seat to move.
         let is_unseated = self.seated_at == Some(None);
-        if is_unanswered || is_unseated || !self.is_knocked_at(context, context.address) {
+        let is_hint = is_unanswered
+            && (context.is_small_fleet() || self.unanswered_ticks.is_multiple_of(HINT_GAP_TICKS));
+        self.unanswered_ticks =
+            if is_unanswered { self.unanswered_ticks.wrapping_add(1) } else { 0 };
+        if is_hint || is_unseated || !self.is_knocked_at(context, context.address) {
             self.doubt(context);
         }
     }

@@ -31,6 +31,8 @@ pub const LONGEST_KNOCK_GAP_TICKS: u32 = GRACE_TICKS + PING_AFTER_TICKS + 1;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many members are pinged to find out whether the fleet is within reach.
 const CENSUS_SIZE: usize = 32;
+/// While a wide loss is being evicted nearly all nodes are jurors, so one census serves for this many ticks.
+const WIDE_CENSUS_TICKS: u32 = 4;
 /// How many groups' worth of nodes around a silent one are told of it. They are its standbys.
 const ALERTED_GROUPS: usize = 3;
 const MAX_WATCHED: usize = 256;
@@ -88,6 +90,8 @@ impl Watched {
 pub struct Watch {
     watched: Vec<Watched>,
     census: Option<Census>,
+    /// How many ticks have gone by it.
+    census_uses: u32,
     roster_version: Option<u64>,
 }
 
@@ -176,7 +180,7 @@ impl Watch {
             || !context.is_small_fleet() && census.as_ref().is_some_and(|it| it.missing() > 0);
         let silent = self.watched.iter().filter(|it| it.silent_since(context.now).is_some());
         let silent = Vec::from_iter(silent.map(|watched| watched.seat));
-        let mut suspect = None;
+        let (mut suspect, mut are_all_of_many) = (None, true);
         for watched in &mut self.watched {
             watched.ticks = watched.ticks.saturating_add(1);
             watched.ticks_since_echo = watched.ticks_since_echo.saturating_add(1);
@@ -227,7 +231,14 @@ impl Watch {
                 _ => {}
             }
             suspect = Some(watched.seat.key);
+            are_all_of_many &= matches!(watched.machine, LostMachine::OneOfMany { .. });
         }
-        self.census = suspect.map(|suspect| Census::of_fleet(context, CENSUS_SIZE, suspect));
+        self.census_uses += 1;
+        let may_last = are_all_of_many && self.census_uses < WIDE_CENSUS_TICKS;
+        self.census = census.filter(|census| suspect.is_some() && may_last && census.reached(2, 3));
+        if self.census.is_none() {
+            self.census = suspect.map(|suspect| Census::of_fleet(context, CENSUS_SIZE, suspect));
+            self.census_uses = 0;
+        }
     }
 }

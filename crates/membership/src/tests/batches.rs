@@ -14,7 +14,7 @@ use crate::roster::fact::Fact;
 use crate::spreading::batches::Word;
 use crate::{Commons, Config};
 
-/// Counts the messages of each kind that arrive from now on, and their bytes.
+/// Counts the messages of each kind that arrive from now on, and their bytes. Knocks count as pongs.
 fn count_kinds(fleet: &mut Fleet) -> Rc<RefCell<BTreeMap<String, [usize; 2]>>> {
     let counts = Rc::<RefCell<BTreeMap<String, [usize; 2]>>>::default();
     let (counted, mut names) = (counts.clone(), BTreeMap::new());
@@ -28,21 +28,6 @@ fn count_kinds(fleet: &mut Fleet) -> Rc<RefCell<BTreeMap<String, [usize; 2]>>> {
         Some(message)
     }));
     counts
-}
-
-/// Kills a fifth of the nodes, but no three of one group.
-fn lose_provider(fleet: &mut Fleet) -> Vec<usize> {
-    let (live, quorum) = (fleet.roster().live().to_vec(), fleet.network.quorum());
-    let mut lost = std::collections::BTreeSet::new();
-    for number in 0..fleet.nodes.len() {
-        let seat = fleet.seat(number);
-        let groups = seat.groups_around(&live, quorum);
-        let has_room = seat.crowds_with(&groups, 2, |it| lost.contains(it)).is_empty();
-        lost.extend((has_room && lost.len() < live.len() / 5).then_some(seat));
-    }
-    let lost = fleet.numbers_of(&Vec::from_iter(lost));
-    lost.iter().for_each(|number| fleet.kill(*number));
-    lost
 }
 
 /// How many departures the running nodes lack, on average.
@@ -64,7 +49,7 @@ fn account() {
     config.levels.highest = if number("LEVEL", 2) == 1 { Level::FIRST } else { Level::SECOND };
     let mut fleet = Fleet::found_as(config, number("NODES", 2048), number("SEED", 1) as u64);
     fleet.run_for(grace / 3);
-    let (lost, counts) = (lose_provider(&mut fleet), count_kinds(&mut fleet));
+    let (lost, counts) = (fleet.lose_provider(), count_kinds(&mut fleet));
     let mut lags = Vec::new();
     while !fleet.is_settled() && lags.len() < 60 {
         fleet.run_for(grace / 3);
@@ -91,7 +76,7 @@ fn a_burst_reaches_nearly_all_in_three_ticks_and_without_polls_although_a_fifth_
     let commons = Commons::simulated();
     let config = Config { small_fleet: 28, quick_eviction: None, commons, ..Config::default() };
     let mut fleet = Fleet::found_as(config, 1200, 1);
-    lose_provider(&mut fleet);
+    fleet.lose_provider();
     let counts = count_kinds(&mut fleet);
     let leavers = Vec::from_iter(fleet.running().into_iter().step_by(16));
     for leaver in &leavers {

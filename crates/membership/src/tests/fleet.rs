@@ -292,6 +292,21 @@ impl Fleet {
         self.nodes[number].disk.crash();
     }
 
+    /// Kills a fifth of the nodes, but no three of one group.
+    pub fn lose_provider(&mut self) -> Vec<usize> {
+        let (live, quorum) = (self.roster().live().to_vec(), self.network.quorum());
+        let mut lost = BTreeSet::new();
+        for node in &self.nodes {
+            let seat = *self.node(0).roster().get(&node.peer.key).expect("the node has a seat");
+            let groups = seat.groups_around(&live, quorum);
+            let has_room = seat.crowds_with(&groups, 2, |it| lost.contains(it)).is_empty();
+            lost.extend((has_room && lost.len() < live.len() / 5).then_some(seat));
+        }
+        let lost = self.numbers_of(&Vec::from_iter(lost));
+        lost.iter().for_each(|number| self.kill(*number));
+        lost
+    }
+
     /// Restarts a node with another disk.
     pub fn swap_disk(&mut self, number: usize, disk: MemoryStore, counter: u64) {
         self.kill(number);

@@ -23,7 +23,8 @@ fn struck(seed: u64) -> (Fleet, Vec<usize>) {
 
 /// The second in which each of `nodes` comes to be a member or none, in order.
 fn changes(fleet: &mut Fleet, nodes: &[usize], is_live: bool) -> Vec<u64> {
-    let jurors = Vec::from_iter(nodes.iter().map(|node| (fleet.jury(*node)[0], *node)));
+    let juror = |node| fleet.jury(node).into_iter().find(|it| !nodes.contains(it)).unwrap();
+    let jurors = Vec::from_iter(nodes.iter().map(|node| (juror(*node), *node)));
     let mut times = Vec::new();
     for second in 1..=300 {
         fleet.run_for(seconds(1));
@@ -77,4 +78,15 @@ fn a_machine_that_starts_its_nodes_one_by_one_in_mid_eviction_keeps_those_that_a
     let evicted =
         lost.iter().filter(|it| fleet.seat(**it).stage != thistle_overlay::Stage::FOUNDER);
     assert!((1..=7).contains(&evicted.count()));
+}
+
+#[test]
+fn a_lost_provider_is_evicted_at_its_pace_and_with_few_pings() {
+    let mut fleet = Fleet::found(400, 1);
+    fleet.run_for(seconds(15));
+    let (lost, before) = (fleet.lose_provider(), fleet.delivered_messages);
+    let times = changes(&mut fleet, &lost, false);
+    let messages = (fleet.delivered_messages - before) / fleet.running().len();
+    assert!(messages < 1650 && times[lost.len() * 9 / 10] < 200, "{messages} messages, {times:?}");
+    assert!(most_in_ten_seconds(&times) <= lost.len() / 5, "{times:?}");
 }
