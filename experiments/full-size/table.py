@@ -49,6 +49,7 @@ def main() -> None:
         "repair_s_max",
         "running_evicted",
         "node_rss_mib_max",
+        "node_rss_mib_mean",
         "audit",
         "notes",
     ):

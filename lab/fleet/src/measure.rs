@@ -24,6 +24,8 @@ pub struct Usage {
     pub sent: Traffic,
     /// The largest resident size that any one of them has reached.
     pub rss_mib_max: f64,
+    /// The sum of those sizes, for the ones that are running.
+    pub rss_mib_sum: f64,
     /// The size of the largest store.
     pub disk_mib_max: f64,
 }
@@ -59,6 +61,7 @@ impl Usage {
             awaiting_core: Duration::from_nanos(awaited_ns.unwrap_or_default()),
             running: 1,
             rss_mib_max: (peak_kib * 10 / 1024) as f64 / 10.0,
+            rss_mib_sum: peak_kib as f64 / 1024.0,
             ..Self::default()
         }
     }
@@ -79,7 +82,7 @@ impl Usage {
 
     /// Of something that no longer runs.
     pub fn ended(self) -> Self {
-        Self { running: 0, ..self }
+        Self { running: 0, rss_mib_sum: 0.0, ..self }
     }
 
     /// What was used after the `earlier` reading.
@@ -104,6 +107,7 @@ impl Usage {
             machines: self.machines.with(&other.machines),
             sent: self.sent.combine(&other.sent, u64::saturating_add),
             rss_mib_max: self.rss_mib_max.max(other.rss_mib_max),
+            rss_mib_sum: self.rss_mib_sum + other.rss_mib_sum,
             disk_mib_max: self.disk_mib_max.max(other.disk_mib_max),
         }
     }
