@@ -16,7 +16,7 @@ LOADS: dict[str, tuple[int, dict[str, int], dict[str, Any], str]] = {
         100,
         {"calm": 40, "lost": 45, "evicted": 60},
         {"machines": 16, "provider": True},
-        "--nodes 640 --machines 80 --scattered --patience-s 200",
+        "--nodes 640 --machines 80 --scattered",
     ),
 }
 
@@ -50,7 +50,7 @@ def waits(of: dict[str, float] | None) -> str:
 def show(name: str) -> None:
     output = lab(f"run - --rtt-ms 80 --threads 8 --check-s 3 --seed {SEED} {LOADS[name][3]}", trace(name))
     report = json.loads(output.splitlines()[-1])
-    print(name, report["violations_by_rule"], report["repair_s_max"], report["running_evicted"]["by_ground"])
+    print(name, report.get("violations_by_rule"), report["repair_s_max"], report["running_evicted"]["by_ground"])
     for stage in report["stages"]:
         steps = [round(it["mean_ms_of_slowest"] or 0) for it in stage["time"]["steps"]]
         cost = stage["per_payment"]
