@@ -177,9 +177,7 @@ impl Membership {
             Message::Bulletin { depth, facts } => {
                 self.spread.bulletins.receive(context, from.key, depth, &facts);
             }
-            Message::Batch { depth, words } => {
-                self.spread.take_batch(context, from.key, depth, &words)
-            }
+            Message::Batch { depth, words } => self.spread.take_batch(context, from, depth, &words),
             Message::Compare { extent, prefix, sum, need } => {
                 self.gossip.answer(context, &self.spread, from, (extent, prefix, sum), need);
             }

@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use thistle_crypto::PublicKey;
 use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
 use thistle_protocol::{Level, Time};
@@ -208,14 +207,8 @@ impl Spread {
     }
 
     /// Takes [`Message::Batch`].
-    pub fn take_batch(
-        &mut self,
-        context: &mut Context,
-        from: PublicKey,
-        depth: u8,
-        words: &[Word],
-    ) {
-        for _ in 0..self.batches.receive(context, from, depth, words) {
+    pub fn take_batch(&mut self, context: &mut Context, from: Peer, depth: u8, words: &[Word]) {
+        for _ in 0..self.batches.receive(context, from.key, depth, words) {
             self.bulletins.count(context);
             self.bulletins.note_burst(context);
         }
