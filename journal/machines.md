@@ -120,6 +120,7 @@ The bound on a share makes two states stable: 2 members beside 7, and 30 beside 
 | A lock file, or the supervisor gives turns | On paper. It misses separate supervisors and providers. |
 | Equal steps in the queue | On paper. 200 seats of a rebuilt machine would hold a node for minutes. |
 | **A node remembers its machine's size when it gave way** | Built. It counts no more than that, so a rush undoes itself. It forgets once the crowd has not shrunk for 300 s, since the machine has then really grown. |
+| **A newcomer remembers that size from its first roster** | Built [later](bugs/crowd-stays-in.md), for nodes that have yet to give way when a displacement comes. |
 | The machine's fewest members in the last minutes | On paper. A fleet of 3 machines that grows quickly would stand aside. |
 | **The rest is a sound fleet, with 5 of the seeds** | Built, for a crowd that is already in and remembers nothing. Seeds are what a stranger cannot buy. |
 | Spread every machine wherever the founders' own are small | On paper. 7 founders and 4 × 100 would lose most of their members at the upgrade. So a crowd that is in on two large machines stays. |

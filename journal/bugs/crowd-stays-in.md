@@ -1,4 +1,4 @@
-# A crowd that is already in can stay in
+# A crowd that is already in can stay in (partly open)
 
 **Found by** the developer (a model) who [made outsiders queue](one-crash-brings-all-aside-nodes-in.md), and an independent tester (a model) of that change.
 
@@ -8,19 +8,30 @@ They stay, so the machine's loss stalls the groups that it crowds. There are two
 - A second large machine is in too.
 - The nodes' network file names fewer than 5 members of other machines by address. A file that was written while the crowd was in mostly names the crowd.
 
-New nodes can make such a crowd. With 3 seeds in their file, 30 real nodes started at once beside 7 founders. 8 stayed in, and when their disks failed, 7 cells stalled.
-On the virtual network, with 4 seeds, 2 runs of 4 ended with 6 or 7 in a group. A file with names alone has no such seeds until the node renews it.
-An outsider that displaces a member takes the machine over its share for a moment. A node that first looks then sees no reason to queue or to stay out.
-
 **Cause.** In the roster, such a crowd looks like a fleet of one or two machines beside a stranger who has bought a few tickets. That fleet must not shrink, or the stranger would hold its groups.
-Only the seeds tell the two apart, and only for one machine.
+Only the seeds tell the two apart, and only for one machine. Its nodes have the same roster, seeds and siblings in both worlds, so no rule over those can serve both.
 
-**What was tried.** [Rushes](../machines.md#rushes) has the options. Spreading every machine where the founders' own are small would cost 7 founders and 4 × 100 most of their members.
+## New nodes made such a crowd (fixed)
 
-The rule went by the seeds of the node's start. It now follows a renewed file, which helps if that is renewed before the crowd is in.
-Outsiders that may displace a member were made to remember the machine's size too. That changed none of the 4 runs, and was dropped.
-Untried: to remember the size from the node's start, before it has a seat, or to take siblings that stand aside as a sign that the machine is spread.
+With 3 seeds in their file, 30 real nodes started at once beside 7 founders. 8 stayed in, and when their disks failed, 7 cells stalled.
+An outsider that displaces a member takes the machine over its share for a moment. A node that had not yet given way then saw no reason to queue or to stay out.
+
+These ran with 30 new nodes beside 7 founders and 4 seeds, in 8 virtual worlds. The code is in `experiments/crowds/late-lookers.patch`.
+
+| Rule | Worlds that end crowded | Most in a group at any time | Verdict |
+|---|---|---|---|
+| As before | 3 | 7 | |
+| Outsiders that may displace a member remember the machine's size | As before, in 4 other worlds | | Dropped |
+| **A newcomer remembers its machine's size in its first roster** | 0 | 3 | Built. It sends nothing |
+| A sibling that is outside shows that the machine is spread | 0 | 3 | Unsafe, since joiners are outside too. When 5 joined a machine of 20 beside 10 strangers, the fleet shrank from 35 to 14 |
+| Siblings that stand aside tell the crowd their size | 0 | 7 | It needs a new message, and undoes a rush only afterwards |
+
+The first guess was that the size had to be taken before the node had a seat. But it has one at its first look, and a version that only looked before that changed nothing.
+None of the three moved a crowd that had restarted with 4 seeds. A newcomer that starts in the very moment of a displacement, or beside such a crowd, still comes in.
+
+**Also tried.** [Rushes](../machines.md#rushes) has the other options. Spreading every machine where the founders' own are small would cost 7 founders and 4 × 100 most of their members.
+The rule of the seeds now follows a renewed file, which helps if that is renewed before the crowd is in.
 
 **Way out.** `status` names the crowded groups. Move nodes to other machines. In the second case, restart the nodes with a file that names 5 members elsewhere.
 
-**Tests.** The three tests that name this bug, in `crates/node/tests/rushes.rs`, are expected to fail.
+**Tests.** In `crates/node/tests/rushes.rs`, `thirty_that_start_at_once_with_four_seeds_crowd_no_group` has the fix, and `nor_do_they_when_that_machine_grows` fails the unsafe rule. The two that name this bug are expected to fail.

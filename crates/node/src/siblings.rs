@@ -23,8 +23,8 @@ const START_DIVISOR: u32 = 4;
 /// A crowd that has not shrunk for this long is here to stay, and counts towards its machine's share.
 const CROWD_SHRINKS_WITHIN: Duration = Duration::from_secs(300);
 
-/// The size of the machine when this node gave way on it. Those that have come in since do not count
-/// towards its share, or a rush of them would be its own excuse.
+/// The size of the machine when this node was new, or gave way on it. Those that have come in since do not
+/// count towards its share, or a rush of them would be its own excuse.
 struct SpreadSize {
     members: usize,
     /// While that makes a difference: the fewest members that the machine has had, and since when.
@@ -105,6 +105,7 @@ impl Siblings {
         if std::mem::replace(&mut self.is_current, true) {
             return;
         }
+        let is_new = self.first_review.is_none() && !shared.has_run_before && !is_live;
         let since = *self.first_review.get_or_insert(shared.now);
         let is_starting = shared.now - since < shared.config.membership.grace / START_DIVISOR;
         let was_aside = !std::mem::take(&mut self.preferred).is_empty();
@@ -117,6 +118,11 @@ impl Siblings {
             self.queue = Queue::default();
             return;
         };
+        if is_new {
+            let share = MachineShare::with(&own, roster.live());
+            let size = SpreadSize { members: share.here, crowd: None };
+            self.spread_size = share.is_modest(quorum, false).then_some(size);
+        }
         let groups = own.groups_around(roster.live(), quorum);
         // A restart forgets why the node was out.
         let was_for_provider = room_before.map_or(!is_live, |room| room == Room::GivesWay);

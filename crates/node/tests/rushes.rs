@@ -198,6 +198,14 @@ fn strangers_beside_a_fleet_of_one_machine_push_nobody_out() {
     assert_eq!(scene.world.roster().live().len(), 30);
 }
 
+#[test]
+fn nor_do_they_when_that_machine_grows() {
+    let mut scene = Scene::of(Plan { nodes: 20, machines: 1, ..plan(1) });
+    add(&mut scene, (LARGE..LARGE + 10).chain([0; 5]));
+    scene.world.run_for(12 * SOON);
+    assert_eq!(scene.world.roster().live().len(), 35);
+}
+
 /// Without a pause there are no turns, and with one seed nothing is known of the other machines.
 #[test]
 fn a_rush_does_not_count_towards_its_machines_share() {
@@ -220,9 +228,8 @@ fn a_rush_does_not_count_towards_its_machines_share() {
     assert_eq!(crowd(world, &large), 2);
 }
 
-/// A node that first looks while its machine is over its share comes in, and keeps it so.
+/// Some have yet to give way when a displacement takes the machine over its share.
 #[test]
-#[should_panic(expected = "the crowd stays")] // Known bug: crowd-stays-in
 fn thirty_that_start_at_once_with_four_seeds_crowd_no_group() {
     for seed in 0..3 {
         let mut scene = Scene::of(Plan { seed, ..plan(1) });
