@@ -22,11 +22,11 @@ A `send` with no `--id` takes its terms for its id. An id from the coins was the
 A spend's signature covers no id and no version, so a courier could have filed a true payment under another id. One more signature seals the whole file.
 That also lets a restored signer take in a desk's files without trusting the desk, and without building their transactions again.
 
-## What was wrong at first
+## Traps
 
-- A desk can work out the key of a merge's output, and list that among the plan's coins. The signer would have signed it twice within one plan, which no journal sees. The tree now checks all its own inputs.
+- A desk can work out the key of a merge's output, and list that among the plan's coins. The signer would have signed it twice within one plan, which no journal sees. The tree checks all its own inputs.
 - The journal read its own files with no check of their seals. The fuzz target made that panic, by a row numbered 2³² − 1.
-- A plan's name had its upkeep in it, so one more incoming note gave the same payment a second name. The cleared notes now have files of their own.
+- If a plan's name covered its upkeep, one more incoming note would give the same payment a second name. So the cleared notes have files of their own.
 
 ## What the signer cannot know
 
