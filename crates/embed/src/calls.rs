@@ -21,14 +21,23 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 const MAX_LABEL_BYTES: usize = 128;
 
 impl Handle {
-    /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds, or
-    /// within 8 while answers about thousands of coins keep coming.
+    /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds.
+    /// Above 256 coins it [says when](Balance::coins_checked_unix_ms) they were last asked after.
     pub fn balance(&self) -> Reply<Balance> {
         let patience = self.brief_patience();
         self.call(async move |wallet, _| {
+            let balance = wallet.recent_balance(patience).await;
+            Ok(wallet.durable().await.map(|()| balance)?)
+        })
+    }
+
+    /// The same, after asking now whether other software has spent any coin. It takes up to 4 times the handle's
+    /// patience while answers keep coming.
+    pub fn checked_balance(&self) -> Reply<Balance> {
+        let patience = self.patience;
+        self.call(async move |wallet, _| {
             let balance = wallet.checked_balance(patience).await;
-            wallet.durable().await?;
-            Ok(balance)
+            Ok(wallet.durable().await.map(|()| balance)?)
         })
     }
 

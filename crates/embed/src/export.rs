@@ -32,7 +32,7 @@ impl Handle {
         }
         let (handle, patience) = (self.clone(), self.brief_patience());
         let started = self.call(async move |wallet, _| {
-            let is_complete = wallet.checked_balance(patience).await.complete;
+            let is_complete = wallet.recent_balance(patience).await.complete;
             let reader = Reader::new(&wallet, query, form, is_complete)
                 .await?
                 .ok_or(Error::ForeignCursor)?;

@@ -4,7 +4,7 @@
  * What the page reads of the API's answers, by path.
  * @typedef {{ access: "full" | "limited" | "read" | "receive", address: string, watch_only: boolean }} Wallet
  * @typedef {Wallet & { run: string, last_event: number, complete: boolean, trouble?: string | null }} Status
- * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
+ * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean, coins_checked_unix_ms?: number }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "named" | "lost", key: string, payment_id?: string | null, completes_invoice?: boolean }} WalletEvent
  * @typedef {Transfer & { id: string, recipients: number, reason: string }} Terms

@@ -7,7 +7,7 @@
  *   & Record<FormId, HTMLFormElement>
  *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search" | "first-day" | "last-day" | "contact-name" | "contact-address", HTMLInputElement>
  *   & Record<"request" | "to", HTMLTextAreaElement>
- *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older" | "unfold", HTMLButtonElement>
+ *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older" | "unfold" | "check-coins", HTMLButtonElement>
  *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }
  *   & import("./browser/elements.js").Elements} Elements
  */

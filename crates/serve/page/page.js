@@ -26,7 +26,7 @@ let hasCounted = false;
  * @param {boolean} isCurrent
  */
 function showBalance({ watch_only }, isCurrent) {
-  const { spendable = 0n, pending = 0n, frozen = 0n } = balance ?? {};
+  const { spendable = 0n, pending = 0n, frozen = 0n, coins_checked_unix_ms: checked } = balance ?? {};
   element("spendable").textContent = isCurrent ? toTokens(spendable) : "Unknown";
   element("unit").hidden = !isCurrent;
   hasCounted ||= isCurrent || spendable > 0n;
@@ -35,9 +35,19 @@ function showBalance({ watch_only }, isCurrent) {
     pending && `${toTokens(pending)} more is ${watch_only ? "on its way in, and not final yet" : "change on its way back, or payments to you that are not final yet"}.`,
     frozen && `${toTokens(frozen)} more is frozen, until the nodes that hold it are back.`,
     balance?.has_stalled_records && "A stalled part of the network may hide payments to you. What was counted can still be sent.",
+    checked && `What other software may have spent with these keys was last checked at ${new Date(checked).toLocaleString()}.`,
     watch_only && "This wallet is watch-only: it cannot send.",
   ];
   element("balance-note").textContent = notes.filter(Boolean).join(" ");
+  element("check-coins").hidden = !checked;
+}
+
+/** @param {Wallet} status */
+async function checkCoins(status) {
+  element("check-coins").disabled = true;
+  // The check goes on if its answer is too late, and the page's loop reports an outage.
+  await get("balance", { check_coins: "true" }).then(() => refreshBalance(status)).catch(() => {});
+  element("check-coins").disabled = false;
 }
 
 /** @param {Wallet} status */
@@ -94,6 +104,7 @@ async function follow(unlocked) {
 
 /** @param {Wallet} wallet It has been unlocked. */
 export function showWallet(wallet) {
+  element("check-coins").onclick = () => checkCoins(wallet);
   say("connection", "");
   element("lock").hidden = element("wallet").hidden = false;
   const mayPay = wallet.access === "full" || wallet.access === "limited";

@@ -1,11 +1,13 @@
 //! The routes, and the handlers that describe the wallet as a whole.
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{DefaultBodyLimit, Query, Request, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use serde_json::{Value, json};
 use thistle_embed::{HistoryForm, MAX_PLAN_BYTES};
+use thistle_teller::BalanceQuery;
 use thistle_wallet::Wallet;
 
 use crate::access::{Access, Reader};
@@ -27,7 +29,6 @@ pub(crate) fn router(shop: Shop) -> Router {
     let id_check = middleware::map_request_with_state(shop.clone(), payments::check_id_in_query);
     let plain = Router::new()
         .route("/v1/status", get(status))
-        .route("/v1/balance", get(balance))
         .route("/v1/addresses", post(requests::fresh))
         .route("/v1/invoices", post(invoices::create))
         .route("/v1/invoices/{reference}", get(invoices::find))
@@ -49,6 +50,7 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/proofs/{key}", get(proofs::make));
     // Each of these refuses the fields that it does not know.
     let queried = Router::new()
+        .route("/v1/balance", get(balance))
         .route("/v1/address", get(requests::make))
         .route("/v1/request", get(requests::read))
         .route("/v1/invoice", get(invoices::find))
@@ -131,6 +133,10 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
     Ok(Json(status))
 }
 
-async fn balance(_: Reader, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
-    thistle_teller::balance(&shop.wallet).await.map(Json)
+async fn balance(
+    _: Reader,
+    State(shop): State<Shop>,
+    query: Result<Query<BalanceQuery>, QueryRejection>,
+) -> Result<Json<Value>, Failure> {
+    thistle_teller::balance(&shop.wallet, query?.0).await.map(Json)
 }

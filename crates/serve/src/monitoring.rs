@@ -76,11 +76,15 @@ impl Page {
 }
 
 async fn describe_wallet(wallet: &Wallet, limited: &[Allowance]) -> Result<Page, WalletError> {
-    let (mut page, balance) = (Page::default(), wallet.checked_balance(NETWORK_PATIENCE).await);
+    let (mut page, balance) = (Page::default(), wallet.recent_balance(NETWORK_PATIENCE).await);
     page.add("spendable_units", "Final money that no payment is using.", balance.spendable.0);
     page.add("pending_units", "Money that is on its way to being spendable.", balance.pending.0);
     page.add("frozen_units", "Money in stalled cells.", balance.frozen.0);
     page.add("complete", "1 if the network has confirmed these amounts.", balance.complete.into());
+    let age_ms = balance.coins_checked_unix_ms.map_or(0, |it| unix_ms().saturating_sub(it));
+    let help = "How long ago a complete balance asked after every coin.";
+    page.add("coins_checked_seconds", help, age_ms / 1000);
+    page.add("coins", "Unspent coins.", wallet.count_coins());
     let is_stalled = balance.has_stalled_records.into();
     page.add("stalled_records", "1 if a stalled cell may hide payments.", is_stalled);
     let orders = wallet.orders()?;

@@ -13,6 +13,6 @@ pub mod payments;
 mod query;
 pub mod requests;
 
-pub use balance::balance;
+pub use balance::{BalanceQuery, balance};
 pub use query::check_query;
 pub use thistle_embed::Search;

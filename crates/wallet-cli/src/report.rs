@@ -35,6 +35,7 @@ struct Fields {
     frozen: Amount,
     complete: bool,
     has_stalled_records: bool,
+    coins_checked_unix_ms: Option<u64>,
 }
 
 pub fn balance_json(balance: Balance) -> Value {
@@ -72,7 +73,7 @@ pub fn balance(directory: Directory, args: &BalanceArgs, format: Format) -> Resu
                 (session.wallet.clone(), Duration::from_secs(args.timeout.into()));
             session.block_on(wallet.checked_balance(patience))?
         }
-        Source::Server(server) => server.get_json::<Served>("balance", &())?.0,
+        Source::Server(server) => server.get_json::<Served>("balance", &[("check_coins", true)])?.0,
     };
     if format.json && !balance.complete {
         // A script that picks out one field would hide this from its log.

@@ -76,7 +76,7 @@ impl Routes {
         let Query { id, text, search, after, before, limit, wait } = parse(query)?;
         let answer = match path {
             "status" => Ok(self.status(trouble).await),
-            "balance" => balance(handle).await,
+            "balance" => balance(handle, parse(query)?).await,
             "address" => requests::make(handle.address(), parse(query)?),
             "request" => requests::read(&text, handle.network()),
             "payment-ids" => payments::mint(handle).await,

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
-use thistle_money::{Coin, Input, OneTimeKey};
+use thistle_money::{Coin, OneTimeKey};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use super::Books;
@@ -41,12 +41,12 @@ impl End {
         }
     }
 
-    fn key(self, input: &Input) -> Vec<u8> {
+    fn key(self, units: u64, key: &OneTimeKey) -> Vec<u8> {
         let rank = match self {
-            End::Smallest => input.amount.0,
-            End::Largest => !input.amount.0,
+            End::Smallest => units,
+            End::Largest => !units,
         };
-        [&rank.to_be_bytes()[..], &input.key.0.0].concat()
+        [&rank.to_be_bytes()[..], &key.0.0].concat()
     }
 }
 
@@ -83,7 +83,11 @@ impl Books {
         }
         self.store.save(COINS, &input.key.0.0, &State::Unspent(coin.clone()));
         for end in [End::Smallest, End::Largest] {
-            self.store.save(end.table(), &end.key(input), &(input.amount.0, input.key));
+            self.store.save(
+                end.table(),
+                &end.key(input.amount.0, &input.key),
+                &(input.amount.0, input.key),
+            );
         }
         if self.totals.unspent_coins >= RANKED_UNTIL {
             self.ranks.take();
@@ -131,7 +135,7 @@ impl Books {
             None => None,
             Some(State::Unspent(coin)) => {
                 for end in [End::Smallest, End::Largest] {
-                    self.store.delete(end.table(), &end.key(&coin.input));
+                    self.store.delete(end.table(), &end.key(coin.input.amount.0, key));
                 }
                 self.frost.coins.remove(key);
                 let units = coin.input.amount.0;
@@ -178,7 +182,18 @@ impl Books {
 
     /// The amounts and keys of all unspent coins, largest first.
     pub fn all_coins(&self) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
-        Ok(self.range(LARGEST, &[], usize::MAX)?.into_iter().map(|(_, coin)| coin).collect())
+        self.coins_after(None, usize::MAX)
+    }
+
+    /// Up to `limit` of them that follow the `last`, which may be spent by now.
+    pub fn coins_after(
+        &self,
+        last: Option<(u64, OneTimeKey)>,
+        limit: usize,
+    ) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
+        let from = last.map(|(units, key)| [End::Largest.key(units, &key), vec![0]].concat());
+        let coins = self.range(LARGEST, &from.unwrap_or_default(), limit)?;
+        Ok(coins.into_iter().map(|(_, coin)| coin).collect())
     }
 
     /// Up to `limit` of those that `wanted` takes, from one end. None is frozen, in doubt, or below `least`.

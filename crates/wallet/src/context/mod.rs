@@ -160,6 +160,10 @@ impl Context {
         })
     }
 
+    pub fn count_coins(&self) -> u64 {
+        self.books.borrow().totals.unspent_coins
+    }
+
     pub fn payers(&self) -> Result<Vec<Lock>> {
         self.read(|books| {
             let mut locks = Vec::new();

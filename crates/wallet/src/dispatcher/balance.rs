@@ -23,6 +23,9 @@ pub struct Balance {
     pub has_stalled_records: bool,
     /// Whether this copy is up to date. If not, the amounts may be too high or too low.
     pub complete: bool,
+    /// `None` unless a [recent balance](crate::Wallet::recent_balance) has had too many coins to ask after them. It
+    /// then misses what other software with the keys has spent since this date, or of payments that came in since.
+    pub coins_checked_unix_ms: Option<u64>,
 }
 
 /// What a copy has counted so far. It has no `complete`, since payments in and out may have been made since its last
@@ -42,7 +45,8 @@ pub struct LastBalance {
 /// Nothing has checked it, so it is incomplete.
 impl From<LastBalance> for Balance {
     fn from(LastBalance { spendable, pending, frozen, has_stalled_records }: LastBalance) -> Self {
-        Self { spendable, pending, frozen, has_stalled_records, complete: false }
+        let (complete, coins_checked_unix_ms) = (false, None);
+        Self { spendable, pending, frozen, has_stalled_records, complete, coins_checked_unix_ms }
     }
 }
 

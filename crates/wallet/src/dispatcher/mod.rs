@@ -2,6 +2,8 @@
 
 mod balance;
 mod choose;
+mod dust;
+mod merging;
 mod pool;
 mod probe;
 mod proposing;
@@ -22,8 +24,8 @@ use thistle_protocol::Time;
 
 pub use balance::{Balance, LastBalance};
 pub(crate) use choose::covering;
+pub(crate) use merging::MAX_MERGES;
 pub(crate) use probe::CoinSurvey;
-pub(crate) use tending::MAX_MERGES;
 
 use crate::context::{News, Notice, Result, STALL, part};
 use crate::old::Old;
@@ -99,6 +101,7 @@ part! {
     pub(crate) struct Dispatcher(context, transfers: Transfers, old: Old, receiving: Receiving) {
         queue: RefCell<Queue>,
         pool: RefCell<Pool>,
+        pace: dust::Pace,
         /// What the next intent tells other copies.
         untold: Cell<Option<Sum>>,
         /// No payment is proposed before then.

@@ -1,6 +1,6 @@
 //! What this run is doing with its unspent coins. None of it is stored, and safety rests on none of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -48,6 +48,10 @@ pub(crate) struct Pool {
     probes: BTreeMap<OneTimeKey, Probe>,
     /// Merges that have started, and are neither saved nor stuck.
     pub merges: usize,
+    /// Their coins, until the log has them. A payment may still take one, but no other merge.
+    pub earmarked: BTreeSet<OneTimeKey>,
+    /// How many have been given up on, or have not counted.
+    pub failed_merges: usize,
     /// When money last came in.
     pub last_payment_at: Option<Time>,
     pub bid: Bid,

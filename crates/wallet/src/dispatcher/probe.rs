@@ -81,10 +81,19 @@ impl Dispatcher {
     /// Asks after every coin outside stalled cells, since other software tells the log nothing. Returns how
     /// many had no answer. An `earlier` survey serves if it is of the same coins.
     pub async fn check_coins(&self, earlier: Option<CoinSurvey>) -> Result<u64> {
-        let CoinSurvey { spent, unanswered, .. } = match earlier {
-            Some(survey) if survey.coins == self.read(Books::all_coins)? => survey,
-            _ => self.survey_coins().await?,
-        };
+        let coins = self.read(Books::all_coins)?;
+        match earlier {
+            Some(survey) if survey.coins == coins => self.heed_survey(survey).await,
+            _ => self.check_some_coins(coins).await,
+        }
+    }
+
+    /// The same for these.
+    pub async fn check_some_coins(&self, coins: Vec<Candidate>) -> Result<u64> {
+        self.heed_survey(self.survey(coins).await?).await
+    }
+
+    async fn heed_survey(&self, CoinSurvey { spent, unanswered, .. }: CoinSurvey) -> Result<u64> {
         if !spent.is_empty() {
             self.account_for(&spent).await?;
         }
@@ -103,7 +112,11 @@ impl Dispatcher {
     }
 
     pub async fn survey_coins(&self) -> Result<CoinSurvey> {
-        let (client, coins) = (self.client(), self.read(Books::all_coins)?);
+        self.survey(self.read(Books::all_coins)?).await
+    }
+
+    async fn survey(&self, coins: Vec<Candidate>) -> Result<CoinSurvey> {
+        let client = self.client();
         let ask = async |(_, key): (u64, OneTimeKey)| {
             (key, self.unless_stalled(|| key.address(), finality(&client, key)).await)
         };

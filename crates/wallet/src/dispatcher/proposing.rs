@@ -131,7 +131,9 @@ impl Dispatcher {
     }
 
     pub fn on_bound(&self, key: &OneTimeKey) {
-        self.pool.borrow_mut().forget(key);
+        let mut pool = self.pool.borrow_mut();
+        pool.forget(key);
+        pool.earmarked.remove(key);
     }
 
     /// Has the next intent tell other copies of this.

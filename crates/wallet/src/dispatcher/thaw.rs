@@ -16,7 +16,7 @@ use thistle_protocol::position_of;
 
 use super::Dispatcher;
 use super::choose::Candidate;
-use super::tending::MAX_MERGES;
+use super::merging::MAX_MERGES;
 use crate::context::{Finality, Result, finality};
 use crate::transfers::Transfer;
 

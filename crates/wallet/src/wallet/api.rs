@@ -77,6 +77,9 @@ forward! {
     /// Every unspent coin, largest first. Unlike all else here, it takes time for each coin.
     pub fn coins(&self) -> Result<Vec<Input>, WalletError>;
 
+    /// How many there are.
+    pub fn count_coins(&self) -> u64;
+
     /// The locks of the transactions that paid [`Wallet::coins`].
     pub fn payers(&self) -> Result<Vec<Lock>, WalletError>;
 
@@ -427,6 +430,10 @@ forward! {
     /// With thousands of coins or waiting notes, it takes up to 4 times the `patience` while answers keep coming.
     pub async fn checked_balance(&self, patience: Duration) -> Balance;
 
+    /// The same, in a time that does not grow with the coins. Above 256 of them an online wallet asks after none, and
+    /// [says](Balance::coins_checked_unix_ms) when it last did. It keeps asking in the background, after 256 a second.
+    pub async fn recent_balance(&self, patience: Duration) -> Balance;
+
     /// Whether this copy has every payment to the wallet, and all that its copies have paid. It asks after no coin.
     pub async fn has_caught_up(&self, patience: Duration) -> bool;
 
@@ -453,7 +460,7 @@ forward! {
     pub async fn ready(&self);
 
     /// Claims what is in the inboxes, finishes interrupted payments, learns what other copies have
-    /// done, merges some dust, logs all that, and asks after every coin. What is out of reach does not stop the rest.
+    /// done, merges its coins down to 192, logs all that, and asks after every coin. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError>;
 
     /// A [sync](Wallet::sync) that wakes no order and waits for none, for a request that may yet be refused.

@@ -9,7 +9,8 @@
 //! 4. nothing that an earlier release may have done is in doubt.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
-//! to a person comes from [`Wallet::checked_balance`](crate::Wallet::checked_balance), which looks again, and asks after every coin.
+//! to a person comes from [`Wallet::checked_balance`](crate::Wallet::checked_balance), which looks again, and asks after every coin,
+//! or from [`Wallet::recent_balance`](crate::Wallet::recent_balance), which may leave that to a [pass](super::passes).
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -182,14 +183,30 @@ impl Watching {
     }
 
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
-        let (client, answers) = (self.client(), &self.freshness.answers);
-        let mut check = pin!(self.check_balance(patience));
+        self.look_at_balance(patience, false).await
+    }
+
+    pub async fn recent_balance(&self, patience: Duration) -> Balance {
+        self.look_at_balance(patience, self.is_online()).await
+    }
+
+    async fn look_at_balance(&self, patience: Duration, may_use_pass: bool) -> Balance {
+        let check = self.while_answered(patience, self.check_balance(patience, may_use_pass));
+        check.await.unwrap_or_else(|| self.dispatcher.balance().into())
+    }
+
+    /// The result of `work`, or `None` once few coins and notes have had an answer within one `patience`.
+    async fn while_answered<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (client, answers, mut work) = (self.client(), &self.freshness.answers, pin!(work));
         loop {
             let before = answers.get();
-            if let Some(balance) = client.timeout(patience, &mut check).await {
-                return balance;
-            } else if answers.get() - before < STEADY_ANSWERS {
-                return self.dispatcher.balance().into();
+            let result = client.timeout(patience, &mut work).await;
+            if result.is_some() || answers.get() - before < STEADY_ANSWERS {
+                return result;
             }
         }
     }
@@ -198,11 +215,16 @@ impl Watching {
         self.confirm(&Scope::Coins, patience).await == Outlook::Complete
     }
 
-    async fn check_balance(&self, least_patience: Duration) -> Balance {
+    async fn check_balance(&self, least_patience: Duration, may_use_pass: bool) -> Balance {
         let (patience, start) = (least_patience.saturating_mul(MAX_PATIENCES), self.progress());
         let (deadline, asked_at) = (self.now() + patience, self.entries_made());
         let mut outlook = self.confirm(&Scope::Coins, patience).await;
-        if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
+        let uses_pass = may_use_pass && self.has_many_coins();
+        let mut checked_unix_ms = None;
+        if outlook == Outlook::Complete && uses_pass {
+            checked_unix_ms =
+                self.client().timeout(deadline - self.now(), self.await_pass()).await.flatten();
+        } else if outlook == Outlook::Complete && !self.has_its_coins(deadline).await {
             outlook = Outlook::Behind;
         }
         let mut balance = self.dispatcher.balance();
@@ -220,7 +242,12 @@ impl Watching {
                 _ => outlook = Outlook::Behind,
             }
         }
-        let mut balance = Balance::from(balance);
+        // A cell may have reopened meanwhile.
+        let coins_checked_unix_ms = checked_unix_ms.filter(|_| self.last_pass().is_some());
+        if uses_pass && coins_checked_unix_ms.is_none() {
+            outlook = Outlook::Behind;
+        }
+        let mut balance = Balance { coins_checked_unix_ms, ..balance.into() };
         balance.complete = outlook == Outlook::Complete && !balance.has_stalled_records;
         balance.has_stalled_records |= outlook == Outlook::Hidden;
         balance
@@ -366,11 +393,11 @@ impl Watching {
             }
             Scope::Moment => self.renew_moment().await.map(|()| 0)?,
             Scope::Keys => {
-                let checked = self
-                    .client()
-                    .timeout(deadline - self.now(), self.dispatcher.check_coins(None))
-                    .await;
+                // It outlasts its callers, so that a later balance has its date.
+                let (pass, check) = (self.begin_pass(), self.dispatcher.check_coins(None));
+                let checked = self.while_answered(deadline - self.now(), check).await;
                 checked.filter(|it| *it == Ok(0)).ok_or(WalletError::Unavailable)??;
+                self.end_pass(pass);
                 self.read(|books| Ok(books.totals.unspent_coins))?
             }
         })
@@ -386,6 +413,7 @@ impl Watching {
         if is_concerned {
             self.doubt();
         }
+        self.forget_passes();
     }
 
     /// Nobody has paid new keys before they were made.

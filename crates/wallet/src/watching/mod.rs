@@ -4,6 +4,7 @@
 //! freshness  the one test of "up to date"
 //! search     finds what happened while this copy was not looking
 //! moments    adds up income and spending of one moment
+//! passes     ask after many coins in the background
 //! sync       a search, and then the housekeeping
 //! online     running continuously
 //! ```
@@ -11,6 +12,7 @@
 mod freshness;
 mod moments;
 mod online;
+mod passes;
 mod search;
 mod sync;
 
@@ -26,6 +28,7 @@ use crate::transfers::Transfers;
 use freshness::Freshness;
 use moments::Moments;
 use online::Online;
+use passes::Passes;
 
 part! {
     pub(crate) struct Watching(
@@ -33,6 +36,7 @@ part! {
     ) {
         freshness: Freshness = Freshness::new(&context.books.borrow()),
         moments: Moments,
+        passes: Passes,
         online: Online = Online::new(context.now()),
     }
 }

@@ -61,7 +61,8 @@ impl Watching {
         self.set_online(true);
         self.online.rounds.set(Some(self.spawn(async |this| {
             let (stalls, notes) = (this.follow_stalls(), this.receiving.keep_notes_posted());
-            let (zones, staying) = (this.learn_zones(), this.await_staying());
+            let zones = this.learn_zones();
+            let staying = try_join(this.await_staying(), this.keep_passing());
             try_join5(this.stay_up_to_date(), stalls, zones, notes, staying).await.map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.

@@ -18,6 +18,14 @@ const FEW_COINS: u64 = 64;
 /// An online wallet whose look takes longer than this syncs instead.
 const LOOK_PATIENCE: Duration = Duration::from_secs(5);
 
+/// How many small coins a sync merges.
+#[derive(Clone, Copy)]
+enum Dust {
+    All,
+    /// One round, and only if there is news, since a payment is waiting.
+    Some,
+}
+
 /// What a sync did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
@@ -43,7 +51,7 @@ impl Watching {
             this.transfers.wake();
             let start = this.progress();
             let mut survey = None;
-            let mut report = this.sync_now(LogCheck::Confirm, Some(&mut survey)).await?;
+            let mut report = this.sync_now(LogCheck::Confirm, Dust::All, Some(&mut survey)).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if this.orders.count_cancels()? > 0 {
                 this.wait_while_progressing([&this.orders.signal, &this.written], || {
@@ -59,13 +67,16 @@ impl Watching {
                 .await?;
                 report = SyncReport {
                     received: report.received,
-                    ..this.sync_now(LogCheck::Confirm, None).await?
+                    ..this.sync_now(LogCheck::Confirm, Dust::Some, None).await?
                 };
                 report.unfinished += this.orders.count_orders();
             }
+            let pass = this.begin_pass();
             let unchecked = this.dispatcher.check_coins(survey).await;
             if unchecked != Ok(0) {
                 this.doubt();
+            } else if this.is_online() {
+                this.end_pass(pass);
             }
             report.unfinished += unchecked?;
             report.balance = this.dispatcher.balance().into();
@@ -83,13 +94,14 @@ impl Watching {
     }
 
     pub async fn refresh(&self) -> Result<SyncReport> {
-        self.run(async |this| this.sync_now(LogCheck::Confirm, None).await).await
+        self.run(async |this| this.sync_now(LogCheck::Confirm, Dust::Some, None).await).await
     }
 
     /// A caller that will ask after the coins may get a `survey` of them, which costs no time beside the last writes.
     async fn sync_now(
         &self,
         log_check: LogCheck,
+        dust: Dust,
         survey: Option<&mut Option<CoinSurvey>>,
     ) -> Result<SyncReport> {
         let first_sequence = self.read(|books| Ok(books.totals.last_sequence))?;
@@ -101,10 +113,13 @@ impl Watching {
         }
         let tried = self.transfers.all();
         if result.is_ok() {
-            // An idle sync moves no money.
-            let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
+            let merges = match dust {
+                Dust::All => usize::MAX,
+                Dust::Some if self.entries_made() > first_sequence => MAX_MERGES,
+                Dust::Some => 0,
+            };
             self.dispatcher.thaw().await?;
-            self.merge_some_dust(merges).await?;
+            self.dispatcher.merge_dust(merges).await?;
             let surveying = async {
                 if let Some(survey) = survey {
                     *survey = self.survey_few_coins().await;
@@ -164,7 +179,7 @@ impl Watching {
         if freshness.is_sought.replace(true) {
             return self.until([&self.signal], || Ok(!freshness.is_sought.get())).await;
         }
-        let synced = self.sync_now(LogCheck::Read, None).await;
+        let synced = self.sync_now(LogCheck::Read, Dust::Some, None).await;
         if !freshness.has_searched() {
             // What it did find may be enough, so the payment is tried again before the next sync.
             self.client().backoff().wait().await;
@@ -211,19 +226,6 @@ impl Watching {
         let untried = self.transfers.all().iter().filter(|it| !is_tried(it)).count();
         // On a slow link, the intents of merges may still stand in the log's queue behind the receipts.
         (untried + self.dispatcher.pool().proposals().count()) as u64
-    }
-
-    /// One round only, so that a sync takes no longer however many coins there are.
-    async fn merge_some_dust(&self, merges: usize) -> Result<()> {
-        if self.is_watch_only() {
-            return Ok(());
-        }
-        self.dispatcher.merge_dust(merges)?;
-        if self.dispatcher.pool().merges == 0 {
-            return Ok(());
-        }
-        let running = || self.dispatcher.pool().merges as u64;
-        self.wait_while_progressing([&self.dispatcher.signal], || Ok(running())).await
     }
 
     /// `None` if the coins may well change, or are so many that other requests would wait behind theirs.

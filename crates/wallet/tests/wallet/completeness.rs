@@ -257,7 +257,7 @@ fn a_sync_that_nobody_answers_ends_within_a_minute_however_much_it_has_to_ask() 
     shower(&mut town, &payer, &shop, 6000, 1);
     let notes = (0..2000).map(|variant| loose.promise(&town, &shop, variant).1).collect();
     post(&mut town, &shop, notes);
-    town.try_sync(&shop).unwrap();
+    town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
     let shop = town.run_again(&shop);
     let (filter, start) = (drop_requests(&mut town, &shop, |_| true), town.world.now());
     town.try_sync(&shop).unwrap_err();

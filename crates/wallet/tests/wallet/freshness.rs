@@ -263,7 +263,7 @@ fn a_coin_costs_a_complete_balance_and_an_idle_sync_one_question() {
         let mut town = Town::new(1, 7, &[(1, 10_000)]);
         let (payer, shop) = (town.create(1), town.create(2));
         shower(&mut town, &payer, &shop, coins, 1);
-        town.sync(&shop);
+        town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
         let requests = Rc::new(Cell::new(0));
         let mut shop = town.run_again(&shop);
         let (count, others) = (Rc::clone(&requests), [town.world.nodes(), vec![payer.id]].concat());
@@ -285,13 +285,21 @@ fn a_coin_costs_a_complete_balance_and_an_idle_sync_one_question() {
             );
         }
         shop = town.run_again(&shop);
-        town.sync(&shop);
-        let (start, _) = (town.world.now(), requests.take());
-        town.sync(&shop);
-        // Two inboxes, a reading and a head for two homes, the coins, and the first notes. A client asks 128 at once.
-        assert_eq!(requests.take(), 7 * (2 + 2 * 2 + held) + 1, "with {coins} coins");
-        let took = town.world.now() - start;
-        assert!(took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2, "{took:?} for {held} coins");
+        // A view key keeps the coins that the seed then merges.
+        for copy in [&crate::restoring::watch_only(&mut town, 2), &shop] {
+            town.sync(copy);
+            let (start, _, held) =
+                (town.world.now(), requests.take(), copy.wallet.count_coins() as u32);
+            town.sync(copy);
+            // Two inboxes, a reading and a head (or a second reading) for two homes, the coins, and the first notes.
+            // A client asks 128 at once.
+            assert_eq!(requests.take(), 7 * (2 + 2 * 2 + held) + 1, "with {coins} coins");
+            let took = town.world.now() - start;
+            assert!(
+                took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2,
+                "{took:?} for {held} coins"
+            );
+        }
         town.send(&payer, plain(&shop, 1)).unwrap();
         let start = town.world.now();
         assert_eq!(town.sync(&shop).received, 1);
@@ -325,7 +333,7 @@ fn merges_that_the_log_never_took_lower_no_balance() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 3600, 1);
-    town.sync(&shop);
+    town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
     let filter = drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
     for round in 1..=3 {
         shower(&mut town, &payer, &shop, 1, 1);
@@ -342,10 +350,7 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 3600, 1);
-    town.sync(&shop);
-    let coins = shop.wallet.coins().unwrap().len();
-    town.sync(&shop);
-    assert_eq!(shop.wallet.coins().unwrap().len(), coins, "an idle sync has merged");
+    town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
     drop_requests(&mut town, &shop, |it| {
         let is_settle = |it: &thistle_money::Transaction| it.inputs.len() == 1;
         matches!(it, Request::Write { spend, .. } if !spend.transaction().is_some_and(is_settle))
@@ -356,7 +361,7 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
         assert_eq!(shop.balance(), settled(3600 + round));
         unfinished
     });
-    // One sync begins at most 64 merges, of 16 coins each.
+    // One sync leaves at most 64 merges stuck, of 16 coins each.
     assert!(stuck_merges[0] <= 64 && stuck_merges[1] >= 128, "{stuck_merges:?}");
 }
 

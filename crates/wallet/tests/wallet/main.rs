@@ -26,6 +26,7 @@ mod junk;
 mod layout;
 mod listed_stalls;
 mod many_addresses;
+mod many_coins;
 mod memos;
 mod moments;
 mod narrow_links;

@@ -312,14 +312,14 @@ fn an_online_shop_merges_its_dust_in_a_lull() {
 }
 
 #[test]
-fn one_sync_merges_a_bounded_share_of_many_coins_and_leaves_nothing_pending() {
+fn one_refresh_merges_a_bounded_share_of_many_coins_and_leaves_nothing_pending() {
     let mut town = Town::new(1, 7, &[(1, 1500)]);
     let (payer, shop) = (town.create(1), town.create(2));
     for _ in 0..2 {
         let recipients = vec![recipient(shop.wallet.address(), 1, ""); 750];
         town.send(&payer, Payment { id: None, recipients }).unwrap();
     }
-    town.sync(&shop);
+    town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
     assert_eq!(
         (shop.balance(), shop.wallet.coins().unwrap().len()),
         (settled(1500), 1500 - 64 * 15)

@@ -209,6 +209,7 @@ pub fn settled(units: u64) -> Balance {
         frozen: Amount::ZERO,
         has_stalled_records: false,
         complete: true,
+        coins_checked_unix_ms: None,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::thread;
 
 use serde_json::{Value, json};
-use thistle_bench::Api;
+use thistle_bench::{Api, Served};
 use thistle_history::FaultKind;
 
 use crate::limits::restart;
@@ -23,6 +23,24 @@ fn with(terms: &Value, field: &str, value: impl Into<Value>) -> Value {
 fn payout(api: &Api, terms: &Value) -> (u16, Value) {
     let mut answers = (0..5).map(|_| api.call("/v1/payouts", Some(terms)).unwrap());
     answers.find(|(status, _)| *status < 503).unwrap()
+}
+
+#[test]
+fn a_balance_of_many_coins_is_dated_unless_they_are_checked_now() {
+    let market = Market::open(None);
+    let eye = Served::watch(&market.fleet, 7, &market.shop_folder().join("eye")).unwrap();
+    let batch = json!({ "id": "many", "recipients": rows(&address(&eye), [1; 300]) });
+    market.customer.full.post("/v1/batch-payments", &batch).unwrap();
+    let is_whole = |it: &Value| it["complete"] == true && it["spendable"] == 300;
+    let mut balance = Value::Null;
+    for (query, is_dated) in [("", true), ("?check_coins=true", false)] {
+        market.wait_until("the balance is complete", || {
+            balance = eye.full.get(&format!("/v1/balance{query}")).unwrap();
+            is_whole(&balance)
+        });
+        assert_eq!(balance["coins_checked_unix_ms"].is_u64(), is_dated, "{balance}");
+    }
+    assert_fails(&eye.full, "/v1/balance?check_coins=soon", None, 400, "check_coins");
 }
 
 #[test]

@@ -1,0 +1,124 @@
+//! Asking after many coins in the background.
+//!
+//! Only a coin's own group knows whether other software has spent it. A running wallet with many coins cannot ask
+//! them all for each balance. So it keeps *passing* over them, and a balance says when the last whole pass began.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use thistle_books::WalletError;
+use thistle_money::OneTimeKey;
+
+use super::Watching;
+use crate::context::Result;
+
+/// Up to so many coins, each balance asks after them all.
+const FEW_COINS: u64 = 256;
+/// A pass asks after one lot in each gap, which makes 256 coins a second.
+const LOT_COINS: usize = 32;
+const LOT_GAP: Duration = Duration::from_millis(125);
+/// The least time between the beginnings of two passes.
+const PASS_GAP: Duration = Duration::from_secs(60);
+/// No balance is complete before the first pass has ended, so that one takes larger lots, and no gaps.
+const HURRIED_LOT_COINS: usize = 2048;
+
+#[derive(Default)]
+pub(crate) struct Passes {
+    /// Every coin that the wallet had at this date has been asked after since.
+    checked_unix_ms: Cell<Option<u64>>,
+    /// How often frozen coins, which no pass asks after, may have become spendable.
+    reopenings: Cell<u64>,
+    /// A balance has needed one. A server does not wait for that.
+    are_wanted: Cell<bool>,
+}
+
+/// The beginning of a pass, or of any other questions after all coins.
+#[derive(Clone, Copy)]
+pub(super) struct Pass {
+    unix_ms: u64,
+    reopenings: u64,
+}
+
+impl Watching {
+    pub(super) fn has_many_coins(&self) -> bool {
+        self.count_coins() > FEW_COINS
+    }
+
+    pub(super) fn begin_pass(&self) -> Pass {
+        Pass { unix_ms: self.unix_ms(), reopenings: self.passes.reopenings.get() }
+    }
+
+    /// Every coin has had an answer.
+    pub(super) fn end_pass(&self, pass: Pass) {
+        if pass.reopenings == self.passes.reopenings.get() {
+            self.passes.checked_unix_ms.set(Some(pass.unix_ms));
+            self.signal.notify_all();
+        }
+    }
+
+    pub(super) fn forget_passes(&self) {
+        self.passes.reopenings.update(|count| count + 1);
+        self.passes.checked_unix_ms.set(None);
+        self.signal.notify_all();
+    }
+
+    pub(super) fn last_pass(&self) -> Option<u64> {
+        self.passes.checked_unix_ms.get()
+    }
+
+    /// The date of the last pass, once there has been one.
+    pub(super) async fn await_pass(&self) -> Option<u64> {
+        if !self.passes.are_wanted.replace(true) {
+            self.signal.notify_all();
+        }
+        self.until([&self.signal], || Ok(self.last_pass().is_some())).await.ok()?;
+        self.last_pass()
+    }
+
+    /// An online wallet's part.
+    pub(super) async fn keep_passing(&self) -> Result<()> {
+        let (client, passes) = (self.client(), &self.passes);
+        self.until([&self.signal], || Ok(self.is_server() || passes.are_wanted.get())).await?;
+        loop {
+            let is_awaited = || passes.are_wanted.get() && self.last_pass().is_none();
+            let is_due =
+                || self.freshness.knows_the_past() && (self.has_many_coins() || is_awaited());
+            self.until([&self.signal, &self.written], || Ok(is_due())).await?;
+            let began = self.now();
+            self.pass_over_coins().await?;
+            let is_forgotten = self.until([&self.signal], || Ok(self.last_pass().is_none()));
+            let rest = PASS_GAP.saturating_sub(self.since(began));
+            client.timeout(rest, is_forgotten).await.transpose()?;
+        }
+    }
+
+    /// It gives up once it is of no use: a later one has ended, or a cell has reopened.
+    async fn pass_over_coins(&self) -> Result<()> {
+        let (client, pass, before) = (self.client(), self.begin_pass(), self.last_pass());
+        let (limit, gap) = match before {
+            Some(_) => (LOT_COINS, LOT_GAP),
+            None => (HURRIED_LOT_COINS, Duration::ZERO),
+        };
+        let mut last: Option<(u64, OneTimeKey)> = None;
+        while self.last_pass() == before && self.passes.reopenings.get() == pass.reopenings {
+            let (lot, began) = (self.read(|books| books.coins_after(last, limit))?, self.now());
+            let is_last = lot.len() < limit;
+            last = lot.last().copied();
+            let mut backoff = client.backoff();
+            loop {
+                match self.dispatcher.check_some_coins(lot.clone()).await {
+                    Ok(0) => break,
+                    Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => {}
+                    Err(error) => return Err(error),
+                }
+                backoff.wait().await;
+            }
+            if is_last {
+                self.end_pass(pass);
+                break;
+            }
+            client.sleep_until(began + gap).await;
+        }
+        Ok(())
+    }
+}
