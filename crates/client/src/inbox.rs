@@ -14,7 +14,7 @@ use thistle_protocol::{Reply, Request};
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Progress, Tally};
 use crate::toll::{Tolled, solve};
-use crate::{Client, Error, listing};
+use crate::{Bookmarks, Client, Error, listing};
 
 /// The inbox that stands in for `inbox` while that is in a stalled cell, and the tweak that leads to it. It
 /// is in the other half of the address space, so that no one stall takes both.
@@ -95,6 +95,20 @@ impl Client {
         is_known: impl Fn(NoteId) -> bool,
     ) -> Result<Vec<Note>, Error> {
         self.list_unknown(inbox, is_known, true).await
+    }
+
+    /// Like [`Self::list_except`], but it may also leave out what an earlier call has given with these bookmarks, or
+    /// found known. It gives the next ones. A long inbox then takes no longer than a short one.
+    pub async fn list_since(
+        &self,
+        inbox: Access<'_>,
+        is_known: impl Fn(NoteId) -> bool,
+        bookmarks: &Bookmarks,
+    ) -> Result<(Vec<Note>, Bookmarks), Error> {
+        let mut unknown =
+            listing::Unknown { notes: Default::default(), is_known, is_hurried: false };
+        let bookmarks = listing::run_from(self, self.pass(inbox), bookmarks, &mut unknown).await?;
+        Ok((unknown.notes.into_values().collect(), bookmarks))
     }
 
     async fn list_unknown(

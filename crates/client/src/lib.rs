@@ -55,6 +55,7 @@ pub use executor::{Sleep, Task, yield_now};
 pub use helpers::Job;
 pub use host::{Host, Stats};
 pub use inbox::{Access, spare_inbox};
+pub use listing::Bookmarks;
 pub use lookup::Located;
 pub use queues::Place;
 pub use read::{Marked, Reading, Standing};

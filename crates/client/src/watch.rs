@@ -20,7 +20,7 @@ use crate::exchange::{Answer, Exchange};
 use crate::listing::{self, Sink};
 use crate::sync::Notify;
 use crate::tally::Tally;
-use crate::{Access, Client, Error, Task};
+use crate::{Access, Bookmarks, Client, Error, Task};
 
 /// The bounds on the time between renewals.
 const SOONEST_RENEWAL: Duration = Duration::from_secs(3);
@@ -68,6 +68,8 @@ struct State {
     is_ready: bool,
     /// A member has listed notes that are not here.
     is_behind: bool,
+    /// There has been no room for a note since the last listing began.
+    has_passed_over: bool,
     on_hint: Option<OnHint>,
     /// The latest hints, since several members push each.
     hints: VecDeque<Hint>,
@@ -185,7 +187,9 @@ impl Sink for Feed {
         let mut state = self.state.borrow_mut();
         let was_seen =
             state.seen.get_mut(&id).map(|seen_at| *seen_at = self.client.now()).is_some();
-        !was_seen && state.unread.len() < MAX_UNREAD_NOTES
+        let has_room = state.unread.len() < MAX_UNREAD_NOTES;
+        state.has_passed_over |= !was_seen && !has_room;
+        !was_seen && has_room
     }
 
     fn put(&mut self, id: NoteId, note: Note) {
@@ -297,16 +301,23 @@ impl Feed {
 
     /// Lists the inbox whenever it may hold more than was pushed.
     async fn catch_up(mut self, pass: Pass) -> Infallible {
-        let client = self.client.clone();
+        let (client, mut bookmarks) = (self.client.clone(), Bookmarks::default());
         loop {
             if !std::mem::take(&mut self.state.borrow_mut().is_behind) {
                 self.fell_behind.notified().await;
                 continue;
             }
             let mut backoff = client.backoff();
-            // Boxed, so that the many idle watches do not each carry room for a listing.
-            while Box::pin(listing::run(&client, pass, &mut self)).await.is_err() {
-                backoff.wait().await;
+            self.state.borrow_mut().has_passed_over = false;
+            let next = loop {
+                // Boxed, so that the many idle watches do not each carry room for a listing.
+                match Box::pin(listing::run_from(&client, pass, &bookmarks, &mut self)).await {
+                    Ok(next) => break next,
+                    Err(_) => backoff.wait().await,
+                }
+            };
+            if !self.state.borrow().has_passed_over {
+                bookmarks = next;
             }
             client.sleep(LISTING_GAP).await;
         }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use thistle_crypto::puzzle;
+use thistle_crypto::{PublicKey, puzzle};
 use thistle_money::{Address, Hint, Note};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::inbox::{
@@ -23,6 +23,7 @@ const MAX_WATCHERS_PER_INBOX: usize = 16;
 /// An inbox is busy while it takes over so many notes in each period: 1,000 a second.
 const BUSY_NOTES: u32 = 250;
 const BUSY_PERIOD: Duration = Duration::from_millis(250);
+const LONG_INBOX_NOTES: u32 = 1024;
 
 #[derive(Default)]
 pub(crate) struct Inboxes {
@@ -179,6 +180,22 @@ pub(crate) fn list(
     ids.truncate(MAX_NOTE_IDS);
     let first = if is_new_watch { ids.len().min(FIRST_NOTES) } else { 0 };
     Ok(Reply::NoteIds { notes: notes(shared, pass, &ids[..first])?, ids, more })
+}
+
+/// Only a long inbox is followed, so that it takes many tolls to crowd out another.
+pub(crate) fn arrivals(
+    shared: &mut Shared,
+    pass: &Pass,
+    since: &[(PublicKey, u64)],
+) -> Result<Reply> {
+    let [kept, plain] = pass.addresses().map(|inbox| shared.records.inbox_size(&inbox));
+    if kept?.saturating_add(plain?) < LONG_INBOX_NOTES {
+        return Ok(Reply::Arrivals { ids: None, bookmark: 0 });
+    }
+    let own = since.iter().find(|(member, _)| *member == shared.key).map(|(_, it)| *it);
+    let random = shared.request_id();
+    let (ids, bookmark) = shared.records.arrivals.since(pass.addresses(), own, random);
+    Ok(Reply::Arrivals { ids, bookmark })
 }
 
 /// No ids stand for the first few.

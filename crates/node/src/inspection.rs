@@ -65,9 +65,9 @@ impl Inspection {
             Request::Show { key, signed } => signed.batch_item(network, key),
             Request::Prepare { owner, promise, .. } => promise.batch_item(network, owner),
             Request::Accept { owner, proposal, .. } => proposal.batch_item(network, owner),
-            Request::List { pass, .. } | Request::Take { pass, .. } => {
-                pass.batch_item(network, sender)
-            }
+            Request::List { pass, .. }
+            | Request::Take { pass, .. }
+            | Request::Arrivals { pass, .. } => pass.batch_item(network, sender),
             Request::Clear(plain, keeper) => {
                 let counterclaim =
                     keeper.as_ref().map(|it| it.clearance(plain).1.batch_item(network));

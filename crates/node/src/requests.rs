@@ -369,6 +369,7 @@ fn serve_sealed(
             | Request::Peek(_)
             | Request::List { .. }
             | Request::Take { .. }
+            | Request::Arrivals { .. }
     );
     let reply = match (request, checked) {
         (Request::Write { spend, has_settle, .. }, Some(checked)) => {
@@ -409,6 +410,7 @@ fn serve_sealed(
             let is_new_watch = watch && inboxes.watch(shared.now, &pass, asker);
             inboxes::list(shared, &pass, after, is_new_watch)?
         }
+        (Request::Arrivals { pass, since }, _) => inboxes::arrivals(shared, &pass, &since)?,
         (Request::Take { pass, ids }, _) => Reply::Notes(inboxes::take(shared, &pass, &ids)?),
         (Request::Clear(plain, keeper), _) => inboxes::clear(shared, *plain, keeper.as_deref())?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),

@@ -219,6 +219,13 @@ pub enum Request {
     Abridged(Known, #[borsh(deserialize_with = "crate::slot::read_request")] Box<Request>),
     /// What one node has marked since this place in its log, for an auditor. Gets [`Reply::News`].
     News(Option<replication::Cursor>),
+    /// Gets [`Reply::Arrivals`]. It spares the owner of a long inbox its listing.
+    Arrivals {
+        /// Shows that the sender owns the inbox.
+        pass: Pass,
+        /// The bookmark that each member has given, if it has.
+        since: Vec<(PublicKey, u64)>,
+    },
 }
 
 impl Request {
@@ -235,7 +242,9 @@ impl Request {
     /// The level that brought it. A node that is still below that refuses it as unsupported.
     pub fn level(&self) -> Level {
         match self {
-            Self::Date(_) | Self::Abridged(..) | Self::News(_) => Level::SECOND,
+            Self::Date(_) | Self::Abridged(..) | Self::News(_) | Self::Arrivals { .. } => {
+                Level::SECOND
+            }
             _ => Level::FIRST,
         }
     }
@@ -265,7 +274,9 @@ impl Request {
             Self::Prepare { owner, .. } | Self::Accept { owner, .. } | Self::Peek(owner) => {
                 Address::of(owner)
             }
-            Self::List { pass, .. } | Self::Take { pass, .. } => Address::of(&pass.inbox),
+            Self::List { pass, .. } | Self::Take { pass, .. } | Self::Arrivals { pass, .. } => {
+                Address::of(&pass.inbox)
+            }
             Self::Clear(clearance, _) => Address::of(&clearance.inbox),
             Self::Payout
             | Self::Introduce
@@ -375,6 +386,13 @@ pub enum Reply {
     },
     /// Where the sender works, and a page of its changes.
     News(Box<News>),
+    /// The notes that the sender has taken into an inbox since its bookmark.
+    Arrivals {
+        /// If they are [`MAX_ARRIVALS`](crate::limits::MAX_ARRIVALS), there may be more. `None` if it cannot tell.
+        ids: Option<Vec<NoteId>>,
+        /// Stands for the end of these, or else for now.
+        bookmark: u64,
+    },
 }
 
 /// Why bytes are not a message.

@@ -412,6 +412,11 @@ impl Samples {
         let (sealed, copied, records) = (vec![Cell::new(3, 1)], vec![Cell::ALL], Some(Vec::new()));
         let news = News { level: Level::SECOND, sealed, records, copied, end, has_more: true };
         messages.push(Message::Reply { id: 1, group, body: Reply::News(news.into()) });
+        let pass = Pass::new(self.network.id(), &secret(10), &self.slot.owner);
+        let since = vec![(self.slot.owner, 9)];
+        messages.push(Message::request(1, group, Request::Arrivals { pass, since }));
+        let body = Reply::Arrivals { ids: Some(vec![NoteId([2; 16])]), bookmark: 9 };
+        messages.push(Message::Reply { id: 1, group, body });
         messages
     }
 }

@@ -98,6 +98,7 @@ impl Scene<'_> {
                 let hint = self.offers.hint.clone().map(Reply::Hint);
                 return Some([none].into_iter().chain(hint).collect());
             }
+            Request::Arrivals { .. } => Reply::Arrivals { ids: Some(Vec::new()), bookmark: 0 },
             Request::Take { .. } => Reply::Notes(Vec::new()),
             Request::Spends(_) => Reply::Spends(Vec::new()),
             Request::Scan { prefix, .. } => {

@@ -4,6 +4,7 @@
 //! ever merge upward, so the order in which requests and neighbours bring them does not matter.
 
 mod admissions;
+mod arrivals;
 mod backing;
 mod cells;
 mod chunks;
@@ -93,6 +94,7 @@ pub(crate) struct Records {
     log: Log,
     memo: RefCell<Memo>,
     pub known: Known,
+    pub arrivals: arrivals::Arrivals,
     unsynced: HashSet<Address>,
     changes: Vec<Entry>,
     /// What the chunk that is being taken says of the item that is being merged.
@@ -120,6 +122,7 @@ impl Records {
             log: Log::default(),
             memo: RefCell::new(Memo::new()),
             known: Known::new(Default::default()),
+            arrivals: Default::default(),
             unsynced: HashSet::default(),
             changes: Vec::new(),
             in_chunk: None,

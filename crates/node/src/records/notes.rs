@@ -95,6 +95,7 @@ impl Records {
             self.memo.get_mut().remember_inbox(*inbox, BTreeSet::new());
         }
         self.put(key(inbox, id), &Item::Note(note));
+        self.arrivals.add(inbox, id);
         self.resize_inbox(inbox, 1)
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all};
 use thistle_books::{Books, MAX_ERRANDS, Uncleared};
-use thistle_client::{Access, Inbox, Keeper, NoteId, spare_inbox};
+use thistle_client::{Access, Bookmarks, Inbox, Keeper, NoteId, spare_inbox};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, Note};
 use thistle_protocol::Time;
@@ -41,6 +41,8 @@ pub(crate) struct Inboxes {
     keeper: Keeper,
     /// Where the first and the spare lie.
     pub places: [Address; 2],
+    /// How far the two have been [listed for news](Context::list_news).
+    pub bookmarks: RefCell<[Bookmarks; 2]>,
 }
 
 impl Inboxes {
@@ -66,25 +68,46 @@ impl Context {
             let spare = first.tweaked(&spare_inbox(&first.public()).0);
             let keeper = Inbox::of(&receiver.address(keys.network)).keeper;
             let places = [&first, &spare].map(|key| Address::of(&key.public()));
-            Rc::new(Inboxes { first, spare, keeper, places })
+            Rc::new(Inboxes { first, spare, keeper, places, bookmarks: RefCell::default() })
         };
         Rc::clone(self.inbox_keys.0.borrow_mut().entry(address_number).or_insert_with(derive))
     }
 
-    /// The notes in both of an address's inboxes, but for one in a stalled cell, and for the known notes.
+    /// The notes in both of an address's inboxes, but for one in a stalled cell.
     /// The error says that some other inbox did not answer.
     pub async fn list_notes(
         &self,
         address_number: u32,
-        is_known: impl Fn(NoteId) -> bool,
         is_hurried: bool,
     ) -> (Vec<Note>, Result<()>) {
         let inboxes = self.inboxes(address_number);
-        let first = self.list_inbox(inboxes.first(), inboxes.places[0], &is_known, is_hurried);
-        let (first, spare) = join(first, self.list_spare(address_number, &is_known)).await;
+        let first = self.list_inbox(inboxes.first(), inboxes.places[0], |_| false, is_hurried);
+        let (first, spare) = join(first, self.list_spare(address_number)).await;
         let first = first.map(Option::unwrap_or_default);
         let result = first.as_ref().and(spare.as_ref()).map(drop).map_err(Clone::clone);
         (first.into_iter().chain(spare).flatten().collect(), result)
+    }
+
+    /// The same, but without the known notes, and perhaps those before the inboxes' bookmarks. The caller moves those on to the ones
+    /// that this gives, once the notes have had their attempts.
+    pub async fn list_news(
+        &self,
+        address_number: u32,
+        is_known: impl Fn(NoteId) -> bool,
+    ) -> Result<(Vec<Note>, [Bookmarks; 2])> {
+        let (client, inboxes) = (self.client(), self.inboxes(address_number));
+        let old = inboxes.bookmarks.borrow().clone();
+        let list = async |inbox, at: usize| {
+            let listing = client.list_since(inbox, &is_known, &old[at]);
+            self.list_unless_stalled(inboxes.places[at], listing)
+                .await
+                .map(Option::unwrap_or_default)
+        };
+        let (first, spare) = join(list(inboxes.first(), 0), list(inboxes.spare(), 1)).await;
+        let ((mut notes, first), (spare_notes, spare)) = (first?, spare?);
+        spare_notes.iter().for_each(|note| self.see_spare_note(address_number, note));
+        notes.extend(spare_notes);
+        Ok((notes, [first, spare]))
     }
 
     /// All notes that can be listed, and whether that is so of both inboxes. It is for a caller that clears none.
@@ -97,13 +120,9 @@ impl Context {
         Ok((lists.into_iter().flatten().flatten().collect(), is_whole))
     }
 
-    async fn list_spare(
-        &self,
-        address_number: u32,
-        is_known: impl Fn(NoteId) -> bool,
-    ) -> Result<Vec<Note>> {
+    async fn list_spare(&self, address_number: u32) -> Result<Vec<Note>> {
         let inboxes = self.inboxes(address_number);
-        let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], is_known, false).await?;
+        let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], |_| false, false).await?;
         let notes = notes.unwrap_or_default();
         notes.iter().for_each(|note| self.see_spare_note(address_number, note));
         Ok(notes)
@@ -122,6 +141,14 @@ impl Context {
             true => Either::Left(client.list_quickly(inbox, is_known)),
             false => Either::Right(client.list_except(inbox, is_known)),
         };
+        self.list_unless_stalled(place, listing).await
+    }
+
+    async fn list_unless_stalled<T>(
+        &self,
+        place: Address,
+        listing: impl Future<Output = Result<T, thistle_client::Error>>,
+    ) -> Result<Option<T>> {
         match self.unless_stalled(|| place, listing).await {
             Some(listed) if !self.is_stalled(&place) => Ok(Some(listed?)),
             // The books must know of the stall, or its end would raise no doubt.

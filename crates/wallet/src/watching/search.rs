@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use futures_util::future::{join, join_all, join3, try_join_all};
 use thistle_books::{Claim, WalletError};
+use thistle_client::Bookmarks;
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
@@ -163,7 +164,7 @@ impl<'a> Search<'a> {
         interest: Interest<'_>,
     ) -> Result<()> {
         let (watching, receiving) = (self.watching, &self.watching.receiving);
-        let listed = self.list_new_notes(numbers).await?;
+        let (listed, bookmarks) = self.list_new_notes(numbers).await?;
         let mut met = Vec::new();
         if let Some(open) = open {
             met = receiving.open_claims()?;
@@ -173,7 +174,11 @@ impl<'a> Search<'a> {
             listed.into_iter().map(|(receiver, claim)| take_listed(watching, receiver, claim));
         let (claimed, retried, caught_up) =
             join3(try_join_all(claims), receiving.retry(met), watching.catch_up(interest)).await;
-        claimed.and(retried).and(caught_up)
+        claimed?;
+        for (number, bookmarks) in numbers.iter().zip(bookmarks) {
+            watching.inboxes(*number).bookmarks.replace(bookmarks);
+        }
+        retried.and(caught_up)
     }
 
     /// Gives an attempt to each note that this run has not met.
@@ -183,7 +188,8 @@ impl<'a> Search<'a> {
 
     /// The same, but it returns once they are listed, with the end of their attempts.
     pub async fn begin_new_notes(&self) -> Result<impl Future<Output = Result<()>>> {
-        let listed = self.list_new_notes(&Vec::from_iter(self.watching.address_numbers()?)).await?;
+        let (listed, _) =
+            self.list_new_notes(&Vec::from_iter(self.watching.address_numbers()?)).await?;
         let take = |(receiver, claim): (_, Claim)| {
             self.watching.moments.hear(News::Note(claim.id()));
             take_listed(self.watching, receiver, claim)
@@ -191,19 +197,25 @@ impl<'a> Search<'a> {
         Ok(try_join_all(listed.into_iter().map(take)).map_ok(drop))
     }
 
-    async fn list_new_notes(&self, numbers: &[u32]) -> Result<Vec<(Arc<Receiver>, Claim)>> {
+    async fn list_new_notes(
+        &self,
+        numbers: &[u32],
+    ) -> Result<(Vec<(Arc<Receiver>, Claim)>, Vec<[Bookmarks; 2]>)> {
         let watching = self.watching;
         let list = async |&number| {
             let has_met = |note| watching.receiving.has_met(number, note);
-            let (notes, listed) = watching.list_notes(number, has_met, false).await;
-            listed.map(|()| (number, notes))
+            let listed = watching.list_news(number, has_met).await;
+            listed.map(|(notes, bookmarks)| ((number, notes), bookmarks))
         };
-        let listings = try_join_all(numbers.iter().map(list)).await?.into_iter();
-        let claims = listings.filter(|(_, notes)| !notes.is_empty()).flat_map(|(number, notes)| {
-            let receiver = Arc::new(watching.keys.view.receiver(number));
-            notes.into_iter().map(move |note| (Arc::clone(&receiver), Claim::new(number, note)))
-        });
-        Ok(claims.collect())
+        let (listings, bookmarks): (Vec<_>, _) =
+            try_join_all(numbers.iter().map(list)).await?.into_iter().unzip();
+        let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
+            |(number, notes)| {
+                let receiver = Arc::new(watching.keys.view.receiver(number));
+                notes.into_iter().map(move |note| (Arc::clone(&receiver), Claim::new(number, note)))
+            },
+        );
+        Ok((claims.collect(), bookmarks))
     }
 
     /// What a search would find. It changes nothing on the network.
@@ -230,11 +242,7 @@ impl<'a> Search<'a> {
         let keys = &self.watching.keys;
         let list = async |number| {
             let receiver = Arc::new(keys.view.receiver(number));
-            (
-                number,
-                receiver,
-                self.watching.list_notes(number, |_| false, is_hurried && number == 0).await,
-            )
+            (number, receiver, self.watching.list_notes(number, is_hurried && number == 0).await)
         };
         Ok(join_all(self.watching.address_numbers()?.filter(|it| !done.contains(it)).map(list))
             .await)

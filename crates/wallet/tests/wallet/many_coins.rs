@@ -1,18 +1,22 @@
 //! A running wallet with many coins asks after them in the background, and merges them as it goes.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_protocol::Request;
+use thistle_overlay::GroupId;
+use thistle_protocol::{Levels, Message, Refusal, Reply, Request};
 use thistle_wallet::{Balance, Payment};
-use thistle_world::Verdict;
+use thistle_world::{Envelope, Verdict};
 
 use crate::completeness::look;
 use crate::freshness::shower;
 use crate::moments::spend_the_first_coin;
 use crate::restoring::watch_only;
-use crate::town::{Holder, ROUND_TRIP, Town, plain, recipient, request, settled, silence};
+use crate::town::{
+    Holder, ROUND_TRIP, Town, finish_with_replacements, plain, recipient, request, settled, silence,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const AT_REST: u64 = 192;
@@ -119,6 +123,96 @@ fn a_silent_coin_keeps_the_date_old_and_a_new_run_incomplete() {
     town.world.lift(filter);
     town.world.run_for(20 * SECOND);
     assert_eq!(undated(recent(&mut town, &again)), settled(1200));
+}
+
+fn is_page(request: &Request) -> bool {
+    matches!(request, Request::List { watch: false, .. })
+}
+
+/// No push reaches it, so only a look can find a payment.
+fn deafen(town: &mut Town, shop: &Holder) {
+    let (id, mut takes) = (shop.id, BTreeSet::new());
+    town.world.filter(move |it| match &it.message {
+        Message::Request { id: call, body: Request::Take { .. }, .. } if it.from == id => {
+            takes.insert(*call);
+            Verdict::Pass
+        }
+        Message::Reply { id: call, body: Reply::Notes(_), .. }
+            if it.to == id && !takes.contains(call) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+}
+
+#[test]
+fn a_look_at_a_long_inbox_reads_only_what_is_new_whichever_members_are_lost() {
+    let (mut town, shop) = watched_shop(3000);
+    let payer = town.restore(3);
+    deafen(&mut town, &shop);
+    assert_eq!(undated(recent(&mut town, &shop)), settled(3900));
+    let (pages, nodes) = (count_requests(&mut town, &shop, is_page), town.world.nodes());
+    let mut units = 3900;
+    let mut pay_and_look = |town: &mut Town, coins: usize| {
+        shower(town, &payer, &shop, coins, 1);
+        units += coins as u64;
+        assert_eq!(undated(recent(town, &shop)), settled(units));
+        pages.take()
+    };
+    // The spare is empty, and is listed.
+    assert_eq!(pay_and_look(&mut town, 1), 7);
+    assert!(pay_and_look(&mut town, 1100) <= 2 * 7);
+    for (restarted, node) in nodes[..3].iter().enumerate() {
+        town.world.crash(*node);
+        pay_and_look(&mut town, 1);
+        town.world.restart(*node);
+        town.world.settle();
+        town.world.run_for(10 * SECOND);
+        pay_and_look(&mut town, 1);
+        assert!(pay_and_look(&mut town, 1) <= 7, "after {restarted}");
+    }
+    // The watch has bookmarks of its own, and has lost them too.
+    town.world.run_for(60 * SECOND);
+    pages.take();
+    town.world.run_for(120 * SECOND);
+    assert_eq!(pages.get(), 0, "its watch lists the inbox");
+}
+
+#[test]
+fn a_long_inbox_is_read_whole_despite_two_liars() {
+    let (mut town, shop) = watched_shop(2500);
+    let payer = town.restore(3);
+    deafen(&mut town, &shop);
+    recent(&mut town, &shop);
+    crate::other_spenders::corrupt_two(&mut town, 1);
+    for sold in 1..=10 {
+        town.send(&payer, plain(&shop, 1)).unwrap();
+        assert_eq!(undated(recent(&mut town, &shop)), settled(3400 + sold));
+    }
+}
+
+#[test]
+fn and_from_members_that_know_no_bookmarks() {
+    let (mut town, shop) = watched_shop(2500);
+    let (payer, mut asked) = (town.restore(3), BTreeSet::new());
+    deafen(&mut town, &shop);
+    town.send(&payer, plain(&shop, 1)).unwrap();
+    let (wallet, refusal) = (shop.wallet.clone(), Refusal::Unsupported(Levels::SPOKEN));
+    let look = async move { wallet.recent_balance(2 * SECOND).await };
+    let refuse = move |it: &Envelope| match it.message {
+        Message::Request { id, body: Request::Arrivals { .. }, .. } => {
+            asked.insert(id);
+            None
+        }
+        Message::Reply { id, .. } if asked.contains(&id) => {
+            Some(Message::Reply { id, group: GroupId::NONE, body: Reply::Refused(refusal.clone()) })
+        }
+        _ => None,
+    };
+    let balance =
+        finish_with_replacements(&mut town, |town| town.world.spawn(shop.id, look), refuse);
+    assert_eq!(undated(balance), settled(3401));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::town::{Holder, Town, named, plain, request, seed, seeds, settled};
 
 type Keys = Rc<RefCell<BTreeSet<OneTimeKey>>>;
 
-fn corrupt_two(town: &mut Town, seed: u64) {
+pub fn corrupt_two(town: &mut Town, seed: u64) {
     let liars = town.world.nodes()[..2].to_vec();
     let secrets: Vec<_> = liars.iter().map(|id| town.world.secret(*id).clone()).collect();
     liars.iter().for_each(|id| town.world.corrupt(*id, Plot::new(seed, secrets.clone())));
