@@ -181,8 +181,7 @@ impl Driver {
         self.transmit(machine);
         let deadline = machine.next_deadline();
         // Work that the last turn left over goes on at once.
-        if deadline.into_iter().chain(self.intake.next_deadline()).all(|due| due > self.last_start)
-        {
+        if deadline.is_none_or(|due| due > self.last_start) && !self.intake.has_leftovers() {
             // Not on the socket, so that senders need wake nobody.
             std::thread::sleep(
                 self.pacing.pause(now()).max(self.last_start + self.spacing - now()),

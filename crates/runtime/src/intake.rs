@@ -137,8 +137,13 @@ impl Intake {
         self.delayed.first_key_value().is_some_and(|((due, _), _)| *due <= now + self.least_delay)
     }
 
+    /// Whether the last turn had no time for some that had arrived.
+    pub fn has_leftovers(&self) -> bool {
+        self.strangers + self.trusted.len() > 0
+    }
+
     pub fn next_deadline(&self) -> Option<Time> {
-        if self.strangers + self.trusted.len() > 0 {
+        if self.has_leftovers() {
             return Some(Time::default());
         }
         self.delayed.first_key_value().map(|((due, _), _)| *due)

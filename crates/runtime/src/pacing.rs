@@ -23,10 +23,15 @@ const LONGEST_CLIENT_SPACING: Duration = Duration::from_millis(4);
 const NEGLIGIBLE_WAIT: Duration = Duration::from_micros(250);
 /// The same three for a turn that syncs, and the time by which a usual sync outlasts the quickest.
 const SPACING_PER_DISK_WAIT: u32 = 8;
-const LONGEST_SYNC_SPACING: Duration = Duration::from_millis(16);
+/// Linux holds back all writes to a disk that has too many, and a lower limit would never let that end.
+const LONGEST_SYNC_SPACING: Duration = Duration::from_millis(100);
 const NEGLIGIBLE_DISK_WAIT: Duration = Duration::from_micros(750);
+/// One long stall must not slow the syncs after it.
+const LONGEST_DISK_WAIT: Duration = Duration::from_millis(16);
 /// Turns that may follow each other at once. One payment takes about 15 at each of its nodes.
 const BURST_TURNS: u32 = 32;
+/// Of which so many sync.
+const BURST_SYNCS: u32 = 8;
 /// A turn with this many datagrams is large enough, and a pause could overflow the socket's buffer.
 const FULL_TURN_DATAGRAMS: u64 = 256;
 const TURNS_PER_SAMPLE: u32 = 16;
@@ -91,7 +96,8 @@ impl Pacing {
         sync: Option<Duration>,
         gauges: &impl Gauges,
     ) {
-        let for_disk = sync.map_or(Duration::ZERO, |took| self.note_sync(took));
+        sync.into_iter().for_each(|took| self.note_sync(took));
+        let sync_spacing = self.sync_spacing();
         self.turns = (self.turns + 1) % TURNS_PER_LOOK;
         if self.turns.is_multiple_of(TURNS_PER_SAMPLE) {
             let total = gauges.total_wait();
@@ -111,18 +117,22 @@ impl Pacing {
         if datagrams < FULL_TURN_DATAGRAMS {
             let spacing = self.usual_wait.saturating_sub(NEGLIGIBLE_WAIT) * SPACING_PER_WAIT;
             let spacing = spacing.min(self.longest_spacing) * self.fullness / 100;
-            let credit_micros = (self.longest_spacing * BURST_TURNS).as_micros() as u64;
-            let earliest = Time(start.0.saturating_sub(credit_micros));
+            let for_disk = sync.map_or(Duration::ZERO, |_| sync_spacing);
+            let credit = (self.longest_spacing * BURST_TURNS).max(sync_spacing * BURST_SYNCS);
+            let earliest = Time(start.0.saturating_sub(credit.as_micros() as u64));
             self.next_turn = self.next_turn.clamp(earliest, start) + spacing.max(for_disk);
         }
     }
 
-    /// Returns the spacing that the disk calls for.
-    fn note_sync(&mut self, took: Duration) -> Duration {
+    fn note_sync(&mut self, took: Duration) {
         let quickest = self.quickest_sync.map_or(took, |old| took.min(old + old / 4096));
-        let wait = (took - quickest).min(LONGEST_SYNC_SPACING);
+        let wait = (took - quickest).min(LONGEST_DISK_WAIT);
         self.quickest_sync = Some(quickest);
         self.usual_disk_wait = (self.usual_disk_wait * 7 + wait) / 8;
+    }
+
+    /// The spacing that the disk calls for.
+    fn sync_spacing(&self) -> Duration {
         let spacing =
             self.usual_disk_wait.saturating_sub(NEGLIGIBLE_DISK_WAIT) * SPACING_PER_DISK_WAIT;
         spacing.min(LONGEST_SYNC_SPACING)
@@ -218,9 +228,21 @@ mod tests {
             pacing.pause(now + gap)
         };
         let gap = Duration::from_millis(6);
-        assert_eq!(last_pause(gap, 1, 6), LONGEST_SYNC_SPACING - gap);
+        assert!((gap * 4..gap * 5).contains(&last_pause(gap, 1, 6)));
+        assert_eq!(last_pause(gap, 1, 40), LONGEST_SYNC_SPACING - gap);
         assert_eq!(last_pause(gap, 6, 6), Duration::ZERO);
-        assert_eq!(last_pause(Duration::from_millis(20), 1, 6), Duration::ZERO);
+        assert_eq!(last_pause(Duration::from_millis(50), 1, 6), Duration::ZERO);
+    }
+
+    #[test]
+    fn one_payments_syncs_follow_at_once_on_a_full_disk() {
+        let (mut pacing, mut now) = (Pacing::new(Role::Node), Time(1 << 30));
+        for number in 0..600 {
+            now = now + if number % 6 == 0 { Duration::from_secs(1) } else { BUSY };
+            assert_eq!(pacing.pause(now), Duration::ZERO);
+            let sync = if number == 0 { BUSY } else { LONG_WAIT };
+            pacing.note_turn(now, 1, Some(sync), &After(number, None));
+        }
     }
 
     #[test]
