@@ -32,6 +32,8 @@ const STORES: Window = Window::new(512, Duration::from_millis(1250));
 const FEW_REQUESTS: usize = 16;
 /// No transaction starts while this many steps of others wait for their groups.
 const MAX_STEPS_HELD_UP: usize = 4;
+/// So many transactions start in one turn before each waits to see how those before it fare.
+const PROMPT_STARTS: u32 = 8;
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
 /// Unused queues are forgotten when there are this many.
 const SWEEP_AT_QUEUES: usize = 1024;
@@ -175,16 +177,26 @@ pub(crate) struct Queues {
     sweep_at: usize,
     /// Cloned by each step of a payment that has lately begun to wait for a group that works.
     held_up: Rc<()>,
+    /// The last turn in which transactions started, and how many did.
+    starts: (Time, u32),
+}
+
+impl Queues {
+    fn count_start(&mut self, now: Time) -> u32 {
+        self.starts = (now, if self.starts.0 == now { self.starts.1.saturating_add(1) } else { 1 });
+        self.starts.1
+    }
 }
 
 impl Default for Queues {
     fn default() -> Self {
-        let (requests, held_up) = Default::default();
+        let (requests, held_up, starts) = Default::default();
         Self {
             transactions: Queue::new(TRANSACTIONS),
             requests,
             sweep_at: SWEEP_AT_QUEUES,
             held_up,
+            starts,
         }
     }
 }
@@ -198,8 +210,11 @@ impl Client {
         if self.is_strained() {
             queue.halve(self.now());
         }
-        // The one before may be about to find that its groups are full.
-        yield_now().await;
+        // Those before may be about to find that their groups are full. But on a busy host, all who
+        // came meanwhile would start one by one, each after every other task.
+        if self.shared.queues.borrow_mut().count_start(self.now()) > PROMPT_STARTS {
+            yield_now().await;
+        }
         while Rc::strong_count(&self.shared.queues.borrow().held_up) > MAX_STEPS_HELD_UP
             || self.links().is_backed_up(self.now())
         {

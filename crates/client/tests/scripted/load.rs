@@ -167,6 +167,22 @@ fn payments_start_no_faster_than_their_steps_get_through() {
 }
 
 #[test]
+fn a_few_payments_start_together_however_much_else_the_host_has_to_do() {
+    let (mut stage, ..) = warm();
+    let rounds = stage.run(async |client| {
+        let start = |client: Client| async move { client.await_place().await };
+        let starts = Vec::from_iter((0..8).map(|_| client.spawn(start(client.clone()))));
+        let mut rounds = 0;
+        while !starts.iter().all(|it| it.is_finished()) {
+            thistle_client::yield_now().await;
+            rounds += 1;
+        }
+        rounds
+    });
+    assert_eq!(rounds, 1, "each waited for all other tasks");
+}
+
+#[test]
 fn stuck_payments_keep_others_out_for_only_a_while() {
     let (mut stage, ..) = warm();
     for _ in 0..128 {
