@@ -9,8 +9,10 @@ use crate::format::{Item, Link, MAX_PAGE_BYTES, MAX_TAIL_BYTES, Mark, Name, Page
 
 /// Fewer bytes are cheaper to repeat in each head than to store as a page.
 const LEAST_PAGE_BYTES: usize = 1024;
-/// A head that is appended to repeats nothing, so it and its pages may hold this much more.
+/// A head that is appended to repeats nothing, so its pages may wait for this much more.
 const APPENDED_BYTES: usize = 3 * 1024;
+/// It also has room for what a busy leader adds while a page is being stored.
+const MAX_APPENDED_TAIL_BYTES: usize = 13 * 1024;
 /// Every 8th page takes over the links to the 7 before it, every 64th also those to the 7 such pages
 /// before those, and so on. So a head has few links, and any page is few fetches away.
 const FAN_OUT: u64 = 8;
@@ -132,8 +134,8 @@ impl Draft {
 
     /// Where the next head would end. Items that do not all fit wait for their page.
     fn reach(&self) -> u64 {
-        let all_fit = within(self.items.iter(), MAX_TAIL_BYTES + self.extra_bytes()).count()
-            == self.items.len();
+        let most = if self.appends { MAX_APPENDED_TAIL_BYTES } else { MAX_TAIL_BYTES };
+        let all_fit = within(self.items.iter(), most).count() == self.items.len();
         if all_fit { self.end() } else { self.shown.max(self.start.entries) }
     }
 

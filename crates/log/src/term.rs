@@ -23,6 +23,8 @@ use crate::turns::Bid;
 
 /// Heads overlap until this many bytes are under way.
 const FLIGHT_BYTES: usize = 16 * 1024;
+/// The same for those that are appended to, while the network keeps up. Each repeats the additions that are under way.
+const APPENDED_FLIGHT_BYTES: usize = 64 * 1024;
 /// After a burst, heads are this far apart. Each costs 14 nodes a write.
 const HEAD_GAP: Duration = Duration::from_millis(10);
 const HEAD_BURST: u32 = 4;
@@ -221,7 +223,9 @@ impl<'a> Term<'a> {
 
     fn send_head(&mut self, now: Time) -> Option<Time> {
         let in_flight: usize = self.flights.iter().map(|flight| flight.bytes).sum();
-        if !self.needs_head() || in_flight >= FLIGHT_BYTES {
+        let is_roomy = self.draft.appends && !self.run.client().is_network_busy();
+        let most = if is_roomy { APPENDED_FLIGHT_BYTES } else { FLIGHT_BYTES };
+        if !self.needs_head() || in_flight >= most {
             return None;
         } else if self.head_due > now + HEAD_GAP * (HEAD_BURST - 1) {
             return Some(now + (self.head_due - (now + HEAD_GAP * (HEAD_BURST - 1))));

@@ -352,3 +352,17 @@ fn the_longest_head_can_be_abridged_and_a_copy_that_may_not_append_takes_it_over
         assert_eq!(second.entries(), [first.entries(), vec![entry(u64::MAX, 8)]].concat());
     }
 }
+
+#[test]
+fn a_busy_leaders_entries_wait_for_no_page_and_no_earlier_head() {
+    let world = &mut world(Plan { nodes: 40, ..Plan::default() });
+    let (copy, watcher) = (Copy::appender(world), Copy::watcher(world));
+    copy.learn_routes(world);
+    set_round_trip(world, millis(100));
+    copy.confirm(world).unwrap();
+    let times = world.finish(copy.stream(world, 0..300, 700, millis(15)));
+    let took = longest(&times[100..]);
+    assert!(took < millis(110), "an entry waited: {took:?}");
+    watcher.read(world).unwrap();
+    assert!(watcher.entries() == copy.entries());
+}
