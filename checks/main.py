@@ -24,6 +24,8 @@ from verdict import Verdict
 EXAMPLES_PER_RULE = 3
 BEFORE_LEVELS = ("0.1.", "0.2.", "0.3.", "0.4.")
 BRIDGE = "0.6.0"
+LEVEL_BEFORE = "0.6.0"
+"""The last release of the level before this one's."""
 Job = runs.Run | drive.Session | copies.Story | town.Day
 
 
@@ -54,7 +56,7 @@ def play(job: Job, programs: Path, seed: int) -> bool:
     return report(job.name, verdict)
 
 
-def upgrades(programs: list[Path]) -> list[Job]:
+def upgrades(programs: list[Path], path: Path) -> list[Job]:
     paths = [program.resolve() for program in programs]
     releases = {subprocess.check_output([it, "--version"], text=True).split()[1]: it for it in paths}
     jobs: list[Job] = []
@@ -65,6 +67,8 @@ def upgrades(programs: list[Path]) -> list[Job]:
         bridge = releases[BRIDGE] if needs_bridge else None
         jobs.append(replace(drive.UPGRADE, name=f"upgrade-{version}", released=released, bridge=bridge))
         jobs.append(town.upgrade(released, version))
+        if version == LEVEL_BEFORE:
+            jobs.append(drive.switch_under_load(released, version, path))
     return jobs
 
 
@@ -86,13 +90,13 @@ def main() -> bool:
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants about 2 cores")
     parser.add_argument("--programs", type=Path, required=True, help="where thistle and thistle-lab are")
     parser.add_argument(
-        "--released", type=Path, nargs="+", default=[], help="earlier releases' thistle; each adds two runs"
+        "--released", type=Path, nargs="+", default=[], help="earlier releases' thistle; each adds upgrades"
     )
     parser.add_argument("--history", type=Path, help="check this recorded history, and play nothing")
     options = parser.parse_args()
     if options.history:
         return check_file(options.history)
-    every = upgrades(options.released)
+    every = upgrades(options.released, options.programs.resolve() / "thistle")
     short: list[Job] = [town.LONG[0], copies.LONG[0], *drive.SHORT, *runs.SHORT]
     every += [*town.LONG, *drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
     jobs = every if options.long else short

@@ -95,6 +95,7 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("progress", lambda s: s.add("sync", {}, None, code=101)),
     ("progress", lambda s: s.add("sync", {}, None, code=-9).update({"end_s": 999})),
     ("progress", lambda s: s.record.pop()),
+    ("progress", lambda s: s.add("send", {"must_succeed": True}, None, code=1)),
     ("progress", lambda s: s.add("balance", {}, None, code=1)),
     ("exit_code", lambda s: s.add("sync", {"owner": "ann"}, s.balance | {"complete": False})),
     ("false_seed", lambda s: s.network_file(former=["f"])),

@@ -37,7 +37,7 @@ def commands(books: Books) -> Violations:
         )
         if entry["kind"] == "failure":
             yield Violation("progress", entry["about"]["what"])
-        elif not is_documented or (entry["code"] and entry["about"].get("last")):
+        elif not is_documented or (entry["code"] and _must_succeed(entry)):
             yield Violation("progress", f"{name_of(entry)} ended with {entry['code']}: {entry['error']}")
         elif entry["code"] == 1 and entry["kind"] in NEVER_FAIL:
             yield Violation("progress", f"{name_of(entry)} failed: {entry['error']}")
@@ -51,6 +51,10 @@ def commands(books: Books) -> Violations:
             yield Violation("paid_twice", f"{name_of(entry)} reused an id")
     if not any(entry["about"].get("last") for entry in books.answers("audit")):
         yield Violation("progress", "the money was never counted")
+
+
+def _must_succeed(entry: Entry) -> bool:
+    return bool(entry["about"].get("last") or entry["about"].get("must_succeed"))
 
 
 def _awaited_answer(request: Entry) -> bool:
@@ -195,10 +199,13 @@ def check(record: list[Entry]) -> Verdict:
         *payouts.RULES,
         *seeds.RULES,
     ]
+    single_tries = [e["end_s"] - e["start_s"] for e in record if e["about"].get("must_succeed")]
     counts = {
         "commands": sum(bool(entry["arguments"]) for entry in record),
         "killed": sum(entry["code"] == KILLED for entry in record),
         "payments": len(books.payments),
+        "single_tries": len(single_tries),
+        "slowest_single_try_ms": round(1000 * max(single_tries, default=0)),
         "restores": len(books.answers("restore")),
         "audits": len(books.answers("audit")),
         "faults": len(books.answers("fault")),

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from user import storms
 from user.check import check
-from user.drills import cancels, outages, payroll, proofs, standbys, unnamed
+from user.drills import cancels, outages, payroll, proofs, standbys, switch, unnamed
 from user.fleet import AUDIT, FAULTS, SUPPLY_TOKENS, Fleet
 from user.market import Market
 from user.people import Bungler, Holder
@@ -45,7 +45,7 @@ class Session:
     bridge: Path | None = None
     """The release through which a network of that one upgrades, if it cannot go node by node."""
     drills: tuple[Drill, ...] = ()
-    """They run side by side, and need root."""
+    """They run side by side, and need root. With `released`, one of them upgrades the network."""
     is_founded_by_hand: bool = False
 
 
@@ -96,6 +96,12 @@ LONG = [
 UPGRADE = Session("upgrade", 12, 2, 1, 0, savers=3, storm=storms.disks)
 
 
+def switch_under_load(released: Path, version: str, path: Path) -> Session:
+    return Session(
+        f"switch-{version}", 16, 0, 0, 0, released=released, drills=(partial(switch.under_load, path),)
+    )
+
+
 def play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
     """A namespace belongs to a thread, so each session gets a new one."""
     with ThreadPoolExecutor(1) as thread:
@@ -124,7 +130,8 @@ def _play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
             # The stores then hold left facts and past views too.
             fleet.join()
             fleet.retire()
-            fleet.upgrade(path, session.bridge)
+            if not session.drills:
+                fleet.upgrade(path, session.bridge)
         _live(stage, session, holders, savers)
         fleet.settle()
         market.finish()

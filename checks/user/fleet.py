@@ -136,6 +136,22 @@ class Fleet:
         self.settle()
 
     @contextmanager
+    def upgrading(self, number: int, path: Path) -> Iterator[None]:
+        """The node is down meanwhile, and returns as `path`. The others keep their release."""
+        if self._program.is_released:
+            self._program.kept_releases |= {_folder(other): self._program.path for other in self._nodes}
+            self._program.path, self._program.is_released = path, False
+        self._kill([number])
+        del self._program.kept_releases[_folder(number)]
+        with self._fault("upgrade", [number]):
+            yield
+        self._start([number])
+
+    def levels(self) -> list[int]:
+        """Of each node. It is 0 for one that does not answer."""
+        return [self._status(number).get("level", {}).get("active", 0) for number in self._nodes]
+
+    @contextmanager
     def upgraded_without(self, absent: list[int], path: Path) -> Iterator[None]:
         """The caller has picked them to stall a group. The rest change together, and they afterwards."""
         everyone = self._pick(None)
@@ -169,14 +185,14 @@ class Fleet:
     def shuffled(self) -> list[int]:
         return self._pick(None)
 
-    def kill(self, count: int | None, for_s: float) -> None:
-        victims = self._pick(count)
+    def kill(self, count: int | None, for_s: float, sparing: int | None = None) -> None:
+        victims = self._pick(count, sparing)
         self._kill(victims)
         self._hold("kill", victims, for_s)
         self._start(victims)
 
-    def pause(self, count: int | None, for_s: float) -> None:
-        victims = self._pick(count)
+    def pause(self, count: int | None, for_s: float, sparing: int | None = None) -> None:
+        victims = self._pick(count, sparing)
         for number in victims:
             self._nodes[number].send_signal(signal.SIGSTOP)
         self._hold("pause", victims, for_s)
@@ -379,8 +395,8 @@ class Fleet:
     def _key_file(self, number: int) -> dict[str, Any]:
         return tomllib.loads((self._path(number) / "node.key").read_text())
 
-    def _pick(self, count: int | None) -> list[int]:
-        return self._draw.sample(sorted(self._nodes), count or len(self._nodes))
+    def _pick(self, count: int | None, sparing: int | None = None) -> list[int]:
+        return self._draw.sample(sorted(self._nodes.keys() - {sparing}), count or len(self._nodes))
 
     def _start(self, numbers: Iterable[int]) -> None:
         for number in numbers:
@@ -426,7 +442,7 @@ class Fleet:
     def _status(self, number: int) -> dict[str, Any]:
         """Empty if the node does not answer."""
         self._check_alive(number)
-        command = [str(self._program.path), "node", "status", f"--dir={_folder(number)}", "--json"]
+        command = self._program.command(["node", "status", f"--dir={_folder(number)}", "--json"])
         answer = subprocess.run(command, cwd=self._program.folder, capture_output=True)
         return {} if answer.returncode else dict(json.loads(answer.stdout))
 

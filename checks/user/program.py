@@ -50,20 +50,30 @@ def wait_for(what: str, condition: Callable[[], bool]) -> None:
         time.sleep(0.2)
 
 
+def _host(arguments: list[str]) -> str:
+    """Each folder is a host."""
+    return next((word.removeprefix("--dir=") for word in arguments if word.startswith("--dir=")), "")
+
+
 class Program:
     def __init__(self, path: Path, folder: Path, wires: Wires | None = None) -> None:
         self.path = path
         self.is_released = False
         """Whether `path` is an earlier release, whose balances are held to nothing."""
+        self.kept_releases: dict[str, Path] = {}
+        """The folders that stay with an earlier release, whatever `path` is."""
         self.wires = wires
         self.folder = folder
         self.record: list[Entry] = []
         self._lock = threading.Lock()
 
+    def command(self, arguments: list[str]) -> list[str]:
+        return [str(self.kept_releases.get(_host(arguments), self.path)), *arguments]
+
     def start(self, arguments: list[str], log: Path) -> subprocess.Popen[bytes]:
         with log.open("ab") as output:
             return subprocess.Popen(
-                [self.path, *arguments],
+                self.command(arguments),
                 cwd=self.folder,
                 env=ENVIRONMENT,
                 stdin=subprocess.DEVNULL,
@@ -99,7 +109,7 @@ class Program:
     ) -> Entry:
         start_s = time.monotonic()
         pipe = subprocess.PIPE
-        command = [str(self.path), *arguments, "--json"]
+        command = self.command([*arguments, "--json"])
         with subprocess.Popen(
             command,
             cwd=self.folder,
@@ -140,9 +150,7 @@ class Program:
         self._keep(self._entry(kind, about, start_s or time.monotonic()))
 
     def _group(self, arguments: list[str]) -> int | None:
-        """Each folder is a host."""
-        host = next((word.removeprefix("--dir=") for word in arguments if word.startswith("--dir=")), "")
-        return self.wires.group(host) if self.wires else None
+        return self.wires.group(_host(arguments)) if self.wires else None
 
     def _entry(self, kind: str, about: Mapping[str, object], start_s: float) -> Entry:
         return Entry(
