@@ -35,9 +35,37 @@ impl State {
         };
         machines.len() > quorum.faults() && !is_own_fault()
     }
+
+    fn is_down_or_lying(&self, number: Number) -> bool {
+        match self.condition(number) {
+            Condition::Gone | Condition::Killed | Condition::Paused => self.is_faulty(number),
+            condition => condition == Condition::Lying && !self.have_lies_ended,
+        }
+    }
+
+    fn has_stalled_jury(&self, seat: &Seat) -> bool {
+        let quorum = self.roster.quorum();
+        let jury = self.roster.nearest(seat.position, quorum.size() + 1);
+        let jurors = jury.iter().filter(|it| it.key != seat.key);
+        let numbers = jurors.filter_map(|it| self.numbers.get(&it.key));
+        numbers.filter(|it| self.is_down_or_lying(**it)).count() > quorum.faults()
+    }
 }
 
 impl Fleet {
+    /// Whether more than `f` of those who would have to evict `seat` are down or lying.
+    pub fn has_stalled_jury(&self, seat: &Seat) -> bool {
+        self.state().has_stalled_jury(seat)
+    }
+
+    /// Whether a node that is gone is still a member, although its jury could evict it.
+    pub fn awaits_evictions(&self) -> bool {
+        let state = self.state();
+        let gone = (0..state.members.len()).filter(|it| state.members[*it].is(Condition::Gone));
+        let mut seats = gone.filter_map(|number| state.seat(number));
+        seats.any(|seat| seat.stage.is_live() && !state.has_stalled_jury(seat))
+    }
+
     /// Whether more than `f` members of a group at `position`, the present one or one that a fault broke, are
     /// down. No progress is promised there until they return, even once others have taken their places.
     pub fn is_stalled(&self, position: Position) -> bool {
@@ -60,10 +88,7 @@ impl Fleet {
     pub fn cells_beyond_premise(&self) -> (f64, Vec<Position>) {
         let (roster, faulty) = {
             let state = self.state();
-            let is_faulty = |number: &Number| match state.condition(*number) {
-                Condition::Gone | Condition::Killed | Condition::Paused => state.is_faulty(*number),
-                condition => condition == Condition::Lying && !state.have_lies_ended,
-            };
+            let is_faulty = |number: &Number| state.is_down_or_lying(*number);
             let seats = (0..state.members.len()).filter(is_faulty).filter_map(|it| state.seat(it));
             (Arc::clone(&state.roster), BTreeSet::from_iter(seats.map(|seat| seat.position)))
         };

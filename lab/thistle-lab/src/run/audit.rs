@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use thistle_audit::{Audit, Error, Round, Walker};
+use thistle_audit::{Audit, AuditVerdict, Error, Round, Walker};
 use thistle_fleet::{Fleet, Side};
 use thistle_history::Event;
 use thistle_store::DiskStore;
@@ -65,7 +65,9 @@ impl Auditor {
             .ok();
         let seconds = (thistle_runtime::now() - game.start).as_secs_f64();
         eprintln!("{seconds:6.1} s  the audit has ended");
-        if audit.is_some() || !game.fleet.has_stalled_groups() {
+        // Cells that cannot be read leave an audit without a verdict.
+        let has_verdict = audit.as_ref().is_some_and(|it| it.verdict != AuditVerdict::Incomplete);
+        if has_verdict || !game.fleet.has_stalled_groups() {
             let found = audit.clone().unwrap_or_default();
             game.fleet.record(Event::Audit {
                 done: audit.is_some(),

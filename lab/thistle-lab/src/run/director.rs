@@ -28,6 +28,8 @@ use thistle_lab::trace::Action;
 const OLD_DISK_AGE: Duration = Duration::from_secs(10);
 /// Payments are given up when none has moved for this long. It outlasts an eviction.
 const STALL_LIMIT: Duration = Duration::from_secs(120);
+/// The same once a lost provider has frozen cells for good, and no eviction is left that could free a payment.
+const FROZEN_LIMIT: Duration = Duration::from_secs(15);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 /// How long a handover that is under way at the end may delay the last checks.
 const SETTLE_LIMIT: Duration = Duration::from_secs(30);
@@ -36,6 +38,8 @@ const UNSETTLED_SHOWN: usize = 5;
 pub struct Director<'a> {
     game: &'a Game,
     beyond_premise: bool,
+    /// A lost provider has left cells that can never reopen, so the fleet will never be at rest.
+    has_frozen_cells: bool,
     next_progress: Time,
     last_tally: Tally,
     pub blows: Vec<Blow>,
@@ -55,6 +59,7 @@ impl<'a> Director<'a> {
         Self {
             game,
             beyond_premise,
+            has_frozen_cells: false,
             next_progress: game.start + PROGRESS_PERIOD,
             last_tally: Tally::take(game),
             blows: Vec::new(),
@@ -104,9 +109,18 @@ impl<'a> Director<'a> {
             );
         }
         let (ended, limit) = (now(), STALL_LIMIT.min(game.patience));
+        let has_frozen_cells = trace.provider.is_some() && game.fleet.has_stalled_groups();
+        self.has_frozen_cells = has_frozen_cells;
+        let mut last_eviction = ended;
         self.wait_while(|| {
+            if has_frozen_cells && game.fleet.awaits_evictions() {
+                last_eviction = now();
+            }
             let score = game.score();
             let quiet = now() - score.last_progress.max(ended);
+            if has_frozen_cells && quiet.min(now() - last_eviction) >= FROZEN_LIMIT {
+                return false;
+            }
             // Looking at every payment takes the lock for long, so not while many are moving.
             let is_flowing = score.finished < score.payments.len() && quiet < POLL_PERIOD * 25;
             is_flowing || (quiet < limit && score.is_waiting(trace))
@@ -135,7 +149,9 @@ impl<'a> Director<'a> {
         game.is_ending.store(true, Ordering::SeqCst);
         self.wait_while(|| game.probes.load(Ordering::SeqCst) > 0);
         let deadline = now() + SETTLE_LIMIT.min(game.patience);
-        self.wait_while(|| !game.fleet.is_settled() && now() < deadline);
+        if !self.has_frozen_cells {
+            self.wait_while(|| !game.fleet.is_settled() && now() < deadline);
+        }
         game.fleet
             .unsettled()
             .into_iter()

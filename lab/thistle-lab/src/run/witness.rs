@@ -16,7 +16,7 @@ use thistle_crypto::PublicKey;
 use thistle_fleet::{Condition, Holding, Side};
 use thistle_history::{BURN_LIMIT_US, Event, FaultKind, REPAIR_LIMIT_US};
 use thistle_money::{OneTimeKey, Source, TxId};
-use thistle_overlay::{Position, Roster};
+use thistle_overlay::{Position, Roster, Seat};
 use thistle_protocol::{Time, position_of};
 
 use super::{
@@ -206,15 +206,22 @@ async fn time_repair(game: &Game, client: &Client, change: &Change) {
         _ => true,
     };
     let limit = Duration::from_micros(REPAIR_LIMIT_US).min(game.patience);
-    // Where a group stays stalled, no repair is promised.
-    let is_excused =
-        |position| game.is_ending.load(Ordering::SeqCst) && game.fleet.is_stalled(position);
+    // Where a group stays stalled, no repair is promised. A trace with a provider outlasts the limit.
+    let has_provider = game.trace.provider.is_some();
+    let is_excused = |position| {
+        (has_provider || game.is_ending.load(Ordering::SeqCst)) && game.fleet.is_stalled(position)
+    };
+    let is_stuck = |seat: &Seat| {
+        is_excused(seat.position)
+            || has_provider
+                && game.is_ending.load(Ordering::SeqCst)
+                && game.fleet.has_stalled_jury(seat)
+    };
     let mut misplaced = nodes.clone();
     while !misplaced.is_empty() && client.now() - *at <= limit {
         client.sleep(BURN_PAUSE).await;
         misplaced.retain(|node| {
-            !is_in_place(node)
-                && !game.fleet.roster().get(node).is_some_and(|seat| is_excused(seat.position))
+            !is_in_place(node) && !game.fleet.roster().get(node).is_some_and(is_stuck)
         });
     }
     let mut keys = sample(game, change);
