@@ -42,6 +42,8 @@ const _: () =
 /// From here it is a trial, and a lookout tells the jury: twice, in case that is lost.
 const TRIAL_AT: u32 = 2;
 const CENSUS_AT: u32 = 4;
+/// In a large fleet, one sibling that has not answered by then shows a machine too slow for silence to mean a loss.
+const SIBLINGS_LATE_AT: u32 = 7;
 /// From then on the juror endorses, if the loss is isolated.
 const VERDICT_AT: u32 = 8;
 const GIVES_UP_AT: u32 = 12;
@@ -52,7 +54,7 @@ const _: () = assert!(TRIAL_AT < CENSUS_AT && CENSUS_AT < VERDICT_AT && VERDICT_
 const CENSUS_SIZE: usize = 64;
 /// Two losses together are what most needs a quick eviction, so one other node may be missing.
 const MOST_OTHERS_MISSING: usize = 1;
-/// How many other nodes of a large machine are pinged. One answer shows that the machine runs.
+/// How many other nodes of a large machine are pinged. In a small fleet one answer shows that it runs.
 const SIBLINGS_PINGED: usize = 3;
 
 struct Probe {
@@ -279,8 +281,17 @@ impl QuickEviction {
             let fleet = Census::of_fleet(context, CENSUS_SIZE, seat.key);
             probe.censuses = Some((fleet, census_of_machine(context, seat)));
         } else if let Some((fleet, machine)) = &probe.censuses {
-            let is_isolated = fleet.missing() <= MOST_OTHERS_MISSING
-                && machine.as_ref().is_none_or(|machine| machine.answered() > 0);
+            let is_machine_well = machine.as_ref().is_none_or(|machine| {
+                if context.is_small_fleet() {
+                    machine.answered() > 0
+                } else {
+                    machine.missing() == 0
+                }
+            });
+            if !is_machine_well && !context.is_small_fleet() && probe.pings >= SIBLINGS_LATE_AT {
+                return false;
+            }
+            let is_isolated = fleet.missing() <= MOST_OTHERS_MISSING && is_machine_well;
             // Asking a fleet that is cut off or choked again would only add to its trouble.
             if !is_isolated && fleet.reached(2, 3) {
                 [fleet].into_iter().chain(machine).for_each(|census| census.ask(context));

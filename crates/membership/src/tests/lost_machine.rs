@@ -90,3 +90,26 @@ fn a_lost_provider_is_evicted_at_its_pace_and_with_few_pings() {
     assert!(messages < 1650 && times[lost.len() * 9 / 10] < 200, "{messages} messages, {times:?}");
     assert!(most_in_ten_seconds(&times) <= lost.len() / 5, "{times:?}");
 }
+
+#[test]
+fn a_short_silence_evicts_a_node_of_a_large_machine_only_if_the_others_there_are_quick() {
+    for is_slow in [false, true] {
+        let mut fleet = Fleet::found_spread(address, NODES, 4);
+        fleet.run_for(seconds(10));
+        let (silent, juror) = (MACHINES * 20 + 7, MACHINES * 20 + 6);
+        // Most of that machine's nodes answer a stranger only at its fourth ping.
+        let mut pinged = std::collections::BTreeSet::new();
+        let mut is_late = move |from: usize, to| {
+            let tries = (0..3).find(|it| pinged.insert((from, to, *it)));
+            from % MACHINES == 7 && from / MACHINES % 4 != 0 && tries.is_some()
+        };
+        fleet.filter = Some(Box::new(move |from, to, message| {
+            let is_pong = matches!(message, crate::message::Message::Pong { .. });
+            let is_far = from.abs_diff(to) > 2 * MACHINES;
+            (!(is_slow && is_pong && is_far && is_late(from, to))).then_some(message)
+        }));
+        fleet.kill(silent);
+        fleet.run_for(seconds(10));
+        assert_eq!(fleet.stage_at(juror, silent).is_live(), is_slow);
+    }
+}

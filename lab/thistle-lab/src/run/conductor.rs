@@ -83,6 +83,10 @@ impl Conductor<'_> {
         self.game.cue(wallet, cue);
     }
 
+    fn ends_stalled(&mut self) -> bool {
+        *self.ends_stalled.get_or_insert_with(|| self.game.fleet.has_stalled_groups())
+    }
+
     fn arrive_now(&mut self, wallet: u32) {
         self.cue(wallet, Cue::Arrive { wallet, at_us: 0, cold_seeds: None });
     }
@@ -209,8 +213,11 @@ impl Conductor<'_> {
                 self.unfunded.push(index);
             }
         }
+        let is_over = game.trace.provider.is_some()
+            && game.is_ending.load(Ordering::SeqCst)
+            && self.ends_stalled();
         self.funding
-            .extract_if(.., |_, deadline| now() > *deadline)
+            .extract_if(.., |_, deadline| is_over || now() > *deadline)
             .for_each(|(index, _)| skip(index, "its coin was not saved in time"));
     }
 
@@ -236,8 +243,7 @@ impl Conductor<'_> {
             Tidings::Balance { wallet, mut spendable, pending, frozen } => {
                 if frozen > 0 {
                     game.note("a wallet ended with frozen coins".to_owned());
-                    game.score().frozen_wallets.insert(wallet);
-                    if *self.ends_stalled.get_or_insert_with(|| game.fleet.has_stalled_groups()) {
+                    if self.ends_stalled() {
                         spendable += frozen;
                     }
                 }

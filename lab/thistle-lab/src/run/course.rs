@@ -73,8 +73,11 @@ struct Stage {
     #[serde(flatten)]
     flow: Flow,
     slow_beyond_premise: usize,
+    /// Never final, in a run that ends with a lost provider's frozen cells. The lab cannot tell which coins
+    /// these wait for, so it does not know whether they are within the premise.
+    unfinished: usize,
     slow_elsewhere: usize,
-    /// Without the former.
+    /// Without the first two.
     final_ms_within_premise: Option<Percentiles>,
     /// The same, for all recipients but the one that is paid most often.
     final_ms_without_top_shop: Option<Percentiles>,
@@ -222,6 +225,7 @@ impl Course {
         let used = |first: usize, last: usize| {
             (marks[last].nodes.since(&marks[first].nodes), wallets[last].since(&wallets[first]))
         };
+        let has_frozen_cells = trace.provider.is_some() && game.fleet.has_stalled_groups();
         let suspects = Suspects::of(trace, faults);
         let time = |first: usize, last: usize, payments: Range<usize>| {
             let (nodes, wallets) = used(first, last);
@@ -246,7 +250,10 @@ impl Course {
         };
         let breaches = game.breaches.lock().expect("no holder panics");
         let wait = |index| score.final_wait(trace, index).unwrap_or(never);
-        let is_within = |it: &usize| wait(*it) <= SLOW || !breaches.touch(game, &score, *it);
+        let is_unfinished = |it: &usize| has_frozen_cells && score.payments[*it].finished.is_none();
+        let is_within = |it: &usize| {
+            wait(*it) <= SLOW || !is_unfinished(it) && !breaches.touch(game, &score, *it)
+        };
         let staged = Vec::from_iter((first_payment(0)..score.payments.len()).filter(is_within));
         let backlog = Backlog::of(staged.iter().filter_map(|&index| {
             let due = score.payments[index].due? + trace.payments[index].claim_after;
@@ -267,8 +274,10 @@ impl Course {
             let others = within.iter().filter(|it| !suspects.is_to_top_shop(&trace.payments[**it]));
             let final_ms_without_top_shop = Percentiles::of(others.copied().map(wait).collect());
             let within = Vec::from_iter(within.into_iter().map(wait));
+            let unfinished = payments.clone().filter(is_unfinished).count();
             Stage {
-                slow_beyond_premise: payments.len() - within.len(),
+                slow_beyond_premise: payments.len() - within.len() - unfinished,
+                unfinished,
                 slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
                 final_ms_within_premise: Percentiles::of(within),
                 final_ms_without_top_shop,

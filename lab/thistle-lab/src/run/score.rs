@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap, HashSet},
+    collections::{BinaryHeap, HashMap},
     time::Duration,
 };
 
@@ -54,8 +54,6 @@ pub struct Score {
     pub cold_verifications: Vec<Duration>,
     pub wallets_checked: usize,
     pub wallets_synced: usize,
-    /// Those that ended with coins in a stalled cell.
-    pub frozen_wallets: HashSet<u32>,
     pub spends_reread: usize,
     /// Threads whose phones are all closed for good.
     pub threads_put_away: usize,
@@ -81,7 +79,6 @@ impl Score {
             cold_verifications: Vec::new(),
             wallets_checked: 0,
             wallets_synced: 0,
-            frozen_wallets: HashSet::new(),
             spends_reread: 0,
             threads_put_away: 0,
             cheats_paid: vec![false; trace.double_spends.len()],

@@ -16,11 +16,7 @@ use thistle_money::{Address, OneTimeKey};
 use thistle_overlay::{GroupId, Position, Roster};
 use thistle_protocol::{Time, position_of};
 
-use super::{
-    bystanders::ancestors,
-    game::Game,
-    score::{Progress, Score},
-};
+use super::{bystanders::ancestors, game::Game, score::Score};
 
 const SPENDS_PER_GROUP: usize = 2;
 const MAX_GROUPS: usize = 128;
@@ -52,14 +48,8 @@ impl Breaches {
         self.0.extend((!groups.is_empty()).then_some((roster, groups)));
     }
 
-    /// Whether one of them has an inbox of that payment, an input or an input's parent. One that is
-    /// unfinished shows no input, so it goes by whether its payer was left with frozen coins or never paid.
+    /// Whether one of them has an inbox of that payment, an input or an input's parent.
     pub fn touch(&self, game: &Game, score: &Score, payment: usize) -> bool {
-        let Progress { due, finished, .. } = score.payments[payment];
-        let is_frozen = score.frozen_wallets.contains(&game.trace.payments[payment].from);
-        if finished.is_none() && !self.0.is_empty() && (is_frozen || due.is_none()) {
-            return true;
-        }
         let inboxes =
             game.trace.payments[payment].to.iter().map(|to| game.address(to.0).inbox_key());
         let coins = score.payments[payment].coins.iter().map(|key| key.0).collect();
