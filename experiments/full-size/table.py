@@ -51,6 +51,7 @@ def main() -> None:
         "running_evicted",
         "node_rss_mib_max",
         "node_rss_mib_mean",
+        "node_own_mib_max",
         "audit",
         "notes",
     ):

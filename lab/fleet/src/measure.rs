@@ -26,6 +26,8 @@ pub struct Usage {
     pub rss_mib_max: f64,
     /// The sum of those sizes, for the ones that are running.
     pub rss_mib_sum: f64,
+    /// The largest without the pages of files, such as its program, which a machine's nodes share.
+    pub own_mib_max: f64,
     /// The size of the largest store.
     pub disk_mib_max: f64,
 }
@@ -52,15 +54,17 @@ impl Usage {
         });
         let [user, kernel] = [(); 2].map(|()| times.next().unwrap_or_default());
         let awaited_ns = read("schedstat").split_whitespace().nth(1).and_then(number);
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-        let peak_kib =
-            peak.and_then(|text| text.split_whitespace().find_map(number)).unwrap_or_default();
+        let [peak_kib, files_kib] = ["VmHWM:", "RssFile:"].map(|name| {
+            let line = status.lines().find_map(|line| line.strip_prefix(name));
+            line.and_then(|text| text.split_whitespace().find_map(number)).unwrap_or_default()
+        });
         Self {
             cpu: user + kernel,
             kernel,
             awaiting_core: Duration::from_nanos(awaited_ns.unwrap_or_default()),
             running: 1,
             rss_mib_max: (peak_kib * 10 / 1024) as f64 / 10.0,
+            own_mib_max: (peak_kib.saturating_sub(files_kib) * 10 / 1024) as f64 / 10.0,
             rss_mib_sum: peak_kib as f64 / 1024.0,
             ..Self::default()
         }
@@ -108,6 +112,7 @@ impl Usage {
             sent: self.sent.combine(&other.sent, u64::saturating_add),
             rss_mib_max: self.rss_mib_max.max(other.rss_mib_max),
             rss_mib_sum: self.rss_mib_sum + other.rss_mib_sum,
+            own_mib_max: self.own_mib_max.max(other.own_mib_max),
             disk_mib_max: self.disk_mib_max.max(other.disk_mib_max),
         }
     }
@@ -179,5 +184,6 @@ mod tests {
         while thread_cpu() < Duration::from_millis(100) {}
         let usage = Usage::of(std::process::id());
         assert!(usage.cpu >= Duration::from_millis(70) && usage.rss_mib_max > 1.0, "{usage:?}");
+        assert!(0.0 < usage.own_mib_max && usage.own_mib_max < usage.rss_mib_max, "{usage:?}");
     }
 }

@@ -101,7 +101,7 @@ fn a_short_silence_evicts_a_node_of_a_large_machine_only_if_the_others_there_are
         let mut pinged = std::collections::BTreeSet::new();
         let mut is_late = move |from: usize, to| {
             let tries = (0..3).find(|it| pinged.insert((from, to, *it)));
-            from % MACHINES == 7 && from / MACHINES % 4 != 0 && tries.is_some()
+            from % MACHINES == 7 && !(from / MACHINES).is_multiple_of(4) && tries.is_some()
         };
         fleet.filter = Some(Box::new(move |from, to, message| {
             let is_pong = matches!(message, crate::message::Message::Pong { .. });
