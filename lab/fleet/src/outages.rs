@@ -43,6 +43,18 @@ impl State {
         }
     }
 
+    /// Whether liars make up more than `f` faults in a group at `position` that a survey has found.
+    pub fn is_held_by_liars(&self, position: Position) -> bool {
+        let is_held = |group: &[Position]| {
+            let seats = group.iter().filter_map(|member| self.roster.at(*member));
+            let numbers = seats.filter_map(|seat| self.numbers.get(&seat.key).copied());
+            let faulty = Vec::from_iter(numbers.filter(|it| self.is_down_or_lying(*it)));
+            faulty.len() > self.roster.quorum().faults()
+                && faulty.iter().any(|it| self.condition(*it) == Condition::Lying)
+        };
+        self.surveyed_breaches.iter().any(|(cell, group)| cell.contains(position) && is_held(group))
+    }
+
     fn has_stalled_jury(&self, seat: &Seat) -> bool {
         let quorum = self.roster.quorum();
         let jury = self.roster.nearest(seat.position, quorum.size() + 1);
@@ -71,6 +83,7 @@ impl Fleet {
     pub fn is_stalled(&self, position: Position) -> bool {
         let state = self.state();
         state.broken_rosters.iter().any(|roster| state.is_stalled(roster, position))
+            || state.is_held_by_liars(position)
     }
 
     /// Whether [`Self::is_stalled`] holds anywhere.
@@ -84,7 +97,7 @@ impl Fleet {
     }
 
     /// The share of the addresses whose present group has more than `f` members that are down or lying,
-    /// and an address of each such cell.
+    /// and an address of each such cell. Evictions make such groups too, so [`Self::is_stalled`] remembers them.
     pub fn cells_beyond_premise(&self) -> (f64, Vec<Position>) {
         let (roster, faulty) = {
             let state = self.state();
@@ -97,6 +110,7 @@ impl Fleet {
         broken.retain(|(_, group)| {
             group.iter().filter(|it| faulty.contains(it)).count() > quorum.faults()
         });
+        self.state().surveyed_breaches.extend(broken.iter().cloned());
         let share = broken.iter().fold(0.0, |sum, (cell, _)| sum + cell.share());
         (share, broken.iter().map(|(cell, _)| cell.first()).collect())
     }

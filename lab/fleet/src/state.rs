@@ -9,7 +9,7 @@ use std::{
 use thistle_crypto::PublicKey;
 use thistle_history::{Event, FaultKind};
 use thistle_membership::Providers;
-use thistle_overlay::{Peer, Position, Roster, Seat, Stage};
+use thistle_overlay::{Cell, Peer, Position, Roster, Seat, Stage};
 
 use crate::{
     Struck, conditions::Conditions, evictions::Departures, premise::Premise, process::News,
@@ -119,6 +119,8 @@ pub struct State {
     pub outages: Vec<(FaultKind, Struck)>,
     /// Rosters in which a fault left some group with more than `f` faulty members.
     pub broken_rosters: Vec<Arc<Roster>>,
+    /// The cells in which a survey has found such a group, each with its members.
+    pub surveyed_breaches: BTreeSet<(Cell, Vec<Position>)>,
 }
 
 impl State {
@@ -137,6 +139,7 @@ impl State {
             departures: Departures::default(),
             outages: Vec::new(),
             broken_rosters: Vec::new(),
+            surveyed_breaches: BTreeSet::new(),
         }
     }
 
@@ -424,6 +427,21 @@ mod tests {
             state.departures.evictions(),
             [crate::Eviction { node: honest[2], at_us: 7, grounds }]
         );
+    }
+
+    #[test]
+    fn a_surveyed_group_is_held_only_while_a_liar_is_its_third_fault() {
+        let mut state = with_liars(Vec::new());
+        let honest = Vec::from_iter((0..1000).filter(|it| !state.is_faulty(*it)).take(2));
+        let members = [honest[0], honest[1], state.liars().0[0]];
+        let group = members.map(|it| state.seat(it).unwrap().position).to_vec();
+        state.surveyed_breaches.insert((Cell::ALL, group));
+        for (lost, is_held) in honest.into_iter().zip([false, true]) {
+            state.members[lost].set(Condition::Gone, true);
+            assert_eq!(state.is_held_by_liars(Position(0)), is_held);
+        }
+        state.have_lies_ended = true;
+        assert!(!state.is_held_by_liars(Position(0)));
     }
 
     #[test]
