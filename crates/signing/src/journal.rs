@@ -78,7 +78,8 @@ impl Uses {
         Self { coins, payment, batches: batches.collect() }
     }
 
-    fn clash(&self, other: &Self) -> Option<Clash> {
+    /// A transaction pays once, so only plans that have `one_id` may share any.
+    fn clash(&self, other: &Self, one_id: bool) -> Option<Clash> {
         let has_rows = |(batch, id): &(Batch, TxId)| {
             other
                 .batches
@@ -91,7 +92,7 @@ impl Uses {
         } else if self.batches.iter().any(has_rows) {
             Some(Clash::Rows)
         } else {
-            let is_taken = |(key, id)| other.coins.get(key).is_some_and(|by| by != id);
+            let is_taken = |(key, id)| other.coins.get(key).is_some_and(|by| by != id || !one_id);
             self.coins.iter().any(is_taken).then_some(Clash::Coins)
         }
     }
@@ -120,9 +121,9 @@ impl Journal {
         let transactions = checked.transactions.iter();
         let keyed = transactions.map(|(id, coins)| (*id, coins.iter().map(|coin| coin.input.key)));
         let uses = Uses::of(checked.plan(), keyed);
-        let plans = self.plans.iter();
-        let clashes =
-            plans.filter_map(|(name, (id, it))| Some((*name, id.clone(), uses.clash(it)?)));
+        let clashes = self.plans.iter().filter_map(|(name, (id, it))| {
+            Some((*name, id.clone(), uses.clash(it, id == checked.plan().purpose.id())?))
+        });
         let clashes = Vec::from_iter(clashes);
         if clashes.is_empty() { Ok(()) } else { Err(Conflict(clashes)) }
     }

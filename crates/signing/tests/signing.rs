@@ -157,6 +157,9 @@ fn no_coin_id_or_row_is_signed_for_two_transactions() {
     sign(0..1, payment("rent", row(1, 5))).unwrap();
     let march = sign(1..2, payout("March", 1, 498..502)).unwrap();
     assert_eq!(sign(0..1, payment("other", row(1, 6))), Err(vec![Clash::Coins]));
+    // Its transaction would be that of "rent", and so pay only one of the two.
+    assert_eq!(sign(0..1, payment("other", row(1, 5))), Err(vec![Clash::Coins]));
+    assert_eq!(sign(1..2, payout("April", 1, 498..502)), Err(vec![Clash::Coins]));
     assert_eq!(sign(2..3, payment("rent", row(1, 5))), Err(vec![Clash::Id]));
     assert_eq!(sign(2..3, payout("March", 2, 501..505)), Err(vec![Clash::Rows]));
     sign(2..3, payout("March", 2, 502..505)).unwrap();

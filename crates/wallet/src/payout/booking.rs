@@ -1,5 +1,6 @@
 //! All that comes before a run's first payment.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -228,11 +229,8 @@ impl<'a> Payout<'a> {
             (_, file) => rules::run(&past, &ask, file.as_ref())?,
         };
         // Whoever has a desk's key may have written the rows.
-        let would_sign = aim == Aim::Pay && self.payouts.can_sign() && self.file.is_none();
-        if would_sign
-            && self.payouts.takes_desks()?
-            && self.payouts.standing(&self.name)?.unpaid > 0
-        {
+        let would_sign = aim == Aim::Pay && self.payouts.can_sign();
+        if would_sign && self.payouts.takes_desks()? && !self.owes_only_rows_of(&plan)? {
             return Err(Objection::Unchecked(self.name.clone()).into());
         }
         // The guard goes by addresses, and it may be those that this file corrects.
@@ -242,6 +240,15 @@ impl<'a> Payout<'a> {
             return Err(Objection::Repeats { rows, is_begun: aim == Aim::Amend }.into());
         }
         Ok(plan)
+    }
+
+    /// Whether the file has each unpaid item word for word. It is matched by marks, which are easy to forge for a memo.
+    fn owes_only_rows_of(&self, plan: &Plan<'a>) -> Result<bool> {
+        let rows = HashMap::<_, _>::from_iter(plan.kept.iter().copied());
+        let mut unpaid = (0..).zip(self.items()?).filter(|(_, it)| it.state == State::Unpaid);
+        Ok(unpaid.all(|(number, item)| {
+            rows.get(&number).is_some_and(|row| item.terms.is_none_or(|it| it.memo == row.memo))
+        }))
     }
 
     /// What must count in the log, and its rows. It belongs in the same turn as the plan's check.

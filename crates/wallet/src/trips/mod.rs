@@ -58,9 +58,9 @@ impl Trips {
         let transactions = Vec::from_iter(trip.built.iter().map(|it| it.id()));
         let mut is_repeat = true;
         // A record that does not count was overtaken, and the next round finds by what.
-        while !self.is_logged(&transactions)? {
+        while !self.is_logged(&trip)? {
             let drafted = self.draft(&trip).await;
-            if !self.is_logged(&transactions)? {
+            if !self.is_logged(&trip)? {
                 self.books.borrow_mut().expect_signed(&trip.built);
                 self.record(&drafted?).await?;
                 is_repeat = false;
@@ -81,9 +81,19 @@ impl Trips {
         self.durable().await.map(|()| are_paid)
     }
 
-    fn is_logged(&self, transactions: &[TxId]) -> Result<bool> {
+    /// Equal coins and rows give equal transactions, so the log may have these for other ids.
+    fn is_logged(&self, trip: &Trip) -> Result<bool> {
         self.read(|books| {
-            transactions.iter().try_fold(true, |all, it| Ok(all && books.has_transfer(it)?))
+            let mut is_logged = true;
+            for built in &trip.built {
+                is_logged &= books.has_transfer(&built.id())?;
+                for id in built.plan.ids() {
+                    let state = books.id_state(id)?;
+                    is_logged &=
+                        matches!(state, IdState::Taken { transaction, .. } if transaction == built.id());
+                }
+            }
+            Ok(is_logged)
         })
     }
 

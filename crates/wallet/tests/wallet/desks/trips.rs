@@ -1,6 +1,9 @@
 //! Trips on a healthy network.
 
+use std::collections::HashMap;
+
 use thistle_money::Amount;
+use thistle_payout_rules::Mark;
 use thistle_wallet::payout::{Aim, Failure, Objection, PayoutError, Status};
 use thistle_wallet::{SendError, SubmitError, WalletError};
 
@@ -83,6 +86,17 @@ fn a_file_is_void_as_a_whole_once_its_coin_its_id_or_its_version_is_gone() {
 }
 
 #[test]
+fn a_file_has_not_paid_because_its_transaction_has_paid_another_id() {
+    let (mut town, coins, desk, shop) = scene(1, &[1000]);
+    let january = sign_payment(&town, &coins, "january", &shop, 10);
+    let mut february = january.clone();
+    february[0].0.orders[0].id = Some("february".into());
+    assert_eq!(submit(&mut town, &desk, &january), Ok(false));
+    assert_eq!(submit(&mut town, &desk, &february), Err(SubmitError::CoinUsed));
+    assert_eq!(submit(&mut town, &desk, &january), Ok(true));
+}
+
+#[test]
 fn a_file_that_no_signer_writes_is_refused_and_logs_nothing() {
     let (mut town, coins, desk, shop) = scene(1, &[600, 400]);
     let rows = payroll(&town, &shop, 2);
@@ -128,6 +142,22 @@ fn a_copy_with_the_seed_pays_a_payout_of_a_wallet_with_desks_only_from_its_file(
     assert_eq!(pay(&mut town, &hot, &[], MARCH).unwrap().1, None);
     town.sync(&desk);
     assert_eq!((count_sent(&desk), desk.balance()), (3, settled(997)));
+}
+
+#[test]
+fn a_copy_with_the_seed_pays_no_memo_that_only_has_the_mark_of_the_file_s() {
+    let (mut town, _, desk, shop) = scene(1, &[1000]);
+    let row = |number: u32| rows([(shop.wallet.address(), 5, format!("account {number}"))]);
+    let (mut seen, to) = (HashMap::new(), shop.wallet.address());
+    let twin = |number| {
+        let mark = Mark::of((to, Amount(5), &format!("account {number}")));
+        seen.insert(mark, number).map(|other| [other, number].map(row))
+    };
+    let ([owed, forged], hot) = ((0..).find_map(twin).unwrap(), town.restore(COLD));
+    book(&mut town, &desk, &forged, MARCH, Aim::Pay).unwrap();
+    let refusal = pay(&mut town, &hot, &owed, MARCH).unwrap_err();
+    assert!(matches!(refusal, PayoutError::Refused(Objection::Unchecked(_))));
+    assert_eq!(takings(&mut town, &shop), [""; 0]);
 }
 
 #[test]
