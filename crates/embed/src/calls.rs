@@ -19,6 +19,8 @@ const BALANCE_PATIENCE: Duration = Duration::from_secs(2);
 /// How often a long sync asks whether the network is still there.
 const PROBE_GAP: Duration = Duration::from_secs(1);
 const MAX_LABEL_BYTES: usize = 128;
+const FOREIGN_ADDRESS: &str = "the log gives this label an address that is not this wallet's, so \
+    somebody has stolen its desk key; move its money with `rescue --stolen-desk`";
 
 impl Handle {
     /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds.
@@ -84,7 +86,11 @@ impl Handle {
                 let value = wallet.attachment(&name)?.ok_or(WalletError::Unavailable)?.value;
                 borsh::from_slice(&value).map_err(|_| WalletError::NewerFormat)
             };
-            Ok(client.timeout(patience, agreed).await.ok_or(Error::Unavailable)??)
+            let address = client.timeout(patience, agreed).await.ok_or(Error::Unavailable)??;
+            if wallet.takes_desks()? && !wallet.is_own_address(address)? {
+                return Err(anyhow!(FOREIGN_ADDRESS).into());
+            }
+            Ok(address)
         })
     }
 

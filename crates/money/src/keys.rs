@@ -224,6 +224,14 @@ impl ViewKeys {
         Some(Coin { input, origin, tweak, address_number: 0 })
     }
 
+    /// Whether these keys lead to the coin, and its origin pays it that amount. Only the network can tell whether
+    /// that origin is final.
+    pub fn owns(&self, coin: &Coin, genesis: &Genesis) -> bool {
+        let Coin { input, origin, tweak, address_number } = coin;
+        let is_ours = self.receiver(*address_number).key(tweak) == input.key;
+        is_ours && origin.check(input, genesis).is_ok()
+    }
+
     /// The outputs of `assembled` that [`ViewKeys::own_coin`] takes.
     pub fn own_coins(&self, assembled: &Assembled) -> Vec<Coin> {
         let outputs: Vec<_> = (0..).map_while(|index| assembled.output(index)).collect();

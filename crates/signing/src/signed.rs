@@ -78,11 +78,8 @@ impl Unsigned {
         let view = keys.view();
         self.check_owner(genesis.id(), view.public())?;
         self.change()?;
-        for Coin { input, origin, tweak, address_number } in &self.coins {
-            let is_ours = view.receiver(*address_number).key(tweak) == input.key;
-            if !is_ours || origin.check(input, genesis).is_err() {
-                return Err(PlanError::FalseCoin(input.key));
-            }
+        if let Some(coin) = self.coins.iter().find(|coin| !view.owns(coin, genesis)) {
+            return Err(PlanError::FalseCoin(coin.input.key));
         }
         let mut transactions = Vec::new();
         for step in steps(&self, view)? {

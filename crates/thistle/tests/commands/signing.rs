@@ -11,7 +11,7 @@ use thistle_embed::{
     Amount, Error, Handle, Pay, Payout, PlanFile, PlanningError, Sheet, Signer, SubmitError,
     Unsigned,
 };
-use thistle_money::WalletKeys;
+use thistle_money::{WalletAddress, WalletKeys};
 use thistle_signing::{Purpose, Row};
 
 use crate::grants::run_on;
@@ -532,6 +532,21 @@ fn the_library_makes_a_trip_at_both_ends() {
     desk.close().wait().unwrap();
     drop(signer);
     treasury.assert_paid(total + 5);
+}
+
+#[test]
+fn a_label_gives_no_stranger_s_address_that_a_desk_s_thief_has_logged() {
+    let treasury = Treasury::new(1);
+    let folder = treasury.folder();
+    let thief = Handle::open(folder.path("desk"), "").wait().unwrap();
+    let loot = borsh::to_vec(&treasury.0.bob.parse::<WalletAddress>().unwrap()).unwrap();
+    thief.ask(|wallet| wallet.attach("address:carol".into(), loot)).wait().unwrap().unwrap();
+    let honest = thief.address_for("dave").wait().unwrap();
+    thief.close().wait().unwrap();
+    run_on(folder, &format!("wallet --dir hot restore --network {NETWORK}"), "words");
+    let hot = Handle::open(folder.path("hot"), "").wait().unwrap();
+    assert_eq!(hot.address_for("dave").wait().unwrap(), honest);
+    assert!(hot.address_for("carol").wait().unwrap_err().to_string().contains("desk key"));
 }
 
 #[test]

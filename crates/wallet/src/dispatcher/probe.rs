@@ -180,17 +180,22 @@ impl Dispatcher {
         if !is_at_hand()? {
             return Ok(false);
         }
+        // Whoever has a desk's key can log a coin that no node would take.
+        let is_forged =
+            self.takes_desks()? && !self.keys.view.owns(coin, client.network().genesis());
         match own {
             Some(Finality::Final(_) | Finality::Forfeited) => {
                 self.account_for(&[key]).await.map(|()| false)
             }
-            Some(Finality::NotYet) if parents.iter().all(|it| matches!(it, Some(Ok(_)))) => {
-                Ok(true)
-            }
-            // An earlier release left it unsettled, and other software has burnt a key that paid it.
-            Some(Finality::NotYet) if parents.contains(&Some(Err(Unsettled::Burnt))) => {
+            // Or an earlier release left it unsettled, and other software has burnt a key that paid it.
+            Some(Finality::NotYet)
+                if is_forged || parents.contains(&Some(Err(Unsettled::Burnt))) =>
+            {
                 self.record(&Record::Lost { coin: coin.input, unix_ms: self.unix_ms() }).await?;
                 Ok(false)
+            }
+            Some(Finality::NotYet) if parents.iter().all(|it| matches!(it, Some(Ok(_)))) => {
+                Ok(true)
             }
             _ => Err(WalletError::Unavailable),
         }

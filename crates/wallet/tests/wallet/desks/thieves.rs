@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use thistle_books::Life;
-use thistle_books::log::{Intent, Record, Signatures, Signed as SignedRecord};
+use thistle_books::log::{Arrival, Income, Intent, Record, Signatures, Signed as SignedRecord};
 use thistle_books::old::{self, Certainty};
 use thistle_client::Client;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_log::{Cursor, Halted, Log, Owner};
-use thistle_money::DeskSecret;
+use thistle_money::{DeskSecret, Input};
 use thistle_protocol::Request;
 use thistle_store::short::List;
-use thistle_wallet::{RescueError, WalletError};
+use thistle_wallet::{RescueError, SendError, WalletError};
 use thistle_world::Verdict;
 
 use super::*;
@@ -92,6 +92,27 @@ fn no_record_that_a_thief_can_write_makes_a_copy_with_the_seed_sign() {
             assert_eq!(reports.map(|it| it.balance), [settled(1000); 2]);
             town.drain(&hot, 1000);
         }
+    }
+}
+
+#[test]
+fn a_coin_that_a_thief_has_made_up_ties_up_no_true_one_at_a_copy_with_the_seed() {
+    for is_a_stranger_s in [false, true] {
+        let mut town = Town::new(1, 7, &[(COLD, 1000), (2, 7)]);
+        let (hot, shop) = (town.create(COLD), town.create(2));
+        super::moving::admit(&mut town, &hot);
+        let (input, origin) = town.world.genesis().output(1).unwrap();
+        let tweak = hash("made up", &());
+        let key = stolen_keys(&town).view.receiver(0).key(&tweak);
+        let input = if is_a_stranger_s { input } else { Input { key, ..input } };
+        let coin = Coin { input, origin, tweak, address_number: 0 };
+        let income = Income::Genesis(Arrival::of(&coin, String::new(), 0), Box::new(coin));
+        forge(&mut town, Record::Received(income).encode());
+        assert_eq!(town.sync(&hot).balance, settled(1007));
+        let mut paying = town.start(&hot, plain(&shop, 1007));
+        town.world.run_for(Duration::from_secs(60));
+        assert!(matches!(paying.try_take(), Some(Err(SendError::Insufficient { .. }))));
+        town.drain(&hot, 1000);
     }
 }
 
