@@ -24,7 +24,8 @@ use crate::upgrade::confirm;
 pub const UNBORN_NETWORK: NetworkId = NetworkId(Hash([0; 32]));
 
 const FORGETTING: &str = "Whoever has its signed file can still pay it, or burn its coins once they \
-    have signed again. So first `cancel` its id at the desk, and delete that file";
+    have signed again. So delete that file. Unless `submit` has called it void, first `cancel` its id \
+    at the desk";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod moving;
+mod storm;
 mod thieves;
 mod trips;
 
