@@ -1,11 +1,13 @@
 // cc -O1 model.c -lm -lpthread
 // model DIR WRITERS SYNCS_PER_S SECONDS VARIANT...: times commits of many writers on one disk.
+// With APART in the environment, writers make their files one after the other, and share no block of inodes.
 // WORK_US in the environment is the CPU that a writer burns before each commit.
 // The variants take turns every 2 s, so that all meet the same neighbours. A variant is a set of letters:
 //   s  write the spare, which grows     h  write the head       l  set the length of synced.N
 //   r  rename it                        d  sync the folder      f  sync synced.N instead
 //   w  start the journal's write, rename, and only then wait: unsafe, for the size of the prize
 //   p  sync the folder on a second thread, beside the journal: the same
+//   o  wait for the journal's pages, and leave the flush to the folder's sync: the same
 //   -  a bare write and fdatasync into blocks that exist
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -56,8 +58,10 @@ static int make(const char *name) { return open(name, O_RDWR | O_CREAT, 0600); }
 static void writer(int id, double rate, double start, int seconds, int count, char **variants, struct tally *tallies) {
     static char page[4096];
     char from[32] = "synced.0", to[32];
+    if (getenv("APART")) usleep(id * 10000); else usleep(fmax(0, start - 3.5 - now(CLOCK_MONOTONIC)) * 1e6);
     sprintf(to, "%d", id), mkdir(to, 0700), chdir(to), mkdir("spare", 0700), srand48(id);
     int journal = make("journal"), head = make("head"), spare = make("spare/journal"), name = make(from);
+    for (int i = 0; getenv("APART") && i < 26; i++) sprintf(to, "pad%d", i), close(make(to));
     int schedstat = open("/proc/thread-self/schedstat", O_RDONLY);
     folder = open(".", O_RDONLY);
     for (int at = 0; at < JOURNAL; at += sizeof page) pwrite(journal, page, sizeof page, at);
@@ -78,7 +82,7 @@ static void writer(int id, double rate, double start, int seconds, int count, ch
         int is_early = strchr(v, 'w') || strchr(v, 'p');
         pwrite(journal, page, FRAME, at);
         if (strchr(v, 'w')) sync_file_range(journal, at, FRAME, SYNC_FILE_RANGE_WRITE);
-        if (!is_early) fdatasync(journal);
+        if (strchr(v, 'o')) sync_file_range(journal, at, FRAME, 7); else if (!is_early) fdatasync(journal);
         if (strchr(v, 's')) pwrite(spare, page, FRAME, n * FRAME);
         if (strchr(v, 'l')) ftruncate(name, 4097 + n);
         if (strchr(v, 'r')) sprintf(to, "synced.%ld", n), rename(from, to), strcpy(from, to);
