@@ -11,7 +11,7 @@ use thistle_protocol::inbox::{
     Clearance, Countersignature, NoteId, Pass, hint_toll_subject, toll_subject,
 };
 use thistle_protocol::limits::{BASE_WORK, FIRST_NOTES, MAX_NOTE_IDS, WATCH};
-use thistle_protocol::{Reply, Sender, Time};
+use thistle_protocol::{Peer, Reply, Sender, Time};
 
 use crate::outbox::Asker;
 use crate::shared::Shared;
@@ -92,14 +92,14 @@ impl Inboxes {
             && let Some(note) = shared.records.note(inbox, id)?
         {
             let group = shared.sealed_group(inbox);
-            if self.traffic.is_busy(shared.now, inbox)
-                && group.as_ref().is_some_and(|group| !is_pusher(shared, group, id))
-            {
+            let is_busy = self.traffic.is_busy(shared.now, inbox);
+            if is_busy && group.as_ref().is_some_and(|group| !is_pusher(shared, group, id)) {
                 return Ok(());
             }
             let group = group.map_or(GroupId::NONE, |group| group.id());
             let more = Reply::NoteIds { ids: Vec::new(), more: true, notes: Vec::new() };
-            self.tell(shared, inbox, group, Reply::Notes(vec![*note]), Some(more));
+            let may_push = if is_busy { Shared::may_push_busily } else { Shared::may_push };
+            self.tell(shared, inbox, group, (Reply::Notes(vec![*note]), Some(more)), may_push);
         }
         Ok(())
     }
@@ -109,7 +109,7 @@ impl Inboxes {
         if self.watchers.contains_key(inbox)
             && puzzle::meets(&hint_toll_subject(inbox, &hint), nonce, BASE_WORK)
         {
-            self.tell(shared, inbox, GroupId::NONE, Reply::Hint(hint), None);
+            self.tell(shared, inbox, GroupId::NONE, (Reply::Hint(hint), None), Shared::may_push);
         }
     }
 
@@ -119,12 +119,12 @@ impl Inboxes {
         shared: &mut Shared,
         inbox: &Address,
         group: GroupId,
-        news: Reply,
-        otherwise: Option<Reply>,
+        (news, otherwise): (Reply, Option<Reply>),
+        may_push: fn(&mut Shared, &Peer, usize) -> bool,
     ) {
         let (now, bytes) = (shared.now, borsh::object_length(&news).unwrap_or(0));
         for (asker, _) in self.watchers[inbox].iter().filter(|(_, expires)| *expires > now) {
-            let news = shared.may_push(&asker.peer, bytes).then_some(&news);
+            let news = may_push(shared, &asker.peer, bytes).then_some(&news);
             if let Some(reply) = news.or(otherwise.as_ref()) {
                 shared.outbox.send_now(asker.peer, asker.reply(group, reply.clone()));
             }

@@ -56,6 +56,16 @@ impl ReplyShares {
         may_go
     }
 
+    /// The same for a note of a busy inbox, which somebody has sent here and paid for. Its watcher leaves the other
+    /// ports of its subnet a fifth of the share, and not half.
+    pub fn draw_note(&mut self, now: Time, sender: Sender, bytes: usize) -> bool {
+        let may_go = self.draw(now, sender, bytes);
+        if may_go {
+            self.sent_to_port.entry(sender).and_modify(|own| *own -= bytes / 4 * 3);
+        }
+        may_go
+    }
+
     /// Counts `bytes` that go to `sender` in any case.
     pub fn owe(&mut self, now: Time, sender: Sender, bytes: usize) {
         self.pay_off(now);
@@ -112,6 +122,16 @@ mod tests {
         shares.owe(Time(0), sender, 8 << 20);
         assert_eq!(drain(&mut shares, Time(0) + 6 * PERIOD, 1), 0);
         assert!(drain(&mut shares, Time(0) + 8 * PERIOD, 1) > 0);
+    }
+
+    #[test]
+    fn a_busy_inboxs_watcher_takes_most_of_a_shared_subnets_share_and_leaves_some() {
+        let mut shares = ReplyShares::default();
+        let sender = |port| Sender { subnet: Subnet::around([10, 0, 0, 1].into()), port };
+        assert!(shares.draw(Time(0), sender(2), 1000));
+        let notes = (0..).take_while(|_| shares.draw_note(Time(0), sender(1), 1000)).count();
+        assert!((800..850).contains(&notes), "{notes} in a period");
+        assert!(drain(&mut shares, Time(0), 2) > 100_000);
     }
 
     #[test]

@@ -170,6 +170,11 @@ impl Shared {
         self.is_node(peer) || self.reply_shares.draw(self.now, Sender::of(peer), bytes)
     }
 
+    /// The same for a note of a busy inbox.
+    pub fn may_push_busily(&mut self, peer: &Peer, bytes: usize) -> bool {
+        self.is_node(peer) || self.reply_shares.draw_note(self.now, Sender::of(peer), bytes)
+    }
+
     pub fn refuse(&mut self, asker: &Asker, group: GroupId, refusal: Refusal) {
         self.counters.refused += 1;
         self.outbox.send_now(asker.peer, asker.reply(group, Reply::Refused(refusal)));
