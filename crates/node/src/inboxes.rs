@@ -20,9 +20,10 @@ use crate::{Result, places, toll};
 /// The places of all watchers, which subnets [share](places). A watch takes two.
 const MAX_PLACES: usize = 128 * 1024;
 const MAX_WATCHERS_PER_INBOX: usize = 16;
-/// An inbox is busy while it takes over so many notes in each period: 1,000 a second.
-const BUSY_NOTES: u32 = 250;
-const BUSY_PERIOD: Duration = Duration::from_millis(250);
+/// An inbox is busy from when it has taken so many notes in one period until the end of the next. Its watcher's
+/// share has room for a burst of them.
+const BUSY_NOTES: u32 = 500;
+const BUSY_PERIOD: Duration = Duration::from_secs(1);
 const LONG_INBOX_NOTES: u32 = 1024;
 
 #[derive(Default)]
@@ -40,7 +41,7 @@ struct Traffic {
 }
 
 impl Traffic {
-    /// Counts a note, and says whether its inbox was busy in the last period. One burst does not make it so.
+    /// Counts a note, and says whether its inbox is busy.
     fn is_busy(&mut self, now: Time, inbox: &Address) -> bool {
         if now >= self.period_ends {
             let is_next = now < self.period_ends + BUSY_PERIOD;
@@ -49,7 +50,7 @@ impl Traffic {
             self.period_ends = now + BUSY_PERIOD;
         }
         *self.notes[0].entry(*inbox).or_default() += 1;
-        self.notes[1].get(inbox).is_some_and(|notes| *notes > BUSY_NOTES)
+        self.notes.iter().filter_map(|notes| notes.get(inbox)).any(|notes| *notes > BUSY_NOTES)
     }
 }
 

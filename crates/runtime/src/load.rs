@@ -7,8 +7,8 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use thistle_protocol::Time;
 
-/// A thread is busy once it has run for half of the first period, and until it has for a sixteenth of the second.
-const RISE: (Duration, u32) = (Duration::from_millis(250), 2);
+/// A thread is busy once it has run for a third of the first period, and until it has for a sixteenth of the second.
+const RISE: (Duration, u32) = (Duration::from_millis(250), 3);
 const FALL: (Duration, u32) = (Duration::from_secs(2), 16);
 /// The least time between the turns of a busy host's threads. Waking one costs as much as ten messages.
 pub(crate) const BUSY_SPACING: Duration = Duration::from_millis(1);
@@ -59,11 +59,11 @@ mod tests {
         let (mut now, mut cpu) = (Time(0), Duration::ZERO);
         let mut load = Load::new(now, cpu);
         for (percent, ms, is_busy) in [
-            (40, 5000, false),
+            (30, 5000, false),
             (60, 500, true),
             (10, 5000, true),
             (3, 4000, false),
-            (40, 500, false),
+            (30, 500, false),
         ] {
             for _ in 0..ms / 10 {
                 now = now + Duration::from_millis(10);

@@ -297,6 +297,6 @@ fn a_busy_inboxs_watcher_gets_every_note_pushed_by_three_members_within_its_shar
         }
     }
     scene.world.run_for(SOON);
-    assert!(pushes[..500].iter().all(|it| it.get() == 7), "a burst is pushed by fewer");
-    assert!(pushes[3000..].iter().all(|it| it.get() == 3), "{:?}", &pushes[3000..]);
+    assert!(pushes[..400].iter().all(|it| it.get() == 7), "the first are pushed by fewer");
+    assert!(pushes[600..].iter().all(|it| it.get() == 3), "{:?}", &pushes[600..]);
 }

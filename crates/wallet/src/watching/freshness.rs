@@ -38,7 +38,8 @@ const FREE_ITEMS: u64 = 256;
 /// A balance's patience begins anew if so many coins and notes have had an answer within it, up to so many times.
 const STEADY_ANSWERS: u64 = 128;
 const MAX_PATIENCES: u32 = 4;
-/// A question about one memo has its patience up to so many times while the wallet's thread is busy.
+/// A question about one memo has its patience up to so many times while the wallet's thread is busy, or so many
+/// payments come within it.
 const BUSY_PATIENCES: u32 = 8;
 
 pub(crate) struct Freshness {
@@ -317,9 +318,11 @@ impl Watching {
         };
         let (client, mut confirm) = (self.client(), Box::pin(confirm));
         for _ in 0..if scope.memo().is_some() { BUSY_PATIENCES } else { 1 } {
+            let before = self.entries_made();
             match select(&mut confirm, client.sleep(patience)).await {
                 Either::Left((has_looked, _)) => return has_looked && is_confirmed(),
                 Either::Right(_) if client.is_host_busy() => {}
+                Either::Right(_) if self.entries_made() - before >= STEADY_ANSWERS => {}
                 Either::Right(_) => break,
             }
         }
