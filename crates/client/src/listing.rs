@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{Either, Fuse, FutureExt, select, try_join_all};
 use thistle_crypto::PublicKey;
@@ -34,6 +35,12 @@ const MAX_PARTS: usize = 16;
 const REMEMBERED_SIZES: usize = 64;
 /// An inbox with more notes is read from bookmarks. It is twice what members ask for.
 const LONG_INBOX_NOTES: usize = 2048;
+/// So is one that is busy, whose size changes too fast to be known. That is over twice what members ask for, and they keep it longer.
+const BUSY_NOTES: u32 = 1001;
+const BUSY_PERIOD: Duration = Duration::from_secs(1);
+const BUSY_FOR: Duration = Duration::from_secs(3);
+/// The latest arrivals are about to be pushed by other members, which saves the round trip of fetching them.
+const PUSH_GRACE: Duration = Duration::from_millis(20);
 
 /// How far each member of one inbox's group has been read. Whoever keeps them has had every note that the member held then.
 #[derive(Clone, Default)]
@@ -93,6 +100,8 @@ struct Cursor {
     next_page: Option<Request>,
     /// Where its last page of arrivals ended.
     bookmark: Option<u64>,
+    /// None of that page's notes is asked for before then.
+    rests_until: Time,
     pages: usize,
     listed: usize,
     has_advanced: bool,
@@ -100,13 +109,36 @@ struct Cursor {
     name: Option<GroupId>,
 }
 
-/// How many notes the large inboxes had when they were last listed.
-pub(crate) struct InboxSizes(Recent<PublicKey, usize>);
+/// How many notes the large inboxes had when they were last listed, and until when the busy ones count as such.
+pub(crate) struct InboxSizes(Recent<PublicKey, usize>, Recent<PublicKey, Time>);
 
 impl Default for InboxSizes {
     fn default() -> Self {
-        Self(Recent::new(REMEMBERED_SIZES))
+        Self(Recent::new(REMEMBERED_SIZES), Recent::new(REMEMBERED_SIZES))
     }
+}
+
+/// The notes that a watch has had in the present period.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    period_ends: Time,
+    notes: u32,
+}
+
+impl Traffic {
+    pub fn count(&mut self, client: &Client, pass: &Pass, notes: u32) {
+        if client.now() >= self.period_ends {
+            *self = Self { period_ends: client.now() + BUSY_PERIOD, notes: 0 };
+        }
+        self.notes = self.notes.saturating_add(notes);
+        if self.notes >= BUSY_NOTES {
+            client.shared.inbox_sizes.borrow_mut().1.insert(pass.inbox, client.now() + BUSY_FOR);
+        }
+    }
+}
+
+fn is_busy(client: &Client, pass: &Pass) -> bool {
+    client.shared.inbox_sizes.borrow().1.get(&pass.inbox).is_some_and(|it| client.now() < *it)
 }
 
 struct Listing<'a, 'b, S> {
@@ -131,7 +163,7 @@ pub(crate) async fn run_from(
     old: &Bookmarks,
     sink: &mut impl Sink,
 ) -> Result<Bookmarks, Error> {
-    if known_size(client, pass) <= LONG_INBOX_NOTES {
+    if known_size(client, pass) <= LONG_INBOX_NOTES && !is_busy(client, &pass) {
         return run(client, pass, sink).await.map(|()| Bookmarks::default());
     }
     let sink = RefCell::new(sink);
@@ -360,11 +392,14 @@ impl<'a, 'b, S: Sink> Listing<'a, 'b, S> {
                 return;
             }
             (Step::Listing, Reply::Arrivals { ids: Some(ids), bookmark })
-                if is_of_arrivals && ids.len() <= MAX_ARRIVALS && cursor.pages < MAX_PAGES / 4 =>
+                if is_of_arrivals && ids.len() <= MAX_ARRIVALS && cursor.pages < MAX_PAGES / 8 =>
             {
                 let next = || Request::Arrivals { pass, since: vec![(from.key, bookmark)] };
                 cursor.next_page = (ids.len() == MAX_ARRIVALS).then(next);
                 (cursor.page, cursor.bookmark) = (ids, Some(bookmark));
+                if is_busy(self.exchange.client(), &pass) {
+                    cursor.rests_until = self.exchange.client().now() + PUSH_GRACE;
+                }
                 cursor.pages += 1;
                 cursor.name.get_or_insert(group);
             }
@@ -398,6 +433,10 @@ impl<'a, 'b, S: Sink> Listing<'a, 'b, S> {
             self.cursors.iter_mut().filter(|(_, cursor)| cursor.step == Step::Waiting)
         {
             cursor.page.retain(|id| self.sink.borrow_mut().wants(*id));
+            if now < cursor.rests_until && !cursor.page.is_empty() {
+                alarm = alarm.into_iter().chain([cursor.rests_until]).min();
+                continue;
+            }
             let is_free = |id: &mut NoteId| self.claims.get(id).is_none_or(|until| *until <= now);
             let ids: Vec<NoteId> =
                 cursor.page.extract_if(.., is_free).take(MAX_NOTES_TAKEN).collect();

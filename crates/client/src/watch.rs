@@ -17,7 +17,7 @@ use thistle_protocol::limits::WATCH;
 use thistle_protocol::{Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
-use crate::listing::{self, Sink};
+use crate::listing::{self, Sink, Traffic};
 use crate::sync::Notify;
 use crate::tally::Tally;
 use crate::{Access, Bookmarks, Client, Error, Task};
@@ -217,7 +217,7 @@ impl Feed {
                 Exchange::start_with_few(&client, Request::List { pass, after: None, watch: true })
                     .await
             {
-                let Err(_) = self.listen(exchange).await;
+                let Err(_) = self.listen(exchange, &pass).await;
             }
             if !self.client.stalls().contains(&Address::of(&pass.inbox)) {
                 backoff = self.client.backoff();
@@ -227,8 +227,8 @@ impl Feed {
     }
 
     /// Hears pushes and renews the watch, for as long as a majority answers.
-    async fn listen(&mut self, mut exchange: Exchange) -> Result<Infallible, Error> {
-        let mut standing = Tally::new();
+    async fn listen(&mut self, mut exchange: Exchange, pass: &Pass) -> Result<Infallible, Error> {
+        let (mut standing, mut traffic) = (Tally::new(), Traffic::default());
         let mut renewals = Renewals::new(&self.client);
         loop {
             match exchange.next().await? {
@@ -247,7 +247,9 @@ impl Feed {
                         exchange.reject(&from.key);
                     }
                     if let Reply::Notes(notes) = reply {
-                        renewals.notes[0] += self.hear_notes(notes, true);
+                        let new = self.hear_notes(notes, true);
+                        renewals.notes[0] += new;
+                        traffic.count(&self.client, pass, new);
                     }
                 }
                 None => {}

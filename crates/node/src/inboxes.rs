@@ -20,10 +20,11 @@ use crate::{Result, places, toll};
 /// The places of all watchers, which subnets [share](places). A watch takes two.
 const MAX_PLACES: usize = 128 * 1024;
 const MAX_WATCHERS_PER_INBOX: usize = 16;
-/// An inbox is busy from when it has taken so many notes in one period until the end of the next. Its watcher's
-/// share has room for a burst of them.
+/// An inbox is busy for a while once it has taken over so many notes in one period. Its watcher's share has room
+/// for a burst of them.
 const BUSY_NOTES: u32 = 500;
 const BUSY_PERIOD: Duration = Duration::from_secs(1);
+const BUSY_FOR: Duration = Duration::from_secs(5);
 const LONG_INBOX_NOTES: u32 = 1024;
 
 #[derive(Default)]
@@ -33,24 +34,30 @@ pub(crate) struct Inboxes {
     traffic: Traffic,
 }
 
-/// The notes that each watched inbox has taken in this period, and in the last.
+/// The notes that each watched inbox has taken in this period, and until when the busy ones count as such.
 #[derive(Default)]
 struct Traffic {
     period_ends: Time,
-    notes: [BTreeMap<Address, u32>; 2],
+    notes: BTreeMap<Address, u32>,
+    busy_until: BTreeMap<Address, Time>,
 }
 
 impl Traffic {
-    /// Counts a note, and says whether its inbox is busy.
-    fn is_busy(&mut self, now: Time, inbox: &Address) -> bool {
+    fn count(&mut self, now: Time, inbox: &Address) {
         if now >= self.period_ends {
-            let is_next = now < self.period_ends + BUSY_PERIOD;
-            let last = is_next.then(|| std::mem::take(&mut self.notes[0]));
-            self.notes = [BTreeMap::new(), last.unwrap_or_default()];
+            self.notes.clear();
+            self.busy_until.retain(|_, until| now < *until);
             self.period_ends = now + BUSY_PERIOD;
         }
-        *self.notes[0].entry(*inbox).or_default() += 1;
-        self.notes.iter().filter_map(|notes| notes.get(inbox)).any(|notes| *notes > BUSY_NOTES)
+        let notes = self.notes.entry(*inbox).or_default();
+        *notes += 1;
+        if *notes > BUSY_NOTES {
+            self.busy_until.insert(*inbox, now + BUSY_FOR);
+        }
+    }
+
+    fn is_busy(&self, now: Time, inbox: &Address) -> bool {
+        self.busy_until.get(inbox).is_some_and(|until| now < *until)
     }
 }
 
@@ -93,6 +100,7 @@ impl Inboxes {
             && let Some(note) = shared.records.note(inbox, id)?
         {
             let group = shared.sealed_group(inbox);
+            self.traffic.count(shared.now, inbox);
             let is_busy = self.traffic.is_busy(shared.now, inbox);
             if is_busy && group.as_ref().is_some_and(|group| !is_pusher(shared, group, id)) {
                 return Ok(());
@@ -183,14 +191,16 @@ pub(crate) fn list(
     Ok(Reply::NoteIds { notes: notes(shared, pass, &ids[..first])?, ids, more })
 }
 
-/// Only a long inbox is followed, so that it takes many tolls to crowd out another.
+/// Only a long or busy inbox is followed, so that it takes many tolls to crowd out another.
 pub(crate) fn arrivals(
+    inboxes: &Inboxes,
     shared: &mut Shared,
     pass: &Pass,
     since: &[(PublicKey, u64)],
 ) -> Result<Reply> {
     let [kept, plain] = pass.addresses().map(|inbox| shared.records.inbox_size(&inbox));
-    if kept?.saturating_add(plain?) < LONG_INBOX_NOTES {
+    let is_busy = pass.addresses().iter().any(|it| inboxes.traffic.is_busy(shared.now, it));
+    if kept?.saturating_add(plain?) < LONG_INBOX_NOTES && !is_busy {
         return Ok(Reply::Arrivals { ids: None, bookmark: 0 });
     }
     let own = since.iter().find(|(member, _)| *member == shared.key).map(|(_, it)| *it);

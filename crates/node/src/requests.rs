@@ -410,7 +410,9 @@ fn serve_sealed(
             let is_new_watch = watch && inboxes.watch(shared.now, &pass, asker);
             inboxes::list(shared, &pass, after, is_new_watch)?
         }
-        (Request::Arrivals { pass, since }, _) => inboxes::arrivals(shared, &pass, &since)?,
+        (Request::Arrivals { pass, since }, _) => {
+            inboxes::arrivals(inboxes, shared, &pass, &since)?
+        }
         (Request::Take { pass, ids }, _) => Reply::Notes(inboxes::take(shared, &pass, &ids)?),
         (Request::Clear(plain, keeper), _) => inboxes::clear(shared, *plain, keeper.as_deref())?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),

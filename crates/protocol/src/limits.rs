@@ -13,7 +13,7 @@ pub const MAX_ACKNOWLEDGEMENT_BATCH: usize = 32;
 /// The most note ids in one listing, and in one clearance.
 pub const MAX_NOTE_IDS: usize = 256;
 /// The most note ids in one page of arrivals.
-pub const MAX_ARRIVALS: usize = 1024;
+pub const MAX_ARRIVALS: usize = 2048;
 /// The most notes that one request may take.
 pub const MAX_NOTES_TAKEN: usize = 16;
 

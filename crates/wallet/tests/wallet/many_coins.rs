@@ -180,6 +180,25 @@ fn a_look_at_a_long_inbox_reads_only_what_is_new_whichever_members_are_lost() {
 }
 
 #[test]
+fn a_look_at_a_busy_inbox_reads_only_what_is_new_however_short_that_is() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.serve(&shop);
+    let recipients = vec![recipient(shop.wallet.address(), 1, ""); 700];
+    let _sends =
+        [(); 3].map(|()| town.start(&payer, Payment { id: None, recipients: recipients.clone() }));
+    town.wait_for(&shop, 2100);
+    town.world.run_for(Duration::from_millis(700));
+    let look =
+        |town: &mut Town| town.ask(&shop, async |it| it.has_receipts_with("a", SECOND).await);
+    assert!(look(&mut town));
+    let arrivals = count_requests(&mut town, &shop, |it| matches!(it, Request::Arrivals { .. }));
+    let pages = count_requests(&mut town, &shop, is_page);
+    assert!(look(&mut town));
+    assert_eq!((arrivals.get(), pages.get()), (7, 7), "only the spare is to be listed");
+}
+
+#[test]
 fn a_long_inbox_is_read_whole_despite_two_liars() {
     let (mut town, shop) = watched_shop(2500);
     let payer = town.restore(3);
