@@ -11,7 +11,7 @@ use thistle_world::Verdict;
 
 use crate::hostile::{loosen, post, write};
 use crate::restoring::{inbox, watch_only, watch_only_on};
-use crate::town::{Holder, Town, request, seed, settled};
+use crate::town::{Holder, Town, plain, request, seed, settled};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -87,4 +87,25 @@ fn a_note_that_its_inbox_has_or_that_was_cleared_for_the_log_is_not_posted() {
     assert_eq!(inbox(&mut town, &restored), []);
     town.world.run_for(HOUR);
     assert_eq!((posts.get(), watcher.wallet.unlogged_payments()), (0, Ok(0)));
+}
+
+#[test]
+fn a_busy_watcher_asks_after_a_note_only_once_the_log_has_had_time_to_get_it() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, watcher) = (town.create(1), watch_only(&mut town, 2));
+    town.serve(&watcher);
+    town.world.client(watcher.id).set_host_busy(true);
+    let (takes, id) = (Rc::new(Cell::new(0)), watcher.id);
+    let counted = Rc::clone(&takes);
+    town.world.filter(move |it| {
+        let is_take = it.from == id && matches!(request(it), Some(Request::Take { .. }));
+        counted.update(|count| count + u32::from(is_take));
+        Verdict::Pass
+    });
+    town.send(&payer, plain(&watcher, 100)).unwrap();
+    town.wait_for(&watcher, 100);
+    town.world.run_for(Duration::from_secs(4));
+    assert_eq!(takes.get(), 0);
+    town.world.run_for(Duration::from_secs(2));
+    assert!(takes.get() > 0, "nobody sees that an inbox has the note");
 }
