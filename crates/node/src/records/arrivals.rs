@@ -5,20 +5,25 @@
 
 use std::collections::VecDeque;
 
+use foldhash::HashMap;
 use thistle_crypto::Hash;
 use thistle_money::Address;
 use thistle_protocol::Recent;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::limits::MAX_ARRIVALS;
 
-/// 3 MiB, or 10 s of the busiest shop.
+/// Up to 10 MiB, or 10 s of the busiest shop.
 const MAX_NOTES: usize = 65_536;
 /// At least so many of the inboxes that were last asked after are followed. An owner has two.
 const FOLLOWED_INBOXES: usize = 1024;
+/// It only uses up a number.
+const NOBODYS: (Address, NoteId) = (Address(Hash([0; 32])), NoteId([0; 16]));
 
 pub(crate) struct Arrivals {
     notes: VecDeque<(Address, NoteId)>,
-    /// The number of the first of them.
+    /// The numbers of those that are not cleared.
+    numbers: HashMap<(Address, NoteId), u64>,
+    /// The number of the first note.
     first: u64,
     /// The number from which on each inbox has been followed.
     followed: Recent<Address, u64>,
@@ -26,20 +31,29 @@ pub(crate) struct Arrivals {
 
 impl Default for Arrivals {
     fn default() -> Self {
-        Self { notes: VecDeque::new(), first: 0, followed: Recent::new(FOLLOWED_INBOXES) }
+        let (notes, numbers) = Default::default();
+        Self { notes, numbers, first: 0, followed: Recent::new(FOLLOWED_INBOXES) }
     }
 }
 
 impl Arrivals {
     pub(super) fn add(&mut self, inbox: &Address, id: NoteId) {
         if self.followed.get(inbox).is_some() {
+            self.numbers.insert((*inbox, id), self.first + self.notes.len() as u64);
             self.push(*inbox, id);
+        }
+    }
+
+    /// A listing would not show it either, and a reader that missed its push would ask each member for it in vain.
+    pub(super) fn clear(&mut self, inbox: &Address, id: NoteId) {
+        if let Some(number) = self.numbers.remove(&(*inbox, id)) {
+            self.notes[(number - self.first) as usize] = NOBODYS;
         }
     }
 
     fn push(&mut self, inbox: Address, id: NoteId) {
         if self.notes.len() == MAX_NOTES {
-            self.notes.pop_front();
+            self.notes.pop_front().and_then(|note| self.numbers.remove(&note));
             self.first += 1;
         }
         self.notes.push_back((inbox, id));
@@ -57,7 +71,7 @@ impl Arrivals {
         }
         if inboxes.iter().any(|it| self.followed.get(it).is_none()) {
             // It uses up a number, so that no bookmark fits from an earlier time that they were followed.
-            self.push(Address(Hash::default()), NoteId([0; 16]));
+            self.push(NOBODYS.0, NOBODYS.1);
         }
         let first = self.first;
         let end = first + self.notes.len() as u64;
@@ -102,6 +116,20 @@ mod tests {
         let all = Vec::from_iter((0..MAX_ARRIVALS + 5).map(|it| id(3 * it)));
         assert_eq!((unknown, [first.unwrap(), second.unwrap()].concat()), (None, all));
         assert_eq!(arrivals.since(inboxes(0), Some(end), 0), (Some(Vec::new()), end));
+    }
+
+    #[test]
+    fn a_page_leaves_out_the_notes_that_are_cleared_from_its_own_inboxes() {
+        let mut arrivals = Arrivals::default();
+        arrivals.since(inboxes(0), None, 77);
+        (0..MAX_NOTES).for_each(|number| arrivals.add(&inboxes(0)[0], id(number)));
+        let (_, start) = arrivals.since(inboxes(0), None, 0);
+        (MAX_NOTES..MAX_NOTES + 3).for_each(|number| arrivals.add(&inboxes(0)[0], id(number)));
+        for (owner, number) in [(0, 0), (1, MAX_NOTES), (0, MAX_NOTES + 1)] {
+            arrivals.clear(&inboxes(owner)[0], id(number));
+        }
+        let page = arrivals.since(inboxes(0), Some(start), 0).0;
+        assert_eq!(page, Some(vec![id(MAX_NOTES), id(MAX_NOTES + 2)]));
     }
 
     #[test]

@@ -108,6 +108,7 @@ impl Records {
                 && let Some(note) = self.get(&key)?
             {
                 self.retire(&key, &note);
+                self.arrivals.clear(inbox, *id);
                 removed += 1;
             }
             self.store.put(CLEARED, &encode(&key), Vec::new());
