@@ -2,18 +2,19 @@
 //!
 //! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Coin, Input, NetworkId, Note, Origin, Paid, Proof, PublicKeys, Sealer,
-    Steering, Trail, TxId,
+    Amount, Assembled, Coin, Draft, Input, NetworkId, Note, Origin, Paid, Proof, PublicKeys,
+    Sealer, Steering, Trail, TxId,
 };
 
 use crate::keyring::Keyring;
-use crate::payment::{Destination, Order};
+use crate::payment::{Destination, Line, Order};
 use crate::{Receipt, WalletError};
 
 /// The arguments from which any copy of the wallet builds the same transaction and notes.
@@ -77,8 +78,9 @@ pub struct Built {
     pub plan: Plan,
     pub assembled: Assembled,
     pub change: Vec<Coin>,
-    /// For each order, what became of its lines.
-    paid: Vec<Vec<Paid>>,
+    draft: Draft,
+    /// With the notes, which only a copy that tells the recipients needs.
+    paid: OnceCell<Vec<Paid>>,
 }
 
 impl Built {
@@ -90,32 +92,41 @@ impl Built {
 
     fn try_new(plan: Plan, coins: &[Coin], keys: &Keyring) -> Option<Built> {
         let payees = plan.payees(keys.network);
-        let payment =
-            keys.view.pay_steered(keys.network, coins, &payees, &plan.entropy, &plan.steering);
-        let thistle_money::Payment { assembled, paid } = payment.ok()?;
-        let mut rest = paid.into_iter();
-        let lines = |order: &Order| rest.by_ref().take(order.lines.len()).collect();
-        let paid = plan.orders.iter().map(lines).collect();
-        let change = rest.map(|paid| match paid {
-            Paid::Own(coin) => Some(coin),
-            _ => None,
-        });
-        Some(Built { change: change.collect::<Option<_>>()?, plan, assembled, paid })
+        let draft =
+            keys.view.draft(keys.network, coins, &payees, &plan.entropy, &plan.steering).ok()?;
+        let (assembled, change) = (draft.assembled.clone(), draft.change());
+        Some(Built { plan, assembled, change, draft, paid: OnceCell::new() })
     }
 
     pub fn id(&self) -> TxId {
         self.assembled.id()
     }
 
-    /// Each order, with what became of its lines.
-    pub fn orders(&self) -> impl Iterator<Item = (&Order, &[Paid])> {
-        self.plan.orders.iter().zip(self.paid.iter().map(Vec::as_slice))
+    /// Each line after the positions of its order and of itself, in the order of the payees.
+    fn lines(&self) -> impl Iterator<Item = ((usize, usize), &Line)> {
+        let orders = self.plan.orders.iter().enumerate();
+        orders.flat_map(|(position, order)| {
+            (0..).zip(&order.lines).map(move |(at, line)| ((position, at), line))
+        })
+    }
+
+    /// Each line with its order, its coin, and the secret that proves a payment to a wallet.
+    pub fn outputs(&self) -> impl Iterator<Item = (&Order, &Line, Input, Option<Hash>)> {
+        self.lines().enumerate().map(|(payee, ((position, _), line))| {
+            let (output, secret) = self.draft.output(payee);
+            (&self.plan.orders[position], line, output, secret)
+        })
     }
 
     /// The receipt of the order at this position.
     pub fn receipt(&self, position: usize) -> Receipt {
-        let indices = Vec::from_iter(self.paid[position].iter().map(|paid| input_of(paid).index));
-        self.plan.orders[position].receipt(&self.assembled, &indices)
+        let (before, order) = (&self.plan.orders[..position], &self.plan.orders[position]);
+        let first = before.iter().map(|it| it.lines.len()).sum();
+        let payees = (first..).take(order.lines.len());
+        order.receipt(
+            &self.assembled,
+            &Vec::from_iter(payees.map(|it| self.draft.output(it).0.index)),
+        )
     }
 
     /// A sealer for each address that it pays, unless those are over `most`.
@@ -127,17 +138,14 @@ impl Built {
 
     /// Each note with its sealer, after the positions of its order and its line, and its payee.
     pub fn notes(&self) -> Vec<((usize, usize), &PublicKeys, &Note, &Sealer)> {
-        let mut notes = Vec::new();
-        for (position, (order, paid)) in self.orders().enumerate() {
-            for (at, (line, paid)) in order.lines.iter().zip(paid).enumerate() {
-                if let (Destination::Wallet(to), Paid::Wallet { note, sealer, .. }) =
-                    (&line.to, paid)
-                {
-                    notes.push(((position, at), to, &**note, sealer));
-                }
+        let lines = self.lines().zip(self.paid.get_or_init(|| self.draft.paid()));
+        let notes = lines.filter_map(|((place, line), paid)| match (&line.to, paid) {
+            (Destination::Wallet(to), Paid::Wallet { note, sealer, .. }) => {
+                Some((place, to, &**note, sealer))
             }
-        }
-        notes
+            _ => None,
+        });
+        notes.collect()
     }
 }
 
@@ -145,11 +153,4 @@ impl Built {
 pub(crate) fn bare_coin(input: Input) -> Coin {
     let origin = Origin { summary: None, proof: Proof(Vec::new()), trail: Trail::default() };
     Coin { input, origin, tweak: Hash([0; 32]), address_number: 0 }
-}
-
-pub(crate) fn input_of(paid: &Paid) -> Input {
-    match paid {
-        Paid::Wallet { input, .. } | Paid::Key(input, _) => *input,
-        Paid::Own(coin) => coin.input,
-    }
 }

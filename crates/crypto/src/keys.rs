@@ -60,9 +60,12 @@ impl SecretKey {
     ///
     /// `None` if `other` is not a curve point, or is one that would make the result public.
     pub fn shared(&self, other: &PublicKey) -> Option<Hash> {
-        AGREEMENTS.fetch_add(1, Ordering::Relaxed);
-        let point = (other.point()? * self.secret.scalar).mul_by_cofactor();
-        (!point.is_identity()).then(|| hash("thistle/shared", point.compress().as_bytes()))
+        agree(&self.secret, other)
+    }
+
+    /// `from_seed(seed).shared(other)`, without the cost of the public half.
+    pub fn shared_by_seed(seed: &[u8; 32], other: &PublicKey) -> Option<Hash> {
+        agree(&ExpandedSecretKey::from(seed), other)
     }
 
     /// A secret for another purpose, which does not give away this key.
@@ -101,6 +104,12 @@ impl PublicKey {
     pub(crate) fn point(&self) -> Option<EdwardsPoint> {
         CompressedEdwardsY(self.0).decompress()
     }
+}
+
+fn agree(secret: &ExpandedSecretKey, other: &PublicKey) -> Option<Hash> {
+    AGREEMENTS.fetch_add(1, Ordering::Relaxed);
+    let point = (other.point()? * secret.scalar).mul_by_cofactor();
+    (!point.is_identity()).then(|| hash("thistle/shared", point.compress().as_bytes()))
 }
 
 /// Widened first, so that the scalar is uniform.

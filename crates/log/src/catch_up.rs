@@ -102,6 +102,7 @@ impl Run<'_> {
             return Err(Error::Unavailable);
         }
         let from = self.folded();
+        self.shared.heard_entries.update(|it| it.max(head.decided));
         self.behind_since.set(Some(self.client().now()));
         let walked = self.walk(head, from).await;
         self.behind_since.set(None);

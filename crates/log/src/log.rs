@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub has_turn: Cell<bool>,
     /// It has also folded all that it adopted.
     pub is_leading: Cell<bool>,
+    /// The most decided entries that a head has told of.
+    pub heard_entries: Cell<u64>,
     /// Wakes the loops of the run.
     pub changed: Notify,
     /// Notified when this copy's turn has had a head decided, and when it ends.
@@ -139,6 +141,7 @@ impl Log {
             wants_backup: Cell::new(false),
             has_turn,
             is_leading,
+            heard_entries: Cell::new(0),
             changed,
             led: Notify::new(),
             end,
@@ -192,6 +195,12 @@ impl Log {
     /// Whether [`lead`](Self::lead) would return at once.
     pub fn is_leading(&self) -> bool {
         self.0.is_leading.get()
+    }
+
+    /// How much it has folded of the entries that it has heard of, if that is not all.
+    pub fn percent_read(&self) -> Option<u64> {
+        let (folded, heard) = (self.0.cursor.borrow().entries(), self.0.heard_entries.get());
+        (folded < heard).then(|| folded.saturating_mul(100) / heard)
     }
 
     /// Queues the entry now, and has it decided however long that takes. One copy's entries first appear

@@ -1,7 +1,9 @@
 //! Paying a stranger: the one-time key, and the note that tells of it.
 
+use std::sync::OnceLock;
+
 use rayon::prelude::*;
-use thistle_crypto::{Hash, SecretKey, hash};
+use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::note::Contents;
 use crate::{
@@ -14,7 +16,10 @@ use crate::{
 pub struct Delivery {
     input: Input,
     version: NoteVersion,
-    pub(crate) sealer: Sealer,
+    secret: Hash,
+    shared: Hash,
+    /// Only the note needs it, and it costs a third of the key.
+    ephemeral: OnceLock<PublicKey>,
     /// What the key commits to. `None` in version 1.
     memo: Option<String>,
 }
@@ -105,14 +110,16 @@ impl Delivery {
         version: NoteVersion,
         memo: &str,
     ) -> Result<Self, PayError> {
-        let ephemeral = SecretKey::from_seed(&secret.0);
-        let shared = ephemeral.shared(&to.scan).ok_or(PayError::UnusableKeys)?;
+        let shared =
+            SecretKey::shared_by_seed(&secret.0, &to.scan).ok_or(PayError::UnusableKeys)?;
         let tweak = payment_tweak(&shared, source, index, amount, version, memo);
         let key = to.spend.tweaked(&tweak).ok_or(PayError::UnusableKeys)?;
         Ok(Delivery {
             input: Input { key: OneTimeKey(key), source, index, amount },
             version,
-            sealer: Sealer { shared, ephemeral: ephemeral.public() },
+            secret: *secret,
+            shared,
+            ephemeral: OnceLock::new(),
             memo: (version != NoteVersion::One).then(|| memo.to_owned()),
         })
     }
@@ -124,7 +131,10 @@ impl Delivery {
     ) -> Result<Vec<Delivery>, PayError> {
         let deliver = |(index, (to, amount)): (usize, &(PublicKeys, Amount))| {
             let index = u32::try_from(index).map_err(|_| SpendError::OutputCount)?;
-            Delivery::new(to, &Self::secret(entropy, index), Source::Genesis, index, *amount)
+            let secret = Self::secret(entropy, index);
+            // Their notes are made on one core.
+            Delivery::new(to, &secret, Source::Genesis, index, *amount)
+                .inspect(|it| _ = it.sealer())
         };
         grants.par_iter().enumerate().map(deliver).collect()
     }
@@ -149,6 +159,12 @@ impl Delivery {
         self.version
     }
 
+    pub(crate) fn sealer(&self) -> Sealer {
+        let ephemeral =
+            self.ephemeral.get_or_init(|| SecretKey::from_seed(&self.secret.0).public());
+        Sealer { shared: self.shared, ephemeral: *ephemeral }
+    }
+
     /// The note, once the paying transaction is complete and `origin` is known.
     pub fn note(&self, origin: Origin, memo: &str) -> Result<Note, PayError> {
         if memo.len() > MAX_MEMO_BYTES {
@@ -159,7 +175,7 @@ impl Delivery {
         }
         let Input { index, amount, .. } = self.input;
         let contents = Contents { index, amount, origin, memo: memo.to_owned(), unix_ms: None };
-        Ok(Note::seal(self.version, &self.sealer, contents, &[])?)
+        Ok(Note::seal(self.version, &self.sealer(), contents, &[])?)
     }
 }
 

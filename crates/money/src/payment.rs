@@ -154,9 +154,17 @@ pub enum PayError {
     Rule(#[from] SpendError),
 }
 
+/// A [`Payment`] without its notes, which whoever rebuilds an old one seldom needs.
+pub struct Draft {
+    /// The transaction.
+    pub assembled: Assembled,
+    /// Each payee's, with the index of its output.
+    keyed: Vec<(u32, Keyed)>,
+}
+
 /// A payee whose key is known.
-enum Keyed<'a> {
-    Wallet { delivery: Box<Delivery>, secret: Hash, memo: &'a str },
+enum Keyed {
+    Wallet { delivery: Box<Delivery>, secret: Hash, memo: String },
     Own { tweak: Hash },
     Key,
 }
@@ -221,6 +229,19 @@ impl ViewKeys {
         entropy: &Hash,
         steering: &Steering,
     ) -> Result<Payment, PayError> {
+        let draft = self.draft(network, coins, payees, entropy, steering)?;
+        Ok(Payment { paid: draft.paid(), assembled: draft.assembled })
+    }
+
+    /// The same, but for the notes.
+    pub fn draft(
+        &self,
+        network: NetworkId,
+        coins: &[Coin],
+        payees: &[Payee],
+        entropy: &Hash,
+        steering: &Steering,
+    ) -> Result<Draft, PayError> {
         let source = Source::Lead(coins.first().ok_or(SpendError::InputCount)?.input.key);
         let derive = |&(index, position): &(u32, usize)| {
             let choice = steering.choice(position);
@@ -239,22 +260,26 @@ impl ViewKeys {
         let assembled =
             transaction.assemble_after(network, coins.iter().map(|coin| &coin.origin))?;
         keyed.sort_by_key(|(position, ..)| *position);
-        let paid = keyed
-            .into_iter()
-            .map(|(_, index, payee)| payee.paid(&assembled, index))
-            .collect::<Result<_, _>>()?;
-        Ok(Payment { assembled, paid })
+        let is_too_long =
+            |it: &Payee| matches!(it, Payee::Wallet { memo, .. } if memo.len() > MAX_MEMO_BYTES);
+        if payees.iter().any(is_too_long) {
+            return Err(PayError::MemoTooLong);
+        }
+        Ok(Draft {
+            assembled,
+            keyed: keyed.into_iter().map(|(_, index, it)| (index, it)).collect(),
+        })
     }
 
-    fn key_for<'a>(
+    fn key_for(
         &self,
-        payee: &'a Payee,
+        payee: &Payee,
         network: NetworkId,
         source: Source,
         index: u32,
         entropy: &Hash,
         Choice { version, is_bound, counter }: Choice,
-    ) -> Result<(Output, Keyed<'a>), PayError> {
+    ) -> Result<(Output, Keyed), PayError> {
         if counter >= COUNTERS {
             return Err(PayError::Counter);
         }
@@ -269,7 +294,7 @@ impl ViewKeys {
                 let delivery = Delivery::derive(&to, &seed, source, index, *amount, version, memo)?;
                 (
                     delivery.input().output(),
-                    Keyed::Wallet { delivery: Box::new(delivery), secret, memo },
+                    Keyed::Wallet { delivery: Box::new(delivery), secret, memo: memo.clone() },
                 )
             }
             Payee::Own(amount) => {
@@ -303,16 +328,44 @@ pub(crate) fn map_all<T: Sync, R: Send>(
     }
 }
 
-impl Keyed<'_> {
-    fn paid(self, assembled: &Assembled, index: u32) -> Result<Paid, PayError> {
-        let (input, origin) = assembled.output(index).expect("each payee has an output");
-        Ok(match self {
+impl Draft {
+    /// The coin of the payee at this position, and if that is a wallet, the secret that [proves](Paid::Wallet) it.
+    pub fn output(&self, position: usize) -> (Input, Option<Hash>) {
+        let (index, keyed) = &self.keyed[position];
+        let output = self.assembled.transaction().outputs()[*index as usize];
+        let secret = if let Keyed::Wallet { secret, .. } = keyed { Some(*secret) } else { None };
+        (output.as_input(self.assembled.source(), *index), secret)
+    }
+
+    /// The coins of the paying wallet itself, in the order of the payees.
+    pub fn change(&self) -> Vec<Coin> {
+        let own = self.keyed.iter().filter(|(_, it)| matches!(it, Keyed::Own { .. }));
+        let coin = |it| if let Paid::Own(coin) = self.finish(it) { Some(coin) } else { None };
+        own.filter_map(coin).collect()
+    }
+
+    /// What each payee needs, in their order.
+    pub fn paid(&self) -> Vec<Paid> {
+        map_all(&self.keyed, |it| self.finish(it))
+    }
+
+    fn finish(&self, (index, keyed): &(u32, Keyed)) -> Paid {
+        let (input, origin) = self.assembled.output(*index).expect("each payee has an output");
+        match keyed {
             Keyed::Wallet { delivery, secret, memo } => {
-                let note = Box::new(delivery.note(origin, memo)?);
-                Paid::Wallet { input, note, secret, sealer: delivery.sealer }
+                let note =
+                    delivery.note(origin, memo).expect("any origin fits beside a short memo");
+                Paid::Wallet {
+                    input,
+                    note: Box::new(note),
+                    secret: *secret,
+                    sealer: delivery.sealer(),
+                }
             }
-            Keyed::Own { tweak } => Paid::Own(Coin { input, origin, tweak, address_number: 0 }),
+            Keyed::Own { tweak } => {
+                Paid::Own(Coin { input, origin, tweak: *tweak, address_number: 0 })
+            }
             Keyed::Key => Paid::Key(input, origin),
-        })
+        }
     }
 }

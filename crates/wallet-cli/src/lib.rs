@@ -13,6 +13,7 @@ mod moving;
 mod passphrase;
 mod patience;
 mod payout;
+mod progress;
 mod proofs;
 mod receive;
 mod report;

@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::{ProgressBar, ProgressFinish};
 use thistle_embed::local::{self, Directory};
 use thistle_money::WalletAddress;
 use thistle_program::output::notice;
@@ -17,6 +16,7 @@ use thistle_wallet::{OpenOrder, SyncReport};
 use crate::cancel::warn_of_spared_payouts;
 use crate::failure::because;
 use crate::passphrase::ask_passphrase;
+use crate::progress::Progress;
 use crate::waiting_cancels::{LOOK_GAP, Lookout};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -125,7 +125,7 @@ impl Session {
         Ok(())
     }
 
-    /// Syncs for up to `limit`, showing progress at a terminal.
+    /// Syncs for up to `limit`, showing progress.
     pub fn sync(&mut self, limit: Option<Duration>) -> Result<SyncReport> {
         self.await_sync(limit, self.wallet.clone().sync())
     }
@@ -141,14 +141,14 @@ impl Session {
         sync: impl Future<Output = Result<SyncReport, thistle_wallet::WalletError>>,
     ) -> Result<SyncReport> {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+        let mut progress = Progress::new(&wallet);
         self.block_on(async move {
             let (mut sync, started) = (std::pin::pin!(sync), Instant::now());
             while limit.is_none_or(|limit| started.elapsed() < limit) {
                 if let Some(report) = client.timeout(PROGRESS_INTERVAL, &mut sync).await {
                     return Ok(report?);
                 }
-                spinner.set_message(format!("Syncing: {} payments found", wallet.last_sequence()));
+                progress.show(&wallet);
             }
             bail!(because(Code::Unavailable, "the sync did not finish within --timeout. Nothing is lost, and the next one resumes it"))
         })?

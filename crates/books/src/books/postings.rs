@@ -1,7 +1,7 @@
 //! Recording finished events: their coins and their history.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{Coin, Input, OneTimeKey, Paid, TxId};
+use thistle_money::{Coin, Input, OneTimeKey, TxId};
 use thistle_store::{StoreError, StoreExt};
 
 use super::{Books, missing};
@@ -11,7 +11,7 @@ use crate::fold::tables::{FATES, HISTORY, POSTED};
 use crate::history::{Cause, Direction, Posting};
 use crate::log::{Arrival, Income};
 use crate::payment::Destination;
-use crate::plan::{Built, input_of};
+use crate::plan::Built;
 
 /// How a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -136,18 +136,13 @@ impl Books {
         for coin in &built.change {
             self.add_coin(coin, is_old)?;
         }
-        for (order, paid) in built.orders() {
-            for (line, paid) in order.lines.iter().zip(paid) {
-                let to = match (line.to, paid) {
-                    (Destination::Wallet(keys), Paid::Wallet { secret, .. }) => {
-                        Some((keys, *secret))
-                    }
-                    _ => None,
-                };
-                let cause = Cause::Sent { transaction, to, id: order.id.clone() };
-                let (output, memo) = (input_of(paid), line.memo.clone());
-                self.post(Posting { unix_ms: plan.unix_ms, output, memo, cause })?;
-            }
+        for (order, line, output, secret) in built.outputs() {
+            let to = match line.to {
+                Destination::Wallet(keys) => secret.map(|secret| (keys, secret)),
+                Destination::Key(_) => None,
+            };
+            let cause = Cause::Sent { transaction, to, id: order.id.clone() };
+            self.post(Posting { unix_ms: plan.unix_ms, output, memo: line.memo.clone(), cause })?;
         }
         Ok(())
     }

@@ -59,6 +59,10 @@ impl Context {
         Ok(())
     }
 
+    pub fn percent_read(&self) -> Option<u64> {
+        self.log.percent_read()
+    }
+
     pub fn is_imported(&self) -> Result<bool> {
         self.read(|books| Ok(books.import().is_done()))
     }

@@ -130,6 +130,9 @@ forward! {
     /// Fails if a stalled cell hides records of an earlier release, so that what this copy lacks may yet exist.
     pub fn check_archive(&self) -> Result<(), WalletError>;
 
+    /// How far it has come through the log, while it knows of more.
+    pub fn percent_read(&self) -> Option<u64>;
+
     /// Whether this copy has all that earlier releases archived, but for [gaps](Wallet::old_gaps).
     pub fn is_imported(&self) -> Result<bool, WalletError>;
 

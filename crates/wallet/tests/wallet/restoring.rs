@@ -130,3 +130,22 @@ fn a_store_opens_only_with_its_own_seed() {
     );
     assert_eq!(opened.err(), Some(WalletError::WrongStore));
 }
+
+#[test]
+fn a_restore_says_how_much_of_the_log_it_has_read() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    crate::freshness::shower(&mut town, &payer, &shop, 2000, 1);
+    town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
+    let copy = watch_only(&mut town, 2);
+    let wallet = copy.wallet.clone();
+    let (sync, mut seen) =
+        (town.world.spawn(copy.id, async move { wallet.sync().await }), Vec::new());
+    while !sync.is_finished() {
+        town.world.step();
+        seen.extend(copy.wallet.percent_read());
+    }
+    seen.dedup();
+    assert!(seen.len() > 1 && seen.is_sorted() && seen[seen.len() - 1] < 100, "{seen:?}");
+    assert_eq!(copy.wallet.percent_read(), None);
+}
