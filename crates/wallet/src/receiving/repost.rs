@@ -20,7 +20,11 @@ const FIRST_GAP: Duration = Duration::from_secs(60);
 const LONGEST_GAP: Duration = Duration::from_secs(24 * 3600);
 /// A busy wallet first waits this long for the log to have the payment, since each member would send it each note.
 const BUSY_WAIT: Duration = Duration::from_secs(5);
-const NOTES_PER_ROUND: usize = 256;
+/// A round looks at so many keys, and asks after so many notes.
+const KEYS_PER_ROUND: usize = 1024;
+const NOTES_PER_ROUND: u32 = 64;
+/// Each member sends each note. So a backlog goes at 500 a second, and leaves the link to the wallet's looks.
+const NOTE_GAP: Duration = Duration::from_millis(2);
 
 /// When each kept note is next asked after, and the gap that follows.
 #[derive(Default)]
@@ -73,14 +77,22 @@ impl Receiving {
                 .await
                 .transpose()?;
             let mut round = BTreeMap::<u32, Vec<(Kept, Duration)>>::new();
-            for _ in (0..NOTES_PER_ROUND).take_while(|_| is_due()) {
+            let (mut asked, began) = (0, self.now());
+            for _ in (0..KEYS_PER_ROUND).take_while(|_| is_due()) {
                 let Some(((_, key), gap)) = checks.borrow_mut().pop_first() else { break };
                 if let Some(kept) = self.read(|books| books.kept(&key))? {
                     round.entry(kept.address_number).or_default().push((kept, gap));
+                    asked += 1;
+                }
+                if asked == NOTES_PER_ROUND {
+                    break;
                 }
             }
             let checked = round.into_iter().map(|(number, notes)| self.check_notes(number, notes));
             join_all(checked).await.into_iter().collect::<Result<(), _>>()?;
+            if is_due() {
+                self.client().sleep_until(began + NOTE_GAP * asked).await;
+            }
         }
     }
 

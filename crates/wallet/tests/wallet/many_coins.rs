@@ -199,6 +199,19 @@ fn a_look_at_a_busy_inbox_reads_only_what_is_new_however_short_that_is() {
 }
 
 #[test]
+fn a_view_key_checks_its_unlogged_notes_at_a_bounded_pace() {
+    let (mut town, shop) = watched_shop(3000);
+    let takes = count_requests(&mut town, &shop, |it| matches!(it, Request::Take { .. }));
+    let mut total = 0;
+    for _ in 0..60 {
+        town.world.run_for(SECOND);
+        assert!(takes.get() <= 7 * 512 / 16, "{takes:?}");
+        total += takes.take();
+    }
+    assert!(total >= 7 * 3000 / 16, "{total}");
+}
+
+#[test]
 fn a_long_inbox_is_read_whole_despite_two_liars() {
     let (mut town, shop) = watched_shop(2500);
     let payer = town.restore(3);
