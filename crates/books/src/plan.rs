@@ -9,8 +9,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Coin, Draft, Input, NetworkId, Note, Origin, Paid, Proof, PublicKeys,
-    Sealer, Steering, Trail, TxId,
+    Amount, Assembled, Coin, Draft, Input, NetworkId, Note, Origin, Paid, PaidKeys, Proof,
+    PublicKeys, Sealer, Source, Steering, Trail, TxId, ViewKeys,
 };
 
 use crate::keyring::Keyring;
@@ -36,6 +36,11 @@ impl Plan {
 
     pub fn change_units(&self) -> u64 {
         self.change.iter().map(|amount| amount.0).sum()
+    }
+
+    pub(crate) fn keys(&self, view: &ViewKeys, network: NetworkId) -> Option<PaidKeys> {
+        let source = Source::Lead(self.inputs.first()?.key);
+        view.paid_keys(network, source, &self.payees(network), &self.entropy, &self.steering).ok()
     }
 
     /// The lines of each order, and then the change.
@@ -86,16 +91,19 @@ pub struct Built {
 impl Built {
     /// The `coins` are the plan's inputs, and may be bare.
     pub fn new(plan: Plan, coins: &[Coin], keys: &Keyring) -> Result<Built, WalletError> {
-        // What we built once builds again, unless a later release changed the rules.
-        Self::try_new(plan, coins, keys).ok_or(WalletError::NewerFormat)
+        let paid = plan.keys(&keys.view, keys.network);
+        Self::with_keys(plan, coins, paid)
     }
 
-    fn try_new(plan: Plan, coins: &[Coin], keys: &Keyring) -> Option<Built> {
-        let payees = plan.payees(keys.network);
-        let draft =
-            keys.view.draft(keys.network, coins, &payees, &plan.entropy, &plan.steering).ok()?;
+    pub(crate) fn with_keys(
+        plan: Plan,
+        coins: &[Coin],
+        paid: Option<PaidKeys>,
+    ) -> Result<Built, WalletError> {
+        // What we built once builds again, unless a later release changed the rules.
+        let draft = paid.and_then(|it| it.draft(coins).ok()).ok_or(WalletError::NewerFormat)?;
         let (assembled, change) = (draft.assembled.clone(), draft.change());
-        Some(Built { plan, assembled, change, draft, paid: OnceCell::new() })
+        Ok(Built { plan, assembled, change, draft, paid: OnceCell::new() })
     }
 
     pub fn id(&self) -> TxId {

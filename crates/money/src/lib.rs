@@ -50,7 +50,7 @@ pub use keys::{Coin, Collection, DeskSecret, ViewKeys, WalletKeys};
 pub use lock::Lock;
 pub use note::{MAX_MEMO_BYTES, NOTE_BYTES, Note, NoteError, NoteVersion, SHORT_NOTE_BYTES};
 pub use origin::{Origin, Parents};
-pub use payment::{COUNTERS, Draft, Paid, PayError, Payee, Payment, Steering};
+pub use payment::{COUNTERS, Draft, Paid, PaidKeys, PayError, Payee, Payment, Steering};
 pub use receiver::{Received, Receiver};
 pub use sealer::{Hint, Sealer};
 pub use spend::{Body, Checked, Compact, Signed, Spend};

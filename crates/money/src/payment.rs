@@ -154,6 +154,13 @@ pub enum PayError {
     Rule(#[from] SpendError),
 }
 
+/// The outputs of a [`Payment`]. They depend on no coin but the first, and only on its key.
+pub struct PaidKeys {
+    network: NetworkId,
+    outputs: Vec<Output>,
+    keyed: Vec<(u32, Keyed)>,
+}
+
 /// A [`Payment`] without its notes, which whoever rebuilds an old one seldom needs.
 pub struct Draft {
     /// The transaction.
@@ -229,20 +236,20 @@ impl ViewKeys {
         entropy: &Hash,
         steering: &Steering,
     ) -> Result<Payment, PayError> {
-        let draft = self.draft(network, coins, payees, entropy, steering)?;
+        let source = Source::Lead(coins.first().ok_or(SpendError::InputCount)?.input.key);
+        let draft = self.paid_keys(network, source, payees, entropy, steering)?.draft(coins)?;
         Ok(Payment { paid: draft.paid(), assembled: draft.assembled })
     }
 
-    /// The same, but for the notes.
-    pub fn draft(
+    /// The first and dearest step of that: the outputs of the transaction that `source` names.
+    pub fn paid_keys(
         &self,
         network: NetworkId,
-        coins: &[Coin],
+        source: Source,
         payees: &[Payee],
         entropy: &Hash,
         steering: &Steering,
-    ) -> Result<Draft, PayError> {
-        let source = Source::Lead(coins.first().ok_or(SpendError::InputCount)?.input.key);
+    ) -> Result<PaidKeys, PayError> {
         let derive = |&(index, position): &(u32, usize)| {
             let choice = steering.choice(position);
             let (output, payee) =
@@ -252,23 +259,14 @@ impl ViewKeys {
         let derived: Result<(Vec<Output>, Vec<_>), PayError> =
             map_all(&shuffle(payees, entropy)?, derive).into_iter().collect();
         let (outputs, mut keyed) = derived?;
-
-        let transaction = Transaction {
-            inputs: coins.iter().map(|coin| coin.input).collect(),
-            effect: Effect::Pay(outputs),
-        };
-        let assembled =
-            transaction.assemble_after(network, coins.iter().map(|coin| &coin.origin))?;
         keyed.sort_by_key(|(position, ..)| *position);
         let is_too_long =
             |it: &Payee| matches!(it, Payee::Wallet { memo, .. } if memo.len() > MAX_MEMO_BYTES);
         if payees.iter().any(is_too_long) {
             return Err(PayError::MemoTooLong);
         }
-        Ok(Draft {
-            assembled,
-            keyed: keyed.into_iter().map(|(_, index, it)| (index, it)).collect(),
-        })
+        let keyed = keyed.into_iter().map(|(_, index, it)| (index, it)).collect();
+        Ok(PaidKeys { network, outputs, keyed })
     }
 
     fn key_for(
@@ -325,6 +323,17 @@ pub(crate) fn map_all<T: Sync, R: Send>(
         items.iter().map(derive).collect()
     } else {
         items.par_iter().map(derive).collect()
+    }
+}
+
+impl PaidKeys {
+    /// The first of the `coins` must be the source that these were made for.
+    pub fn draft(self, coins: &[Coin]) -> Result<Draft, PayError> {
+        let inputs = coins.iter().map(|coin| coin.input).collect();
+        let transaction = Transaction { inputs, effect: Effect::Pay(self.outputs) };
+        let assembled =
+            transaction.assemble_after(self.network, coins.iter().map(|it| &it.origin))?;
+        Ok(Draft { assembled, keyed: self.keyed })
     }
 }
 

@@ -8,6 +8,7 @@ mod claims;
 mod coins;
 mod dates;
 mod distrust;
+mod foresight;
 mod frost;
 mod kept;
 mod name_cancels;
@@ -90,6 +91,7 @@ pub struct Books {
     /// The last entry that a crash cannot take back.
     pub durable_sequence: u64,
     ranks: coins::Ranks,
+    foreseen: foresight::Foreseen,
     /// The last answer of [`Books::are_full`], until a claim is parked or dropped. Each note asks.
     are_full: Cell<Option<bool>>,
     open: BTreeMap<TxId, Rc<Open>>,
@@ -149,6 +151,7 @@ impl Books {
             saved_totals: totals.clone(),
             durable_sequence: totals.last_sequence,
             ranks: coins::Ranks::default(),
+            foreseen: foresight::Foreseen::default(),
             are_full: Cell::default(),
             open: BTreeMap::new(),
             totals,

@@ -103,7 +103,8 @@ impl Books {
         for input in &plan.inputs {
             coins.push(self.coin(&input.key)?.unwrap_or_else(|| bare_coin(*input)));
         }
-        Built::new(plan, &coins, &self.keys).map(Rc::new)
+        let paid = self.foreseen.take(&plan).or_else(|| plan.keys(&self.keys.view, self.network));
+        Built::with_keys(plan, &coins, paid).map(Rc::new)
     }
 
     pub fn is_open(&self, transaction: &TxId) -> bool {

@@ -14,8 +14,33 @@ use thistle_log::{Cursor, Halted};
 use super::Parts;
 use crate::context::{Above, News, Notice, Result};
 
+/// A restore derives the keys of up to so many entries while it folds those before.
+const MAX_FORESEEN: usize = 8;
+
 impl Parts {
     pub(super) fn fold(&self, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), WalletError> {
+        let mut may_void_proposals = false;
+        let step =
+            if self.is_restoring() { (entries.len() / 8).min(MAX_FORESEEN) } else { entries.len() };
+        let mut lots = entries.chunks(step.max(1)).peekable();
+        while let Some(lot) = lots.next() {
+            let next = self.books.borrow().foresee(lots.peek().copied().unwrap_or_default());
+            let (foreseen, folded) = next.beside(|| self.fold_records(lot, cursor));
+            may_void_proposals |= folded?;
+            self.books.borrow_mut().expect(foreseen);
+        }
+        self.change(|books| books.save_cursor(cursor))?;
+        if may_void_proposals {
+            self.dispatcher.drop_void_proposals()?;
+        }
+        if !entries.is_empty() {
+            self.coins_changed();
+        }
+        Ok(())
+    }
+
+    /// Returns whether they may void this run's proposals.
+    fn fold_records(&self, entries: &[Vec<u8>], cursor: &Cursor) -> Result<bool, WalletError> {
         let mut may_void_proposals = false;
         for entry in entries {
             let Some(record) = self.record_in(entry)? else { continue };
@@ -35,14 +60,7 @@ impl Parts {
             let now_unix_ms = self.unix_ms();
             self.enter(|books| books.fold(record, own, now_unix_ms))?;
         }
-        self.change(|books| books.save_cursor(cursor))?;
-        if may_void_proposals {
-            self.dispatcher.drop_void_proposals()?;
-        }
-        if !entries.is_empty() {
-            self.coins_changed();
-        }
-        Ok(())
+        Ok(may_void_proposals)
     }
 
     pub(super) fn run_log(self: &Rc<Self>) {

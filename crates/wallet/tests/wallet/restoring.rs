@@ -132,6 +132,19 @@ fn a_store_opens_only_with_its_own_seed() {
 }
 
 #[test]
+fn wide_payments_are_restored_alike() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    for units in 1..=8 {
+        crate::freshness::shower(&mut town, &payer, &shop, 70, units);
+    }
+    town.sync(&payer);
+    let copy = town.restore(1);
+    assert_eq!((copy.history(), copy.wallet.coins()), (payer.history(), payer.wallet.coins()));
+    town.drain(&copy, 10_000 - 70 * 36);
+}
+
+#[test]
 fn a_restore_says_how_much_of_the_log_it_has_read() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));

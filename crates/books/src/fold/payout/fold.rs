@@ -164,11 +164,8 @@ impl Books {
     /// What the batch pays. An intent has only its id.
     pub fn lines_of(&self, batch: &Batch) -> Result<Vec<Line>, StoreError> {
         let Some(payout) = self.standing_by_key(&batch.payout)? else { return Ok(Vec::new()) };
-        let mut lines = Vec::new();
-        for number in batch.items.clone() {
-            lines.extend(self.item(payout.number, number)?.and_then(|it| Some(it.terms?.line())));
-        }
-        Ok(lines)
+        let items = self.items_in(payout.number, batch.items.clone())?;
+        Ok(items.into_iter().filter_map(|it| Some(it.terms?.line())).collect())
     }
 
     /// Whether these orders may be in one intent, given that each one's id is admitted.

@@ -160,6 +160,23 @@ impl Books {
         self.store.load(ITEMS, &item_key(payout, number))
     }
 
+    /// Those that it has of these numbers, in order.
+    pub(super) fn items_in(
+        &self,
+        payout: u32,
+        numbers: Range<u32>,
+    ) -> Result<Vec<Item>, StoreError> {
+        let (end, mut items) = (item_key(payout, numbers.end), Vec::new());
+        self.store.scan(ITEMS, &item_key(payout, numbers.start), &mut |key, value| {
+            if *key >= *end {
+                return ControlFlow::Break(());
+            }
+            items.push(decode(ITEMS, value));
+            ControlFlow::Continue(())
+        })?;
+        items.into_iter().collect()
+    }
+
     /// By their numbers, from 0.
     pub fn items(&self, payout: u32) -> Result<Vec<Item>, StoreError> {
         let found = self.rows_from(ITEMS, &payout.to_be_bytes(), size_of::<u32>())?;
