@@ -55,12 +55,17 @@ impl Payouts {
 
     fn overview(&self, payout: &Standing) -> Result<Overview> {
         let (mut committed, mut dropped, mut total, mut unpaid_total) = (0, 0, 0_u64, 0_u64);
+        // A batch's items lie together.
+        let mut last = (String::new(), false);
         for item in self.read_items(|books| books.items(payout.number))? {
             match &item.state {
                 State::Dropped => dropped += 1,
                 State::Unpaid => unpaid_total = unpaid_total.saturating_add(item.mark.units),
                 State::Taken { batch, .. } => {
-                    committed += usize::from(self.is_committed(batch)?);
+                    if last.0 != *batch {
+                        last = (batch.clone(), self.is_committed(batch)?);
+                    }
+                    committed += usize::from(last.1);
                     total = total.saturating_add(item.mark.units);
                 }
             }
