@@ -68,6 +68,23 @@ impl Dispatcher {
         Ok(dust.len() / MAX_INPUTS)
     }
 
+    /// Merges the present excess. It goes on after merges that were only late.
+    pub async fn merge_all_dust(&self) -> Result<()> {
+        let in_flight = self.transfers_in_flight();
+        let late = || Ok(self.transfers_in_flight().saturating_sub(in_flight) as u64);
+        loop {
+            let before = self.excess()?;
+            self.merge_dust(usize::MAX).await?;
+            if self.excess()? == 0 || !self.can_sign() {
+                return Ok(());
+            }
+            self.wait_while_progressing([&self.signal], late).await?;
+            if late()? > 0 || self.excess()? >= before {
+                return Ok(());
+            }
+        }
+    }
+
     /// Merges the present excess, in at most `most` merges. One that fails may have tied up its coins, so no other takes its place.
     pub async fn merge_dust(&self, most: usize) -> Result<()> {
         if !self.can_sign() {

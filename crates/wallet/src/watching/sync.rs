@@ -113,13 +113,12 @@ impl Watching {
         }
         let tried = self.transfers.all();
         if result.is_ok() {
-            let merges = match dust {
-                Dust::All => usize::MAX,
-                Dust::Some if self.entries_made() > first_sequence => MAX_MERGES,
-                Dust::Some => 0,
-            };
+            let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
             self.dispatcher.thaw().await?;
-            self.dispatcher.merge_dust(merges).await?;
+            match dust {
+                Dust::All => self.dispatcher.merge_all_dust().await?,
+                Dust::Some => self.dispatcher.merge_dust(merges).await?,
+            }
             let surveying = async {
                 if let Some(survey) = survey {
                     *survey = self.survey_few_coins().await;

@@ -262,6 +262,21 @@ fn one_sync_merges_all_and_so_does_an_idle_one() {
     assert!(shop.wallet.count_coins() <= AT_REST);
 }
 
+#[test]
+fn a_sync_goes_on_after_merges_that_were_late() {
+    let mut town = Town::new(1, 7, &[(1, 1_000_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    shower(&mut town, &payer, &shop, 1500, 1);
+    let is_spend = |it: &Request| matches!(it, Request::Write { .. });
+    let filter = crate::freshness::drop_requests(&mut town, &shop, is_spend);
+    let wallet = shop.wallet.clone();
+    let sync = town.world.spawn(shop.id, async move { wallet.sync().await });
+    town.world.run_for(11 * SECOND);
+    town.world.lift(filter);
+    assert_eq!(town.world.finish(sync).unwrap().balance, settled(1500));
+    assert!(shop.wallet.count_coins() <= AT_REST);
+}
+
 /// Pays the shop so many coins each second.
 fn sell(town: &mut Town, payer: &Holder, shop: &Holder, seconds: u32, each: usize) {
     for _ in 0..seconds {
