@@ -72,7 +72,7 @@ A treasury that has paid 240,000 rows derives each row's key again, since the lo
 | Without the notes and their public keys | 2,500 | 8,070 | 17.3 s |
 
 Before that change this release had 4,330 and 15,300, on busier cores. Its thread does more than 0.6.0's, since a payout's rows are now items in the store.
-The fold and the derivation also took turns. A restore now derives the keys of the next entries while it folds. Our one run of that had starved cores: 37.9 s against 0.6.0's 41.3, and 26 s of CPU against 32. The overlap's own gain is not measured.
+The fold and the derivation also took turns. A restore now derives the keys of the next entries while it folds. It took 10.4 s against 0.6.0's 16.0 in one pair of runs, and 37.9 against 41.3 in another, on starved cores. Both used a fifth less CPU.
 
 **Roofline.** Each row takes two scalar multiplications, about 60 µs with their conversions. With many cores the bound is the wallet's thread, at 20 µs a row for six writes to the store.
 Compressing the points in batches would save about a seventh of the first. Halving the second takes fewer tables for a paid item.
