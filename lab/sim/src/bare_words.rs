@@ -100,7 +100,12 @@ impl Trial {
             |id| self.world.is_lying(id) && self.shape.tactics.contains(&Tactic::Silent);
         let losses = self.bare_words.losses.get(&settle);
         let suspects = losses.map_or(0, |it| it.most_suspects(has_lied, is_silent));
-        suspects >= self.shape.quorum.witnesses() || self.bare_words.hidden.contains(&settle)
+        let quorum = self.shape.quorum;
+        let was_hidden = suspects >= quorum.witnesses() || self.bare_words.hidden.contains(&settle);
+        // Once the members have ruled, or must mark it, a wallet can decide.
+        was_hidden
+            && !self.is_ruled_out(settle)
+            && self.oracle.marks.due(quorum).all(|due| due != settle)
     }
 }
 
