@@ -12,7 +12,7 @@ use thistle_teller::failure::Code;
 use thistle_wallet::RescueReport;
 
 use crate::Session;
-use crate::failure::{because, print_before};
+use crate::failure::{because, of_payment, print_before};
 use crate::receive::read_notes;
 
 const WARNING: &str = "Go on only if no other copy of this wallet runs, or ever will: one that pays meanwhile \
@@ -52,9 +52,10 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         confirm()?;
     }
     let report = match args.stolen_desk {
-        true => session.block_on(wallet.rescue_from_thief(args.address, &notes))??,
-        false => session.block_on(wallet.rescue(args.address))??,
+        true => session.block_on(wallet.rescue_from_thief(args.address, &notes)),
+        false => session.block_on(wallet.rescue(args.address)),
     };
+    let report = report.and_then(|it| Ok(it?)).map_err(of_payment)?;
     let value = json!({
         "moved": report.moved, "unfinished": report.unfinished, "frozen": report.frozen,
         "withheld": report.withheld, "unknown_notes": report.unknown_notes,
@@ -62,7 +63,9 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         "dropped_orders": report.dropped_orders, "unknown_orders": report.unknown_orders,
     });
     let left = "some money may be left in this wallet. Keep its folder and its words, and run this again later";
-    let failure = (!report.is_whole()).then(|| because(Code::Unavailable, left));
+    let is_under_way = report.unfinished > Amount::ZERO;
+    let code = if is_under_way { Code::OutcomeUnknown } else { Code::Unavailable };
+    let failure = (!report.is_whole()).then(|| because(code, left));
     print_before(failure.as_ref(), format, &value, describe(&report, args))?;
     failure.map_or(Ok(()), Err)
 }

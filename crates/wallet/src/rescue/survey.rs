@@ -32,14 +32,14 @@ pub(super) struct Survey<'a> {
     claimed: BTreeSet<OneTimeKey>,
     /// The open transactions that this survey has tried to finish.
     tried: BTreeSet<TxId>,
-    /// Those that it has tried to take back.
-    doubted: BTreeSet<TxId>,
+    /// The coins that it has asked every member about, and whether all have denied a spend.
+    denied: BTreeMap<OneTimeKey, bool>,
 }
 
 impl<'a> Survey<'a> {
     pub fn new(rescue: &'a Rescue, to: PublicKeys) -> Self {
-        let (traces, claimed, tried, doubted) = Default::default();
-        Self { rescue, to, traces, claimed, tried, doubted }
+        let (traces, claimed, tried, denied) = Default::default();
+        Self { rescue, to, traces, claimed, tried, denied }
     }
 
     /// Reads every coin, and ends the open transactions that it may. Those that nothing has signed come last,
@@ -51,56 +51,68 @@ impl<'a> Survey<'a> {
                 continue;
             }
             let mut due = self.untried(true)?;
-            if due.is_empty() && !self.rescue.is_outdated() {
+            if due.is_empty() && self.ask_every_member().await? {
+                continue;
+            } else if due.is_empty() && !self.rescue.is_outdated() {
                 due = self.untried(false)?;
             }
-            if !due.is_empty() {
-                self.tried.extend(&due);
-                self.rescue.finish_cleared(&due).await?;
-            } else if !self.withdraw_proposals().await? {
-                return Ok(());
+            if due.is_empty() {
+                return self.withdraw_proposals();
             }
+            self.tried.extend(&due);
+            self.rescue.finish_cleared(&due).await?;
         }
     }
 
-    /// Takes back the intents that may have lost, and that nothing has signed. Their coins will sign a sweep, so
-    /// every member must deny a spend, and not just a majority. False if there were none to try.
-    async fn withdraw_proposals(&mut self) -> Result<bool> {
-        let (rescue, mut proposals) = (self.rescue, Vec::new());
+    /// One store may finish an unsigned intent, and another sweep its coins. So before either, every member must
+    /// deny a spend, and not just a majority. False if there were no coins to ask about.
+    async fn ask_every_member(&mut self) -> Result<bool> {
+        let (rescue, mut coins) = (self.rescue, BTreeMap::new());
         for transfer in rescue.transfers.unsaved() {
-            let id = transfer.built.id();
-            if self.is_unsigned(&transfer)
-                && rescue.read(|books| books.is_only_proposed(&id))?
-                && self.doubted.insert(id)
-            {
-                proposals.push(transfer);
+            if self.is_unsigned(&transfer) && !self.is_sweep(&transfer)? {
+                coins.extend(transfer.built.plan.inputs.iter().map(|it| (it.key, *it)));
             }
         }
-        let coins = proposals.iter().flat_map(|it| &it.built.plan.inputs).copied();
-        let coins = Vec::from_iter(coins.filter(|it| self.traces[&it.key] == Trace::None));
-        let client = rescue.client();
+        coins.retain(|key, _| self.traces[key] == Trace::None && !self.denied.contains_key(key));
+        let (client, has_new) = (rescue.client(), !coins.is_empty());
         let read = async |coin: Input| (coin, client.spend_at_any(coin.key).await);
-        let readings = stream::iter(coins).map(read).buffer_unordered(READS_IN_FLIGHT);
-        let (mut unheard, mut unknown) = (BTreeSet::new(), Vec::new());
+        let readings =
+            stream::iter(coins.into_values()).map(read).buffer_unordered(READS_IN_FLIGHT);
+        let mut unknown = Vec::new();
         for (coin, reading) in readings.collect::<Vec<_>>().await {
-            match reading {
-                Ok(None) => {}
-                Ok(Some(spend)) => {
-                    let signed = self.identify(coin, &spend, &mut unknown)?;
-                    self.traces.insert(coin.key, Trace::Signed(signed));
-                }
-                Err(_) => _ = unheard.insert(coin.key),
+            self.denied.insert(coin.key, matches!(reading, Ok(None)));
+            if let Ok(Some(spend)) = reading {
+                let signed = self.identify(coin, &spend, &mut unknown)?;
+                self.traces.insert(coin.key, Trace::Signed(signed));
             }
         }
         for assembled in unknown {
             self.follow(&assembled).await?;
         }
-        for transfer in proposals.iter().filter(|it| self.is_unsigned(it)) {
-            if transfer.built.plan.inputs.iter().all(|it| !unheard.contains(&it.key)) {
-                rescue.write(|books| books.withdraw_for_rescue(&transfer.built))?;
+        Ok(has_new)
+    }
+
+    fn is_sweep(&self, transfer: &Transfer) -> Result<bool> {
+        self.rescue.read(|books| books.is_sweep(&transfer.built.id()))
+    }
+
+    /// Whether it is unsigned by the word of every member.
+    fn is_denied(&self, transfer: &Transfer) -> bool {
+        let is_heard = |it: &Input| {
+            self.traces[&it.key] != Trace::None || self.denied.get(&it.key) == Some(&true)
+        };
+        self.is_unsigned(transfer) && transfer.built.plan.inputs.iter().all(is_heard)
+    }
+
+    /// Takes back the intents that may have lost, and that nothing has signed.
+    fn withdraw_proposals(&self) -> Result<()> {
+        for transfer in self.rescue.transfers.unsaved() {
+            let id = transfer.built.id();
+            if self.is_denied(&transfer) && self.rescue.read(|books| books.is_only_proposed(&id))? {
+                self.rescue.write(|books| books.withdraw_for_rescue(&transfer.built))?;
             }
         }
-        Ok(!proposals.is_empty())
+        Ok(())
     }
 
     /// Whether each of its coins has been seen to have signed nothing, or another transaction.
@@ -113,7 +125,7 @@ impl<'a> Survey<'a> {
     }
 
     /// The open transactions whose coins have signed no other, and that are or are not `begun`. One that is not
-    /// must be known to be decided.
+    /// must be known to be decided, and to be unsigned.
     fn untried(&self, begun: bool) -> Result<Vec<TxId>> {
         let mut found = Vec::new();
         for transfer in self.rescue.transfers.all() {
@@ -124,11 +136,12 @@ impl<'a> Survey<'a> {
                 |it: &Input| trace(it) == Some(Trace::None) && !self.claimed.contains(&it.key);
             let is_safe =
                 transfer.is_saved() || inputs.iter().all(|it| is_signed(it) || is_free(it));
-            let is_begun = transfer.is_saved()
-                || inputs.iter().any(is_signed)
-                || self.rescue.read(|books| books.is_sweep(&id))?;
-            let is_decided = is_begun || !self.rescue.read(|books| books.is_only_proposed(&id))?;
-            if is_safe && is_decided && is_begun == begun && !self.tried.contains(&id) {
+            let is_begun =
+                transfer.is_saved() || inputs.iter().any(is_signed) || self.is_sweep(&transfer)?;
+            let is_due = is_begun
+                || self.is_denied(&transfer)
+                    && !self.rescue.read(|books| books.is_only_proposed(&id))?;
+            if is_safe && is_due && is_begun == begun && !self.tried.contains(&id) {
                 found.push(id);
             }
         }
@@ -265,8 +278,7 @@ impl<'a> Survey<'a> {
     /// A payment's inputs are gone once any transaction of theirs is final. A sweep has yet to tell the new wallet.
     fn unmoved_inputs(&self, transfer: &Transfer) -> Result<Vec<Input>> {
         let (rescue, mut inputs) = (self.rescue, Vec::new());
-        let is_untold =
-            transfer.is_saved() && rescue.read(|books| books.is_sweep(&transfer.built.id()))?;
+        let is_untold = transfer.is_saved() && self.is_sweep(transfer)?;
         for input in &transfer.built.plan.inputs {
             if is_untold || rescue.read(|books| books.coin(&input.key))?.is_some() {
                 inputs.push(*input);

@@ -687,3 +687,50 @@ fn an_address_whose_inboxes_are_both_frozen_is_refused() {
     assert_eq!(scene.try_rescue(&owner), Err(RescueError::Unreachable));
     assert!(!owner.wallet.is_rescued());
 }
+
+/// The words take back an intent that the folder knows to be decided, and die as their sweep reaches one member.
+#[test]
+fn a_decided_intent_is_not_signed_beside_a_sweep_that_one_member_has() {
+    for is_silent in [false, true] {
+        let mut scene = Scene::new();
+        let (id, key, to) = (scene.owner.id, coin_of(&scene, 2000), scene.heir.wallet.address());
+        // The folder's first signature reaches nobody.
+        scene.town.cheats.borrow_mut().push(key);
+        let unsent = scene.town.world.filter(move |it| match request(it) {
+            Some(Request::Write { .. }) if it.from == id => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        ask_and_give_up(&mut scene.town, &scene.owner, named("decided", &scene.bank, 1500));
+        scene.town.world.run_for(5 * SECOND);
+        scene.owner.wallet.flush().unwrap();
+        scene.town.crash(&scene.owner);
+        scene.town.world.lift(unsent);
+        scene.freeze();
+
+        let (words, slow) = (survivor(&mut scene, true), scene.town.world.group(key.address())[0]);
+        let (id, wallet) = (words.id, words.wallet.clone());
+        let apart = scene.town.world.filter(move |it| match (&it.message, request(it)) {
+            (_, Some(Request::Write { spend, .. })) if it.from == id && spend.key == key => {
+                if it.to == slow { Verdict::Pass } else { Verdict::Drop }
+            }
+            (Message::Replication(_), _) if it.from == slow => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let _killed = scene.town.world.spawn(id, async move { wallet.rescue(to).await });
+        scene.town.world.run_for(60 * SECOND);
+        scene.town.crash(&words);
+        let folder = survivor(&mut scene, false);
+        let id = folder.id;
+        let late = scene.town.world.filter(move |it| match it.from == slow && it.to == id {
+            true if is_silent => Verdict::Drop,
+            true => Verdict::Delay(ROUND_TRIP),
+            false => Verdict::Pass,
+        });
+        scene.try_rescue(&folder).unwrap();
+        [apart, late].into_iter().for_each(|it| scene.town.world.lift(it));
+        scene.town.world.run_for(60 * SECOND);
+        let words = scene.town.open(words.name, words.disk.clone());
+        expect_all(&scene.rescue(&words), 7000);
+        assert_eq!(scene.banked(), 0);
+    }
+}
