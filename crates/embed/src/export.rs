@@ -37,10 +37,10 @@ impl Handle {
                 .await?
                 .ok_or(Error::ForeignCursor)?;
             wallet.durable().await?;
-            Ok((reader.cursor(), Some(reader), is_complete))
+            Ok((reader.cursor(), reader.is_complete(), Some(reader)))
         });
         Reply::new(async move {
-            let (cursor, reader, is_complete) = started.await?;
+            let (cursor, is_complete, reader) = started.await?;
             Ok(Export { handle, reader, has_ended: false, is_complete, cursor })
         })
     }

@@ -8,11 +8,14 @@ use thistle_wallet::{
     Asking, IdUse, OrderState, Payee, Payment, Receipt, Recipient, SendError, Wallet, WalletError,
 };
 
+use crate::calls::read_log;
 use crate::pay::check_id;
 use crate::{Error, Handle, Reply};
 
 /// The ids of [`Handle::sweep`] are this and a number, from 1.
 const SWEEP_PREFIX: &str = "sweep:";
+/// Calls that overlap would each take all above `keep`, and repeats would each find another amount.
+const TURN: &str = "sweeps";
 
 /// A payment whose amount is what the wallet can spend.
 #[derive(Clone, Debug, Deserialize)]
@@ -134,8 +137,7 @@ impl Handle {
         let (handle, patience) = (self.clone(), self.patience);
         Reply::new(async move {
             check_id(&pay.id)?;
-            // Repeats that overlap would each find another amount.
-            let _turn = handle.turns.take(format!("all:{}", pay.id)).await;
+            let _turn = handle.turns.take(TURN.to_owned()).await;
             let (asked, id) = (pay.clone(), pay.id.clone());
             let amount = handle.call(async move |wallet, client| {
                 let amount = client.timeout(patience, amount_for(&wallet, &asked, patience)).await;
@@ -152,18 +154,32 @@ impl Handle {
         })
     }
 
-    /// Pays what this copy can spend above `keep` to another wallet, if that is anything. It takes the next id of
-    /// `sweep:1`, `sweep:2` and so on, so a repeat, or several copies at once, take the wallet no lower than `keep`.
+    /// Pays another wallet what this copy can spend above `keep`, and above the rows of payouts that are not held.
+    /// It takes the next id of `sweep:1`, `sweep:2` and so on, so a repeat, or several copies at once, take no more
+    /// than one call would.
     pub fn sweep(&self, to: WalletAddress, keep: Amount) -> Reply<Option<Receipt>> {
+        self.sweep_above(to, move |wallet| {
+            Ok(Amount(keep.0.saturating_add(wallet.owed_by_payouts()?.0)))
+        })
+    }
+
+    /// The same, but it leaves only the money for waiting payments.
+    pub fn move_to(&self, to: WalletAddress) -> Reply<Option<Receipt>> {
+        self.sweep_above(to, |_| Ok(Amount::ZERO))
+    }
+
+    /// `keep` is asked once the log is read.
+    fn sweep_above(
+        &self,
+        to: WalletAddress,
+        keep: impl FnOnce(&Wallet) -> Result<Amount, WalletError> + Send + 'static,
+    ) -> Reply<Option<Receipt>> {
         let (handle, patience) = (self.clone(), self.patience);
         Reply::new(async move {
-            let _turn = handle.turns.take(SWEEP_PREFIX.to_owned()).await;
+            let _turn = handle.turns.take(TURN.to_owned()).await;
             let due = handle.call(async move |wallet, client| {
-                client
-                    .timeout(patience, crate::calls::read_log(&wallet))
-                    .await
-                    .ok_or(Error::Unavailable)??;
-                due_sweep(&wallet, to, keep)
+                client.timeout(patience, read_log(&wallet)).await.ok_or(Error::Unavailable)??;
+                due_sweep(&wallet, to, keep(&wallet)?)
             });
             let Some((pay, amount)) = due.await? else { return Ok(None) };
             pay.send(&handle, amount).await.map(Some)

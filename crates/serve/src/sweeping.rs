@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thistle_embed::{Error, Handle};
+use thistle_embed::Handle;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::output::notice;
-use thistle_wallet::{Wallet, WalletError};
+use thistle_wallet::Wallet;
 use tokio::time::sleep;
 
 /// A look costs no message.
@@ -42,26 +42,16 @@ impl Sweeping {
         loop {
             sleep(LOOK_GAP).await;
             if wallet.ask(move |it| it.balance().spendable > threshold).await.unwrap_or(false) {
-                match sweep(&wallet, to, threshold).await {
+                match wallet.sweep(to, threshold).await {
                     // Another copy was first.
                     Err(error) if error.is_conflict() => {}
                     Err(error) => {
                         notice!("A sweep has not ended as it should, and is tried again: {error}")
                     }
-                    Ok(()) => {}
+                    Ok(_) => {}
                 }
                 sleep(SWEEP_GAP).await;
             }
         }
     }
-}
-
-async fn sweep(wallet: &Handle, to: WalletAddress, threshold: Amount) -> Result<(), Error> {
-    let with_payouts = move |wallet: &Wallet| {
-        let begun = wallet.payouts()?.into_iter().filter(|it| !it.is_held);
-        Ok::<_, WalletError>(
-            begun.fold(threshold.0, |sum, it| sum.saturating_add(it.unpaid_total.0)),
-        )
-    };
-    wallet.sweep(to, Amount(wallet.ask(with_payouts).await??)).await.map(drop)
 }

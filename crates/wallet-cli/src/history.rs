@@ -66,14 +66,17 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
 
 fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String> {
     let wallet = session.wallet.clone();
-    let is_complete =
-        query.is_dated() && session.block_on(wallet.checked_balance(PATIENCE))?.complete;
+    let is_dated = query.is_dated();
+    let is_complete = is_dated && session.block_on(wallet.checked_balance(PATIENCE))?.complete;
+    // The session's executor would also start the wallet's work on the network.
+    let reader = futures_executor::block_on(Reader::new(&wallet, query, form, is_complete))?;
+    let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;
     let is_partial = wallet.balance().has_stalled_records;
     if wallet.is_restoring() {
         notice!("{RESTORING}");
     } else if is_partial {
         notice!("INCOMPLETE: {STALLED_RECORDS}.");
-    } else if query.is_dated() && !is_complete {
+    } else if is_dated && !reader.is_complete() {
         notice!("{NOT_UP_TO_DATE} Run `sync`.");
     }
     for order in wallet.orders()?.iter().filter(|order| order.is_sent) {
@@ -82,9 +85,6 @@ fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String
             order.id
         );
     }
-    // The session's executor would also start the wallet's work on the network.
-    let reader = futures_executor::block_on(Reader::new(&wallet, query, form, is_complete))?;
-    let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;
     let mut out = BufWriter::new(results());
     while let Some(part) = reader.read(&wallet)? {
         out.write_all(part.as_bytes())?;

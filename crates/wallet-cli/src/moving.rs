@@ -79,7 +79,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
 /// Pays what is spendable, and returns how much that was.
 fn sweep(session: &mut Session, args: &Args) -> Result<u64> {
     let wallet = session.handle().with_patience(args.patience.for_payment());
-    match session.block_on(wallet.sweep(args.address, Amount::ZERO))? {
+    match session.block_on(wallet.move_to(args.address))? {
         Ok(receipt) => Ok(receipt.map_or(0, |it| it.outputs[0].amount.0)),
         // Another copy has spent some meanwhile. What is left is told afterwards.
         Err(error) if error.is_conflict() || error.is_refusal() => Ok(0),

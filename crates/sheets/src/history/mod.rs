@@ -31,6 +31,7 @@ pub struct Reader {
     head: String,
     rows_written: usize,
     has_ended: bool,
+    is_complete: bool,
     orders: std::vec::IntoIter<OpenOrder>,
     payouts: HashMap<String, String>,
     contacts: HashMap<WalletAddress, String>,
@@ -52,6 +53,8 @@ impl Reader {
             false => [wallet.unnamed_orders()?, wallet.orders()?].concat(),
         };
         orders.retain(|order| !order.is_sent);
+        let may_grow = wallet.unfinished_since().is_some_and(|it| !query.is_after(it));
+        let is_complete = is_complete && !(query.to.is_some() && may_grow);
         let mut balances = Balances { is_complete, ..Balances::default() };
         // The entries are in the order in which this copy learnt of them, and not of their dates.
         let mut count = |entry: &Entry| {
@@ -82,10 +85,16 @@ impl Reader {
             end,
             rows_written: 0,
             has_ended: false,
+            is_complete,
             orders: orders.into_iter(),
             payouts: wallet.payout_names()?,
             addresses: HashMap::new(),
         }))
+    }
+
+    /// Whether the wallet was complete, and no unfinished payment is dated by the query's last day.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     /// The cursor after its last entry.

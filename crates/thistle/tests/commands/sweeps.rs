@@ -1,6 +1,10 @@
 //! Leaving a seed, and keeping a served wallet's balance down.
 
+use thistle_embed::{Handle, PayAll};
+use thistle_money::Amount;
+
 use crate::holder::Scene;
+use crate::interrupted_payouts::leave_waiting;
 use crate::support::{Process, TOKEN, wait_until};
 
 #[test]
@@ -44,4 +48,36 @@ fn two_servers_that_sweep_together_leave_the_threshold() {
     }
     let balances = ["alice", "again", "bob"].map(|it| folder.synced_balance(it));
     assert_eq!(balances, [60, 60, 40].map(|it| it * TOKEN));
+}
+
+#[test]
+fn a_sweep_leaves_the_rows_of_a_payout_that_its_copy_has_yet_to_hear_of() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    let other = folder.run("wallet --dir bob address --fresh");
+    folder.write("held.csv", &format!("address,amount\n{},5", other.trim()));
+    folder.run("wallet --dir alice payout held.csv --id april --hold");
+    folder.write("pay.csv", &format!("address,amount\n{bob},30"));
+    leave_waiting(folder, "pay.csv --id march");
+    let again = Handle::open(folder.path("again"), "").wait().unwrap();
+    let bob = bob.parse().unwrap();
+    let swept = again.sweep(bob, Amount(10 * TOKEN)).wait().unwrap().unwrap();
+    assert_eq!(swept.outputs[0].amount.0, 60 * TOKEN);
+    assert_eq!(again.move_to(bob).wait().unwrap().unwrap().outputs[0].amount.0, 40 * TOKEN);
+}
+
+#[test]
+fn calls_for_all_above_an_amount_leave_it_however_they_overlap() {
+    let Scene { folder, bob, .. } = &Scene::new();
+    let alice = &Handle::open(folder.path("alice"), "").wait().unwrap();
+    let (bob, keep) = (bob.parse().unwrap(), Amount(90 * TOKEN));
+    std::thread::scope(|scope| {
+        for id in 0..8 {
+            let pay = PayAll { keep, ..PayAll::new(id.to_string(), bob) };
+            scope.spawn(move || drop(alice.pay_all(pay).wait()));
+        }
+        alice.sweep(bob, keep).wait().unwrap();
+    });
+    assert_eq!(folder.synced_balance("bob"), 10 * TOKEN);
 }

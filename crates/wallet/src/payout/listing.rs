@@ -41,6 +41,16 @@ impl Payouts {
         all.iter().filter(|it| it.born.is_some()).map(|it| self.overview(it)).collect()
     }
 
+    pub fn owed_by_payouts(&self) -> Result<Amount> {
+        let mut owed = 0_u64;
+        for payout in self.read_items(Books::standings)? {
+            if payout.unpaid > 0 && payout.held_since.is_none() {
+                owed = owed.saturating_add(self.overview(&payout)?.unpaid_total.0);
+            }
+        }
+        Ok(Amount(owed))
+    }
+
     pub fn payout(&self, id: &str) -> Result<Option<Overview>> {
         self.find_payout(id)?
             .filter(|it| it.born.is_some())

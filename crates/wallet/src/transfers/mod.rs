@@ -89,6 +89,11 @@ impl Transfers {
         self.open.borrow().values().filter(|it| !it.is_saved()).cloned().collect()
     }
 
+    pub fn unfinished_since(&self) -> Option<u64> {
+        let payments = self.unsaved().into_iter().filter(|it| !it.built.plan.orders.is_empty());
+        payments.map(|it| it.built.plan.unix_ms).min()
+    }
+
     /// How many transactions of earlier releases are open, and wait for no stalled cell.
     pub fn moving_old_transfers(&self) -> u64 {
         let open = self.open.borrow();

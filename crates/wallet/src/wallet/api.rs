@@ -165,6 +165,9 @@ forward! {
 forward! {
     transfers:
 
+    /// The date of the oldest payment that is decided, and not known to be final. Its entries will have that date.
+    pub fn unfinished_since(&self) -> Option<u64>;
+
     /// The proof of the payment that we made to `key`, if we know which address it went to.
     pub fn prove(&self, key: &OneTimeKey) -> Result<Option<PaymentProof>, WalletError>;
 
@@ -509,6 +512,9 @@ forward! {
     /// All payouts, oldest first.
     pub fn payouts(&self) -> Result<Vec<Overview>, WalletError>;
 
+    /// The sum of the unpaid rows of the payouts that are not held.
+    pub fn owed_by_payouts(&self) -> Result<Amount, WalletError>;
+
     /// The payout with this id.
     pub fn payout(&self, id: &str) -> Result<Option<Overview>, WalletError>;
 
@@ -566,7 +572,7 @@ forward! {
     /// Moves every coin that it safely can to the wallet at `to`, if two of this one's homes are stalled. **The caller
     /// vouches that no other copy with the seed runs, or ever will.** One that does may burn coins.
     ///
-    /// Payments that were proposed to the log are finished first, and other orders are never paid. From then on this
+    /// Payments that are known to be decided are finished first, and other orders are never paid. From then on this
     /// store [can do nothing else](WalletError::Rescued). The call may be cut short and repeated at any time, and at
     /// another store if `to` is the same.
     pub async fn rescue(&self, to: WalletAddress) -> Result<RescueReport, RescueError>;

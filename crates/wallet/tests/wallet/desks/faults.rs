@@ -223,3 +223,19 @@ fn a_trip_with_a_frozen_coin_ties_up_no_other_and_pays_once_the_cell_reopens() {
     assert_eq!(submit(&mut town, &desk, &file), Ok(false));
     assert_eq!(takings(&mut town, &shop), ["a", "b", "c"]);
 }
+
+/// Or a month that has been closed would change.
+#[test]
+fn a_complete_copy_knows_the_date_that_an_unfinished_payment_will_have() {
+    let (mut town, coins, desk, shop) = scene(1, &[500, 400]);
+    let file = three_payments(&town, &coins, &shop);
+    submit_but_for_one(&mut town, &desk, &file, &coins[0]);
+    let watcher = watch_only(&mut town, COLD);
+    assert!(town.sync(&watcher).balance.complete);
+    let since = watcher.wallet.unfinished_since();
+    new_desk(&mut town, COLD);
+    town.sync(&watcher);
+    let sent = watcher.history().into_iter().filter(|it| matches!(it.kind, Kind::Sent { .. }));
+    assert_eq!((since.is_some(), sent.map(|it| it.unix_ms).min()), (true, since));
+    assert_eq!(watcher.wallet.unfinished_since(), None);
+}
