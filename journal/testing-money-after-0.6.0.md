@@ -6,6 +6,7 @@ By an independent tester (a model).
 
 | Fault | How it showed | Now |
 |---|---|---|
+| Two equal payments with `unless_twin` were both paid | A test of the shop failed once under load. The first had its receipt, and its entry was not on disk yet, so the look skipped it. That was so before the index too. | The look takes every entry. |
 | A rescue could have a coin sign twice | The words took back an intent, and died as their sweep reached one slow member. The folder knew the intent to be decided, heard 5 denials, and signed it. | Finishing an unsigned intent needs all 7 denials, as taking it back does. So a silent member withholds it. |
 | Calls for all above `keep` overlapped | Three at one server, with 900 tokens and a `keep` of 700, left 500. | They and the server's own sweep take turns. |
 | A server could sweep a payout's money | By reading: it summed the unpaid rows before it read the log. The library's `sweep` left them nothing. | It sums them afterwards, and reads no finished payout's rows. |

@@ -38,8 +38,8 @@ impl Orders {
             let Some(key) = since else { return Ok(None) };
             Ok(books.sequence_of(Direction::Out, &key)?.or(books.sequence_of(Direction::In, &key)?))
         })?;
+        // Also the entries that are not on disk yet, whose orders no longer wait.
         let sent = self.write(|books| books.sent_to(recipient, first.unwrap_or(0)))?.into_iter();
-        let sent = sent.filter(|entry| entry.sequence <= self.last_sequence());
         Ok(Twins { waiting: waiting.map(|it| it.id).collect(), sent: sent.map(name_of).collect() })
     }
 

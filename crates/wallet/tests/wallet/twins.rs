@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use thistle_store::{MemoryStore, Store, StoreError, Table, Visitor};
 use thistle_wallet::{Config, Payment, Wallet};
+use thistle_world::PATIENCE;
 
 use crate::town::{Holder, Town, recipient, seed};
 
@@ -66,4 +67,20 @@ fn a_second_look_reads_only_the_twins_and_what_is_new() {
     assert_eq!(payer.wallet.twins(&rent, None).unwrap().sent, ["first", "second"]);
     assert_eq!(payer.wallet.twins(&rent, Some(first)).unwrap().sent, ["second"]);
     assert!(rows.get() < 30, "it read {} rows", rows.get());
+}
+
+/// It stops waiting before its entry is on disk.
+#[test]
+fn a_payment_is_a_twin_at_every_moment_of_its_life() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let rent = recipient(shop.wallet.address(), 5, "rent");
+    let payment = Payment { id: Some("first".to_owned()), recipients: vec![rent.clone()] };
+    let paying = town.start(&payer, payment);
+    assert!(town.world.run_until(PATIENCE, |_| !payer.wallet.orders().unwrap().is_empty()));
+    assert!(town.world.run_until(PATIENCE, |_| {
+        let twins = payer.wallet.twins(&rent, None).unwrap();
+        assert!(!(twins.waiting.is_empty() && twins.sent.is_empty()), "it is out of sight");
+        paying.is_finished()
+    }));
 }
