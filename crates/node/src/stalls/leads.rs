@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
@@ -32,8 +33,10 @@ enum Trust {
 pub(super) struct Leads {
     /// None is empty.
     told: BTreeMap<PublicKey, Tale>,
-    /// What is left of the present check of the whole list.
+    /// What is left of the present check of the list.
     unchecked: Vec<Lead>,
+    /// The cell that stands for the whole list in that check.
+    sample: Option<Cell>,
 }
 
 impl Leads {
@@ -72,11 +75,23 @@ impl Leads {
         });
     }
 
-    /// Starts a check of the whole list, unless the last has not reached its end.
+    /// Starts a check of `leads`, unless the last has not reached its end.
     pub fn recheck(&mut self, leads: impl Iterator<Item = Lead>) {
         if self.unchecked.is_empty() {
             self.unchecked.extend(leads);
         }
+    }
+
+    /// Draws the cell that stands for the list. While any cell stays stalled, other nodes' lists keep coming, and
+    /// show which have reopened. Once none does, nothing comes, and any cell shows it.
+    pub fn draw_sample(&mut self, rng: &mut ChaCha8Rng, known: &Stalls) -> Option<Cell> {
+        self.sample = known.cells().choose(rng).copied();
+        self.sample
+    }
+
+    /// Whether that cell has come off the list. It says so once.
+    pub fn has_sample_reopened(&mut self, known: &Stalls) -> bool {
+        self.sample.take_if(|cell| !known.touches(*cell)).is_some()
     }
 
     /// Each teller is as likely to have its turn, and the check as likely as all of them.

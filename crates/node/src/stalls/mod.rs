@@ -38,7 +38,7 @@ const WARY_LOOK: Duration = Duration::from_secs(1);
 /// Every node asks the same few members, so in a large fleet a step grows with the fleet.
 const SHORTEST_STEP: Duration = Duration::from_millis(250);
 const STEP_PER_NODE: Duration = Duration::from_micros(100);
-/// A list that is not empty is told to one node, and checked with its sources, after so many steps.
+/// A list that is not empty is told to one node, and one of its cells is checked, after so many steps.
 const STEPS_PER_TELLING: u32 = 16;
 const STEPS_PER_RECHECK: u32 = 80;
 /// A changed list is told to this many random nodes at once. That leaves out 1 in 400, and more if many
@@ -169,7 +169,7 @@ impl StallList {
                 }
             }
             Message::Rumour(stalls) => {
-                let cells = stalls.difference(&self.known).collect();
+                let cells = disagreements(&self.known, &stalls).collect();
                 self.follow_up(shared, from.key, cells, Some(stalls));
             }
             Message::Hint { .. } => {}
@@ -260,8 +260,8 @@ impl StallList {
             shared.records.store_mut().save(META, KEY, &known);
         }
         if is_news {
+            self.is_untold |= disagreements(&self.known, &known).next().is_some();
             self.believe(known);
-            self.is_untold = true;
         }
         self.tell(shared);
         self.leads.weigh(&self.known, |cell| self.inquiry.awaits_word_of(shared, cell));
@@ -270,9 +270,15 @@ impl StallList {
             self.inquiry.ask_about(shared, (cell, now), &mut self.questions);
         }
         // What was only slow to start must be off the list again when a briefing ends.
-        if self.recheck_at <= now || self.briefing.is_under_way() {
+        let doubts_all =
+            self.leads.has_sample_reopened(&self.known) || self.briefing.is_under_way();
+        if self.recheck_at <= now || doubts_all {
             self.recheck_at = now + step * STEPS_PER_RECHECK;
-            let cells = self.known.cells().iter().chain(self.own.report.stalled.cells());
+            let listed = match doubts_all {
+                true => self.known.cells().to_vec(),
+                false => Vec::from_iter(self.leads.draw_sample(&mut shared.rng, &self.known)),
+            };
+            let cells = listed.iter().chain(self.own.report.stalled.cells());
             self.leads.recheck(cells.map(|cell| (*cell, now)));
         }
         for _ in 0..MAX_CELLS_PER_STEP {
@@ -355,6 +361,15 @@ impl StallList {
             send(shared, hearer, Message::Rumour(self.known.clone()));
         }
     }
+}
+
+/// The cells that `other` adds to `known` or takes off it. Each change of a group cuts the same addresses
+/// in another way, and that is no news.
+fn disagreements<'a>(known: &'a Stalls, other: &'a Stalls) -> impl Iterator<Item = Cell> + 'a {
+    other.difference(known).filter(|cell| match known.lists(cell) {
+        true => !other.touches(*cell),
+        false => !cell.without(known.cells().iter().copied()).is_empty(),
+    })
 }
 
 fn successors(shared: &Shared) -> Vec<Peer> {

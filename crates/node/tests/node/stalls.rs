@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::{Error, Stalls};
+use thistle_liar::{Plot, Tactic};
 use thistle_money::OneTimeKey;
 use thistle_overlay::{Cell, Position};
-use thistle_protocol::Message;
 use thistle_protocol::stalls::{Message as Word, Report};
+use thistle_protocol::{Message, Reply, Request, SpendState};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -233,5 +234,81 @@ fn no_working_cell_is_listed_when_the_dead_of_a_stalled_one_are_evicted() {
             assert!(all_list(&world, is_true), "a working cell is listed");
         }
         assert!(all_list(&world, |list| dead.iter().all(|it| has(list, it))));
+    }
+}
+
+/// 100 nodes that list three dead groups. Gives the lost members too.
+fn beside_three_stalls() -> (World, Vec<Id>) {
+    let mut world = Scene::new(100).world;
+    let places = [0, 1, 2].map(|third| Position(third * (u64::MAX / 3)));
+    let seats = places.map(|it| world.roster().nearest(it, 3)).concat();
+    let lost = Vec::from_iter(seats.iter().map(|seat| world.id_of(&seat.key).unwrap()));
+    lost.iter().for_each(|node| world.crash(*node));
+    world.run_for(KNOWN_WITHIN + Duration::from_secs(60));
+    let has = |stalls: &Stalls, it: &Position| stalls.cells().iter().any(|cell| cell.contains(*it));
+    assert!(all_list(&world, |stalls| places.iter().all(|it| has(stalls, it))));
+    (world, lost)
+}
+
+#[test]
+fn a_known_list_costs_a_node_one_groups_word_at_each_check() {
+    let (mut world, _) = beside_three_stalls();
+    let questions = Rc::new(Counter::new(0));
+    let counted = Rc::clone(&questions);
+    let is_outside = |node: &thistle_node::Node| node.status().stalled.is_empty();
+    let outside = world.honest_nodes().filter(|(_, node)| is_outside(node));
+    let outside = Vec::from_iter(outside.map(|(id, _)| id));
+    let most = 3 * 7 * outside.len();
+    world.filter(move |it| {
+        let is_question = matches!(it.message, Message::Stalls(Word::Ask));
+        counted.update(|count| count + usize::from(is_question && outside.contains(&it.from)));
+        Verdict::Pass
+    });
+    world.run_for(Duration::from_secs(59));
+    assert!((1..=most).contains(&questions.get()), "{} questions of {most}", questions.get());
+}
+
+#[test]
+fn nodes_that_hear_no_rumour_drop_every_cell_at_one_check() {
+    let (mut world, lost) = beside_three_stalls();
+    world.filter(|envelope| match envelope.message {
+        Message::Stalls(Word::Rumour(_)) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    lost.iter().for_each(|node| world.restart(*node));
+    world.settle();
+    world.run_for(Duration::from_secs(30));
+    assert!(all_list(&world, Stalls::is_empty));
+}
+
+#[test]
+fn a_cell_that_reopens_comes_off_every_list_while_others_stay() {
+    let (mut world, lost) = beside_three_stalls();
+    lost[..3].iter().for_each(|node| world.restart(*node));
+    world.run_for(Duration::from_secs(45));
+    let has = |stalls: &Stalls, at| stalls.cells().iter().any(|it| it.contains(Position(at)));
+    assert!(all_list(&world, |stalls| !has(stalls, 0) && has(stalls, u64::MAX / 3)));
+}
+
+/// A liar keeps the cell shut through the evictions of two others, so its new members have seen neither half.
+#[test]
+fn a_double_spend_in_a_stalled_cell_burns_at_every_member_once_it_reopens() {
+    for seed in 0..4 {
+        let plan = Plan { seed, nodes: 40, outputs: Purse::outputs(1), ..Plan::default() };
+        let mut scene = Scene::of(plan);
+        let halves = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+        let (address, group) = (halves[0].address(), scene.world.group(halves[0].address()));
+        let plot = Plot::new(seed, vec![scene.world.secret(group[0]).clone()]);
+        scene.world.corrupt(group[0], plot.clone().only(Tactic::Silent));
+        group[5..].iter().for_each(|node| scene.world.crash(*node));
+        scene.world.run_for(2 * SOON);
+        halves.iter().for_each(|half| drop(scene.write(half).unwrap_err()));
+        scene.world.run_for(12 * SOON);
+        scene.world.corrupt(group[0], plot.only(Tactic::Honest));
+        scene.world.run_for(2 * SOON);
+        for member in scene.world.group(address) {
+            let reply = scene.ask(member, Request::Check(address));
+            assert!(matches!(reply, Reply::State(SpendState::Burnt(_))), "{seed}: {reply:?}");
+        }
     }
 }
