@@ -8,14 +8,22 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, StreamExt, future::join_all, stream, stream::FuturesUnordered};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::{join, join_all},
+    stream,
+    stream::FuturesUnordered,
+};
 use thistle_client::Client;
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
 use thistle_overlay::{Cell, Position, Prefix, Roster, Seat, cells};
 use thistle_protocol::{Level, News, Refusal, Reply, Request, replication::Cursor};
 
-use crate::{listing::RETRY_PAUSE, sweep::zone};
+use crate::{
+    listing::RETRY_PAUSE,
+    sweep::{ask_for_stalls, zone},
+};
 
 /// Enough that a fifth of 40,000 can be silent, and all wait together. The client's window paces them.
 const MEMBERS_AT_ONCE: usize = 8192;
@@ -68,6 +76,11 @@ impl Census {
         part.workers.len() >= self.roster.quorum().majority()
     }
 
+    /// A cell that the nodes list as stalled has had far longer than a handover takes.
+    fn may_be_changing_hands(&self, part: &Part) -> bool {
+        !self.works(part) && !self.client.stalls().touches(part.cell)
+    }
+
     /// Puts `ask` to every member, and again to those whose cells do not work. Only the zones in
     /// which a member has been missed are looked up again, since every change of a group displaces one.
     pub async fn take(&mut self, ask: impl AsyncFn(&Roster, Seat) -> Option<Answer>) {
@@ -77,15 +90,20 @@ impl Census {
         let give_up_at = self.client.now() + HANDOVER;
         let mut is_worth_waiting = self.parts.iter().any(|part| !self.works(part));
         while is_worth_waiting && self.client.now() < give_up_at {
-            self.client.sleep(PAUSE).await;
-            self.learn(|census, part| !census.works(part)).await;
+            let probe = self.client.timeout(PAUSE, ask_for_stalls(&self.client, Position(0)));
+            join(probe, self.client.sleep(PAUSE)).await;
+            if !self.parts.iter().any(|part| self.may_be_changing_hands(part)) {
+                break;
+            }
+            self.learn(Self::may_be_changing_hands).await;
             self.divide();
-            let failing = self.parts.iter().filter(|part| !self.works(part));
+            let failing = self.parts.iter().filter(|part| self.may_be_changing_hands(part));
             let members = BTreeSet::from_iter(failing.flat_map(|part| &part.members).copied());
             self.hear(Vec::from_iter(members), &ask).await;
             is_worth_waiting = self.parts.iter().any(|part| {
                 let answered = part.members.iter().filter(|it| self.answers.contains_key(&it.key));
-                !self.works(part) && answered.count() >= self.roster.quorum().majority()
+                self.may_be_changing_hands(part)
+                    && answered.count() >= self.roster.quorum().majority()
             });
         }
     }

@@ -41,6 +41,8 @@ pub struct StalledCell {
     pub cell: String,
     /// Its members that are silent, or are not sealed there.
     pub missing: Vec<SocketAddr>,
+    /// Those of them that answer. They wait to hear other members, present or former.
+    pub waiting: Vec<SocketAddr>,
 }
 
 /// A machine that has more than `f` members of some groups.
@@ -76,16 +78,17 @@ impl Health {
                     stalled.entry(&part.members).or_insert((part.cell, [].into()));
                 *cell = cell.hull(part.cell);
                 let idle = part.members.iter().filter(|seat| !part.workers.contains(&seat.key));
-                missing.extend(idle.map(|seat| seat.address));
+                missing.extend(idle.map(|seat| (seat.address, answer(seat).is_some())));
             }
             for machine in crowding_machines(part.members.iter().map(Seat::peer), roster.quorum()) {
                 let cell = crowded.entry(machine).or_default().entry(&part.members);
                 cell.and_modify(|cell| *cell = cell.hull(part.cell)).or_insert(part.cell);
             }
         }
-        let stall = |(cell, missing): (Cell, BTreeSet<_>)| StalledCell {
+        let stall = |(cell, missing): (Cell, BTreeSet<(SocketAddr, bool)>)| StalledCell {
             cell: cell.to_string(),
-            missing: Vec::from_iter(missing),
+            missing: missing.iter().map(|(address, _)| *address).collect(),
+            waiting: missing.iter().filter(|(_, answers)| *answers).map(|it| it.0).collect(),
         };
         let crowd = |(machine, cells): (_, BTreeMap<_, _>)| CrowdedMachine {
             machine,
@@ -112,6 +115,20 @@ pub(crate) fn some_of(items: impl IntoIterator<Item: ToString>, separator: &str)
     if shown.is_empty() { "none".into() } else { shown.join(separator) }
 }
 
+impl fmt::Display for StalledCell {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cell, missing, waiting } = self;
+        let silent = Vec::from_iter(missing.iter().filter(|it| !waiting.contains(it)));
+        match silent.is_empty() {
+            true => write!(formatter, "cell {cell} lacks former members"),
+            false => write!(formatter, "cell {cell} lacks {}", some_of(silent, ", ")),
+        }?;
+        waiting.first().map_or(Ok(()), |member| {
+            write!(formatter, "; `thistle node status` at {member} says whom it waits for")
+        })
+    }
+}
+
 impl fmt::Display for Health {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const NEXT_LINE: &str = "\n         ";
@@ -120,16 +137,13 @@ impl fmt::Display for Health {
             return write!(formatter, "NOT WELL: nobody named the members of the cells {cells}.");
         }
         let levels = self.levels.iter().map(|(level, count)| format!("{count} at level {level}"));
-        let stalled = self.stalled.iter().map(|StalledCell { cell, missing }| {
-            format!("cell {cell} lacks {}", some_of(missing, ", "))
-        });
         let crowded = self.crowded.iter().map(|CrowdedMachine { machine, cells }| {
             format!("{} cells would stall without {machine}", cells.len())
         });
         writeln!(formatter, "Members  {}", self.members)?;
         writeln!(formatter, "Silent   {}", some_of(&self.silent, ", "))?;
         writeln!(formatter, "Levels   {}", some_of(levels, ", "))?;
-        writeln!(formatter, "Stalled  {}", some_of(stalled, NEXT_LINE))?;
+        writeln!(formatter, "Stalled  {}", some_of(&self.stalled, NEXT_LINE))?;
         writeln!(formatter, "Crowded  {}", some_of(crowded, NEXT_LINE))?;
         match self.stalled.len() {
             0 => write!(formatter, "Well: in every cell a majority of the members is at work."),

@@ -145,8 +145,7 @@ impl Walker {
         self.read_all(&mut doubtful).await
     }
 
-    /// Ends after [`LISTED_PATIENCE`], or later, if part of `prefix` is listed as stalled. Only a request
-    /// to a whole group brings that list, so it reads a key that nobody has.
+    /// Ends after [`LISTED_PATIENCE`], or later, if part of `prefix` is listed as stalled.
     async fn until_listed(&self, prefix: Prefix) {
         self.client.sleep(LISTED_PATIENCE).await;
         let listed = async {
@@ -155,8 +154,7 @@ impl Walker {
             }
         };
         let ask = async {
-            let name = hash("thistle/audit/probe", &(prefix.first(), self.client.now().0));
-            let _ = self.client.read(OneTimeKey(PublicKey(name.0))).await;
+            ask_for_stalls(&self.client, prefix.first()).await;
             pending::<()>().await;
         };
         select(pin!(listed), pin!(ask)).await;
@@ -277,6 +275,12 @@ impl Walker {
             result => result.map(drop),
         }
     }
+}
+
+/// Only a request to a whole group brings the list of stalled cells, so this reads a key that nobody has.
+pub(crate) async fn ask_for_stalls(client: &Client, salt: Position) {
+    let name = hash("thistle/audit/probe", &(salt, client.now().0));
+    let _ = client.read(OneTimeKey(PublicKey(name.0))).await;
 }
 
 pub(crate) async fn zone(client: &Client, position: Position) -> Result<Zone, Error> {

@@ -208,6 +208,19 @@ fn it_is_incomplete_beside_a_stalled_cell_and_catches_up_when_that_reopens() {
 }
 
 #[test]
+fn a_round_does_not_wait_for_a_listed_cell() {
+    let mut world = distant(Plan { nodes: 40, ..Plan::default() });
+    let following = Following::start(&mut world);
+    let group = world.group(world.purse(5).key().address());
+    let plot = Plot::new(1, vec![world.secret(group[0]).clone()]);
+    world.corrupt(group[0], plot.only(Tactic::Silent));
+    group[1..3].iter().for_each(|node| world.crash(*node));
+    world.run_for(3 * MINUTE);
+    let round = following.until(&mut world, |_| true);
+    assert!(round.verdict == AuditVerdict::Incomplete && round.took_ms < 6000, "{round:?}");
+}
+
+#[test]
 fn members_that_leave_one_by_one_cost_no_listing_and_lose_nothing() {
     let mut world = distant(Plan { nodes: 30, ..Plan::default() });
     let (following, mut purses, mut spends) = (Following::start(&mut world), purses(&world), 0);

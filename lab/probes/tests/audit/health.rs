@@ -80,3 +80,19 @@ fn the_machines_that_crowd_groups_are_named() {
     let found = health(&mut found(Plan { machines: 2, ..Plan::default() }));
     assert!(found.well && found.crowded.len() == 2, "{found}");
 }
+
+#[test]
+fn a_listed_cell_is_not_waited_for_and_its_new_members_are_not_blamed() {
+    let mut world = found(Plan::default());
+    let seats = world.roster().nearest(Position(0), 3);
+    let ids = Vec::from_iter(seats.iter().map(|seat| world.id_of(&seat.key).unwrap()));
+    let plot = Plot::new(1, vec![world.secret(ids[0]).clone()]);
+    world.corrupt(ids[0], plot.only(Tactic::Silent));
+    ids[1..].iter().for_each(|node| world.crash(*node));
+    world.run_for(Duration::from_secs(180));
+    let start = world.now();
+    let ill = health(&mut world);
+    assert!(world.now() - start < Duration::from_secs(6), "it took {:?}", world.now() - start);
+    assert!(!ill.well && ill.stalled.iter().all(|it| it.waiting.len() >= 6), "{ill}");
+    assert!(!ill.to_string().contains(&format!("lacks {}", ill.stalled[0].waiting[0])), "{ill}");
+}
