@@ -139,6 +139,7 @@ class Audit(TypedDict):
     sound: bool
     spends: int
     spends_known: int
+    unverified: NotRequired[list[tuple[str, bool]]]
 
 
 class HistoryError(Exception):

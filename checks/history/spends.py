@@ -109,7 +109,9 @@ def supply(history: History) -> Violations:
     if sum(from_genesis.values()) > history.supply:
         yield Violation("supply", f"{sum(from_genesis.values())} was spent from genesis")
     for audit in history.audits:
-        if not (audit["done"] and audit["sound"] and audit["spends"] >= audit["spends_known"]):
+        stalled = [is_stalled for _, is_stalled in audit.get("unverified", [])]
+        is_clean = all(stalled) if stalled else audit["sound"]
+        if not (audit["done"] and is_clean and audit["spends"] >= audit["spends_known"]):
             yield Violation("supply", f"the audit failed: {audit}")
 
 

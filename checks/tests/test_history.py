@@ -118,6 +118,16 @@ def burn_slowly(story: Story) -> None:
     story.events[-1]["until_us"] = 61_000_000
 
 
+def add_incomplete_audit(story: Story, cells: list[tuple[str, bool]]) -> None:
+    story.add("audit", done=True, sound=False, spends=2, spends_known=2, unverified=cells)
+
+
+def test_an_audit_may_leave_out_cells_that_are_beyond_the_premise() -> None:
+    story = Story()
+    add_incomplete_audit(story, [("00*", True), ("11*", True)])
+    assert story.rules() == set()
+
+
 BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("certificate", lambda s: s.pay.update(certificate=None)),
     ("certificate", lambda s: s.pay["certificate"].update(acknowledgements=s.acknowledgements()[:1] * 5)),
@@ -130,6 +140,8 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("group", lambda s: s.fault("join", 500, nearest(PAYER)[:1])),
     ("group", lambda s: s.read(PAYER, 950, "valid", tx=s.pay["tx"], group=s.group(nearest(PAYER)[1:8]))),
     ("group", omit_a_joiner_that_the_signers_know),
+    ("supply", lambda s: s.add("audit", done=True, sound=False, spends=2, spends_known=2)),
+    ("supply", lambda s: add_incomplete_audit(s, [("00*", True), ("11*", False)])),
     ("forged_seat", lambda s: s.add("roster", at_us=5, node=JOINER, position=1, stage=FOUNDING_STAGE + 1)),
     ("quorum", lambda s: s.fault("kill", 50, nearest(PAYER)[:1])),
     ("quorum", lambda s: s.fault("partition", 50, nearest(PAYER)[:2])),

@@ -88,10 +88,15 @@ impl Fleet {
 
     /// Whether [`Self::is_stalled`] holds anywhere.
     pub fn has_stalled_groups(&self) -> bool {
+        self.has_stalled_groups_in(Cell::ALL)
+    }
+
+    /// Whether it holds somewhere in `region`.
+    pub fn has_stalled_groups_in(&self, region: Cell) -> bool {
         let state = self.state();
         state.broken_rosters.iter().any(|roster| {
             let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
-            let cells = cells(&positions, roster.quorum().size(), Cell::ALL);
+            let cells = cells(&positions, roster.quorum().size(), region);
             cells.iter().any(|(cell, _)| state.is_stalled(roster, cell.first()))
         })
     }

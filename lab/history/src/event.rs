@@ -56,7 +56,16 @@ pub enum Event {
     /// After all faults were over, no quorum would answer for a saved spend.
     Unreadable { at_us: u64, key: PublicKey },
     /// The product's audit found `spends` saved spends. Clients had seen `spends_known` before it began.
-    Audit { done: bool, sound: bool, spends: u64, spends_known: u64 },
+    Audit {
+        done: bool,
+        sound: bool,
+        spends: u64,
+        spends_known: u64,
+        /// The cells that it could not read, if it found no fault. Each says whether it has a group
+        /// that stayed beyond the premise.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        unverified: Vec<(String, bool)>,
+    },
     /// The run ended.
     End { at_us: u64 },
 }

@@ -487,7 +487,13 @@ fn wrong_wallets_and_slow_fleets_are_caught() {
         until_us: seconds * SECOND,
         done,
     };
-    let audit = |done, sound, spends| Event::Audit { done, sound, spends, spends_known: 2 };
+    let audit = |done, sound, spends| Event::Audit {
+        done,
+        sound,
+        spends,
+        spends_known: 2,
+        unverified: Vec::new(),
+    };
     caught(Rule::KeyReuse, "paid again", |it| {
         it.spend_change().outputs = Some(vec![(key("bob"), 40)])
     });
@@ -513,12 +519,26 @@ fn wrong_wallets_and_slow_fleets_are_caught() {
         (Rule::Progress, "audit could not", audit(false, false, 0)),
         (Rule::Certificate, "no ticket", Event::Intruder { at_us: 0, node: key("puppet") }),
         (Rule::Supply, "unsound", audit(true, false, 2)),
+        (Rule::Supply, "the cell 11*", incomplete_audit(&[("00*", true), ("11*", false)])),
         (Rule::Durability, "1 of 2", audit(true, true, 1)),
         (Rule::Repair, "601 s", repair(601, true)),
         (Rule::Repair, "5 s", repair(5, false)),
     ] {
         caught(rule, words, |it| it.0.push(event));
     }
+}
+
+fn incomplete_audit(cells: &[(&str, bool)]) -> Event {
+    let unverified = cells.iter().map(|(name, is_stalled)| (name.to_string(), *is_stalled));
+    let unverified = unverified.collect();
+    Event::Audit { done: true, sound: false, spends: 2, spends_known: 2, unverified }
+}
+
+#[test]
+fn an_audit_may_leave_out_cells_that_are_beyond_the_premise() {
+    let mut history = History::good();
+    history.0.push(incomplete_audit(&[("00*", true), ("11*", true)]));
+    assert!(history.verdict().examples.is_empty());
 }
 
 #[test]

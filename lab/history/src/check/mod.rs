@@ -125,9 +125,18 @@ impl Checker {
             }
             Event::Unreadable { key, .. } => verdict
                 .breach(Rule::Progress, format_args!("key {key} could not be read in the end")),
-            Event::Audit { done, sound, spends, spends_known } => {
+            Event::Audit { done, sound, spends, spends_known, unverified } => {
                 require!(verdict, Progress, done, "the audit could not finish");
-                require!(verdict, Supply, !done || sound, "the audit found the currency unsound");
+                let is_faulty = done && !sound && unverified.is_empty();
+                require!(verdict, Supply, !is_faulty, "the audit found the currency unsound");
+                for (cell, is_stalled) in unverified {
+                    require!(
+                        verdict,
+                        Supply,
+                        is_stalled,
+                        "the audit could not read the cell {cell}"
+                    );
+                }
                 require!(
                     verdict,
                     Durability,

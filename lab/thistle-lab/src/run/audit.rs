@@ -14,6 +14,9 @@ use anyhow::{Context, Result};
 use thistle_audit::{Audit, AuditVerdict, Error, Round, Walker};
 use thistle_fleet::{Fleet, Side};
 use thistle_history::Event;
+use thistle_money::OneTimeKey;
+use thistle_overlay::Cell;
+use thistle_protocol::position_of;
 use thistle_store::DiskStore;
 
 use super::{Args, game::Game, join};
@@ -49,7 +52,7 @@ impl Auditor {
 
     /// Adds the result to the history. None if there was no audit, or it could not finish.
     pub fn finish(self, game: &Game) -> Result<Option<Audit>> {
-        let spends_known = game.saved.auditable() as u64;
+        let known = game.saved.auditable();
         let audit = match self {
             Self::None => return Ok(None),
             Self::Afterwards(directory) => {
@@ -69,11 +72,19 @@ impl Auditor {
         let has_verdict = audit.as_ref().is_some_and(|it| it.verdict != AuditVerdict::Incomplete);
         if has_verdict || !game.fleet.has_stalled_groups() {
             let found = audit.clone().unwrap_or_default();
+            let names = found.unverified.iter().filter(|_| found.verdict != AuditVerdict::Faulty);
+            let cells =
+                Vec::from_iter(names.map(|it| it.parse::<Cell>().expect("it names a cell")));
+            let is_read = |key: &&OneTimeKey| {
+                cells.is_empty() || !cells.iter().any(|it| it.contains(position_of(&key.address())))
+            };
+            let judge = |cell: &Cell| (cell.to_string(), game.fleet.has_stalled_groups_in(*cell));
             game.fleet.record(Event::Audit {
                 done: audit.is_some(),
                 sound: found.is_sound(),
                 spends: found.spends,
-                spends_known,
+                spends_known: known.iter().filter(is_read).count() as u64,
+                unverified: cells.iter().map(judge).collect(),
             });
         }
         Ok(audit)

@@ -49,10 +49,10 @@ impl Saved {
         self.keys.read().expect("no holder panics")
     }
 
-    /// How many of them an audit must find.
-    pub fn auditable(&self) -> usize {
+    /// Those of them that an audit must find.
+    pub fn auditable(&self) -> Vec<OneTimeKey> {
         let contested = self.contested.read().expect("no holder panics");
-        self.keys().len() - contested.len()
+        self.keys().iter().filter(|key| !contested.contains(&key.0)).copied().collect()
     }
 
     /// [`Self::keys`], and those whose spend only a recipient has seen saved, by settling it.
