@@ -21,4 +21,12 @@ check `equivocation` holds every honest node to that under loss, repeats and cra
 A liar that is out also breaks no rule, which would weaken every search. So scripts and 7 seeds in 8 set the term to zero. The eighth was at first every seed that is 3 modulo 8, which weakened a quarter of the sieges and no storm.
 It is now a block, the last 64 of each 512, with every kind of seed. CI runs the 300 seeds of 0.6.0 with no ban, and 44 of that block. With the ban in every storm, the simulator's other tests passed.
 
+**Does a ban freeze money?** No. A rehearsal on 4,000 real nodes lost a machine, and cells with 2 lost members and a liar stalled. Four zones of six never reopened, although the liars told the truth at the end.
+A ban refuses only the seat's next incarnation. The node runs on, keeps its records while no majority has sealed without it, and reports for every view that it was in.
+In virtual time, with 40 nodes, a liar that was silent, refused or answered late stalled such a cell, was banned, and reopened it within a minute of telling the truth. So nothing waits for the 6 hours.
+
+What froze those zones was the second loss, 310 s later. It took a fifth of the machines, and so one of the 5 remaining disks with a chance of 2 in 3. The lab, which no longer counted liars, found 3 destroyed members
+in the group of each of the 1,352 spends that it could not read back. In virtual time a third lost disk keeps the cell shut with or without a ban. Both tests are in `crates/node/tests/node/accusing.rs`.
+So a liar that keeps lying holds a cell at 5 disks, with no repair, and any further loss there is for good. The lab showed 0% beyond the premise meanwhile, since that figure counts only present groups.
+
 **Left.** A ban is stored only at level 2. A liar that is silent by turns is no proven one, and waits at most 10 minutes.

@@ -16,6 +16,11 @@
 In two such runs of an earlier form of the scene, which were traced, only the starved member lacked it. It was in the group at every look, and did not serve.
 With no pauses, or once they had ended, every member had the burn within 3 s in 39 of 39 runs, since a member that could not keep up was evicted. Whether the full size had this cause is not known.
 
+**Two more, on 4,000 real nodes,** came while a lost provider was being evicted. Their keys lay in one zone, which the audit could not read at that time. Writes there were unknown until one moment, 34 s and 13 s after the
+two double spends, and were then answered as burnt. The lab did not stop their clocks, since it knew only of the groups that a fault itself had broken, and not of those that evictions broke later. Whether this one was beyond the premise is not known.
+For the other 27 s and 48 s some member showed no burn, and the history does not say which. Five running nodes were evicted as silent within a minute, so it may again have been a starved one. The lab now names such members.
+A stall alone does not do it: see `a_double_spend_in_a_stalled_cell_burns_at_every_member_once_it_reopens`.
+
 **Why it is open.** The promise counts from the healing, and this scene never heals. A member cannot show what it has had no time to read, so only a quicker eviction would help, and running nodes were being evicted too readily already.
 
 **Test.** `a_starved_member_gets_a_burn_in_time_or_is_replaced`, beside the other, is expected to fail.

@@ -17,7 +17,7 @@ use thistle_fleet::{Condition, Holding, Side};
 use thistle_history::{BURN_LIMIT_US, Event, FaultKind, REPAIR_LIMIT_US};
 use thistle_money::{OneTimeKey, Source, TxId};
 use thistle_overlay::{Position, Roster, Seat};
-use thistle_protocol::{Time, position_of};
+use thistle_protocol::{Request, Time, position_of};
 
 use super::{
     cheat::{self, Half},
@@ -159,6 +159,9 @@ async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time
         client.sleep(BURN_PAUSE).await;
     };
     game.fleet.record(Event::Burn { key: key.0, from_us: from.0, until_us: client.now().0, done });
+    if !done {
+        name_laggards(game, client, key, &holders).await;
+    }
     // Members may hold the proof before they serve again, or just before another fault.
     while client.read(key).await.is_err() {
         if game.fleet.is_stalled(position_of(&key.address()))
@@ -170,6 +173,17 @@ async fn time_burn(game: &Game, client: &Client, key: OneTimeKey, mut from: Time
         }
         client.sleep(BURN_PAUSE).await;
     }
+}
+
+/// Notes how each member stands that has not shown a burn in time.
+async fn name_laggards(game: &Game, client: &Client, key: OneTimeKey, shown: &BTreeSet<PublicKey>) {
+    let group = game.fleet.roster().group(position_of(&key.address()));
+    let name = async |seat: &Seat| {
+        let reply = client.call(seat.peer(), Request::Check(key.address())).await;
+        let (node, condition) = (seat.key, game.fleet.condition(&seat.key));
+        game.note(format!("{key} was not burnt at {node}, {condition:?}, which says {reply:?}"));
+    };
+    join_all(group.members().iter().filter(|seat| !shown.contains(&seat.key)).map(name)).await;
 }
 
 async fn time_repair(game: &Game, client: &Client, change: &Change) {
