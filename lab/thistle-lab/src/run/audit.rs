@@ -68,9 +68,7 @@ impl Auditor {
             .ok();
         let seconds = (thistle_runtime::now() - game.start).as_secs_f64();
         eprintln!("{seconds:6.1} s  the audit has ended");
-        // Cells that cannot be read leave an audit without a verdict.
-        let has_verdict = audit.as_ref().is_some_and(|it| it.verdict != AuditVerdict::Incomplete);
-        if has_verdict || !game.fleet.has_stalled_groups() {
+        if audit.is_some() || !game.fleet.has_stalled_groups() {
             let found = audit.clone().unwrap_or_default();
             let names = found.unverified.iter().filter(|_| found.verdict != AuditVerdict::Faulty);
             let cells =
