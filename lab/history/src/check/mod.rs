@@ -126,23 +126,7 @@ impl Checker {
             Event::Unreadable { key, .. } => verdict
                 .breach(Rule::Progress, format_args!("key {key} could not be read in the end")),
             Event::Audit { done, sound, spends, spends_known, unverified } => {
-                require!(verdict, Progress, done, "the audit could not finish");
-                let is_faulty = done && !sound && unverified.is_empty();
-                require!(verdict, Supply, !is_faulty, "the audit found the currency unsound");
-                for (cell, is_stalled) in unverified {
-                    require!(
-                        verdict,
-                        Supply,
-                        is_stalled,
-                        "the audit could not read the cell {cell}"
-                    );
-                }
-                require!(
-                    verdict,
-                    Durability,
-                    !done || spends >= spends_known,
-                    "the audit found {spends} of {spends_known} saved spends"
-                );
+                check_audit(verdict, (done, sound), [spends, spends_known], unverified)
             }
             Event::Intruder { node, .. } => verdict
                 .breach(Rule::Certificate, format_args!("node {node} has a seat but no ticket")),
@@ -224,4 +208,21 @@ fn lasted(from_us: u64, until_us: u64, limit_us: u64, longest: &mut Option<f64>)
     let seconds = (microseconds / 1000) as f64 / 1000.0;
     *longest = Some(longest.unwrap_or_default().max(seconds));
     (seconds, microseconds <= limit_us)
+}
+
+/// An audit is sound, or else has found no fault and has missed only cells that are beyond the premise.
+fn check_audit(
+    verdict: &mut Verdict,
+    (done, sound): (bool, bool),
+    [spends, known]: [u64; 2],
+    unverified: Vec<(String, bool)>,
+) {
+    require!(verdict, Progress, done, "the audit could not finish");
+    let is_faulty = done && !sound && unverified.is_empty();
+    require!(verdict, Supply, !is_faulty, "the audit found the currency unsound");
+    for (cell, is_stalled) in unverified {
+        require!(verdict, Supply, is_stalled, "the audit could not read the cell {cell}");
+    }
+    let has_all = !done || spends >= known;
+    require!(verdict, Durability, has_all, "the audit found {spends} of {known} saved spends");
 }
