@@ -58,7 +58,17 @@ impl Client {
         known: Option<&[u8]>,
     ) -> Result<Result<Register, Outbid>, Error> {
         let promise = Promise::new(self.network().id(), owner, ballot);
-        let owner = owner.public();
+        self.claim_register_with(owner.public(), promise, known).await
+    }
+
+    /// The same with a promise that `owner` has signed.
+    pub async fn claim_register_with(
+        &self,
+        owner: PublicKey,
+        promise: Promise,
+        known: Option<&[u8]>,
+    ) -> Result<Result<Register, Outbid>, Error> {
+        let ballot = promise.ballot;
         let abridging = Abridging::new(self, known);
         let whole = |nonce| Request::Prepare { owner, promise, nonce };
         let request = |nonce| abridging.shorten(whole(nonce));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use thistle_client::{Client, Host};
-use thistle_money::{Address, Note, WalletAddress};
+use thistle_money::{Address, Amount, Note, WalletAddress};
 use thistle_program::files::{Readers, read_network, replace};
 use thistle_program::home;
 use thistle_protocol::Network;
@@ -21,7 +21,7 @@ use crate::handle::{Desk, Handle};
 use crate::secret::Secret;
 use crate::seeds::{self, Seeds};
 use crate::vault::Passphrase;
-use crate::{Error, cancels, stops};
+use crate::{Error, cancels, head_start, stops};
 
 /// The longest that a command which pays waits for the log. The next sync does what it leaves.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(60);
@@ -83,10 +83,12 @@ impl Session {
 
     /// As [`Session::open`], for a command that is sure to use the network. Lookups need no key, so they
     /// run while the keys are unlocked: that of the `payee`'s inbox, and in a small network all the rest.
+    /// So does the [first round trip](thistle_wallet::HeadStart) of a payment of `amount`, once the passphrase is given.
     pub fn open_for_network(
         directory: Directory,
         passphrase: impl FnOnce() -> Result<Passphrase> + Send,
         payee: Option<WalletAddress>,
+        amount: Option<Amount>,
     ) -> Result<Session> {
         let mut socket = Socket::open(&directory, &directory.network()?)?;
         let client = socket.host.client();
@@ -95,13 +97,25 @@ impl Session {
         }
         drop(socket.host.client().spawn(async move { client.learn_zones_to_save().await }));
         let (sender, unlocked) = oneshot::channel();
+        // It also ends if there is no passphrase to ask for.
+        let (asking, asked) = oneshot::channel::<()>();
+        let passphrase = || passphrase().inspect(|_| drop(asking));
         let unlock = || anyhow::Ok((directory.unlock(passphrase)?, directory.lock()?));
-        let unlocked = std::thread::scope(|scope| {
+        let client = socket.host.client();
+        let meanwhile = async {
+            let _ = asked.await;
+            let started =
+                amount.and_then(|it| Some(head_start::take(&directory)?.start(&client, it)));
+            (started, unlocked.await)
+        };
+        let (started, unlocked) = std::thread::scope(|scope| {
             scope.spawn(|| drop(sender.send(unlock())));
-            socket.driver.block_on(&mut socket.host, unlocked)
-        });
-        let (secret, lock) = unlocked?.expect("the scope has passed on any panic")?;
-        Self::start(socket, directory, &secret, lock, true)
+            socket.driver.block_on(&mut socket.host, meanwhile)
+        })?;
+        let (secret, lock) = unlocked.expect("the scope has passed on any panic")?;
+        let session = Self::start(socket, directory, &secret, lock, true)?;
+        started.into_iter().for_each(|it| session.wallet.take_head_start(it));
+        Ok(session)
     }
 
     /// Opens the wallet in `directory` if it is the very one that [`Session::make`] would make there.
@@ -223,11 +237,16 @@ impl Session {
             .map(drop)
     }
 
-    /// See [`Wallet::end_turn`].
+    /// See [`Wallet::end_turn`]. It leaves the next payment a head start.
     pub fn end_turn(&mut self) -> Result<()> {
         let (wallet, patience) = (self.wallet.clone(), self.directory.at_most(ARCHIVE_PATIENCE));
         let Some(ending) = wallet.end_turn() else { return Ok(()) };
-        self.block_on(self.client().timeout(patience, ending)).map(drop)
+        let has_ended = self.block_on(self.client().timeout(patience, ending))?.is_some();
+        let _ = head_start::leave(
+            &self.directory,
+            wallet.head_start().ok().flatten().filter(|_| has_ended),
+        );
+        Ok(())
     }
 }
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::{Ballot, Client, Outbid, Register};
-use thistle_crypto::{SecretKey, Signature};
+use thistle_crypto::{PublicKey, SecretKey, Signature};
 use thistle_protocol::pace::{RoundTrip, straggler_due};
-use thistle_protocol::slot::Proposal;
+use thistle_protocol::slot::{Promise, Proposal};
 
 use crate::Error;
+use crate::advance::Claim;
 use crate::format::{Head, Mark, Page, Stage};
 use crate::keys::{Keys, PLACES, Place, QUORUM};
 use crate::run::alarm;
@@ -109,8 +110,38 @@ impl Homes {
             client.claim_register(&self.signing_keys[home], bid.ballot(0), known.as_deref()).await
         };
         let answers = self.gather(client, false, ask, |_| true).await?;
-        let text = self.highest_text(&answers)?.map(|(_, text)| text).unwrap_or_default();
-        Ok((text, choosers(&answers) >= QUORUM))
+        Ok(self.promised(&answers)?)
+    }
+
+    /// The requests that [`prepare`](Self::prepare) would begin with.
+    pub fn claims(&self, client: &Client, bid: Bid) -> [Claim; QUORUM] {
+        let [first, second, _] = self.order(client);
+        [first, second].map(|home| Claim {
+            home: home as u8,
+            owner: self.places[home].owner,
+            promise: Promise::new(client.network().id(), &self.signing_keys[home], bid.ballot(0)),
+            known: self.latest().seal(&self.places[home].cipher),
+        })
+    }
+
+    pub fn has(&self, home: usize, owner: PublicKey) -> bool {
+        self.places.get(home).is_some_and(|place| place.owner == owner)
+    }
+
+    /// What `prepare` would give, from the answers to those requests and the time that each took.
+    pub fn adopt(
+        &self,
+        grants: [(usize, (Register, Duration)); QUORUM],
+    ) -> Result<(Text, bool), Error> {
+        grants.iter().for_each(|(_, (_, took))| self.time(*took));
+        let answers = Vec::from(grants.map(|(home, (register, _))| (home, register)));
+        self.prefer(&answers);
+        self.promised(&answers)
+    }
+
+    fn promised(&self, answers: &Answers<Register>) -> Result<(Text, bool), Error> {
+        let text = self.highest_text(answers)?.map(|(_, text)| text).unwrap_or_default();
+        Ok((text, choosers(answers) >= QUORUM))
     }
 
     /// Has a quorum accept `head`.

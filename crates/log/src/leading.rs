@@ -90,16 +90,23 @@ impl Run<'_> {
     }
 
     /// A quorum's promises show all that was decided before, so they also serve the `readers` who asked before the bid.
+    /// An advance left before any of them asked.
     async fn win(&self, bid: Bid, readers: &Callers<Reading>) -> Result<Term<'_>, Stop> {
-        self.save_bid(bid)?;
         let asked_at = self.folded();
-        let (text, is_chosen) = self.homes.prepare(&self.client(), bid).await?;
+        let advance = self.await_advance().await;
+        let bid =
+            advance.as_ref().map_or(bid, |(won, _)| self.turns.borrow_mut().replace(bid, *won));
+        self.save_bid(bid)?;
+        let (is_advance, (text, is_chosen)) = match advance {
+            Some((_, promised)) => (true, promised),
+            None => (false, self.homes.prepare(&self.client(), bid).await?),
+        };
         let adopted = self.homes.head_of(&text)?;
         let decided = if is_chosen { adopted.tail.end() } else { adopted.decided };
         let head = Head { decided, ..adopted.clone() };
         let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
         self.shared.outbox.borrow_mut().adopt(&open);
-        if open.entries.is_empty() {
+        if open.entries.is_empty() && !is_advance {
             readers.answer(&Ok(Reading::default()));
         }
         if head.stage == Stage::Resting {

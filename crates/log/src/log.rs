@@ -4,13 +4,15 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
 use futures_channel::oneshot;
-use thistle_client::Stalls;
 use thistle_client::sync::Notify;
+use thistle_client::{Client, Stalls};
 
 use crate::keys::QUORUM;
 use crate::outbox::{Kind, Outbox};
 use crate::run::Run;
-use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, NextKey, Owner};
+use crate::{
+    Advance, Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, NextKey, Owner, SentAdvance,
+};
 
 /// The result of [`Log::read`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,6 +54,7 @@ pub(crate) struct Shared {
     pub next: Option<NextKey>,
     pub cursor: RefCell<Cursor>,
     pub outbox: RefCell<Outbox>,
+    pub advance: Cell<Option<SentAdvance>>,
     pub reads: Callers<Reading>,
     pub confirms: Callers<()>,
     pub leads: Callers<()>,
@@ -130,6 +133,7 @@ impl Log {
             next,
             cursor: RefCell::new(cursor),
             outbox,
+            advance: Cell::new(None),
             reads,
             confirms,
             leads,
@@ -238,6 +242,17 @@ impl Log {
             // It only saves others time, so its failure is nobody's concern.
             self.wait_among(&self.0.finishes).await;
         }
+    }
+
+    /// A bid for the next run in this folder, if this one holds the turn. Sign it after [`finish`](Self::finish),
+    /// since it hides the votes for the last head.
+    pub fn sign_advance(&self, client: &Client) -> Option<Advance> {
+        self.has_turn().then(|| Advance::sign(&self.0, client))?
+    }
+
+    /// Has the next bid use the answers to this one, if it has won and the cursor is as it was at its signing.
+    pub fn take_advance(&self, advance: SentAdvance) {
+        self.0.advance.set(Some(advance));
     }
 
     /// Has the turn, if this copy holds it, show the third home what is decided when its work ends. One that ends

@@ -16,6 +16,8 @@ const STARTING_TERMS: u32 = 3;
 /// The rank that a copy on a sound link gains for each term that it waits.
 const FULL_WEIGHT: u32 = 8;
 const RANDOM_BITS: u32 = 46;
+/// An advance has fewer, so that it is nearly always below the ordinary bid that follows it.
+const ADVANCE_BITS: u32 = 36;
 const TAG_BITS: u32 = 56;
 
 /// The part of a ballot that lasts for one turn. No other bid's ballots lie between its steps.
@@ -44,6 +46,12 @@ impl Bid {
         let middle = u64::from(self.rank) << TAG_BITS | self.tag;
         let nonce = middle << 32 | u64::from(step);
         Ballot { generation: self.term, round: (middle >> 32) as u32, nonce }
+    }
+
+    /// About the lowest bid above this one, so that it takes the turn from no other copy.
+    pub fn barely_above(self, random: u64) -> Self {
+        let next = self.successor();
+        Self { tag: next.tag | random >> (u64::BITS - ADVANCE_BITS), ..next }
     }
 
     /// The next bid, but for the random bits. Quick runs must not drive the term ahead of the clocks.
@@ -127,6 +135,12 @@ impl Turns {
             self.waits_since = self.waits_since.map(|since| since + leap);
         }
         self.shown = self.shown.filter(|it| it.term >= term).or(Some(Shown { term, seen_at: now }));
+    }
+
+    /// The copy has not sent `bid`, since it had already `won` with another, which it gets back.
+    pub fn replace(&mut self, bid: Bid, won: Bid) -> Bid {
+        self.holder.iter_mut().filter(|it| it.bid == bid).for_each(|it| it.bid = won);
+        won
     }
 
     pub fn is_outbid(&self, bid: Bid) -> bool {

@@ -135,8 +135,8 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     }
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
-    let mut session =
-        Session::open_for_network(directory, given.as_ref().map(|it| it.request.address))?;
+    let (payee, amount) = given.as_ref().map(|it| (it.request.address, it.request.amount)).unzip();
+    let mut session = Session::open_to_pay(directory, payee, amount.flatten())?;
     let asked = given.map_or_else(|| to_contact(&mut session), Ok)?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;

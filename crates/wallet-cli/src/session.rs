@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use thistle_embed::local::{self, Directory};
-use thistle_money::WalletAddress;
+use thistle_money::{Amount, WalletAddress};
 use thistle_program::output::notice;
 use thistle_teller::failure::Code;
 use thistle_wallet::{OpenOrder, SyncReport};
@@ -55,7 +55,16 @@ impl Session {
         directory: Directory,
         payee: Option<WalletAddress>,
     ) -> Result<Session> {
-        let session = local::Session::open_for_network(directory, ask_passphrase, payee)?;
+        Self::open_to_pay(directory, payee, None)
+    }
+
+    /// The same for a command that may know the `amount` already.
+    pub(crate) fn open_to_pay(
+        directory: Directory,
+        payee: Option<WalletAddress>,
+        amount: Option<Amount>,
+    ) -> Result<Session> {
+        let session = local::Session::open_for_network(directory, ask_passphrase, payee, amount)?;
         session.wallet.check_unrescued()?;
         let session = Session::from(session);
         session.heed_cancels().map(|()| session)

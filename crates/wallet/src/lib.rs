@@ -34,7 +34,7 @@ mod wallet;
 mod watching;
 
 pub use context::{Clock, Config, Finality, finality};
-pub use dispatcher::{Balance, LastBalance};
+pub use dispatcher::{Balance, HeadStart, LastBalance, Started};
 pub use orders::{
     Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Seen, Twins,
 };

@@ -1,5 +1,6 @@
 //! The log, on simulated nodes.
 
+mod advances;
 mod agreement;
 mod appending;
 mod basics;

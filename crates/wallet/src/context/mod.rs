@@ -35,7 +35,7 @@ pub(crate) use finality::has_moved_on;
 pub use finality::{Finality, finality};
 pub(crate) use part::{Base, part};
 pub(crate) use reading::Interest;
-pub(crate) use settles::Unsettled;
+pub(crate) use settles::{Outcome, Unsettled};
 pub(crate) use stalls::unless;
 
 use chores::Chores;

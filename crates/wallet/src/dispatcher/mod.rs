@@ -3,6 +3,7 @@
 mod balance;
 mod choose;
 mod dust;
+mod head_start;
 mod merging;
 mod pool;
 mod probe;
@@ -24,6 +25,7 @@ use thistle_protocol::Time;
 
 pub use balance::{Balance, LastBalance};
 pub(crate) use choose::covering;
+pub use head_start::{HeadStart, Started};
 pub(crate) use merging::MAX_MERGES;
 pub(crate) use probe::CoinSurvey;
 
@@ -101,6 +103,7 @@ part! {
     pub(crate) struct Dispatcher(context, transfers: Transfers, old: Old, receiving: Receiving) {
         queue: RefCell<Queue>,
         pool: RefCell<Pool>,
+        early_probes: RefCell<head_start::EarlyProbes>,
         pace: dust::Pace,
         /// What the next intent tells other copies.
         untold: Cell<Option<Sum>>,

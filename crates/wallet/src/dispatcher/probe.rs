@@ -170,9 +170,9 @@ impl Dispatcher {
     async fn ask_after(&self, client: &Client, coin: &Coin) -> Result<bool> {
         let key = coin.input.key;
         let settle = async |lock: Lock| {
-            self.unless_stalled(|| lock.address(), self.settle(client, lock, None)).await
+            self.unless_stalled(|| lock.address(), self.probe_parent(client, lock)).await
         };
-        let own = self.unless_stalled(|| key.address(), finality(client, key));
+        let own = self.unless_stalled(|| key.address(), self.probe_own(client, key));
         let parents = join_all(coin.origin.locks(self.keys.network).into_iter().map(settle));
         let (own, parents) = join(own, parents).await;
         self.heed_stalls()?;

@@ -16,7 +16,7 @@ use thistle_signing::Unsigned;
 
 use super::Wallet;
 use crate::context::Result;
-use crate::dispatcher::{Balance, LastBalance};
+use crate::dispatcher::{Balance, HeadStart, LastBalance, Started};
 use crate::orders::{
     Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Twins,
 };
@@ -250,6 +250,12 @@ forward! {
 
 forward! {
     dispatcher:
+
+    /// What lets this folder's next payment begin before its keys are unlocked. Ask after [`Wallet::end_turn`].
+    pub fn head_start(&self) -> Result<Option<HeadStart>, WalletError>;
+
+    /// Has the next payment use those answers. They must be of this wallet's client.
+    pub fn take_head_start(&self, started: Started);
 
     /// The balance as of this copy's last look at the network, less what it has paid since.
     /// [`Wallet::checked_balance`] looks again.

@@ -19,6 +19,7 @@ mod floods;
 mod freshness;
 mod full_batches;
 mod handovers;
+mod head_starts;
 mod hints;
 mod homes;
 mod hostile;
