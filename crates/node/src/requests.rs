@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_money::Address;
 use thistle_overlay::{GroupId, Mandate};
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::slot::Slot;
+use thistle_protocol::slot::{Known, Slot};
 use thistle_protocol::stalls::Stalls;
 use thistle_protocol::{Record, Refusal, Reply, Request, Sender, ShortId, Time, position_of};
 use thistle_ticket::DrawRequest;
@@ -56,7 +56,7 @@ struct Held {
 pub(crate) struct Requests {
     backlog: Backlog,
     arrived: VecDeque<Arrival>,
-    unverified: Vec<(Arrival, Option<Abridgement>, GroupId, Inspection)>,
+    unverified: Vec<(Arrival, Option<Known>, GroupId, Inspection)>,
     held: VecDeque<Held>,
     held_bytes: usize,
     strangers: Pacer,
@@ -350,7 +350,7 @@ fn serve_sealed(
     spends: &mut Spends,
     inboxes: &mut Inboxes,
     Arrival { asker, address, request }: Arrival,
-    abridged: Option<Abridgement>,
+    abridged: Option<Known>,
     group: GroupId,
     verified: std::result::Result<Verified, Refusal>,
 ) -> Result {
@@ -361,6 +361,7 @@ fn serve_sealed(
             return Ok(());
         }
     };
+    let abridged = abridged.map(|known| Abridgement::of(shared, known, &request)).transpose()?;
     let is_read = matches!(
         request,
         Request::Read(_)

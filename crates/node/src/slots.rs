@@ -20,32 +20,31 @@ pub(crate) fn peek(shared: &Shared, owner: PublicKey) -> Result<Reply> {
 #[derive(Clone, Copy)]
 pub(crate) struct Abridgement {
     known: Known,
-    /// The ballot for which the member had voted when a `Prepare` came.
+    /// The ballot for which the member had voted until a `Prepare`.
     vote: Option<Ballot>,
+}
+
+impl Abridgement {
+    /// Nothing may come between this and the serving of `request`, or two could be told that they ended one vote.
+    pub fn of(shared: &Shared, known: Known, request: &Request) -> Result<Self> {
+        let Request::Prepare { owner, .. } = request else { return Ok(Self { known, vote: None }) };
+        let vote = shared.records.slot(&Address::of(owner))?.and_then(|slot| slot.vote());
+        Ok(Self { known, vote })
+    }
 }
 
 /// Opens an abridged request. An `Accept` gets its whole value, before its signature is checked.
 /// If this member lacks the start, what is left is a `Peek`.
-pub(crate) fn unabridge(
-    shared: &Shared,
-    request: Request,
-) -> Result<(Request, Option<Abridgement>)> {
+pub(crate) fn unabridge(shared: &Shared, request: Request) -> Result<(Request, Option<Known>)> {
     let Request::Abridged(known, mut request) = request else { return Ok((request, None)) };
-    let mut vote = None;
-    match &mut *request {
-        Request::Accept { owner, proposal, .. } => {
-            let held = shared.records.slot(&Address::of(owner))?.and_then(|slot| slot.accepted);
-            let Some(start) = held.as_ref().and_then(|held| known.within(&held.value)) else {
-                return Ok((Request::Peek(*owner), None));
-            };
-            proposal.value = [start, &proposal.value].concat();
-        }
-        Request::Prepare { owner, .. } => {
-            vote = shared.records.slot(&Address::of(owner))?.and_then(|slot| slot.vote());
-        }
-        _ => {}
+    if let Request::Accept { owner, proposal, .. } = &mut *request {
+        let held = shared.records.slot(&Address::of(owner))?.and_then(|slot| slot.accepted);
+        let Some(start) = held.as_ref().and_then(|held| known.within(&held.value)) else {
+            return Ok((Request::Peek(*owner), None));
+        };
+        proposal.value = [start, &proposal.value].concat();
     }
-    Ok((*request, Some(Abridgement { known, vote })))
+    Ok((*request, Some(known)))
 }
 
 /// Leaves the known start out of a slot that has it.

@@ -42,6 +42,27 @@ fn a_proof_brings_its_recipient_the_payment_once_and_anyone_else_nothing() {
 }
 
 #[test]
+fn a_send_leaves_a_head_start_and_a_used_or_damaged_one_stops_no_payment() {
+    let Scene { folder, bob, .. } = &Scene::new();
+    let path = folder.path("alice/head-start");
+    let send = |id: usize| folder.run(&format!("wallet --dir alice send {bob} 1 --id {id}"));
+    send(0);
+    let used = std::fs::read(&path).unwrap();
+    send(1);
+    let fresh = std::fs::read(&path).unwrap();
+    assert_ne!(fresh, used);
+    let flipped = |at: usize| [&fresh[..at], &[!fresh[at]], &fresh[at + 1..]].concat();
+    // The home, its owner, the ballot, the signature and the last coin's parent.
+    let flips = [1, 10, 40, 70, fresh.len() - 1].map(flipped);
+    let files = [&flips[..], &[used, fresh[..fresh.len() / 2].to_vec()]].concat();
+    for (id, bytes) in (2..).zip(&files) {
+        std::fs::write(&path, bytes).unwrap();
+        send(id);
+    }
+    assert_eq!(folder.json("wallet --dir bob sync")["spendable"], 9 * TOKEN);
+}
+
+#[test]
 fn a_view_key_has_the_receipt_of_every_send_that_has_ended() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;

@@ -28,13 +28,13 @@ impl Commands {
         commands
     }
 
-    /// A new process, a minute later. It `expects` to pay that much, or makes no use of the head start.
+    /// A new process, a little later. It `expects` to pay that much, or makes no use of the head start.
     fn open(&mut self, expects: Option<u64>, unlocking: Duration) {
         let Self { town, payer, left, .. } = self;
         let routes = town.world.client(payer.id).save_routes();
         payer.wallet.flush().unwrap();
         town.crash(payer);
-        town.world.run_for(Duration::from_secs(60));
+        town.world.run_for(Duration::from_secs(3));
         let clock = Clock::Simulated { unix_ms_at_open: town.world.now().as_millis() as u64 };
         *payer = town.open_with(1, payer.disk.clone(), Config { clock, ..Config::default() });
         let client = town.world.client(payer.id);
@@ -81,8 +81,8 @@ fn it_hides_lookups_too() {
     let [without, with] = [false, true].map(|has_head_start| {
         Commands::new(300, &[(1, 1_000_000)]).pay_each(&amounts, has_head_start)
     });
-    println!("{without:?} {with:?}");
-    assert!(with.iter().sum::<f64>() + 8.0 <= without.iter().sum(), "{without:?} {with:?}");
+    assert_eq!(with, [4.0; 8]);
+    assert!(without.contains(&6.0), "{without:?}");
 }
 
 #[test]
