@@ -44,7 +44,7 @@ pub const MESSAGES: Target =
     Target { name: "messages", feed: messages::feed, examples: messages::examples };
 /// The files between a desk and its signer.
 pub const PLANS: Target = Target { name: "plans", feed: plans::feed, examples: plans::examples };
-/// Spends, the inside of notes, the genesis file and saved routes.
+/// Spends, the inside of notes, the genesis file, saved routes and head starts.
 pub const RECORDS: Target =
     Target { name: "records", feed: records::feed, examples: records::examples };
 /// The rows of a node's store that came from its peers, and that chunks carry.

@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 use thistle_client::Host;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 use thistle_money::{
-    Address, BurnProof, Compact, GenesisTree, NOTE_BYTES, Note, Payee, Spend, WalletKeys,
+    Address, Amount, BurnProof, Compact, GenesisTree, NOTE_BYTES, Note, Payee, Spend, WalletKeys,
 };
 use thistle_protocol::{Machine, Message, Network, Reply, Request, Time};
+use thistle_wallet::HeadStart;
 
 use crate::Scene;
 
@@ -30,6 +31,8 @@ pub static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
         scene.world.genesis().to_bytes(),
         scene.world.client(scene.wallets[0].0).save_routes(),
     ];
+    let head_start = scene.wallets.iter().find_map(|(_, wallet)| wallet.head_start().ok()?);
+    examples.push(encode(&head_start.expect("a wallet has the turn")));
     let (mut note, mut spends, mut burn) = (None, Vec::new(), None);
     for envelope in &scene.messages {
         match &envelope.message {
@@ -79,6 +82,7 @@ pub fn feed(input: &[u8]) -> bool {
         GenesisTree::from_bytes(input, genesis).is_ok(),
         opens_as_note(input),
         loads_as_routes(input),
+        starts_as_head_start(input),
     ];
     accepted.contains(&true)
 }
@@ -106,6 +110,14 @@ fn opens_as_note(contents: &[u8]) -> bool {
     };
     let spend = SAMPLES.keys.sign(&assembled, &coin).expect("the key is ours");
     spend.verify(SAMPLES.network.genesis()).expect("the spend is valid");
+    true
+}
+
+fn starts_as_head_start(input: &[u8]) -> bool {
+    let Ok(head_start) = borsh::from_slice::<HeadStart>(input) else { return false };
+    let mut host = Host::new(&SAMPLES.network, PublicKey([0; 32]), [0; 32], Time(0));
+    let _started = head_start.start(&host.client(), Amount(input.len() as u64));
+    host.advance(Time(1));
     true
 }
 

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_client::Task;
 use thistle_liar::{Plot, Tactic};
 use thistle_log::{Appending, Error, Log, Outcome, Reading};
+use thistle_protocol::Request;
 use thistle_ticket::Admission;
 use thistle_world::{Filter, Id, Links, Plan, Purse, Verdict, World};
 
@@ -273,12 +274,50 @@ impl Storm {
             1 | 2 => drop(actor.copy.disk.replace(actor.backup.clone())),
             _ => {}
         }
+        self.restart(index);
+    }
+
+    fn restart(&mut self, index: usize) {
+        let actor = &mut self.actors[index];
         actor.copy.clock.set(*CLOCKS.choose(&mut self.random).unwrap());
         actor.copy.appends = self.is_terse && !self.runs.is_multiple_of(4);
         actor.copy.restart(&mut self.world);
         self.oracle.borrow_mut().dead_runs.insert(actor.run);
         (actor.run, actor.appendings, actor.tasks) = (self.runs, Vec::new(), Vec::new());
         self.runs += 1;
+    }
+
+    /// If a copy has the turn, all writers start again on its disk, and send its advance at about the same time.
+    fn multiply(&mut self) {
+        let Some((advance, disk)) = self.actors.iter().find_map(|Actor { copy, .. }| {
+            Some((copy.log.sign_advance(&self.world.client(copy.id))?, copy.disk.borrow().clone()))
+        }) else {
+            return;
+        };
+        let mut writers = Vec::from_iter(0..WRITERS);
+        writers.shuffle(&mut self.random);
+        for &index in &writers {
+            assert_eq!(self.actors[index].copy.end.take(), None, "a copy stopped");
+            self.actors[index].copy.disk.replace(disk.clone());
+            self.restart(index);
+        }
+        for &index in &writers {
+            let copy = &self.actors[index].copy;
+            copy.log.take_advance(advance.clone().send(&self.world.client(copy.id)));
+            self.world.run_for(millis(*[0, 0, 5, 50, 500].choose(&mut self.random).unwrap()));
+        }
+        writers.into_iter().for_each(|index| self.append(index));
+    }
+
+    fn forbid_shared_ballots(&mut self) {
+        let mut writers = BTreeMap::new();
+        judge(&mut self.world, move |sent| {
+            if let (Request::Accept { proposal, .. }, Some(_)) = (sent.request, sent.home) {
+                let writer = *writers.entry(proposal.ballot).or_insert(sent.from);
+                assert_eq!(writer, sent.from, "two leaders shared a ballot");
+            }
+            Verdict::Pass
+        });
     }
 
     /// Lets a copy's requests reach only some members. Its heads fare worst, so that many are stranded.
@@ -355,6 +394,7 @@ fn blow(
     for seed in seeds {
         println!("seed {seed}");
         let mut storm = Storm::new(seed, is_terse);
+        storm.forbid_shared_ballots();
         (0..EVENTS).for_each(|_| event(&mut storm));
         storm.aftermath();
         for (what, count) in &storm.oracle.borrow().counts {
@@ -378,6 +418,17 @@ fn copies_that_append_traceable_entries_agree_through_a_storm() {
 fn and_through_a_storm_in_which_members_lose_their_power() {
     weather(true, |storm| {
         storm.shake();
+        storm.event();
+    });
+}
+
+#[test]
+fn and_through_a_storm_in_which_copies_of_a_folder_send_one_advance() {
+    weather(true, |storm| {
+        storm.shake();
+        if storm.random.random_ratio(1, 6) {
+            storm.multiply();
+        }
         storm.event();
     });
 }
