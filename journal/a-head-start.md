@@ -34,6 +34,9 @@ And for the 290 ms in which it stretched the passphrase, it sent nothing.
 | 300 nodes, eight payments | 6 six times, and 5 twice | 4 each |
 | No passphrase | 5 | 5, with the same requests |
 
+The real program, on 20 nodes and traced on a very busy machine, exited 371, 352, 376 and 382 ms after the unlocking. In between, with the file deleted, it took 443, 461, 469 and 457.
+Both made 80 requests. The roofline is 320 ms.
+
 ## The trap
 
 Copies of a folder share the stored bid, so [it must win only once](../docs/log.md#the-advance). Members already told an abridged `Prepare` whether their vote had stood until then, and we took that as it was.
