@@ -43,6 +43,9 @@ Copies of a folder share the stored bid, so [it must win only once](../docs/log.
 But they looked at the vote when a request was admitted, and served it after a batch of signatures. Two equal bids in one batch both won, and two leaders shared a ballot.
 `nor_if_members_get_both_requests_at_once` showed that. Members now look as they serve. No release has the earlier rule, since level 2 is new.
 
+A bid that is sent and then passed over also hides the votes for the last head. After a `send` that had logged no `Ended`, a repeat with a lost store then found the intent open.
+So no bid is left after such a head.
+
 ## Costs and limits
 
 - A wrong passphrase now sends a bid and a few questions. A head start that does not fit wastes 28 requests or more.

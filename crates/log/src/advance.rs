@@ -13,6 +13,7 @@ use thistle_crypto::{PublicKey, hash};
 use thistle_protocol::pace::straggler_due;
 use thistle_protocol::slot::Promise;
 
+use crate::format::Stage;
 use crate::homes::Homes;
 use crate::keys::QUORUM;
 use crate::log::Shared;
@@ -43,9 +44,13 @@ pub struct SentAdvance([(Claim, Task<Grant>); QUORUM]);
 impl Advance {
     pub(crate) fn sign(shared: &Shared, client: &Client) -> Option<Self> {
         let (keys, bid) = (shared.keys(), shared.advance_bid()?);
-        let homes = Homes::new(&keys, None, Some(shared.cursor.borrow().guesses.text.clone()));
+        let text = shared.cursor.borrow().guesses.text.clone();
+        let head = text.head().ok().filter(|_| text != Text::default())?;
+        // It hides the head's votes, and may never be followed up. Only facts can do without them.
+        let needs_no_votes = head.stage == Stage::Resting || head.decided == head.tail.end();
+        let homes = Homes::new(&keys, None, Some(text));
         // Only the answer to an abridged request tells of a vote.
-        let is_of_use = keys.signer.is_some() && client.has_abridged();
+        let is_of_use = needs_no_votes && keys.signer.is_some() && client.has_abridged();
         is_of_use.then(|| Self(homes.claims(client, bid)))
     }
 

@@ -244,8 +244,8 @@ impl Log {
         }
     }
 
-    /// A bid for the next run in this folder, if this one holds the turn. Sign it after [`finish`](Self::finish),
-    /// since it hides the votes for the last head.
+    /// A bid for the next run in this folder, if this one holds the turn, and its last head leaves only facts uncounted.
+    /// Sign it after [`finish`](Self::finish).
     pub fn sign_advance(&self, client: &Client) -> Option<Advance> {
         self.has_turn().then(|| Advance::sign(&self.0, client))?
     }

@@ -19,6 +19,7 @@ fn small_world() -> World {
 
 /// The run ends, and the next begins.
 fn leave(world: &mut World, copy: &mut Copy) -> Advance {
+    copy.confirm(world).unwrap();
     copy.finish(world);
     let advance = copy.log.sign_advance(&world.client(copy.id)).expect("it has the turn");
     copy.restart(world);
@@ -49,6 +50,15 @@ fn each_run_that_has_sent_one_appends_in_one_round_trip() {
         advance = leave(world, &mut copy);
     }
     assert_eq!(copy.entries(), [0, 1, 2, 3, 4].map(|it| entry(it, 8)));
+}
+
+#[test]
+fn none_is_signed_that_would_hide_the_votes_for_an_intent() {
+    let world = &mut small_world();
+    let copy = Copy::appender(world);
+    copy.append_traceable(world, entry(0, 8));
+    copy.finish(world);
+    assert!(copy.log.has_turn() && copy.log.sign_advance(&world.client(copy.id)).is_none());
 }
 
 /// The twin's requests are `lag_ms` late at `late` members of each home, and the other's at the rest.
