@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::join;
-use thistle_log::{Advance, Outcome};
+use thistle_log::{Advance, Log, Outcome};
 use thistle_protocol::Request;
 use thistle_world::{Links, Plan, Verdict, World};
 
@@ -19,16 +20,22 @@ fn small_world() -> World {
 
 /// The run ends, and the next begins.
 fn leave(world: &mut World, copy: &mut Copy) -> Advance {
-    copy.confirm(world).unwrap();
     copy.finish(world);
     let advance = copy.log.sign_advance(&world.client(copy.id)).expect("it has the turn");
     copy.restart(world);
     advance
 }
 
+fn append_fact(world: &mut World, copy: &Copy, number: u64) -> Duration {
+    let append = async move |log: Log| log.append_fact(entry(number, 8))?.outcome().await;
+    let (outcome, took) = copy.timed(world, append);
+    assert_eq!(outcome, Ok(Outcome::Decided));
+    took
+}
+
 fn used(world: &mut World) -> (Copy, Advance) {
     let mut copy = Copy::appender(world);
-    copy.append(world, entry(0, 8));
+    append_fact(world, &copy, 0);
     let advance = leave(world, &mut copy);
     (copy, advance)
 }
@@ -45,7 +52,7 @@ fn each_run_that_has_sent_one_appends_in_one_round_trip() {
     for number in 1..5 {
         send(world, &copy, &advance);
         world.run_for(millis(200));
-        assert!(copy.append(world, entry(number, 8)) < millis(100));
+        assert!(append_fact(world, &copy, number) < millis(100));
         assert_eq!(bids.take(), 14);
         advance = leave(world, &mut copy);
     }
