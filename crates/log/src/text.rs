@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, sealed};
+use thistle_protocol::limits::MAX_KNOWN_BYTES;
 
 use crate::Error;
 use crate::format::{self, Head, Item, Stage};
@@ -42,7 +43,10 @@ impl Text {
         let addition = Addition { stage: *stage, decided: *decided, items };
         let mut longer = self.clone();
         longer.0.push(format::encode_to(PADDING_BYTES, &addition).into());
-        let is_lean = longer.bytes() <= whole.bytes() + MAX_WASTE_BYTES;
+        let seals = longer.0.len() * (sealed::OVERHEAD_BYTES + size_of::<Length>());
+        // A request could not leave out a longer start.
+        let is_lean = longer.bytes() <= whole.bytes() + MAX_WASTE_BYTES
+            && longer.bytes() + seals <= MAX_KNOWN_BYTES;
         if is_lean && !self.0.is_empty() { longer } else { whole }
     }
 

@@ -327,10 +327,12 @@ fn an_appended_head_outlives_all_its_first_members() {
 /// No page can be stored, so each head is as long as one can be.
 #[test]
 fn the_longest_head_can_be_abridged_and_a_copy_that_may_not_append_takes_it_over() {
-    for bytes in [8, 60, 105, 240, 4000] {
+    for bytes in [8, 60, 90, 105, 240, 4000] {
         let world = &mut world(Plan { nodes: 7, ..Plan::default() });
         let (first, second) = (Copy::appender(world), Copy::new(world));
-        first.confirm(world).unwrap();
+        // The links to these pages take room too.
+        (0..63).for_each(|number| _ = first.append(world, entry(number, 4091)));
+        world.run_for(millis(1000));
         let (pages, most) = (lose(world, |sent| sent.home.is_none()), Rc::new(Cell::new(0)));
         let seen = Rc::clone(&most);
         world.filter(move |it| {
@@ -341,11 +343,11 @@ fn the_longest_head_can_be_abridged_and_a_copy_that_may_not_append_takes_it_over
             }
             Verdict::Pass
         });
-        for number in 0..9000 / bytes as u64 {
+        for number in 0..16_000 / bytes as u64 {
             first.log.append(entry(number, bytes)).unwrap();
             world.run_for(millis(30));
         }
-        assert!((8000..MAX_KNOWN_BYTES).contains(&most.get()), "{} of {bytes}", most.get());
+        assert!((12_000..MAX_KNOWN_BYTES).contains(&most.get()), "{} of {bytes}", most.get());
         world.crash(first.id);
         world.lift(pages);
         second.append(world, entry(u64::MAX, 8));

@@ -4,6 +4,7 @@ mod advances;
 mod agreement;
 mod appending;
 mod basics;
+mod busy;
 mod costs;
 mod pages;
 mod stage;

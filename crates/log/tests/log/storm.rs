@@ -224,9 +224,40 @@ impl Storm {
         }
     }
 
+    /// Now and then one writer is busy, and its pages lag. The next event meets its long heads under way.
+    fn rush(&mut self) {
+        if self.random.random_range(0..12) > 0 {
+            return;
+        }
+        let writer = self.random.random_range(0..WRITERS);
+        let (from, lag) = (self.actors[writer].copy.id, millis(self.random.random_range(0..600)));
+        let lagging = judge(&mut self.world, move |sent| {
+            if sent.from == from && sent.home.is_none() {
+                Verdict::Delay(lag)
+            } else {
+                Verdict::Pass
+            }
+        });
+        for number in 0..self.random.random_range(20..80) {
+            self.append_up_to(writer, 1400);
+            if number % 16 == 15 {
+                self.read(writer);
+            }
+            self.world.run_for(millis(10));
+        }
+        self.world.lift(lagging);
+        if self.random.random() {
+            self.kill(writer);
+        }
+    }
+
     fn append(&mut self, index: usize) {
-        let (actor, oracle) = (&mut self.actors[index], Rc::clone(&self.oracle));
         let most = *[50, 50, 700, 700, 700, 5000, 40_000].choose(&mut self.random).unwrap();
+        self.append_up_to(index, most);
+    }
+
+    fn append_up_to(&mut self, index: usize, most: usize) {
+        let (actor, oracle) = (&mut self.actors[index], Rc::clone(&self.oracle));
         let number = oracle.borrow().appended.len() as u64;
         let entry = entry(number, self.random.random_range(0..most));
         oracle.borrow_mut().appended.insert(number, (actor.run, entry.clone()));
@@ -429,6 +460,15 @@ fn and_through_a_storm_in_which_copies_of_a_folder_send_one_advance() {
         if storm.random.random_ratio(1, 6) {
             storm.multiply();
         }
+        storm.event();
+    });
+}
+
+#[test]
+fn and_through_a_storm_in_which_leaders_are_busy() {
+    weather(true, |storm| {
+        storm.shake();
+        storm.rush();
         storm.event();
     });
 }
