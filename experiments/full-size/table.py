@@ -23,6 +23,7 @@ def row(stage: dict[str, Any]) -> list[Any]:
         *(round(waits.get(rank, 0)) for rank in ("p50", "p99", "p999")),
         *(round(within.get(rank, 0)) for rank in ("p99", "max")),
         stage.get("unfinished"),
+        (stage.get("final_ms_with_unfinished") or {}).get("p99"),
         cells.get("beyond_premise_max"),
         cells.get("stalled"),
         stage["clears_after_s"],
@@ -38,6 +39,7 @@ def main() -> None:
     report = read(sys.argv[1])
     names = (
         "Stage,Final a second,p50,p99,p99.9,p99 within the premise,Longest within it,Unfinished,"
+        "p99 with those,"
         "Cells beyond it %,Cells stalled %,Backlog clears s,Running nodes evicted,"
         "A node's core %,Median machine %,Messages,Latest thread's p99"
     ).split(",")

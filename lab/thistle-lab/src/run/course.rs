@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::Serialize;
 use thistle_fleet::{Eviction, Kinds, Percentiles, Traffic, Usage};
-use thistle_lab::trace::Payment;
+use thistle_lab::trace::{Payment, Trace};
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
@@ -12,8 +12,8 @@ use super::{
     cells::{Cells, Survey},
     game::Game,
     report::{Blow, ratio, shares},
-    score::Progress,
-    stalls::Stall,
+    score::{Progress, Score},
+    stalls::{Breaches, Stall},
     threads::{self, Thread},
     time::{Slowest, Spent, Suspects, steps},
 };
@@ -81,6 +81,8 @@ struct Stage {
     final_ms_within_premise: Option<Percentiles>,
     /// The same, for all recipients but the one that is paid most often.
     final_ms_without_top_shop: Option<Percentiles>,
+    /// What `final_ms_within_premise` is at worst: with the unfinished that touch no known breach.
+    final_ms_with_unfinished: Option<Percentiles>,
     /// Within the premise.
     longest: Vec<Wait>,
     /// From its end until the backlog within the premise had cleared.
@@ -217,6 +219,23 @@ impl Backlog {
     }
 }
 
+/// Such a payment is within the premise, whatever it has met since.
+fn was_slow_first(game: &Game, score: &Score, breaches: &Breaches, index: usize) -> bool {
+    let slow_after = game.trace.payments[index].claim_after + SLOW;
+    score.payments[index].due.is_some_and(|due| !breaches.has_any_begun_by(due + slow_after))
+}
+
+/// Where `stage` begins among the `offered` payments, of a run in which `begun` stages have begun.
+fn first_payment(trace: &Trace, offered: usize, begun: usize, stage: usize) -> usize {
+    let start = trace.stages[..begun].get(stage);
+    trace.payments[..offered].partition_point(|it| start.is_none_or(|(at, _)| it.at < *at))
+}
+
+fn roster_events(first: &Mark, last: &Mark) -> Kinds {
+    let causes = last.nodes.since(&first.nodes).sent.causes;
+    causes.into_iter().filter(|(_, count)| *count > 0).collect()
+}
+
 impl Course {
     /// The first mark is from before the trace and the last from after it. Each of the rest begins a stage.
     pub fn of(game: &Game, marks: &[Mark], series: Vec<Flow>, faults: &[Blow]) -> Self {
@@ -237,22 +256,20 @@ impl Course {
             let payments = (marks[last].tally.finished - marks[first].tally.finished) as f64;
             Price::of(&nodes, &wallets, payments)
         };
-        let roster_events = |first: usize, last: usize| {
-            let causes = marks[last].nodes.since(&marks[first].nodes).sent.causes;
-            causes.into_iter().filter(|(_, count)| *count > 0).collect()
-        };
+        let roster_events = |first: usize, last: usize| roster_events(&marks[first], &marks[last]);
         // A payment that never finishes has waited for longer than the whole run.
         let never = now() - game.start;
-        let first_payment = |stage: usize| {
-            let offered = &trace.payments[..score.payments.len()];
-            let begun = &trace.stages[..last - 1];
-            offered.partition_point(|it| begun.get(stage).is_none_or(|(at, _)| it.at < *at))
-        };
+        let first_payment = |stage| first_payment(trace, score.payments.len(), last - 1, stage);
         let breaches = game.breaches.lock().expect("no holder panics");
         let wait = |index| score.final_wait(trace, index).unwrap_or(never);
-        let is_unfinished = |it: &usize| has_frozen_cells && score.payments[*it].finished.is_none();
+        let was_slow_first = |index| was_slow_first(game, &score, &breaches, index);
+        let is_unfinished = |it: &usize| {
+            has_frozen_cells && score.payments[*it].finished.is_none() && !was_slow_first(*it)
+        };
         let is_within = |it: &usize| {
-            wait(*it) <= SLOW || !is_unfinished(it) && !breaches.touch(game, &score, *it)
+            wait(*it) <= SLOW
+                || was_slow_first(*it)
+                || !is_unfinished(it) && !breaches.touch(game, &score, *it)
         };
         let staged = Vec::from_iter((first_payment(0)..score.payments.len()).filter(is_within));
         let backlog = Backlog::of(staged.iter().filter_map(|&index| {
@@ -274,13 +291,17 @@ impl Course {
             let others = within.iter().filter(|it| !suspects.is_to_top_shop(&trace.payments[**it]));
             let final_ms_without_top_shop = Percentiles::of(others.copied().map(wait).collect());
             let within = Vec::from_iter(within.into_iter().map(wait));
-            let unfinished = payments.clone().filter(is_unfinished).count();
+            let unfinished = Vec::from_iter(payments.clone().filter(is_unfinished));
+            let doubtful = unfinished.iter().filter(|it| !breaches.touch(game, &score, **it));
+            let at_worst = within.iter().copied().chain(doubtful.map(|_| never)).collect();
+            let unfinished = unfinished.len();
             Stage {
                 slow_beyond_premise: payments.len() - within.len() - unfinished,
                 unfinished,
                 slow_elsewhere: within.iter().filter(|wait| **wait > SLOW).count(),
                 final_ms_within_premise: Percentiles::of(within),
                 final_ms_without_top_shop,
+                final_ms_with_unfinished: Percentiles::of(at_worst),
                 longest,
                 clears_after_s: ratio(backlog.clears_after(span.end).as_secs_f64(), 1.0),
                 cells: Survey::of(game).during(span),

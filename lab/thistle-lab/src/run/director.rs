@@ -30,7 +30,7 @@ const OLD_DISK_AGE: Duration = Duration::from_secs(10);
 const STALL_LIMIT: Duration = Duration::from_secs(120);
 /// The same once a lost provider has frozen cells for good, and no eviction is left that could free a payment.
 const FROZEN_LIMIT: Duration = Duration::from_secs(15);
-const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 /// How long a handover that is under way at the end may delay the last checks.
 const SETTLE_LIMIT: Duration = Duration::from_secs(30);
 const UNSETTLED_SHOWN: usize = 5;
@@ -196,7 +196,11 @@ impl<'a> Director<'a> {
             "{seconds:6.1} s  {kind:?}{place}: {count} nodes, {groups_beyond_premise} groups beyond the premise"
         );
         self.blows.push(Blow { at_s: seconds, kind, is_site, nodes: count, groups_beyond_premise });
-        game.breaches.lock().expect("no holder panics").add(game.fleet.roster(), &broken_groups);
+        game.breaches.lock().expect("no holder panics").add(
+            now(),
+            game.fleet.roster(),
+            &broken_groups,
+        );
         self.note_breaches();
         if count < wanted {
             game.note(format!(
@@ -252,7 +256,11 @@ impl<'a> Director<'a> {
         if game.trace.provider.is_some() {
             let (share, addresses) = game.fleet.cells_beyond_premise();
             Survey::of(game).beyond_premise.push((now(), share));
-            game.breaches.lock().expect("no holder panics").add(game.fleet.roster(), &addresses);
+            game.breaches.lock().expect("no holder panics").add(
+                now(),
+                game.fleet.roster(),
+                &addresses,
+            );
         }
     }
 

@@ -16,7 +16,7 @@ use thistle_money::{Address, OneTimeKey};
 use thistle_overlay::{GroupId, Position, Roster};
 use thistle_protocol::{Time, position_of};
 
-use super::{bystanders::ancestors, game::Game, score::Score};
+use super::{bystanders::ancestors, director::PROGRESS_PERIOD, game::Game, score::Score};
 
 const SPENDS_PER_GROUP: usize = 2;
 const MAX_GROUPS: usize = 128;
@@ -37,27 +37,40 @@ pub struct Stall {
     stall_s_max: f64,
 }
 
-/// The groups that faults pushed beyond the premise, with the rosters that had them.
+/// The groups that faults pushed beyond the premise, with when that was noticed and the rosters that had them.
 #[derive(Default)]
-pub struct Breaches(Vec<(Arc<Roster>, BTreeSet<GroupId>)>);
+pub struct Breaches(Vec<(Time, Arc<Roster>, BTreeSet<GroupId>)>);
 
 impl Breaches {
-    pub fn add(&mut self, roster: Arc<Roster>, addresses: &[Position]) {
+    pub fn add(&mut self, now: Time, roster: Arc<Roster>, addresses: &[Position]) {
         let mut groups = BTreeSet::from_iter(addresses.iter().map(|at| roster.group(*at).id()));
-        groups.retain(|group| self.0.iter().all(|(_, known)| !known.contains(group)));
-        self.0.extend((!groups.is_empty()).then_some((roster, groups)));
+        groups.retain(|group| self.0.iter().all(|(.., known)| !known.contains(group)));
+        self.0.extend((!groups.is_empty()).then_some((now, roster, groups)));
     }
 
-    /// Whether one of them has an inbox of that payment, an input or an input's parent.
+    /// Those that may have begun by `time`. A survey notices one up to a period later.
+    fn begun_by(
+        &self,
+        time: Time,
+    ) -> impl Iterator<Item = &(Time, Arc<Roster>, BTreeSet<GroupId>)> {
+        self.0.iter().take_while(move |(noticed, ..)| *noticed <= time + PROGRESS_PERIOD)
+    }
+
+    pub fn has_any_begun_by(&self, time: Time) -> bool {
+        self.begun_by(time).next().is_some()
+    }
+
+    /// Whether one of them has an inbox of that payment, an input or an input's parent. A breach that
+    /// began after the payment was final does not count.
     pub fn touch(&self, game: &Game, score: &Score, payment: usize) -> bool {
+        let end = score.payments[payment].finished.unwrap_or_else(thistle_runtime::now);
         let inboxes =
             game.trace.payments[payment].to.iter().map(|to| game.address(to.0).inbox_key());
         let coins = score.payments[payment].coins.iter().map(|key| key.0).collect();
         let coins = ancestors(coins, &game.saved.parents());
-        inboxes
-            .chain(coins)
-            .map(|key| position_of(&Address::of(&key)))
-            .any(|at| self.0.iter().any(|(roster, groups)| groups.contains(&roster.group(at).id())))
+        inboxes.chain(coins).map(|key| position_of(&Address::of(&key))).any(|at| {
+            self.begun_by(end).any(|(_, roster, groups)| groups.contains(&roster.group(at).id()))
+        })
     }
 }
 
@@ -93,5 +106,20 @@ pub async fn probe(game: &Game, client: &Client, at: Time, addresses: &[Position
         spends_stalled: stalls.len(),
         spends_resumed: stalls.iter().flatten().count(),
         stall_s_max: seconds(stalls.into_iter().flatten().max().unwrap_or_default()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_overlay::Quorum;
+
+    use super::*;
+
+    #[test]
+    fn a_breach_excuses_nothing_that_ended_before_it() {
+        let second = |count: u64| Time(count * 1_000_000);
+        let roster = Arc::new(Roster::new(Quorum::default(), []));
+        let breaches = Breaches(vec![(second(100), roster, BTreeSet::new())]);
+        assert_eq!([94, 95].map(|it| breaches.has_any_begun_by(second(it))), [false, true]);
     }
 }
