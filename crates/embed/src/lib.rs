@@ -45,6 +45,7 @@ mod error;
 mod export;
 mod gate;
 mod handle;
+#[cfg(unix)]
 mod head_start;
 mod inquiries;
 #[cfg(unix)]
