@@ -12,35 +12,35 @@ use thistle_world::{Links, Plan, Verdict, World};
 
 use crate::stage::{Copy, count, entry, judge, lose, millis, world};
 
-fn small_world() -> World {
+pub fn small_world() -> World {
     let mut world = world(Plan { nodes: 7, ..Plan::default() });
     world.set_links(Links { delay: millis(40), jitter: millis(0), ..Links::default() });
     world
 }
 
 /// The run ends, and the next begins.
-fn leave(world: &mut World, copy: &mut Copy) -> Advance {
+pub fn leave(world: &mut World, copy: &mut Copy) -> Advance {
     copy.finish(world);
     let advance = copy.log.sign_advance(&world.client(copy.id)).expect("it has the turn");
     copy.restart(world);
     advance
 }
 
-fn append_fact(world: &mut World, copy: &Copy, number: u64) -> Duration {
+pub fn append_fact(world: &mut World, copy: &Copy, number: u64) -> Duration {
     let append = async move |log: Log| log.append_fact(entry(number, 8))?.outcome().await;
     let (outcome, took) = copy.timed(world, append);
     assert_eq!(outcome, Ok(Outcome::Decided));
     took
 }
 
-fn used(world: &mut World) -> (Copy, Advance) {
+pub fn used(world: &mut World) -> (Copy, Advance) {
     let mut copy = Copy::appender(world);
     append_fact(world, &copy, 0);
     let advance = leave(world, &mut copy);
     (copy, advance)
 }
 
-fn send(world: &World, copy: &Copy, advance: &Advance) {
+pub fn send(world: &World, copy: &Copy, advance: &Advance) {
     copy.log.take_advance(advance.clone().send(&world.client(copy.id)));
 }
 

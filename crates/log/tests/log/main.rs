@@ -11,3 +11,4 @@ mod stage;
 mod stalls;
 mod storm;
 mod turns;
+mod twins;
