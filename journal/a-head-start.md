@@ -48,6 +48,7 @@ So no bid is left after such a head.
 
 ## Costs and limits
 
+- A reader of the folder learns two of the log's homes. [An independent test](testing-the-advance-after-0.6.0.md) has that, and the proof that no ballot is shared.
 - A wrong passphrase now sends a bid and a few questions. A head start that does not fit wastes 28 requests or more.
 - It gains nothing at level 1, with no passphrase, with over 256 coins, for a contact or `all`, or after another copy has bid.
 - Where a round trip is longer than the stretching, only that much of it is hidden.

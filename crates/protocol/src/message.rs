@@ -381,7 +381,8 @@ pub enum Reply {
         slot: Box<Slot>,
         /// The value has the start that the request named, which is left out.
         is_cut: bool,
-        /// The sender's vote for that value stood until this request, whose promise hides it. No other request is told so.
+        /// The sender's vote for that value stood when this request came. If the slot has a promise, this request
+        /// has ended that vote, and no other is told so.
         had_voted: bool,
     },
     /// Where the sender works, and a page of its changes.

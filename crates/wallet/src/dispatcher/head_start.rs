@@ -22,7 +22,7 @@ const MAX_COINS: usize = 256;
 /// Older answers about coins are asked for again.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 
-/// What one command leaves for the next. It shows no more than the store does, and holds no key.
+/// What one command leaves for the next. It holds no key. Beyond what the store shows, it names two of the log's homes.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct HeadStart {
     advance: Advance,
