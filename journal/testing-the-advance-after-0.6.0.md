@@ -26,7 +26,7 @@ So it needs the same premise as a spend. A disk that has gone back unseen is one
 | 100 flipped bits, one at a time | Each append was decided within 3 s |
 | Level 1 | None is signed |
 | 300 new seeds of the storm of copies | Passed |
-| Real processes, with a passphrase, on 9 nodes: 14 rounds of three copies and an old backup that send at once, three of them with one id. Two nodes paused in every other round | All 71 sends exited 0, and the payee had the 43 tokens that were due |
+| Real processes, with a passphrase, on 9 nodes: 14 rounds of three copies and an old backup that send at once, three of them with one id. Two nodes paused in every other round | The rounds' 70 sends all exited 0, and the payee had the 43 tokens that were due |
 
 The scripts fail if 4 votes are enough, if a promise is answered before its sync, or if promises are not copied.
 Those with a lost disk passed even so, so that case rests mostly on step 6.
