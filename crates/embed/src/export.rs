@@ -32,7 +32,11 @@ impl Handle {
         }
         let (handle, patience) = (self.clone(), self.brief_patience());
         let started = self.call(async move |wallet, _| {
-            let is_complete = wallet.recent_balance(patience).await.complete;
+            // A closing balance has no room for the date of a pass.
+            let is_complete = match query.is_dated() {
+                true => wallet.checked_balance(patience).await.complete,
+                false => wallet.recent_balance(patience).await.complete,
+            };
             let reader = Reader::new(&wallet, query, form, is_complete)
                 .await?
                 .ok_or(Error::ForeignCursor)?;

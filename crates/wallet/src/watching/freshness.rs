@@ -387,20 +387,23 @@ impl Watching {
             Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
             Scope::Receipts => search.find_receipts(Interest::Receipts).await? as u64,
             Scope::Coins => {
+                let pass = self.begin_pass();
                 let confirm = async {
                     let is_needless = self.freshness.has_confirmed.get() || self.is_watch_only();
                     if is_needless { Ok(()) } else { self.confirm_log().await }
                 };
                 let (notes, ()) = try_join(search.find_receipts(Interest::Money), confirm).await?;
-                search.check_spending().await.map(|()| notes as u64)?
+                search.check_spending().await?;
+                self.passes.by_look.set(Some(pass));
+                notes as u64
             }
             Scope::Moment => self.renew_moment().await.map(|()| 0)?,
             Scope::Keys => {
                 // It outlasts its callers, so that a later balance has its date.
-                let (pass, check) = (self.begin_pass(), self.dispatcher.check_coins(None));
+                let (pass, check) = (self.passes.by_look.get(), self.dispatcher.check_coins(None));
                 let checked = self.while_answered(deadline - self.now(), check).await;
                 checked.filter(|it| *it == Ok(0)).ok_or(WalletError::Unavailable)??;
-                self.end_pass(pass);
+                pass.into_iter().for_each(|it| self.end_pass(it));
                 self.read(|books| Ok(books.totals.unspent_coins))?
             }
         })

@@ -2,6 +2,8 @@
 //!
 //! Only a coin's own group knows whether other software has spent it. A running wallet with many coins cannot ask
 //! them all for each balance. So it keeps *passing* over them, and a balance says when the last whole pass began.
+//!
+//! A pass begins by reading the log. It would otherwise leave out change that another copy has made before its date.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -10,7 +12,8 @@ use thistle_books::WalletError;
 use thistle_money::OneTimeKey;
 
 use super::Watching;
-use crate::context::Result;
+use super::search::Search;
+use crate::context::{Interest, Result};
 
 /// Up to so many coins, each balance asks after them all.
 const FEW_COINS: u64 = 256;
@@ -28,11 +31,13 @@ pub(crate) struct Passes {
     checked_unix_ms: Cell<Option<u64>>,
     /// How often frozen coins, which no pass asks after, may have become spendable.
     reopenings: Cell<u64>,
+    /// It began with the last look for coins that has ended well.
+    pub(super) by_look: Cell<Option<Pass>>,
     /// A balance has needed one. A server does not wait for that.
     are_wanted: Cell<bool>,
 }
 
-/// The beginning of a pass, or of any other questions after all coins.
+/// The beginning of a pass, or of any other reading of the log that questions after all coins follow.
 #[derive(Clone, Copy)]
 pub(super) struct Pass {
     unix_ms: u64,
@@ -51,7 +56,7 @@ impl Watching {
     /// Every coin has had an answer.
     pub(super) fn end_pass(&self, pass: Pass) {
         if pass.reopenings == self.passes.reopenings.get() {
-            self.passes.checked_unix_ms.set(Some(pass.unix_ms));
+            self.passes.checked_unix_ms.update(|it| it.max(Some(pass.unix_ms)));
             self.signal.notify_all();
         }
     }
@@ -99,20 +104,18 @@ impl Watching {
             Some(_) => (LOT_COINS, LOT_GAP),
             None => (HURRIED_LOT_COINS, Duration::ZERO),
         };
+        self.until_answered(async || {
+            self.catch_up(Interest::Money).await?;
+            Search::new(self).check_spending().await.map(|()| 0)
+        })
+        .await?;
         let mut last: Option<(u64, OneTimeKey)> = None;
         while self.last_pass() == before && self.passes.reopenings.get() == pass.reopenings {
             let (lot, began) = (self.read(|books| books.coins_after(last, limit))?, self.now());
             let is_last = lot.len() < limit;
             last = lot.last().copied();
-            let mut backoff = client.backoff();
-            loop {
-                match self.dispatcher.check_some_coins(lot.clone()).await {
-                    Ok(0) => break,
-                    Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => {}
-                    Err(error) => return Err(error),
-                }
-                backoff.wait().await;
-            }
+            self.until_answered(async || self.dispatcher.check_some_coins(lot.clone()).await)
+                .await?;
             if is_last {
                 self.end_pass(pass);
                 break;
@@ -120,5 +123,18 @@ impl Watching {
             client.sleep_until(began + gap).await;
         }
         Ok(())
+    }
+
+    /// Repeats `ask`, which counts its questions that had no answer, until there are none.
+    async fn until_answered(&self, ask: impl AsyncFn() -> Result<u64>) -> Result<()> {
+        let mut backoff = self.client().backoff();
+        loop {
+            match ask().await {
+                Ok(0) => return Ok(()),
+                Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => {}
+                Err(error) => return Err(error),
+            }
+            backoff.wait().await;
+        }
     }
 }

@@ -50,7 +50,7 @@ impl Watching {
             this.check_unrescued()?;
             this.transfers.wake();
             let start = this.progress();
-            let mut survey = None;
+            let (pass, mut survey) = (this.begin_pass(), None);
             let mut report = this.sync_now(LogCheck::Confirm, Dust::All, Some(&mut survey)).await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if this.orders.count_cancels()? > 0 {
@@ -71,7 +71,6 @@ impl Watching {
                 };
                 report.unfinished += this.orders.count_orders();
             }
-            let pass = this.begin_pass();
             let unchecked = this.dispatcher.check_coins(survey).await;
             if unchecked != Ok(0) {
                 this.doubt();

@@ -350,7 +350,11 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 3600, 1);
-    town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
+    let [coins, later] = [(); 2].map(|()| {
+        town.ask(&shop, async |wallet| wallet.refresh().await.unwrap());
+        shop.wallet.count_coins()
+    });
+    assert_eq!(later, coins, "an idle refresh has merged");
     drop_requests(&mut town, &shop, |it| {
         let is_settle = |it: &thistle_money::Transaction| it.inputs.len() == 1;
         matches!(it, Request::Write { spend, .. } if !spend.transaction().is_some_and(is_settle))

@@ -3,6 +3,7 @@
 mod amendments;
 mod attachments;
 mod busy_copies;
+mod busy_shops;
 mod cancels;
 mod completeness;
 mod copies;

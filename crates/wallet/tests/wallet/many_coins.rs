@@ -21,11 +21,11 @@ use crate::town::{
 const SECOND: Duration = Duration::from_secs(1);
 const AT_REST: u64 = 192;
 
-fn recent(town: &mut Town, holder: &Holder) -> Balance {
+pub fn recent(town: &mut Town, holder: &Holder) -> Balance {
     town.ask(holder, async |wallet| wallet.recent_balance(2 * SECOND).await)
 }
 
-fn undated(balance: Balance) -> Balance {
+pub fn undated(balance: Balance) -> Balance {
     Balance { coins_checked_unix_ms: None, ..balance }
 }
 
@@ -130,7 +130,7 @@ fn is_page(request: &Request) -> bool {
 }
 
 /// No push reaches it, so only a look can find a payment.
-fn deafen(town: &mut Town, shop: &Holder) {
+pub fn deafen(town: &mut Town, shop: &Holder) {
     let (id, mut takes) = (shop.id, BTreeSet::new());
     town.world.filter(move |it| match &it.message {
         Message::Request { id: call, body: Request::Take { .. }, .. } if it.from == id => {

@@ -118,7 +118,9 @@ impl Market {
     pub fn await_balance(&self, served: &Served, spendable: u64) {
         let wanted = json!({ "spendable": spendable, "pending": 0, "frozen": 0, "complete": true, "has_stalled_records": false });
         self.wait_until(&format!("the balance is {wanted}"), || {
-            served.full.get("/v1/balance?check_coins=true").unwrap() == wanted
+            let mut plain = served.full.get("/v1/balance").unwrap();
+            plain.as_object_mut().unwrap().remove("coins_checked_unix_ms");
+            plain == wanted && served.full.get("/v1/balance?check_coins=true").unwrap() == wanted
         });
     }
 }

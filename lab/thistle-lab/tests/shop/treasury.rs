@@ -40,6 +40,14 @@ fn a_balance_of_many_coins_is_dated_unless_they_are_checked_now() {
         });
         assert_eq!(balance["coins_checked_unix_ms"].is_u64(), is_dated, "{balance}");
     }
+    let date = || eye.full.get("/v1/balance").unwrap()["coins_checked_unix_ms"].as_u64();
+    market.wait_until("a complete statement has had the coins asked after", || {
+        let before = date();
+        let statement = eye.full.get("/v1/history.json?from=2000-01-01").unwrap();
+        let after = (statement["complete"] == true).then(date).flatten();
+        assert!(before.zip(after).is_none_or(|(before, after)| before < after), "{statement}");
+        before.and(after).is_some()
+    });
     assert_fails(&eye.full, "/v1/balance?check_coins=soon", None, 400, "check_coins");
 }
 
