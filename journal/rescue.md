@@ -42,7 +42,7 @@ The first attempt did so after every fact. That cost each payment 7 requests and
 
 ## What is left
 
-- A false word can burn coins. So can a spend that a dead copy left with members that do not answer, if the last home lacks its intent too, or one that only liars have.
+- A false word can burn coins. So can a spend that a dead copy left with members that [do not answer](bugs/rescue-burns-a-spend-of-a-silent-member.md), if the last home lacks its intent too, or one that only liars have.
 - From the words, income is lost if its note was cleared while the last home was out of reach. So is the change of a payment whose first coin was such income, and a payment to an address that only they know.
 - If all slots of a page are frozen too, a folder that needs the page cannot begin.
 - Coins that a release before 0.5.0 may have bound, and that the folder has not checked, are withheld.

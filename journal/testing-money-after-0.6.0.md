@@ -28,7 +28,7 @@ CI runs the 300 seeds of 0.6.0 with no ban, so its sieges are as hard as they we
 
 ## Left
 
-- A rescue sweeps a coin with no known intent on 5 denials. The manual now says that a slow member is enough for the burn that it blamed on liars.
+- A rescue sweeps a coin with no known intent on 5 denials. A slow member was enough for a burn. That was [narrowed later](bugs/rescue-burns-a-spend-of-a-silent-member.md).
 - A cancelled payout exits 1 even if rows are `unknown`, since a repeat would reopen it.
 - `history` and `prove` say "no such path" while a server of 0.6.0 holds the folder.
 - Not tried: statements of real folders from before 0.6.0, the page, and new scripts for crowds or for a watch-only server's wait. Those two were only read.

@@ -65,9 +65,11 @@ impl<'a> Survey<'a> {
     }
 
     /// One store may finish an unsigned intent, and another sweep its coins. So before either, every member must
-    /// deny a spend, and not just a majority. False if there were no coins to ask about.
+    /// deny a spend, and not just a majority. A coin with no intent waits for them too, but only until the read times
+    /// out, or one silent liar could withhold a whole wallet. False if there were no coins to ask about.
     async fn ask_every_member(&mut self) -> Result<bool> {
-        let (rescue, mut coins) = (self.rescue, BTreeMap::new());
+        let rescue = self.rescue;
+        let mut coins = BTreeMap::from_iter(rescue.coins()?.into_iter().map(|it| (it.key, it)));
         for transfer in rescue.transfers.unsaved() {
             if self.is_unsigned(&transfer) && !self.is_sweep(&transfer)? {
                 coins.extend(transfer.built.plan.inputs.iter().map(|it| (it.key, *it)));

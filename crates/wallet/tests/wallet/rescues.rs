@@ -1,5 +1,8 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use thistle_money::{Address, Amount, OneTimeKey, Source};
 use thistle_protocol::{Message, Request};
 use thistle_wallet::{Payment, Receipt, RescueError, RescueReport, SendError, WalletError};
@@ -187,12 +190,21 @@ fn a_rescue_is_refused_while_it_is_needless_or_leads_nowhere() {
 
 #[test]
 fn a_rescue_that_is_killed_at_any_moment_is_finished_by_its_folder_or_from_the_words() {
-    for step in seeds("RESCUE_STEPS", 0..12) {
+    // Steps count from its start, and from its first spend, since it waits for dead members in between.
+    let both = |step| [(step, false), (step, true)];
+    for (step, is_from_spend) in seeds("RESCUE_STEPS", 0..12).flat_map(both) {
         let mut scene = Scene::new();
         scene.freeze();
         let (owner, to) = (scene.reopened(), scene.heir.wallet.address());
+        let (id, has_signed) = (owner.id, Rc::new(Cell::new(false)));
+        let seen = Rc::clone(&has_signed);
+        scene.town.world.filter(move |it| {
+            if it.from == id && matches!(request(it), Some(Request::Write { .. })) {
+                seen.set(true);
+            }
+            Verdict::Pass
+        });
         // Only a few members get each spend, and which depends on the step.
-        let id = owner.id;
         let nodes = scene.town.world.nodes();
         let deaf = Vec::from_iter(nodes.into_iter().step_by(1 + step as usize % 3));
         scene.town.world.filter(move |it| match request(it) {
@@ -204,8 +216,12 @@ fn a_rescue_that_is_killed_at_any_moment_is_finished_by_its_folder_or_from_the_w
             _ => Verdict::Pass,
         });
         let wallet = owner.wallet.clone();
-        let _killed = scene.town.world.spawn(id, async move { wallet.rescue(to).await });
-        scene.town.world.run_for(ROUND_TRIP * (2 + step as u32));
+        let killed = scene.town.world.spawn(id, async move { wallet.rescue(to).await });
+        while is_from_spend && !has_signed.get() {
+            assert!(!killed.is_finished());
+            scene.town.world.run_for(ROUND_TRIP / 2);
+        }
+        scene.town.world.run_for(ROUND_TRIP * (step as u32 + if is_from_spend { 0 } else { 2 }));
         scene.town.crash(&owner);
         let mut copies =
             [scene.town.open(scene.owner.name, owner.disk), scene.town.seed_only(scene.owner.name)];
@@ -733,4 +749,62 @@ fn a_decided_intent_is_not_signed_beside_a_sweep_that_one_member_has() {
         expect_all(&scene.rescue(&words), 7000);
         assert_eq!(scene.banked(), 0);
     }
+}
+
+/// The owner dies when its spend has reached one member, and the last home lacks the intent. That member's answers
+/// to the words meet this `fate`, and it tells its group of the spend only after the rescue.
+fn rescue_beside_an_unknown_spend(fate: fn() -> Verdict) {
+    let mut scene = Scene::new();
+    let (id, coin) = (scene.owner.id, coin_of(&scene, 2000).address());
+    let slow = scene.town.world.group(coin)[0];
+    silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
+    let held = scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { .. }) if it.from == id && it.to == slow => Verdict::Hold,
+        Some(Request::Write { .. }) if it.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    ask_and_give_up(&mut scene.town, &scene.owner, named("unknown", &scene.bank, 1500));
+    scene.town.world.run_for(5 * SECOND);
+    scene.town.crash(&scene.owner);
+    scene.freeze();
+    let words = survivor(&mut scene, true);
+    let id = words.id;
+    let apart = scene.town.world.filter(move |it| match it.message {
+        Message::Replication(_) if it.from == slow => Verdict::Drop,
+        _ if it.from == slow && it.to == id => fate(),
+        _ => Verdict::Pass,
+    });
+    scene.town.world.lift(held);
+    let report = scene.rescue(&words);
+    assert_eq!((report.moved.0, report.withheld.0), (5000, 2000), "{report:?}");
+    scene.town.world.lift(apart);
+    let folder = survivor(&mut scene, false);
+    expect_all(&scene.rescue(&folder), 7000 - 1500);
+    assert_eq!(scene.banked(), 1500);
+}
+
+#[test]
+fn a_coin_with_no_known_intent_is_not_swept_beside_a_spend_that_one_slow_member_has() {
+    rescue_beside_an_unknown_spend(|| Verdict::Delay(5 * SECOND));
+}
+
+#[test]
+#[should_panic(expected = "signed twice")] // Known bug: rescue-burns-a-spend-of-a-silent-member
+fn nor_beside_one_that_a_silent_member_has() {
+    rescue_beside_an_unknown_spend(|| Verdict::Drop);
+}
+
+/// The words get the same answers as in the test above.
+#[test]
+fn a_silent_member_withholds_no_coin_without_an_intent() {
+    let mut scene = Scene::new();
+    let silent = scene.town.world.group(coin_of(&scene, 2000).address())[0];
+    scene.freeze();
+    let words = survivor(&mut scene, true);
+    let id = words.id;
+    scene.town.world.filter(move |it| match it.from == silent && it.to == id {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    assert_eq!(scene.rescue(&words).moved, Amount(7000));
 }
