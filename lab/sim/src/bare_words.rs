@@ -111,9 +111,14 @@ impl Trial {
 
 #[cfg(test)]
 mod tests {
+    use thistle_overlay::{Quorum, Stage};
     use thistle_world::{Plan, World};
 
     use super::*;
+    use crate::oracle::Sight;
+    use crate::shape::Shape;
+
+    const A_WHILE: Duration = Duration::from_secs(30);
 
     /// The arguments name places among 8 nodes, of which the first 7 were the group.
     fn suspects(lost: &[usize], speakers: &[usize], silent: &[usize]) -> usize {
@@ -134,5 +139,41 @@ mod tests {
     fn losses_hide_nothing_without_a_members_word() {
         assert_eq!(suspects(&[1, 2], &[], &[0]), 0);
         assert_eq!(suspects(&[1, 2], &[7], &[0]), 0);
+    }
+
+    /// With `f = 1`, one member has given its word for a mark, and the others have ruled it out. It counts as hidden.
+    fn with_a_hidden_word() -> (Trial, Settle, Vec<Id>) {
+        let quorum = Quorum::new(1).unwrap();
+        let shape = Shape { quorum, founders: 6, owners: 0, duels: 1, ..Shape::draw(1) };
+        let mut trial = Trial::new(1, shape, false);
+        trial.world.run_for(A_WHILE);
+        let spend = trial.scripted_purse().pay(1).0;
+        let marked @ (address, tx) = (spend.address(), spend.signed().unwrap().tx);
+        let group = trial.world.group(address);
+        assert!(trial.mark_alone(group[0], &spend).is_ok());
+        assert!(trial.is_word_held(address, tx, group[0]));
+        trial.bare_words.hidden.insert(marked);
+        (trial, marked, group)
+    }
+
+    #[test]
+    fn a_hidden_word_is_no_excuse_once_the_members_have_ruled() {
+        let (trial, marked, _) = with_a_hidden_word();
+        assert!(!trial.has_undecidable_word(marked));
+    }
+
+    #[test]
+    fn it_is_one_while_they_abstain_and_until_the_mark_must_spread() {
+        let (mut trial, marked, group) = with_a_hidden_word();
+        trial.world.wipe(group[1]);
+        trial.world.run_for(A_WHILE);
+        assert!(trial.has_undecidable_word(marked));
+
+        let Trial { world, premise, mounts, oracle, .. } = &mut trial;
+        let seats = Vec::from_iter(group.iter().map(|id| (*id, Stage::FOUNDER)));
+        for marker in [group[0], group[2]] {
+            oracle.marks.hear(Sight { world, premise, mounts }, marker, marked, &seats);
+        }
+        assert!(!trial.has_undecidable_word(marked));
     }
 }
