@@ -734,6 +734,7 @@ fn a_decided_intent_is_not_signed_beside_a_sweep_that_one_member_has() {
         });
         let _killed = scene.town.world.spawn(id, async move { wallet.rescue(to).await });
         scene.town.world.run_for(60 * SECOND);
+        assert!(words.history().iter().any(|it| it.memo == "rescue"), "it has not swept yet");
         scene.town.crash(&words);
         let folder = survivor(&mut scene, false);
         let id = folder.id;
