@@ -55,10 +55,11 @@ struct Failure {
 }
 
 /// The packages of the simulator, and of the tests that catch mutants.
-const PACKAGES: [&str; 6] = [
+const PACKAGES: [&str; 7] = [
     "thistle-sim",
     "thistle-books",
     "thistle-log",
+    "thistle-membership",
     "thistle-payout-rules",
     "thistle-signing",
     "thistle-wallet",
