@@ -13,6 +13,8 @@ from user.wires import Wires
 
 # No passphrase, so that a kill lands in the payment and not in the key stretching before it.
 ENVIRONMENT = os.environ | {"THISTLE_PASSPHRASE": ""}
+MAY_YET_PAY = 3
+PAYING = frozenset({"send", "payout", "cancel"})
 PATIENCE_S = 180
 KILLED = -9
 """The code of a command that was killed, and of a request that got no answer."""
@@ -142,6 +144,8 @@ class Program:
         answer: object,
         error: str,
     ) -> Entry:
+        # The rules take either for a failure, and judge its words. Any other command's 3 is undocumented.
+        code = 1 if code == MAY_YET_PAY and not PAYING.isdisjoint(arguments) else code
         entry = self._entry(kind, about, start_s)
         entry.update({"arguments": arguments, "code": code, "answer": answer, "error": error})
         return self._keep(entry)
