@@ -129,7 +129,7 @@ impl Dispatcher {
         }
         let gap = SECOND * GAIN as u32 / pace as u32;
         let unused = self.since(self.pace.used_until.get()).min(gap + SECOND);
-        let due = (unused.as_micros() / gap.as_micros()) as usize;
+        let due = whole_gaps(unused, gap);
         let begun = self.begin_merges(due.min(MAX_MERGES.saturating_sub(running)))?;
         if begun > 0 {
             let left = unused - gap * begun as u32;
@@ -147,5 +147,24 @@ impl Dispatcher {
         let rate = new * 1000 / took.as_millis() as u64;
         self.pace.counted.set((self.now(), self.entries_made(), rate));
         rate
+    }
+}
+
+/// How many fit. A gap need be no whole number of microseconds.
+fn whole_gaps(time: Duration, gap: Duration) -> usize {
+    (time.as_nanos() / gap.as_nanos()) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gaps_that_are_due_never_outlast_their_time() {
+        for pace in 1..=MAX_COINS_PER_SECOND {
+            let gap = SECOND * GAIN as u32 / pace as u32;
+            let time = Duration::from_micros(gap.as_micros() as u64 * 2);
+            assert!(gap * whole_gaps(time, gap) as u32 <= time, "{pace} a second");
+        }
     }
 }
