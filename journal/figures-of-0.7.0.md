@@ -1,12 +1,51 @@
 # The figures of 0.7.0
 
-Every run behind [the manual's page](../docs/performance.md), which has the method. Each cell has seeds 7301, 7302 and 7303 in order, and no run was dropped.
+Every run behind [the manual's page](../docs/performance.md), which has the method. No run was dropped. Each of the three series had its own VM.
+
+## `b0e47052` against 0.6.0
+
+"0.6.0" is `44188cfa`, which the first series describes. The host had no AVX-512, and the VM waited for it for 2 to 11 s a run. `half` and `shop` were not run again.
+The right-hand columns are a series of their own, which checked [the commit's new pacing](a-full-disk.md). It also has all other changes between those two builds.
+
+| `peak` | 0.6.0; seeds 7421 / 7422 / 7423 | `b0e47052`; the same | `6bf4529a`; seeds 7411 / 7412 / 7413 | `834db0f1`; the same |
+|---|---|---|---|---|
+| Final, ms: p50 | 406 / 402 / 385 | 328 / 328 / 327 | 427 / 402 / 386 | 319 / 333 / 323 |
+| p99 | 2680 / 2724 / 2348 | 533 / 547 / 534 | 685 / 646 / 621 | 589 / **695** / 569 |
+| p99.9 | 3278 / 3654 / 2885 | 708 / 668 / 670 | 954 / 906 / 923 | 801 / 835 / 714 |
+| Slowest | 9276 / 6564 / 4009 | 1113 / 1251 / 1279 | 1623 / 1975 / 1778 | 1579 / 1297 / 1300 |
+| Messages | 257 / 253 / 250 | 173 / 173 / 172 | 160 / 160 / 159 | 175 / 173 / 172 |
+| KB | 229 / 225 / 225 | 175 / 175 / 177 | 161 / 160 / 159 | 176 / 177 / 176 |
+| fsyncs | 8.9 / 9.1 / 9.1 | 7.5 / 7.3 / 7.4 | 6.6 / 6.9 / 7.6 | 8.5 / 7.0 / 7.8 |
+| Node CPU, ms | 18.0 / 17.7 / 17.3 | 14.7 / 14.5 / 14.4 | 14.9 / 14.8 / 14.7 | 15.0 / 14.8 / 14.6 |
+| Wallet CPU, ms | 5.5 / 5.5 / 5.6 | 6.3 / 6.3 / 6.2 | 5.1 / 5.2 / 5.0 | 6.1 / 6.5 / 6.2 |
+| Slowest burn, s | 9.8 / 7.0 / 6.2 | 8.5 / 8.8 / 9.0 | 14.9 / 15.3 / 14.0 | 8.1 / 8.6 / 9.8 |
+| Slowest repair, s | 14.3 / 21.6 / 25.9 | 14.5 / 27.7 / 27.5 | 33.8 / 32.6 / 34.2 | 27.0 / 14.4 / 29.3 |
+| A node's time in commits, % | | 17 / 17 / 17 | 77 / 71 / 76 | 18 / 17 / 17 |
+
+From `6bf4529a` to `834db0f1` the median fell by 60 to 110 ms, but the p99's ranges overlap. **Messages rose by 8%, bytes by 10%, and the wallets' CPU by over a fifth.**
+
+| Once, with seed 7422 | p50; p99; slowest, ms | Messages | KB | fsyncs | Node; wallet CPU, ms |
+|---|---|---|---|---|---|
+| `calm`, 0.6.0 | 252; 353; 456 | 293 | 130 | 59.0 | 48.3; 8.2 |
+| `calm`, `b0e47052` | 250; 325; 422 | 201 | 87 | 41.5 | 32.2; 6.4 |
+| `phones`, 0.6.0 | 338; 394; 442 | 968 | 570 | 176.6 | 142.5; 28.4 |
+| `phones`, `b0e47052` | 335; 347; 353 | 518 | 257 | 116.6 | 85.8; 21.2 |
+
+`real` ran once, with seed 7423, and so did `served:6000:20`. The manual has their figures. The latter's p99 rose in every tenth, from 2.6 s to 11.3, and no invoice was `unknown`.
+
+**The shop's long run failed.** It was `thistle-lab shop --rate 3000 --seconds 600 --payers 6 --nodes 40 --rtt-ms 80`, since ten minutes' sales at 6,000 would take over 15 minutes.
+We stopped it after 720 s, so it gave no report and checked no final balance. It had printed 38,725 lines of errors, and we kept only the start of the first.
+That was a payer's 504, `outcome_unknown`: "it is paid, and waiting for its recipient's inbox". The disk had 43 GB left, and the cores were about a third busy on average. We did not trace it, and do not know when it began.
+
+## The first series: `e17d0876` against 0.6.0
+
+The rest of this page is of that series. Each cell has seeds 7301, 7302 and 7303 in order.
 
 - "0.6.0" is `42397439` with two changes to the lab alone: the load [`phones`](an-honest-lab.md), and a phone's clock that goes on while it is closed. Both sides' phones have that clock.
 - A proven liar is now [banned](bans.md), so late in a run `peak` has fewer active liars than on 0.6.0. That part of the gain was not timed alone.
 - `calm` and `phones` ran side by side. The last sync of wallets and the reading back of spends were each cut off after 5 s, so not every balance was checked.
 - The VM's processors waited for the host's for 279 / 35 / 11 s in the runs of 0.6.0, and 120 / 131 / 207 s in the others.
-- Each run had 265 s, and `real` came last. **It finished only once,** for 0.7.0 with seed 7301. Its figures are in the manual.
+- Each run had 265 s, and `real` came last. **It finished only once,** for 0.7.0 with seed 7301. The API took 253 to 255 ms, and 334 between old seeds. `send` took 350, and 425 until it exited. `sync` took 341.
 
 | Load | Figure | 0.6.0 | `e17d0876` |
 |---|---|---|---|
@@ -61,7 +100,7 @@ Every run behind [the manual's page](../docs/performance.md), which has the meth
 **Three things got worse:** peak's slowest burn, its slowest repair, and the fsyncs of `half`. None was traced. Peak's median did not improve.
 In `half`, 0.6.0's p99 is far above the 534 ms from which the goal was set. That was not traced either.
 
-## Peak's p99 for each 5 s
+### Peak's p99 for each 5 s
 
 | Build | Seed | ms |
 |---|---|---|
@@ -72,7 +111,7 @@ In `half`, 0.6.0's p99 is far above the 534 ms from which the goal was set. That
 | | 7302 | 818, 617, 620, 618, 732, 1276, 655, 578, 892, 1204, 737, 743 |
 | | 7303 | 1151, 804, 694, 563, 542, 542, 517, 673, 519, 1052, 833, 842 |
 
-## Where the time went
+### Where the time went
 
 From the [report's `time`](../docs/lab.md#the-report-of-run), for `e17d0876`.
 
