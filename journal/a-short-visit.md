@@ -44,7 +44,7 @@ The wallet in a browser asks for its balance as it opens, so it still pays for t
 
 To leave early [had failed before](bugs/watch-only-lacks-receipt-after-send.md), by guessing when the head had gone. We guessed again, with a pause of 1 ms, and that bug's test failed on a busy machine.
 We then had the client say when a write has left. But a link that lost that one head left a view key without the receipt until the seed ran again,
-where 0.6.0 sent it again. [A tester](testing-income-after-0.6.0.md) showed that, so `send` waits for the answer as before.
+where 0.6.0 sent it again. [A tester](testing-income-after-0.6.0.md) (a model) showed that, so `send` waits for the answer as before.
 
 A `Take` with no ids needs no level: a member of 0.6.0 answers it with no notes, and the listing goes on as before.
 

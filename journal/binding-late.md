@@ -1,7 +1,7 @@
 # When a node binds itself to a view
 
 **Problem.** A binding report makes its sender owe the view. If that view then loses 3 disks unheard, the sender's voice is lost for good. Up to 0.5.0 nodes bound themselves early, to keep the pause
-short, and two testers' scripts froze cells so: by [a restart](bugs/cell-frozen-after-one-restart.md), and by [a later loss](bugs/cell-frozen-after-stand-in-is-lost.md).
+short, and the scripts of two testers (models) froze cells so: by [a restart](bugs/cell-frozen-after-one-restart.md), and by [a later loss](bugs/cell-frozen-after-stand-in-is-lost.md).
 
 **Decision.** One [rule](../docs/handover.md#a-long-stall) for every node and view: the group is present, and an honest member could seal. Binding later is the same as being slow, so the
 argument for safety is unchanged, and so are all messages and rows. Nodes of 0.5.0 already understand reports that do not bind.

@@ -1,7 +1,7 @@
 # Payouts count rows, and do not match them
 
 **Problem.** A row has no identity but its three cells. Releases 0.3.0 to 0.5.0 each guessed which old row a changed one had been, by some pair
-of cells. Each time a tester changed another pair, and was paid twice.
+of cells. Each time a tester (a model) changed another pair, and was paid twice.
 
 | Option | Why not |
 |---|---|

@@ -62,7 +62,7 @@ the page now asks for a reading first (`check_first`), which gives back the roun
 | The tests of `copies.rs`, which compared whole events | They leave out dates, a payment's `invoice` and a completion's `key`, which are now each copy's own. |
 | The checker's rule that an id has one `invoice` at every copy | It may be null, but never another's, and each total is the sum of its list. A `sent` event must now always name its payment. |
 
-Three testers' scripts fail in their set-up, because they wait for one event for each payment. Each passes once it counts the completions too.
+Three scripts of testers (models) fail in their set-up, because they wait for one event for each payment. Each passes once it counts the completions too.
 
 | Script | The test that holds its promise |
 |---|---|

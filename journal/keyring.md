@@ -25,7 +25,7 @@ No observer can tell a dead node from one that is paused or cut off: both are si
 
 | Option | Outcome |
 |---|---|
-| Reuse only after `leave`, or on the operator's word | Safe, but silent exits are the churn that the brief describes, and each would burn a ticket by default. |
+| Reuse only after `leave`, or on the operator's word | Safe, but silent exits are the churn that the target assumes, and each would burn a ticket by default. |
 | Wait until it has been silent for a day | A fleet then needs 72% more seats at 3% an hour, and the sleeper may still wake. |
 | Take the seat, and have the old node read the tenancy and destroy itself | A stalled cell may need exactly that old disk, so this could freeze money. |
 | **Take it unless there is a sign of the node, and let the rule for copies stop one of the two** | Chosen. That rule already prefers the disk that a cell may need. The signs are an answer at the seat's address, and its directory on this machine. |

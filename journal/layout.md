@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of 0.4.0 (`62234e8e`) found `membership`'s protocols side by side in one folder, names that needed a glossary, rules about marks
+A model's review of 0.4.0 (`62234e8e`) found `membership`'s protocols side by side in one folder, names that needed a glossary, rules about marks
 inside copying, 9 checks on 868 constants, and a test command that took a quarter of an hour. It also set a goal: with all of 0.5.0's
 features, no more than the 78,104 lines that `crates/*/src` then had.
 

@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-A tester that wrote none of the product listed what the brief and [the manual](../docs/promises.md) promise, recorded real clients while real nodes failed, and checked the record.
+A tester (a model) that wrote none of the product listed what the first specification and [the manual](../docs/promises.md) promise, recorded real clients while real nodes failed, and checked the record.
 **The tester is a model. It wrote the checker, and no person has reviewed that.** All ran as processes on one shared machine, mostly at load averages of 50 to 180.
 
 ## The record

@@ -38,7 +38,7 @@ A booking's writer asks the fold again, and a report says the same whenever it w
 - 40,000 rows on `devnet --nodes 12`, on 32 idle cores, four runs each in turn: 4.07 to 4.45 s in 0.4.0 (median 4.28), and 4.33 to 4.41 s here (median 4.40). A repeat takes 0.35 and 0.33 s.
   Checking the plan again after its booking takes about 0.05 s of that, and stays: it is how a run learns that its entry has counted.
 
-The testers' scripts for payouts pass, but for two. `late-row-blocks-next-month` fails as it did in 0.4.0: the manual asks for `--again` there.
+The scripts of the testers (models) for payouts pass, but for two. `late-row-blocks-next-month` fails as it did in 0.4.0: the manual asks for `--again` there.
 `takeover-taken-back-pays-twice` fails in its set-up. It kills a run one sync later each time, and steps over the one between a booking and its intent, since a run that finds its work half done now makes fewer.
 It passes if each round of kills starts from the first sync. `a_takeover_is_not_taken_back` and `a_paused_payout_and_its_takeover_never_both_pay` hold its promise.
 The project's own `leave_waiting` had the same flaw, and now pauses the run at each sync until its order is on disk.

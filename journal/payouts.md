@@ -3,7 +3,7 @@
 **Problem.** A payout was cut into batches of 500, and each batch's id was a digest of the `--id` and *all* the rows. An id
 pays once, so an identical file was safe. But one edited cell, one added row or a forgotten `--id` gave every row a new
 id, and paid everybody again. The docs said so in bold, and a marker file caught it while a payout was unfinished, in that one
-folder. Outside testers corrected one amount, as anybody would, and paid the other rows twice.
+folder. Independent testers (models) corrected one amount, as anybody would, and paid the other rows twice.
 
 ## Options
 

@@ -47,7 +47,7 @@ That was not built: only a payer that burns its own key gets here, and it choose
 But [a stolen key counts as a liar](../../docs/threat-model.md) in every group that a node still believes in, so run C has three. Members would lose that run already, since the words of `M1`, `M2` and `X` pass a mark.
 So a fix exists while an honest marker answers: it keeps the vouches, and members take those of a group that they know was in use. That trusts 5 past keys where words trust 3. It costs about 400 bytes for each mark until that has spread.
 
-**That fix would break a rule of the brief.** Here is a run with two liars and no stolen key.
+**That fix would break a promise.** Here is a run with two liars and no stolen key.
 
 | Run | Liars | What happens | Wrong answer |
 |---|---|---|---|

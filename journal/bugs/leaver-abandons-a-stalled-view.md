@@ -35,4 +35,4 @@ If words count, both seal, and no honest node tells either of the other. If they
 Nor can the leaver know that it was never in such a view: of the older group it hears only 4, and two liars among those could have sealed one with the 3 that are silent.
 
 So only live nodes could take its place, by acting as that member for as long as the stall lasts, with a handover of their own. That was not built.
-A cell is dead only after 3 of its 7 are lost, which is beyond the brief's premise. Within it every stall ends, and the leaver then goes by itself.
+A cell is dead only after 3 of its 7 are lost, which is beyond the premise. Within it every stall ends, and the leaver then goes by itself.
