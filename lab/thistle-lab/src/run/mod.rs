@@ -112,7 +112,7 @@ pub struct Args {
     /// Deal the nodes out to this many loopback addresses, each of which stands for a machine.
     #[arg(long, conflicts_with = "sites", value_parser = value_parser!(u16).range(1..))]
     machines: Option<u16>,
-    /// Tell the nodes that the machines which the trace strikes are one provider's.
+    /// Tell the nodes that all the machines which the trace strikes are one provider's.
     #[arg(long)]
     provider: bool,
     /// Run the wallets at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
@@ -229,7 +229,7 @@ pub fn run(args: &Args) -> Result<Report> {
         sites: args.sites.concat(),
         machines: shared.into(),
         doomed_sites: machines,
-        provider: trace.provider.clone().unwrap_or(0..if args.provider { machines } else { 0 }),
+        provider: if args.provider { 0..machines } else { trace.provider.clone().unwrap_or(0..0) },
         token: crate::site::token(),
         ..Plan::new(nodes, outputs)
     };
