@@ -11,6 +11,7 @@
 mod advance;
 mod catch_up;
 mod cursor;
+pub mod decoders;
 mod draft;
 mod fetcher;
 mod format;

@@ -106,6 +106,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         (FRAME_WRITES, writes),
         (ORIGIN, encode(&([file; 2], 0u64, "folder", 0u8))),
         (PROGRESS, encode(&[(file, handle); 2])),
+        (PROGRESS, encode(&(file, handle, 3u64, Some(4u128), Some(&[5u8; 16][..])))),
         (PARITY, parity::EXAMPLE.into()),
     ];
     inputs.map(|(choice, bytes)| [vec![choice], bytes].concat()).into()

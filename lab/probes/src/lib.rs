@@ -2,13 +2,16 @@
 //!
 //! The tests here run each [`Target`] briefly from a fixed seed. `fuzz/` runs them under libFuzzer.
 
+mod api;
 mod datagram;
 mod disk;
+mod entries;
 mod gateway;
 mod messages;
 mod parity;
 mod plans;
 mod records;
+mod replies;
 mod rows;
 mod scene;
 pub mod stranger;
@@ -28,14 +31,19 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 9] =
-    [DATAGRAM, DISK, GATEWAY, MESSAGES, PLANS, RECORDS, ROWS, STREAMS, TEXT];
+pub const TARGETS: [Target; 12] =
+    [API, DATAGRAM, DISK, ENTRIES, GATEWAY, MESSAGES, PLANS, RECORDS, REPLIES, ROWS, STREAMS, TEXT];
 
+/// Requests to a served wallet, and to a served desk.
+pub const API: Target = Target { name: "api", feed: api::feed, examples: api::examples };
 /// The transport's header, frames and reassembly.
 pub const DATAGRAM: Target =
     Target { name: "datagram", feed: datagram::feed, examples: datagram::examples };
 /// A store's head, journal, parity and marks.
 pub const DISK: Target = Target { name: "disk", feed: disk::feed, examples: disk::examples };
+/// The entries of a wallet's log, and what its books do with them.
+pub const ENTRIES: Target =
+    Target { name: "entries", feed: entries::feed, examples: entries::examples };
 /// Requests and WebSocket messages to a running gateway, and the frames that either end reads.
 pub const GATEWAY: Target =
     Target { name: "gateway", feed: gateway::feed, examples: gateway::examples };
@@ -44,9 +52,12 @@ pub const MESSAGES: Target =
     Target { name: "messages", feed: messages::feed, examples: messages::examples };
 /// The files between a desk and its signer.
 pub const PLANS: Target = Target { name: "plans", feed: plans::feed, examples: plans::examples };
-/// Spends, the inside of notes, the genesis file, saved routes and head starts.
+/// Spends, the inside of notes, the genesis file, saved routes, head starts and the heads of a log.
 pub const RECORDS: Target =
     Target { name: "records", feed: records::feed, examples: records::examples };
+/// A member's replies to a wallet, a following audit and `health`.
+pub const REPLIES: Target =
+    Target { name: "replies", feed: replies::feed, examples: replies::examples };
 /// The rows of a node's store that came from its peers, and that chunks carry.
 pub const ROWS: Target = Target { name: "rows", feed: rows::feed, examples: rows::examples };
 /// QUIC's packets, to both ends of a connection.

@@ -46,11 +46,14 @@ pub fn feed(input: &[u8]) -> bool {
     is_known
 }
 
+pub fn pinned() -> impl Iterator<Item = Message> {
+    let lines = include_str!("../../../crates/protocol/tests/vectors/messages.hex").lines();
+    lines.map(|line| Message::decode_any(&hex::decode(line).expect("it is hex")))
+}
+
 /// Every pinned message, and those of membership that a small and honest network seldom sends.
 fn rare_messages(world: &World) -> Vec<Message> {
     use wire::Message::*;
-    let pinned = include_str!("../../../crates/protocol/tests/vectors/messages.hex").lines();
-    let pinned = pinned.map(|line| Message::decode_any(&hex::decode(line).expect("it is hex")));
     let (network, secret) = (world.network().id(), world.secret(world.nodes()[2]));
     let seat = *world.roster().get(&secret.public()).expect("it is a founder");
     let (fact, position, prefix) = (wire::Fact { seat, moves: 1 }, seat.position, Prefix::ROOT);
@@ -89,7 +92,7 @@ fn rare_messages(world: &World) -> Vec<Message> {
         AskDue { level },
         Due { level, word, proof: Some(wire::Proof { position, words: vec![(position, word)] }) },
     ];
-    pinned.chain(membership.map(|it| Message::Membership(it.encode()))).collect()
+    pinned().chain(membership.map(|it| Message::Membership(it.encode()))).collect()
 }
 
 /// The last few real messages of each kind, and the rare ones.

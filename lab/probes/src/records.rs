@@ -83,6 +83,7 @@ pub fn feed(input: &[u8]) -> bool {
         opens_as_note(input),
         loads_as_routes(input),
         starts_as_head_start(input),
+        thistle_log::decoders::cursor(input),
     ];
     accepted.contains(&true)
 }
@@ -136,6 +137,15 @@ fn loads_as_routes(input: &[u8]) -> bool {
     is_loaded
 }
 
+/// That of a log which has moved, and whose head has an addition.
+fn cursor() -> Vec<u8> {
+    let (version, resting, mark) = (1u8, 2u8, (1u64, Hash::default()));
+    let (links, items) = (vec![([7u8; 16], 1u64, 256u32)], vec![(0u8, &b"entry"[..])]);
+    let head = encode(&(version, resting, 1u64, 1u64, links, mark, &items));
+    let text = vec![head, encode(&(version, resting, 2u64, items))];
+    encode(&(mark, None::<u8>, text, Some(1u64), PublicKey([9; 32]), mark))
+}
+
 pub fn examples() -> Vec<Vec<u8>> {
-    SAMPLES.examples.clone()
+    [SAMPLES.examples.clone(), vec![cursor()]].concat()
 }

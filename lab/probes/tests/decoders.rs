@@ -5,7 +5,8 @@ use std::{cell::Cell, rc::Rc};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use thistle_probes::{
-    DATAGRAM, DISK, GATEWAY, MESSAGES, PLANS, RECORDS, ROWS, STREAMS, Scene, TEXT, Target,
+    API, DATAGRAM, DISK, ENTRIES, GATEWAY, MESSAGES, PLANS, RECORDS, REPLIES, ROWS, STREAMS, Scene,
+    TEXT, Target,
 };
 use thistle_protocol::Message;
 
@@ -85,6 +86,21 @@ fn mutated_stream_packets_cause_no_fault_and_hold_up_no_other_peer() {
 #[test]
 fn mutated_requests_and_frames_do_not_stop_a_gateway() {
     survives(&GATEWAY, 3_000);
+}
+
+#[test]
+fn mutated_requests_to_a_served_wallet_are_all_answered() {
+    survives(&API, 1_000);
+}
+
+#[test]
+fn mutated_entries_of_a_log_cause_no_panic_in_the_fold() {
+    survives(&ENTRIES, 2_000);
+}
+
+#[test]
+fn mutated_replies_of_one_member_mislead_no_wallet_and_no_audit() {
+    survives(&REPLIES, 300);
 }
 
 #[test]
