@@ -96,6 +96,13 @@ impl Books {
         change: &Change,
         rows: &[Terms],
     ) -> Result<bool, StoreError> {
+        // A few bytes can name billions, and whoever has a desk key can write them.
+        if [&change.drops, &change.supplies]
+            .iter()
+            .any(|it| it.iter().nth(payout.items as usize).is_some())
+        {
+            return Ok(false);
+        }
         let unpaid = |number| {
             self.item(payout.number, number).map(|it| it.filter(|it| it.state == State::Unpaid))
         };

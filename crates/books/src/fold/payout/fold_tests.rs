@@ -314,3 +314,16 @@ fn an_old_batch_keeps_its_items_until_the_log_has_seen_its_slot() {
     log.0.adopt_late().unwrap();
     assert_eq!(state(&log), State::Unpaid);
 }
+
+#[test]
+fn a_change_that_names_more_items_than_its_payout_has_is_void_with_no_look_at_each() {
+    let mut log = Log::with(&[row(1)]);
+    let change = log.draft(MARCH, &[0, 0], &[]);
+    assert!(!log.counts(&change), "a few bytes can ask for any number of look-ups");
+    let run = (thistle_store::short::Number(0u32), thistle_store::short::Number(u32::MAX));
+    let all: Numbers = borsh::from_slice(&thistle_store::encode(&List(vec![run; 1000]))).unwrap();
+    let empty = log.draft(MARCH, &[], &[]);
+    assert!(!log.counts(&Change { drops: all.clone(), ..empty.clone() }));
+    assert!(!log.counts(&Change { supplies: all, ..empty.clone() }));
+    assert!(log.counts(&Change { drops: Numbers::from_iter([0]), ..empty }));
+}
