@@ -46,6 +46,23 @@ At first only the page did, so [two Sends that met](bugs/two-tabs-send-at-once.m
 
 **Cost.** A Send reads the history since its form was touched twice, on the wallet's thread. If the copy does not have that event, it reads all of it. That was not timed.
 
+## Two copies
+
+An order that waits is in no log, so two copies could each take one. But a copy folds all earlier entries before the log takes its own. So the order keeps its condition, on disk too, and that is judged
+against the log each time the order is queued. A twin that is decided later takes the order's proposal back, as it does for a payment request. The order that comes second is refused.
+
+| Option | Result |
+|---|---|
+| The fold voids an intent beside a twin | Not built: it needs a new record, and "since" is a place in one copy's history |
+| Forget the second order, and leave its id as it was | Not built: its caller may have been told that it waits, and the id may wait at a third copy. It would vanish from every list |
+| **Refuse its id in the log, with the twins as the reason** | Chosen. The answer is the same 409, and also has a `refusal`. The form asks, and pays under a new id or after that refusal |
+
+If a person pays beside a waiting order at the same copy, that order's condition then allows the new one, which may overtake it.
+
+1,500 seeds of the race passed, with either copy holding the turn. The test fails if the proposal is not taken back, and if the condition is not judged again.
+
 ## What is left
 
-The page asks only about what its wallet can know. An order that waits at another copy is in no log, unless this tab saw it there.
+- A form that has handed its order over cannot ask any more. The page says that it was not sent, and why.
+- Someone who pays at one copy beside an order that waits at another gets only one of the two, if the new one is paid first. The other is listed as refused.
+- A payment without the condition, as from a command, asks nothing if it comes second.

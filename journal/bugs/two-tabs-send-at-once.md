@@ -12,4 +12,5 @@
 
 **A first fix** had each tab hold a Web Lock, named after the terms. That left out two browsers, and pages on plain HTTP.
 
-**Not covered.** Sends that reach two copies of the wallet together, since an order that waits is in no log.
+**At two copies** both Sends were still paid, since an order that waits is in no log. Now [the condition stays with the order](../one-rule-for-twins.md#two-copies), and is judged again before each proposal.
+The tests are `page_twins::of_two_copies_whose_sends_meet_one_pays_and_the_other_asks`, and in the wallet's `twins`, `of_equal_payments_at_two_copies_one_is_paid_and_the_other_is_told_of_it` and the two after it.

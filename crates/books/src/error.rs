@@ -198,7 +198,8 @@ pub enum SendError {
          Nothing was paid; send that request or run that payout again, or use a new id"
     )]
     IdDerived,
-    /// The payments with these ids are [twins](crate::Twins) of the request. Its id is as it was.
+    /// The payments with these ids are [twins](crate::Twins) of the request. If one came after the order
+    /// was taken, its id has been [refused](crate::Wallet::last_refusal). Otherwise that is as it was.
     #[error("an equal payment is waiting or was made meanwhile. This request paid nothing")]
     Twins(Vec<String>),
     /// Too many payments are waiting.

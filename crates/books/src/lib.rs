@@ -48,7 +48,7 @@ mod plan;
 pub use books::{
     Attachment, Author, Bookmark, Books, COMPLETED_PREFIX, Completion, End, Fate, INVOICE_PREFIX,
     Kept, MAX_ADDRESSES, MAX_REFUSED_ORDERS, NameCancel, Open, Past, Placed, Presigned, Request,
-    StopsHeard, Terms, Trade, Unpaid, completion_by, missing, names_its_request,
+    Seen, StopsHeard, Terms, Trade, Unpaid, completion_by, missing, names_its_request,
 };
 pub use claim::{Claim, Finding};
 pub use errands::{Errands, MAX_ERRANDS, SignedErrands, Uncleared};

@@ -83,6 +83,7 @@ pub enum Refusal {
     Closed,
     RequestPaid,
     Reserved,
+    Twins(Vec<String>),
 }
 
 impl Refusal {
@@ -123,6 +124,7 @@ impl From<Refusal> for SendError {
             Refusal::IdReused => Self::IdReused,
             Refusal::RequestPaid => Self::RequestPaid,
             Refusal::Reserved => Self::Reserved,
+            Refusal::Twins(ids) => Self::Twins(ids),
             Refusal::Burnt => Self::Burnt,
         }
     }

@@ -94,7 +94,7 @@ pub struct Order {
     pub lines: Vec<Line>,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Line {
     pub to: Destination,
     pub amount: Amount,
@@ -102,7 +102,7 @@ pub struct Line {
 }
 
 /// Bare keys, since decoding an address checks two curve points, which a long history would feel.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Destination {
     Wallet(PublicKeys),
     Key(OneTimeKey),

@@ -277,8 +277,8 @@ async function send(isAnswer) {
     const { code, message, refusal, twins } = failure(error);
     if (refusal) lastRefused = { id: current.id, refusal };
     if (twins) {
-      // An earlier request of the attempt may still be on its way.
-      if (isFirst) remember(null);
+      // An earlier request of the attempt may still be on its way, unless the id has been refused.
+      if (isFirst || refusal) remember(null);
       twinIds = twins;
       askAboutTwin(await get("payments", { limit: 1000 }));
     } else if (code === "conflict" && current.isRequest) {

@@ -2,7 +2,7 @@
 //
 // One rule guards the send form: ask if a twin has waited or was sent at any time since the form was filled in.
 // A twin that is known to have ended unpaid does not count, nor one that the person has answered for.
-// The page looks before it sends, and the wallet looks again in the step in which it takes the order.
+// The page looks before it sends, and the wallet looks again as it takes the order, and as it pays it.
 
 import { get, host } from "./api.js";
 

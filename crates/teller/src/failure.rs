@@ -96,7 +96,7 @@ impl Failure {
     pub fn may_be_asked_again(&self) -> bool {
         matches!(
             self.code,
-            Code::InsufficientFunds | Code::Expired | Code::Cancelled | Code::Stalled
+            Code::InsufficientFunds | Code::Expired | Code::Cancelled | Code::Stalled | Code::Twin
         )
     }
 

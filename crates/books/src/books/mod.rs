@@ -50,6 +50,7 @@ pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms, compl
 pub(crate) use trade::Row;
 pub use trade::Trade;
 pub use transfers::{Author, Open, Presigned};
+pub use twins::Seen;
 
 use crate::WalletError;
 use crate::event::Event;

@@ -1,23 +1,46 @@
 //! An index of the sent payments by payee, amount and memo. Only a wallet that looks for twins keeps it.
+//! Beside it lies what the authors of waiting orders had seen.
 
 use std::ops::ControlFlow;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::hash;
-use thistle_money::{Amount, WalletAddress};
+use thistle_money::{Amount, OneTimeKey, WalletAddress};
 use thistle_store::{StoreError, StoreExt};
 
 use super::Books;
-use crate::fold::tables::{HEAD, SENT_BY_TERMS};
+use crate::fold::tables::{HEAD, SEEN, SENT_BY_TERMS};
 use crate::history::{Cause, Entry, Kind, Posting};
 use crate::{Payee, Recipient};
 
 const INDEXED: &[u8] = b"twins-indexed";
+
+/// What the author of a payment knew of the wallet's other payments.
+// It is stored: change nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seen {
+    /// The history up to the entry with this key. None of it, if this copy has no such entry.
+    pub since: Option<OneTimeKey>,
+    /// The payments with these ids.
+    pub beside: Vec<String>,
+}
 
 fn terms(to: Option<WalletAddress>, amount: Amount, memo: &str) -> [u8; 32] {
     hash("thistle/twins", &(to, amount, memo)).0
 }
 
 impl Books {
+    pub fn seen_by_orders(&self) -> Result<Vec<(String, Seen)>, StoreError> {
+        Ok(self.range(SEEN, &[], usize::MAX)?.into_iter().map(|(_, row)| row).collect())
+    }
+
+    pub fn set_seen(&mut self, id: &str, seen: Option<&Seen>) {
+        match seen {
+            Some(seen) => self.store.save(SEEN, id.as_bytes(), &(id, seen)),
+            None => self.store.delete(SEEN, id.as_bytes()),
+        }
+    }
+
     /// The entries after this number that paid the recipient, or may have: a payee that this copy has yet to learn
     /// may be any. It reads only those, and the history that no earlier call has read.
     pub fn sent_to(&mut self, recipient: &Recipient, after: u64) -> Result<Vec<Entry>, StoreError> {

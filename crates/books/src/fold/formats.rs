@@ -360,8 +360,9 @@ fn refusals_keep_their_encodings() {
         Refusal::Closed,
         Refusal::RequestPaid,
         Refusal::Reserved,
+        Refusal::Twins(Vec::new()),
     ];
-    assert_eq!(refusals.map(|it| bytes(&it)[0]), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    assert_eq!(refusals.map(|it| bytes(&it)[0]), [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
 }
 
 #[test]

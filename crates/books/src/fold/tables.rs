@@ -84,6 +84,8 @@ pub(crate) const SENT_BY_TERMS: Table = Table(178);
 pub(crate) const SALVAGED: Table = Table(179);
 /// A request's id to what its last order here named as counted.
 pub(crate) const COUNTED: Table = Table(171);
+/// Id to what its author had `Seen`, for orders under way that are to be paid beside no other twin.
+pub(crate) const SEEN: Table = Table(177);
 /// An open transaction that was signed elsewhere to its `Presigned`.
 pub(crate) const PRESIGNED: Table = Table(190);
 

@@ -180,9 +180,12 @@ impl Machine {
             };
         };
         let ending = ending.map_err(|refusal| self.placed.life.explain(refusal));
-        if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
-            let refusal = self.reason_for(refusal);
-            self.orders.write(|books| books.record_refused(id, refusal, self.placed.life))?;
+        if let Some(id) = &self.placed.order.id {
+            if let Err(refusal) = &ending {
+                let refusal = self.reason_for(refusal);
+                self.orders.write(|books| books.record_refused(id, refusal, self.placed.life))?;
+            }
+            self.orders.drop_condition(id)?;
         }
         self.orders.durable().await?;
         if self.is_outdated { Err(SendError::Outdated) } else { Ok(ending?) }
@@ -261,6 +264,10 @@ impl Machine {
                 (self.placed.life, self.is_outdated) = (life, !life.is_closed());
                 return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
             }
+        }
+        // Nothing is awaited from here to the queue, where a twin that is decided later finds the order.
+        if let Some(refusal) = orders.logged_twins(id, order)? {
+            self.handle.doom(refusal);
         }
         Ok(self.handle.refusal.borrow().clone().map_or(Stage::Paying, Stage::Refusing))
     }

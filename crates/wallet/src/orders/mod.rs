@@ -36,7 +36,8 @@ use thistle_crypto::Hash;
 use thistle_money::OneTimeKey;
 
 pub use state::{Asking, OpenOrder, OrderState, RefusedOrder};
-pub use twins::{Seen, Twins};
+pub use thistle_books::Seen;
+pub use twins::Twins;
 pub use used::{Fingerprint, IdPeek, IdUse};
 
 use crate::context::{Interest, Result, part};
@@ -58,6 +59,7 @@ part! {
     ) {
         recipients: Cell<usize>,
         cancels: cancel::Cancels,
+        conditions: twins::Conditions,
         by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
     }
 }
@@ -345,6 +347,7 @@ impl Orders {
             let remark = Remark { is_all: asking.is_all };
             self.write(|books| books.set_remark(id, Some(remark)))?;
             self.change(|books| books.set_counted(id, &asking.counted))?;
+            asking.unless_twin.iter().try_for_each(|seen| self.keep_condition(id, seen))?;
             self.write(|books| books.place(&placed))?;
         }
         Ok(Machine::start(self, placed)?)
@@ -368,6 +371,7 @@ impl Orders {
 
     /// Picks up the orders that an earlier run left under way.
     pub fn reload_orders(&self) -> Result<()> {
+        self.reload_conditions()?;
         for placed in self.read(|books| books.placed_orders())? {
             let id = placed.order.id.as_deref().expect("only orders with ids are stored");
             if self.read(|books| books.is_waiting_batch(id))? {

@@ -19,7 +19,7 @@ pub struct Asking {
     pub is_all: bool,
     /// The payments that its payment request [names](Counted::in_request) as not having paid it.
     pub counted: Counted,
-    /// It is not taken beside a [twin](SendError::Twins) that its author had not seen.
+    /// It is neither taken nor paid beside a [twin](SendError::Twins) that its author had not seen.
     pub unless_twin: Option<super::Seen>,
 }
 

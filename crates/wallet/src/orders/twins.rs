@@ -1,19 +1,23 @@
 //! Twins: payments with one payee, amount and memo. Either may be the other, entered again under a new id.
+//!
+//! An order that waits is in no log, so its condition is judged twice: against this copy's orders and history as it
+//! is taken, and against the log before each proposal. A copy folds all earlier entries before the log takes its own,
+//! and a twin among those takes the proposal back.
 
-use thistle_books::{Direction, Entry, Kind, Order, Recipient, SendError};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use thistle_books::{Direction, Entry, Kind, Order, Recipient, Refusal, Seen, SendError};
 use thistle_money::OneTimeKey;
 
 use super::Orders;
 use crate::context::Result;
 
-/// What the author of a payment knew of the wallet's other payments.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Seen {
-    /// The history up to the entry with this key. None of it, if this copy has no such entry.
-    pub since: Option<OneTimeKey>,
-    /// The payments with these ids.
-    pub beside: Vec<String>,
-}
+/// A refusal is logged, so it names no more twins than this. The next request is told of the rest.
+const MAX_NAMED: usize = 16;
+
+/// By id, for the orders under way that were given `unless_twin`. The books have the same.
+pub(super) type Conditions = RefCell<BTreeMap<String, Seen>>;
 
 /// The ids of a payment's twins. The key that was paid stands for a missing id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,16 +35,28 @@ fn name_of(entry: Entry) -> String {
     }
 }
 
+fn unseen(mut ids: Vec<String>, seen: &Seen) -> Vec<String> {
+    ids.retain(|id| !seen.beside.contains(id));
+    ids.sort();
+    ids.dedup();
+    ids
+}
+
 impl Orders {
     pub fn twins(&self, recipient: &Recipient, since: Option<OneTimeKey>) -> Result<Twins> {
         let waiting = self.orders()?.into_iter().filter(|it| it.recipients.contains(recipient));
+        let waiting = waiting.map(|it| it.id).collect();
+        Ok(Twins { waiting, sent: self.sent_twins(recipient, since)? })
+    }
+
+    fn sent_twins(&self, recipient: &Recipient, since: Option<OneTimeKey>) -> Result<Vec<String>> {
         let first = self.read(|books| {
             let Some(key) = since else { return Ok(None) };
             Ok(books.sequence_of(Direction::Out, &key)?.or(books.sequence_of(Direction::In, &key)?))
         })?;
         // Also the entries that are not on disk yet, whose orders no longer wait.
-        let sent = self.write(|books| books.sent_to(recipient, first.unwrap_or(0)))?.into_iter();
-        Ok(Twins { waiting: waiting.map(|it| it.id).collect(), sent: sent.map(name_of).collect() })
+        let sent = self.write(|books| books.sent_to(recipient, first.unwrap_or(0)))?;
+        Ok(sent.into_iter().map(name_of).collect())
     }
 
     /// Fails if the order has a twin that its author had not seen. One that is under way is past asking.
@@ -53,9 +69,74 @@ impl Orders {
         if order.id.as_ref().is_some_and(|id| ids.contains(id)) {
             return Ok(());
         }
-        ids.retain(|id| !seen.beside.contains(id));
-        ids.sort();
-        ids.dedup();
+        let ids = unseen(ids, seen);
         if ids.is_empty() { Ok(()) } else { Err(SendError::Twins(ids)) }
+    }
+
+    /// Keeps the condition of an order that is being taken. Those that it is wanted beside may then be paid beside it.
+    pub(super) fn keep_condition(&self, id: &str, seen: &Seen) -> Result<()> {
+        for other in &seen.beside {
+            let theirs = self.conditions.borrow().get(other).cloned();
+            if let Some(mut theirs) = theirs.filter(|it| !it.beside.iter().any(|it| it == id)) {
+                theirs.beside.push(id.to_owned());
+                self.store_condition(other, theirs)?;
+            }
+        }
+        self.store_condition(id, seen.clone())
+    }
+
+    fn store_condition(&self, id: &str, seen: Seen) -> Result<()> {
+        self.change(|books| books.set_seen(id, Some(&seen)))?;
+        self.conditions.borrow_mut().insert(id.to_owned(), seen);
+        Ok(())
+    }
+
+    pub(super) fn drop_condition(&self, id: &str) -> Result<()> {
+        let had_one = self.conditions.borrow_mut().remove(id).is_some();
+        if had_one { self.change(|books| books.set_seen(id, None)) } else { Ok(()) }
+    }
+
+    pub(super) fn reload_conditions(&self) -> Result<()> {
+        for (id, seen) in self.read(|books| books.seen_by_orders())? {
+            if self.read(|books| books.placed(&id))?.is_some() {
+                self.conditions.borrow_mut().insert(id, seen);
+            } else {
+                self.change(|books| books.set_seen(&id, None))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The refusal of an order whose condition the log no longer meets.
+    pub(super) fn logged_twins(&self, id: &str, order: &Order) -> Result<Option<Refusal>> {
+        let Some(seen) = self.conditions.borrow().get(id).cloned() else { return Ok(None) };
+        let mut ids = Vec::new();
+        for line in &order.lines {
+            ids.extend(self.sent_twins(&line.recipient(self.keys.network), seen.since)?);
+        }
+        for transfer in self.transfers.unsaved() {
+            for (position, other) in transfer.built.plan.orders.iter().enumerate() {
+                if let Some(line) = other.lines.iter().position(|it| order.lines.contains(it)) {
+                    let key = || transfer.built.receipt(position).outputs[line].key.to_string();
+                    ids.push(other.id.clone().unwrap_or_else(key));
+                }
+            }
+        }
+        ids.retain(|it| it != id);
+        let mut ids = unseen(ids, &seen);
+        ids.truncate(MAX_NAMED);
+        Ok((!ids.is_empty()).then_some(Refusal::Twins(ids)))
+    }
+
+    /// Has this copy's orders with a condition look again, if these decided `orders` are their twins.
+    pub fn give_way_to_twins(&self, orders: &[Order]) -> Result<()> {
+        for id in self.conditions.borrow().keys() {
+            if let Some(placed) = self.read(|books| books.placed(id))?
+                && orders.iter().flat_map(|it| &it.lines).any(|it| placed.order.lines.contains(it))
+            {
+                self.dispatcher.take_back(id);
+            }
+        }
+        Ok(())
     }
 }

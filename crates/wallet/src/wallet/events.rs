@@ -98,6 +98,7 @@ impl Above for Parts {
                 }
                 if !open.is_of_this_run() || open.built.plan.ids().any(is_batch) {
                     self.orders.give_way_to(&open.built.plan.orders)?;
+                    self.orders.give_way_to_twins(&open.built.plan.orders)?;
                 }
                 self.transfers.on_decided(open);
             }

@@ -1,13 +1,15 @@
-//! What a look for equal payments reads.
+//! What a look for equal payments reads, and orders that are to be paid beside none.
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
+use thistle_client::Task;
 use thistle_store::{MemoryStore, Store, StoreError, Table, Visitor};
-use thistle_wallet::{Config, Payment, Wallet};
+use thistle_wallet::{Asking, Config, OrderState, Payment, Receipt, Seen, SendError, Wallet};
 use thistle_world::PATIENCE;
 
-use crate::town::{Holder, Town, recipient, seed};
+use crate::town::{Holder, Town, plain, recipient, seed, seeds, silence};
 
 /// Counts the rows that are read.
 struct CountingDisk(MemoryStore, Rc<Cell<usize>>);
@@ -83,4 +85,86 @@ fn a_payment_is_a_twin_at_every_moment_of_its_life() {
         assert!(!(twins.waiting.is_empty() && twins.sent.is_empty()), "it is out of sight");
         paying.is_finished()
     }));
+}
+
+type Paying = Task<Result<Receipt, SendError>>;
+
+fn start(town: &mut Town, copy: &Holder, payment: Payment, beside: &[&str]) -> Paying {
+    let seen = Seen { since: None, beside: beside.iter().map(|it| it.to_string()).collect() };
+    let refusal = copy.wallet.last_refusal(payment.id.as_ref().unwrap()).unwrap();
+    let asking = Asking { refusal, unless_twin: Some(seen), ..Asking::default() };
+    let wallet = copy.wallet.clone();
+    town.world.spawn(copy.id, async move { wallet.send_chosen(payment, asking).await })
+}
+
+fn rent(id: &str, to: &Holder, units: u64) -> Payment {
+    Payment { id: Some(id.to_owned()), ..plain(to, units) }
+}
+
+fn twin_of(id: &str) -> SendError {
+    SendError::Twins(vec![id.to_owned()])
+}
+
+/// Either copy may hold the turn, or believe so, and they may want one coin or different ones.
+#[test]
+fn of_equal_payments_at_two_copies_one_is_paid_and_the_other_is_told_of_it() {
+    for world_seed in seeds("TWIN_SEEDS", 0..48) {
+        let mut town = Town::new(world_seed, 7, &[(1, 1000), (1, 900), (1, 800)]);
+        let (copies, shop) = ([town.create(1), town.restore(1)], town.create(2));
+        for copy in copies.iter().take(world_seed as usize % 3) {
+            town.serve(copy);
+            town.send(copy, plain(&shop, 1)).unwrap();
+        }
+        let first = start(&mut town, &copies[0], rent("a", &shop, 5), &[]);
+        town.world.run_for(Duration::from_millis(world_seed / 3 % 16 * 15));
+        let second = start(&mut town, &copies[1], rent("b", &shop, 5), &[]);
+        let answers = [first, second].map(|it| town.world.finish(it).map(drop));
+        let (loser, id, winner) = if answers[0].is_ok() { (1, "b", "a") } else { (0, "a", "b") };
+        assert_eq!(answers[loser], Err(twin_of(winner)), "seed {world_seed}");
+        assert_eq!(answers[1 - loser], Ok(()), "seed {world_seed}");
+        town.sync(&shop);
+        assert_eq!(shop.balance().spendable.0, 5 + world_seed % 3, "seed {world_seed}");
+
+        let anyway = start(&mut town, &copies[loser], rent(id, &shop, 5), &[winner]);
+        assert!(!town.world.finish(anyway).unwrap().repeated);
+    }
+}
+
+#[test]
+fn an_order_that_outlasts_its_run_is_not_paid_beside_a_twin_from_elsewhere() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (home, phone, shop) = (town.create(1), town.restore(1), town.create(2));
+    let homes = town.homes(1).to_vec();
+    let _cut = silence(&mut town, &home, homes);
+    let _paying = start(&mut town, &home, rent("a", &shop, 5), &[]);
+    town.world.run_for(Duration::from_secs(3));
+    town.crash(&home);
+    town.send(&phone, rent("b", &shop, 5)).unwrap();
+
+    let home = town.open(1, home.disk.clone());
+    assert!(matches!(home.wallet.order("a"), Ok(OrderState::UnderWay(_))));
+    town.sync(&home);
+    assert_eq!(home.wallet.order("a"), Ok(OrderState::Refused(twin_of("b"))));
+    town.sync(&phone);
+    assert_eq!(phone.wallet.order("a"), Ok(OrderState::Refused(twin_of("b"))));
+    town.sync(&shop);
+    assert_eq!(shop.balance().spendable.0, 5);
+    // The condition ended with its order.
+    town.send(&home, rent("a", &shop, 5)).unwrap();
+}
+
+#[test]
+fn an_order_is_paid_beside_a_later_twin_that_was_wanted_beside_it() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let _paying = start(&mut town, &payer, rent("a", &shop, 5), &[]);
+    assert!(town.world.run_until(PATIENCE, |_| !payer.wallet.orders().unwrap().is_empty()));
+    let payer = town.run_again(&payer);
+    payer.wallet.hold_orders(Duration::from_secs(3600));
+    let second = start(&mut town, &payer, rent("b", &shop, 5), &["a"]);
+    town.world.finish(second).unwrap();
+    assert!(!payer.wallet.is_id_taken("a").unwrap());
+    let payer = town.run_again(&payer);
+    town.sync(&payer);
+    assert!(matches!(payer.wallet.order("a"), Ok(OrderState::Paid(_))));
 }

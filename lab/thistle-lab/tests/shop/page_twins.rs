@@ -263,7 +263,13 @@ fn no_run_of_taps_at_one_spot_answers_a_question_however_the_page_moves() {
 fn of_two_browsers_whose_sends_meet_one_pays_and_the_other_asks() {
     let market = Market::open(None);
     let tills = [till(&market), till(&market)];
-    for ((browser, _), amount) in tills.iter().zip(["8", "8.0"]) {
+    let browsers = [&tills[0].0, &tills[1].0];
+    meet(&market, browsers, || browsers.iter().for_each(|it| drop(it.evaluate("letGo()"))));
+}
+
+/// Holds back two equal Sends that have found no twin, until `let_go` has each page call `letGo`.
+fn meet(market: &Market, browsers: [&Browser; 2], let_go: impl FnOnce()) {
+    for (browser, amount) in browsers.iter().zip(["8", "8.0"]) {
         browser.evaluate(
             "void (window.fetch = ((real) => async (url, options) => {
                 if (url === 'v1/payments' && !window.letGo) await new Promise((go) => (window.letGo = go));
@@ -273,14 +279,36 @@ fn of_two_browsers_whose_sends_meet_one_pays_and_the_other_asks() {
         send(browser, &market.customer, amount);
         market.wait_until("it has found no twin", || browser.evaluate("!!window.letGo") == true);
     }
-    tills.iter().for_each(|(browser, _)| drop(browser.evaluate("letGo()")));
+    let_go();
     let has_paid = |browser: &Browser| browser.text("#send-result").contains("Sent 8 tokens");
     let asks = |browser: &Browser| browser.text("#twice").contains("second time");
-    market
-        .wait_until("both have an answer", || tills.iter().all(|(it, _)| has_paid(it) || asks(it)));
-    assert_eq!(tills.iter().filter(|(it, _)| has_paid(it)).count(), 1);
+    market.wait_until("both have an answer", || browsers.iter().all(|it| has_paid(it) || asks(it)));
+    assert_eq!(browsers.iter().filter(|it| has_paid(it)).count(), 1);
     market.await_balance(&market.shop, 42_000_000);
-    let (second, _) = tills.iter().find(|(it, _)| !has_paid(it)).unwrap();
+    let second = browsers.iter().find(|it| !has_paid(it)).unwrap();
     second.click("#twice");
     market.await_balance(&market.shop, 34_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn of_two_copies_whose_sends_meet_one_pays_and_the_other_asks() {
+    let market = Market::open(None);
+    let (first, _proxy) = till(&market);
+    let (copy, second) = (market.restore_shop("copy"), Browser::open(&market));
+    market.await_balance(&copy, 50_000_000);
+    second.unlock(&copy.full);
+    second.await_text("#history", "float");
+    meet(&market, [&first, &second], || {
+        // Neither order can reach the log before both are taken.
+        market.strike_three(FaultKind::Pause);
+        for browser in [&first, &second] {
+            browser.evaluate("letGo()");
+        }
+        for shop in [&market.shop, &copy] {
+            let count = || shop.full.get("/v1/payments").unwrap()["count"].clone();
+            market.wait_until("its order waits", || count() == 1);
+        }
+        market.strike_three(FaultKind::Resume);
+    });
 }
