@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use thistle_crypto::hash;
-use thistle_money::{NetworkId, ViewKeys};
+use thistle_money::{NetworkId, Note, ViewKeys};
 use thistle_program::files::{Readers, exists, make_folder, remove, replace};
 use thistle_signing::{MAX_FILE_BYTES, PlanName, Signed};
 
 const EXTENSION: &str = "signed";
+const NOTES: &str = "notes";
 
 /// Whose plans a folder must hold.
 pub(crate) type Owner<'a> = (NetworkId, &'a ViewKeys);
@@ -28,9 +29,21 @@ pub fn read_plan_file(path: &Path) -> Result<Vec<u8>> {
 
 /// The signed plans in a folder, by their names.
 pub fn signed_files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
+    files_in(folder, EXTENSION)
+}
+
+/// The files of cleared notes that a journal in this folder has kept.
+pub fn note_files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
+    match files_in(&folder.join(NOTES), "txt") {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        paths => paths,
+    }
+}
+
+fn files_in(folder: &Path, extension: &str) -> std::io::Result<Vec<PathBuf>> {
     let mut paths =
         fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<std::io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION));
+    paths.retain(|path| path.extension().is_some_and(|it| it == extension));
     paths.sort();
     Ok(paths)
 }
@@ -58,14 +71,18 @@ impl JournalFolder {
     /// Saves a plan durably. The notes that it clears also get a file that nothing replaces, and that `import` reads:
     /// a desk that lies could have them cleared without logging their payments.
     pub fn keep(&self, signed: &Signed) -> Result<()> {
+        self.keep_notes(signed.plan().errands.uncleared.iter().flat_map(|inbox| &inbox.notes))?;
+        Ok(replace(&self.path(signed.name()), &signed.to_bytes(), Readers::Owner)?)
+    }
+
+    pub(crate) fn keep_notes<'a>(&self, notes: impl Iterator<Item = &'a Note>) -> Result<()> {
         make_folder(&self.0, Readers::Owner)?;
-        let notes = signed.plan().errands.uncleared.iter().flat_map(|inbox| &inbox.notes);
         let notes = String::from_iter(notes.map(|note| format!("{note}\n")));
         if !notes.is_empty() {
-            let name = format!("notes/{}.txt", hash("thistle/cleared-notes", &notes));
+            let name = format!("{NOTES}/{}.txt", hash("thistle/cleared-notes", &notes));
             replace(&self.0.join(name), notes.as_bytes(), Readers::Owner)?;
         }
-        Ok(replace(&self.path(signed.name()), &signed.to_bytes(), Readers::Owner)?)
+        Ok(())
     }
 
     /// Fails for a file that the `owner` has not signed.

@@ -116,7 +116,7 @@ pub mod local {
     pub use crate::handle::Desk;
     pub use crate::inquiries::sole_key;
     #[cfg(unix)]
-    pub use crate::journal::{JournalFolder, read_plan_file, signed_files_in};
+    pub use crate::journal::{JournalFolder, note_files_in, read_plan_file, signed_files_in};
     pub use crate::payouts::for_programs;
     pub use crate::plans::{check_desk, with_errands};
     pub use crate::secret::{Secret, new_seed, seed_words};

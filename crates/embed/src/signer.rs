@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use thistle_money::{Genesis, WalletAddress, WalletKeys};
+use thistle_money::{Genesis, Note, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_signing::{Checked, Journal, PlanName, Review, Signed, Summary, Unsigned};
 
@@ -173,6 +173,12 @@ impl Signer {
     pub fn remember(&mut self, signed: &Signed) -> Result<(), Error> {
         signed.verify(self.genesis.id(), self.keys.view())?;
         Ok(self.folder.keep(signed)?)
+    }
+
+    /// Puts back the notes of one file in a journal's `notes/`. The plan that cleared them may since have been
+    /// forgotten, or replaced by one with the same name.
+    pub fn remember_notes(&mut self, notes: &[Note]) -> Result<(), Error> {
+        Ok(self.folder.keep_notes(notes.iter())?)
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_crypto::Hash;
 use thistle_embed::local::{
-    Directory, Secret, new_seed, read_plan_file, seed_words, signed_files_in,
+    Directory, Secret, new_seed, note_files_in, read_plan_file, seed_words, signed_files_in,
 };
 use thistle_embed::{PlanFile, PlanName, Review, Signed, Signer};
 use thistle_money::NetworkId;
@@ -17,6 +17,7 @@ use thistle_program::output::{Format, notice};
 use thistle_sheets::inert;
 
 use crate::passphrase::{ask_passphrase, choose_passphrase};
+use crate::receive::read_notes;
 use crate::setup::read_secret;
 use crate::upgrade::confirm;
 
@@ -53,7 +54,7 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct JournalArgs {
-    /// First take in these signed plans, or the folders that hold them, such as a desk's `journal`
+    /// First take in these signed plans, or the folders that hold them and their `notes`, such as a desk's `journal`
     #[arg(long, value_name = "PATH", num_args = 1..)]
     restore: Vec<PathBuf>,
 }
@@ -179,15 +180,30 @@ fn forget(directory: &Directory, args: &Args, format: Format) -> Result<()> {
 
 pub fn journal(directory: &Directory, args: &JournalArgs, format: Format) -> Result<()> {
     let mut signer = Signer::open_in(directory, ask_passphrase)?;
+    let mut note_files = Vec::new();
     for given in &args.restore {
-        let paths = if given.is_dir() { signed_files_in(given) } else { Ok(vec![given.clone()]) };
-        let paths = paths.with_context(|| format!("cannot read {}", given.display()))?;
-        ensure!(!paths.is_empty(), "{} has no file that ends in .signed", given.display());
-        for path in paths {
+        let list = || match given.is_dir() {
+            true => anyhow::Ok((signed_files_in(given)?, note_files_in(given)?)),
+            false => Ok((vec![given.clone()], Vec::new())),
+        };
+        let (plans, notes) = list().with_context(|| format!("cannot read {}", given.display()))?;
+        let has_any = !plans.is_empty() || !notes.is_empty();
+        ensure!(has_any, "{} has no file that ends in .signed", given.display());
+        for path in plans {
             signer
                 .remember(&read_signed(&path)?)
                 .with_context(|| format!("cannot use {}", path.display()))?;
         }
+        note_files.extend(notes);
+    }
+    for path in note_files {
+        let mut notes = Vec::new();
+        let read = read_notes(&path, |note| {
+            notes.push(note);
+            Ok(())
+        });
+        read.with_context(|| format!("the plans are restored, but {} is not", path.display()))?;
+        signer.remember_notes(&notes)?;
     }
     let (plans, mut text) = (signer.journal()?, String::new());
     for entry in &plans {

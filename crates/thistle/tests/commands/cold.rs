@@ -1,7 +1,10 @@
 //! Payments to a wallet whose seed is offline.
 
+use std::fs;
+
 use thistle_embed::local::{Directory, Session};
 
+use crate::grants::run_on;
 use crate::holder::Scene;
 use crate::support::TOKEN;
 
@@ -73,4 +76,33 @@ fn a_view_key_has_the_receipt_of_every_send_that_has_ended() {
         let eye = Session::open(Directory::new(folder.path("eye")), || Ok(String::new().into()));
         assert!(eye.unwrap().wallet.receipt(id).unwrap().is_some(), "{id} has no receipt");
     }
+}
+
+#[test]
+fn a_restored_journal_has_the_notes_that_its_plans_no_longer_hold() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let alice = folder.run("wallet --dir alice address");
+    scene.rebuild("watch", "desk", "wallet --dir alice desk-key --move --yes");
+    for tokens in [1, 2] {
+        folder.run(&format!("wallet --dir net/treasury send {} {tokens}", alice.trim()));
+        folder.run("wallet --dir desk sync --unsigned plan");
+        folder.run("wallet --dir alice sign plan --out signed --yes");
+        folder.run("wallet --dir desk submit signed");
+    }
+    let notes_of = |signer: &str| {
+        let files = fs::read_dir(folder.path(format!("{signer}/journal/notes"))).unwrap();
+        let mut notes = Vec::from_iter(files.map(|it| fs::read(it.unwrap().path()).unwrap()));
+        notes.sort();
+        notes
+    };
+    assert_eq!(notes_of("alice").len(), 2);
+    folder.write("words", &folder.run("wallet --dir alice seed-words"));
+    folder.run("wallet --dir alice sign plan --forget --yes");
+    run_on(folder, "wallet --dir new restore --offline --network net/network.toml", "words");
+    folder.run("wallet --dir new journal --restore alice/journal");
+    assert_eq!(notes_of("new"), notes_of("alice"));
+
+    folder.write("alice/journal/notes/damaged.txt", "thistlenote");
+    folder.refuses("wallet --dir new journal --restore alice/journal", "damaged.txt");
 }
