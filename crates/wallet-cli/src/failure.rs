@@ -60,9 +60,20 @@ pub(crate) fn of_payment(error: Error) -> Error {
     match code_of(&error) {
         None | Some(Code::Unavailable) => with_code(Code::OutcomeUnknown, error),
         // An earlier run of the command may be what holds the wallet.
-        Some(code @ Code::Busy) => Coded { code, may_yet_pay: true, error: Some(error) }.into(),
+        Some(Code::Busy) => beside_open_payments(error),
         Some(_) => error,
     }
+}
+
+/// A failure that keeps its code, although payments of the command may yet be made.
+pub(crate) fn beside_open_payments(error: Error) -> Error {
+    let code = code_of(&error).unwrap_or(Code::OutcomeUnknown);
+    Coded { code, may_yet_pay: true, error: Some(error) }.into()
+}
+
+/// Whether the command was turned away for what it asks, which says nothing of what was asked before.
+pub(crate) fn is_for_its_terms(error: &Error) -> bool {
+    matches!(code_of(error), Some(Code::Invalid | Code::Conflict))
 }
 
 fn code_of(error: &Error) -> Option<Code> {

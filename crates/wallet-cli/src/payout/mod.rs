@@ -17,14 +17,16 @@ use thistle_program::files::read_network;
 use thistle_program::output::{Format, notice};
 use thistle_sheets::{Collection, DecimalMark, Report, Sheet};
 use thistle_teller::failure::Code;
-use thistle_wallet::payout::{Aim, Booked, Objection, Payout, PayoutError, Results, Row, is_batch};
+use thistle_wallet::payout::{
+    Aim, Booked, Objection, Payout, PayoutError, Results, Row, Status, is_batch,
+};
 use thistle_wallet::{OpenOrder, OrderState};
 
 pub use self::list::{list, tell_unfinished};
 use self::results::Printer;
 use crate::Session;
 use crate::desk::PlanOutput;
-use crate::failure::{because, of_payment, unless_coded};
+use crate::failure::{because, beside_open_payments, is_for_its_terms, of_payment, unless_coded};
 use crate::patience::Patience;
 use crate::untold::{Batches, Untold, tell_unpaid};
 
@@ -247,7 +249,8 @@ impl Run<'_> {
         self.session.heed_cancels()?;
         let mut sends = Untold::list(&self.session).context("nothing was paid")?;
         let batches = Batches::list(&self.session).context("nothing was paid")?;
-        let outcome = self.open().and_then(|booked| self.pay_rows(&booked));
+        let opened = self.open().map_err(|error| self.mind_committed_rows(error));
+        let outcome = opened.and_then(|booked| self.pay_rows(&booked));
         if outcome.is_ok() && !self.session.waiting()?.is_empty() {
             // It has woken those, and must tell of their ends. Its own rows are paid even if this fails.
             let _ = self.session.sync(self.args.patience.for_sync());
@@ -261,6 +264,13 @@ impl Run<'_> {
         // The next sync tells of them if this fails.
         let _ = tell_unpaid(&mut self.session, &sends);
         outcome
+    }
+
+    /// No refusal stops the rows that an earlier run has had decided.
+    fn mind_committed_rows(&self, error: anyhow::Error) -> anyhow::Error {
+        let payout = self.session.wallet.payout(self.payout.name().as_str());
+        let has_none = payout.is_ok_and(|it| it.is_none_or(|it| it.committed == 0));
+        if has_none || is_for_its_terms(&error) { error } else { beside_open_payments(error) }
     }
 
     /// Creates the payout or opens it. An error says what became of the orders that were under way.
@@ -350,7 +360,9 @@ impl Run<'_> {
         let paid = self.session.block_on(paying);
         bar.finish_and_clear();
         let (results, failure) = paid??;
-        let failure = failure.map(Into::into);
+        let is_open = results.rows.iter().any(|row| row.status == Status::Unknown);
+        let failure = failure.map(anyhow::Error::from);
+        let failure = if is_open { failure.map(beside_open_payments) } else { failure };
         let printed =
             self.printer.report(self.report(&results), self.payout.name(), failure.as_ref());
         if printed.is_ok() {
