@@ -53,8 +53,8 @@ notes, and it keeps them. The cost is that a wallet which takes desks must make 
 
 `open_transfer` takes a child for proof that its parent is final, if it does not know the child's coin. The fold now enters that coin first, so the old rule stands unchanged.
 
-A burn needs no new rule of the fold. Each descendant's finisher sees its parent's fate, sends nothing, and logs its own `Ended`. Its other coins were never sent, and count as lost all the same: their
-signatures exist, and the signer would refuse them. `submit` asks after every coin before it logs, so this takes a burn within that moment, or a later one by other software.
+Each descendant of a burnt transaction sees its parent's fate, sends nothing, and logs its own `Ended`. Its other coins first counted as lost, and [are now freed](bugs/burn-loses-a-plans-other-coins.md).
+`submit` asks after every coin before it logs, so this takes a burn within that moment, or a later one by other software.
 
 ## What is left
 

@@ -26,6 +26,7 @@ The list of stalled cells can still change the output's counter. A folder that f
 
 Finishing them all, as the first plan had it, is wrong in two ways, and each has a case in `an_intent_that_has_lost_is_never_signed`. The intent's coin may have signed the winner, and would burn. Or the winner paid the same id with another coin, and the id would pay twice.
 So every key is read first, and any spend that the books lack marks the store as outdated for good.
+A desk's trips were at first finished all the same, and [paid twice](bugs/rescue-pays-a-trip-that-lost.md).
 
 ## Why the folder is given up
 

@@ -1,4 +1,4 @@
-//! The coins: each moves from unspent through spending to spent, and never back.
+//! The coins: each moves from unspent through spending to spent. It moves back only if its transaction was never sent.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
@@ -150,11 +150,15 @@ impl Books {
         Ok(())
     }
 
-    /// Puts a bound coin back into the balance. Only a rescue may.
-    pub(super) fn unbind_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+    /// Puts a bound coin back into the balance. One that is not made yet is forgotten, and comes with its parent.
+    pub(super) fn unbind_coin(
+        &mut self,
+        key: &OneTimeKey,
+        is_made: bool,
+    ) -> Result<(), StoreError> {
         if let Some(State::Spending(coin)) = self.state(key)? {
             self.store.delete(COINS, &key.0.0);
-            coin.map(|coin| self.add_coin(&coin, false)).transpose()?;
+            coin.filter(|_| is_made).map(|coin| self.add_coin(&coin, false)).transpose()?;
         }
         Ok(())
     }

@@ -152,15 +152,7 @@ impl Books {
         self.set_fate(&built.id(), Fate::Burnt);
         // Every copy has this date.
         let unix_ms = built.plan.unix_ms;
-        for input in &built.plan.inputs {
-            let parent = self.coin(&input.key)?.and_then(|coin| coin.origin.summary);
-            match parent.map(|it| self.fate(&it.id(self.network))).transpose()? {
-                // That coin never came to be, and its money was lost with its parent.
-                Some(Some(Fate::Burnt)) => self.retire_coin(&input.key)?,
-                _ => self.record_lost(*input, unix_ms)?,
-            }
-        }
-        Ok(())
+        built.plan.inputs.iter().try_for_each(|input| self.record_lost(*input, unix_ms))
     }
 
     pub fn record_lost(&mut self, output: Input, unix_ms: u64) -> Result<(), StoreError> {

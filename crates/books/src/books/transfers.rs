@@ -55,6 +55,11 @@ impl Open {
         self.author == Author::ThisRun
     }
 
+    /// The transactions of its trip whose change it spends.
+    pub fn parents(&self) -> impl Iterator<Item = &TxId> {
+        self.presigned.iter().flat_map(|it| &it.parents)
+    }
+
     /// The change that is still to come. Earlier releases spent some before it was saved, and so does a trip.
     pub fn change_to_come(&self, books: &Books) -> u64 {
         let may_be_spent = self.author == Author::EarlierRelease || self.presigned.is_some();
@@ -175,33 +180,62 @@ impl Books {
 
     /// Ends a transaction, if it is open.
     pub fn close_transfer(&mut self, id: &TxId, is_burnt: bool) -> Result<(), StoreError> {
-        let Some(open) = self.open.remove(id) else { return Ok(()) };
-        [OPEN, TOLD].into_iter().for_each(|it| self.store.delete(it, &id.0.0));
-        if open.presigned.is_some() {
-            self.store.delete(PRESIGNED, &id.0.0);
-        }
+        let Some(open) = self.take_open(id) else { return Ok(()) };
         // A burn does not undo what this copy saw saved before it.
-        if is_burnt && !open.is_saved() {
-            self.record_burnt(&open.built)?;
-        } else {
+        if !is_burnt || open.is_saved() {
             self.mark_saved(&open)?;
             (0..open.built.plan.orders.len()).for_each(|it| self.conclude_order(&open, it));
+        } else if self.has_burnt_parent(&open)? {
+            // No copy sends it before all its parents are final.
+            self.set_fate(id, Fate::Burnt);
+            self.free_inputs(&open)?;
+        } else {
+            self.record_burnt(&open.built)?;
         }
         self.events.push(Event::Ended(*id));
         Ok(())
     }
 
-    /// Ends an open transaction as if it had never been, and frees the coins that no other has.
+    /// Ends an open transaction as if it had never been.
     pub(crate) fn forget_transfer(&mut self, id: &TxId) -> Result<(), StoreError> {
-        let Some(open) = self.open.remove(id) else { return Ok(()) };
-        [OPEN, TOLD].into_iter().for_each(|it| self.store.delete(it, &id.0.0));
-        for input in &open.built.plan.inputs {
-            if !self.open.values().any(|other| other.built.plan.inputs.contains(input)) {
-                self.unbind_coin(&input.key)?;
-            }
-        }
+        let Some(open) = self.take_open(id) else { return Ok(()) };
+        self.free_inputs(&open)?;
         self.events.push(Event::Ended(*id));
         Ok(())
+    }
+
+    fn take_open(&mut self, id: &TxId) -> Option<Rc<Open>> {
+        let open = self.open.remove(id)?;
+        [OPEN, TOLD].into_iter().for_each(|it| self.store.delete(it, &id.0.0));
+        if open.presigned.is_some() {
+            self.store.delete(PRESIGNED, &id.0.0);
+        }
+        Some(open)
+    }
+
+    fn has_burnt_parent(&self, open: &Open) -> Result<bool, StoreError> {
+        open.parents().try_fold(false, |has, it| Ok(has || self.fate(it)? == Some(Fate::Burnt)))
+    }
+
+    /// Frees those of its coins that no other open transaction has.
+    fn free_inputs(&mut self, open: &Open) -> Result<(), StoreError> {
+        for input in &open.built.plan.inputs {
+            if !self.open.values().any(|other| other.built.plan.inputs.contains(input)) {
+                self.unbind_coin(&input.key, self.has_input(open, &input.key)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this input of the transaction is money. The change of a parent that is not final is none.
+    pub fn has_input(&self, open: &Open, key: &OneTimeKey) -> Result<bool, StoreError> {
+        let Some(coin) = self.coin(key)? else { return Ok(false) };
+        match coin.origin.summary.map(|it| it.id(self.network)) {
+            Some(maker) if open.parents().any(|it| *it == maker) => {
+                Ok(self.fate(&maker)? == Some(Fate::Paid))
+            }
+            _ => Ok(true),
+        }
     }
 
     pub fn told_lines(&self, id: &TxId) -> Result<Option<Vec<Vec<bool>>>, StoreError> {

@@ -51,6 +51,7 @@ impl Books {
                 }
                 self.log_end(&transaction)?;
                 self.fold_end(&transaction, is_burnt)?;
+                self.fold_end_of_child(&transaction)?;
                 self.close_transfer(&transaction, is_burnt)?;
             }
             Record::Stopped { id, life, stop, nonce } => {
@@ -91,7 +92,6 @@ impl Books {
         if !self.admits(&plan, &intent.lives(&plan))? {
             return Ok(self.note_unadmitted(&plan, intent.transaction)?);
         }
-        self.note_proposal(&intent.transaction)?;
         if !plan.orders.is_empty() && !intent.follows_income(&plan) {
             self.events.push(Event::Unordered);
         }
@@ -108,6 +108,7 @@ impl Books {
     /// Takes in a transaction that counts.
     fn commit(&mut self, built: Rc<Built>, author: Author) -> Result<(), WalletError> {
         self.log_intent(&built);
+        self.note_proposal(&built.id())?;
         if author == Author::ThisRun && built.plan.ids().next().is_some() {
             self.note_own_intent(&built.id());
         }

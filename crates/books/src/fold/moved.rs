@@ -8,6 +8,7 @@
 //! | `Moved` | It is the first | The rules below hold |
 //! | An intent | It is within an `Approved` whose signature is the seed's | As before |
 //! | `Signed` | Each of its intents would count, and no two share a coin, an id or an item | All are committed. None is sent before its parents are final |
+//! | `Ended`, of one whose parent has ended burnt | It is the first | It was never sent, so its coins are free again |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
@@ -17,7 +18,7 @@ use thistle_money::{Coin, OneTimeKey, TxId, ViewKeys};
 use thistle_store::short::List;
 use thistle_store::{StoreError, StoreExt};
 
-use super::tables::HEAD;
+use super::tables::{CHILDREN, HEAD, USED_COINS};
 use crate::WalletError;
 use crate::books::{Author, Books, Presigned};
 use crate::event::Event;
@@ -119,6 +120,9 @@ impl Books {
             plans.push((plan, lives));
         }
         if !self.admits_all(&plans)? {
+            for ((plan, _), intent) in plans.iter().zip(signed.intents()) {
+                self.note_unadmitted(plan, intent.transaction)?;
+            }
             return Ok(());
         }
         self.events.push(Event::Unordered);
@@ -140,8 +144,32 @@ impl Books {
                 parents.insert(*parent);
             }
             tree.add(&built);
+            self.log_child(&built, &parents);
             self.keep_signatures(&built.id(), &Presigned { signatures, parents });
             self.commit(built, Author::Another)?;
+        }
+        Ok(())
+    }
+
+    fn log_child(&mut self, built: &Built, parents: &BTreeSet<TxId>) {
+        if !parents.is_empty() {
+            let coins = Vec::from_iter(built.plan.inputs.iter().map(|it| it.key));
+            self.store.save(CHILDREN, &built.id().0.0, &(parents, coins));
+        }
+    }
+
+    /// Lets later intents have the coins of a transaction that has ended unsent, beneath a burnt parent. Only its
+    /// first end does, since such an intent may stand before the next.
+    pub(super) fn fold_end_of_child(&mut self, id: &TxId) -> Result<(), StoreError> {
+        let child = if self.is_moved { self.store.load(CHILDREN, &id.0.0)? } else { None };
+        let Some((parents, coins)): Option<(BTreeSet<TxId>, Vec<OneTimeKey>)> = child else {
+            return Ok(());
+        };
+        self.store.delete(CHILDREN, &id.0.0);
+        for parent in &parents {
+            if self.is_burn_logged(id)? && self.is_burn_logged(parent)? {
+                coins.iter().for_each(|key| self.store.delete(USED_COINS, &key.0.0));
+            }
         }
         Ok(())
     }

@@ -69,6 +69,10 @@ impl Books {
         Ok(self.met(transaction)? == Some(Met::Proposed))
     }
 
+    pub fn is_withdrawn(&self, transaction: &TxId) -> Result<bool, StoreError> {
+        Ok(matches!(self.met(transaction)?, Some(Met::Withdrawn(_))))
+    }
+
     /// Takes back an open transaction that nothing has signed, and frees its coins. Its ids stay taken.
     pub fn withdraw_for_rescue(&mut self, built: &Built) -> Result<(), StoreError> {
         let ids = built.plan.ids().map(str::to_owned).collect();

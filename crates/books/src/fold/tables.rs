@@ -166,6 +166,8 @@ pub(super) const NUMBERS: Table = Table(151);
 pub(super) const CANCELLED_AFTER: Table = Table(158);
 /// A booked id to `Adopted`.
 pub(super) const ADOPTED: Table = Table(159);
+/// A transaction that spends change of its own trip, and has not ended, to its parents and its coins' keys.
+pub(super) const CHILDREN: Table = Table(191);
 
 // Left by releases up to 0.5.0. Table 76 may have junk.
 

@@ -56,8 +56,8 @@ impl<'a> Survey<'a> {
             } else if due.is_empty() && !self.rescue.is_outdated() {
                 due = self.untried(false)?;
             }
-            if due.is_empty() {
-                return self.withdraw_proposals();
+            if due.is_empty() && !self.withdraw_proposals()? {
+                return Ok(());
             }
             self.tried.extend(&due);
             self.rescue.finish_cleared(&due).await?;
@@ -106,15 +106,28 @@ impl<'a> Survey<'a> {
         self.is_unsigned(transfer) && transfer.built.plan.inputs.iter().all(is_heard)
     }
 
-    /// Takes back the intents that may have lost, and that nothing has signed.
-    fn withdraw_proposals(&self) -> Result<()> {
-        for transfer in self.rescue.transfers.unsaved() {
-            let id = transfer.built.id();
-            if self.is_denied(&transfer) && self.rescue.read(|books| books.is_only_proposed(&id))? {
-                self.rescue.write(|books| books.withdraw_for_rescue(&transfer.built))?;
+    /// Takes back the transactions that may have lost, and that nothing has signed. Each of a trip stands alone,
+    /// since a trip that lost can share its merges with the winner. False if there were none.
+    fn withdraw_proposals(&self) -> Result<bool> {
+        let (rescue, mut has_withdrawn) = (self.rescue, false);
+        for transfer in rescue.transfers.unsaved() {
+            let mut is_unsent = self.is_denied(&transfer);
+            for parent in transfer.parents() {
+                is_unsent |= rescue.read(|books| books.is_withdrawn(parent))?;
+            }
+            if is_unsent && rescue.read(|books| books.is_only_proposed(&transfer.built.id()))? {
+                rescue.write(|books| books.withdraw_for_rescue(&transfer.built))?;
+                has_withdrawn = true;
             }
         }
-        Ok(())
+        Ok(has_withdrawn)
+    }
+
+    /// Whether each transaction of its trip whose change it spends is final or burnt.
+    fn follows_its_parents(&self, transfer: &Transfer) -> Result<bool> {
+        let mut parents = transfer.parents();
+        self.rescue
+            .read(|books| parents.try_fold(true, |all, it| Ok(all && books.fate(it)?.is_some())))
     }
 
     /// Whether each of its coins has been seen to have signed nothing, or another transaction.
@@ -143,7 +156,8 @@ impl<'a> Survey<'a> {
             let is_due = is_begun
                 || self.is_denied(&transfer)
                     && !self.rescue.read(|books| books.is_only_proposed(&id))?;
-            if is_safe && is_due && is_begun == begun && !self.tried.contains(&id) {
+            let is_next = !self.tried.contains(&id) && self.follows_its_parents(&transfer)?;
+            if is_safe && is_due && is_next && is_begun == begun {
                 found.push(id);
             }
         }
@@ -282,7 +296,7 @@ impl<'a> Survey<'a> {
         let (rescue, mut inputs) = (self.rescue, Vec::new());
         let is_untold = transfer.is_saved() && self.is_sweep(transfer)?;
         for input in &transfer.built.plan.inputs {
-            if is_untold || rescue.read(|books| books.coin(&input.key))?.is_some() {
+            if is_untold || rescue.read(|books| books.has_input(transfer, &input.key))? {
                 inputs.push(*input);
             }
         }

@@ -193,7 +193,7 @@ impl Transfers {
 
     /// False if the transaction can never be final.
     async fn settle_and_tell(&self, transfer: &Transfer) -> Result<bool> {
-        for parent in transfer.presigned.iter().flat_map(|it| &it.parents) {
+        for parent in transfer.parents() {
             self.finish_transfer(parent);
             self.await_saved(parent).await;
             if self.read(|books| books.fate(parent))? == Some(Fate::Burnt) {

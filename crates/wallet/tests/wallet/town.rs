@@ -227,7 +227,7 @@ impl Holder {
     pub fn logged(&self) -> Vec<(u8, Vec<u8>, Vec<u8>)> {
         self.wallet.flush().unwrap();
         let mut rows = Vec::new();
-        for table in [70, 71, 72, 73, 74, 78, 145, 146, 147, 148, 149] {
+        for table in [70, 71, 72, 73, 74, 78, 145, 146, 147, 148, 149, 191] {
             let mut visit = |key: &[u8], value: &[u8]| {
                 rows.push((table, key.to_vec(), value.to_vec()));
                 ControlFlow::Continue(())

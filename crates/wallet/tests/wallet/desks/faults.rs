@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_money::OneTimeKey;
+use thistle_money::{OneTimeKey, Spend};
 use thistle_protocol::Request;
 use thistle_world::{Links, Verdict};
 
@@ -119,6 +119,17 @@ fn nothing_is_sent_before_its_parents_are_final_or_counts_as_paid_for_having_a_c
     assert_eq!((takings(&mut town, &shop).len(), second.balance()), (3, settled(600)));
 }
 
+/// Other software pays the whole coin to `to`, from the machine of `at`.
+fn spend_elsewhere(town: &mut Town, coin: &Coin, to: &Holder, at: &Holder) {
+    town.cheats.borrow_mut().push(coin.input.key);
+    let (keys, coins) = (keys(town, COLD), [coin.clone()]);
+    let (plan, _) = sign_payment(town, &coins, "other", to, coin.input.amount.0).remove(0);
+    let built = Built::new(plan, &coins, &keys).unwrap();
+    let spend = keys.spending().unwrap().sign(&built.assembled, coin).unwrap();
+    let client = town.world.client(at.id);
+    town.world.block_on(at.id, async move { client.write(&spend).await }).unwrap();
+}
+
 #[test]
 fn a_burn_ends_its_descendants_loses_its_money_once_and_frees_their_rows() {
     let (mut town, coins, desk, shop) = scene(1, &[500, 400, 700]);
@@ -126,13 +137,7 @@ fn a_burn_ends_its_descendants_loses_its_money_once_and_frees_their_rows() {
     let file = sign_payout(&mut town, &desk, &coins[..2], &rows);
     submit_but_for_one(&mut town, &desk, &file, &coins[0]);
     town.crash(&desk);
-    town.cheats.borrow_mut().push(coins[0].input.key);
-    let keys = keys(&town, COLD);
-    let (plan, _) = sign_payment(&town, &coins[..1], "other", &desk, 500).remove(0);
-    let built = Built::new(plan, &coins[..1], &keys).unwrap();
-    let spend = keys.spending().unwrap().sign(&built.assembled, &coins[0]).unwrap();
-    let client = town.world.client(shop.id);
-    town.world.block_on(shop.id, async move { client.write(&spend).await }).unwrap();
+    spend_elsewhere(&mut town, &coins[0], &desk, &shop);
 
     let sent = count_later_spends(&mut town, &coins);
     let second = open_desk(&mut town, COLD, MemoryStore::new());
@@ -147,6 +152,78 @@ fn a_burn_ends_its_descendants_loses_its_money_once_and_frees_their_rows() {
         assert_eq!((payout.is_held, payout.unpaid), (true, 501));
     }
     assert_eq!((sent.get(), takings(&mut town, &shop)), (0, vec![]));
+}
+
+/// Three merges, of 16, 16 and 2 coins of 10 units, and a fourth of those three. A coin of the merge at `burnt` is
+/// spent elsewhere, and the desk leaves the merge at `unsent` to others too.
+fn burn_one_merge(burnt: usize, unsent: usize) -> (Town, File, Holder) {
+    let (mut town, coins, desk, shop) = scene(1, &[10; 34]);
+    let file = three_payments(&town, &coins, &shop);
+    let (id, key) = (desk.id, coins[16 * unsent].input.key);
+    town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Write { spend, .. }) if envelope.from == id && spend.key == key => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    submit_but_for_one(&mut town, &desk, &file, &coins[16 * burnt]);
+    town.crash(&desk);
+    spend_elsewhere(&mut town, &coins[16 * burnt], &desk, &shop);
+    (town, file, shop)
+}
+
+fn lost_units(copy: &Holder) -> u64 {
+    copy.history().into_iter().filter(|it| it.kind == Kind::Lost).map(|it| it.amount.0).sum()
+}
+
+#[test]
+fn a_burn_spares_the_coins_that_a_later_merge_would_have_joined_to_it() {
+    for (burnt, unsent) in [(0, 0), (1, 1), (0, 1), (1, 0)] {
+        let (mut town, file, shop) = burn_one_merge(burnt, unsent);
+        let desks = [(); 2].map(|()| open_desk(&mut town, COLD, MemoryStore::new()));
+        let trips = desks.each_ref().map(|desk| start(&mut town, desk, &file));
+        assert_eq!(trips.map(|trip| town.world.finish(trip).unwrap().1), [false; 2]);
+        let (hot, watcher) = (town.restore(COLD), watch_only(&mut town, COLD));
+        for copy in [&desks[0], &desks[1], &hot, &watcher] {
+            town.sync(copy);
+            assert_eq!((lost_units(copy), copy.balance()), (160, settled(180)));
+        }
+        let spared = hot.wallet.coins().unwrap();
+        town.send(&hot, named("rent", &shop, 180)).unwrap();
+        assert_eq!((spared.len(), takings(&mut town, &shop)), (2, vec!["rent".to_owned()]));
+        for copy in [&desks[0], &desks[1], &watcher] {
+            town.sync(copy);
+            assert_eq!((copy.balance(), copy.logged()), (settled(0), hot.logged()));
+        }
+    }
+}
+
+/// The spends of the fourth merge's spared coins, as the file has them.
+fn old_spends(town: &Town, file: &File) -> Vec<Spend> {
+    let (keys, mut coins) = (keys(town, COLD), Vec::new());
+    for ((plan, _), inputs) in file.iter().zip(grants(town, 34).chunks(MAX_INPUTS)) {
+        coins.extend(Built::new(plan.clone(), inputs, &keys).unwrap().change);
+    }
+    let merge = Built::new(file[3].0.clone(), &coins, &keys).unwrap().assembled;
+    let spends = coins.into_iter().zip(&file[3].1).skip(1);
+    spends.map(|(it, by)| merge.signed_spend(it.input.key, *by, it.origin).unwrap()).collect()
+}
+
+/// Nodes check each spend against its own parents, so they take these.
+#[test]
+fn whoever_has_the_file_can_destroy_a_spared_coin_but_undo_no_payment() {
+    let (mut town, file, shop) = burn_one_merge(0, 0);
+    let (hot, spends) = (town.restore(COLD), old_spends(&town, &file));
+    town.cheats.borrow_mut().extend(spends.iter().map(|it| it.key));
+    town.sync(&hot);
+    town.send(&hot, named("rent", &shop, 160)).unwrap();
+    let client = town.world.client(shop.id);
+    let write = async move { (client.write(&spends[0]).await, client.write(&spends[1]).await) };
+    let (of_the_spent, of_the_unspent) = town.world.block_on(shop.id, write);
+    assert!(of_the_spent.is_err() && of_the_unspent.is_ok());
+    town.sync(&hot);
+    assert_eq!((lost_units(&hot), hot.balance()), (180, settled(0)));
+    town.drain(&shop, 160);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod faults;
 mod moving;
+mod rescues;
 mod storm;
 mod thieves;
 mod trips;
@@ -46,11 +47,15 @@ pub fn new_desk(town: &mut Town, name: u32) -> Holder {
 
 /// The first outputs of genesis.
 fn grants(town: &Town, count: usize) -> Vec<Coin> {
+    grants_of(town, COLD, 0..count as u32)
+}
+
+fn grants_of(town: &Town, name: u32, outputs: std::ops::Range<u32>) -> Vec<Coin> {
     let coin = |index| {
         let (input, origin) = town.world.genesis().output(index).unwrap();
-        keys(town, COLD).view.own_coin(input, origin).unwrap()
+        keys(town, name).view.own_coin(input, origin).unwrap()
     };
-    (0..count as u32).map(coin).collect()
+    outputs.map(coin).collect()
 }
 
 /// A wallet with these coins whose seed has never been online, its desk, and a shop.
@@ -71,7 +76,11 @@ fn scene_on(world_seed: u64, nodes: usize, units: &[u64]) -> (Town, Vec<Coin>, H
 
 /// Merges the coins, splits one off for each order if those are several, and pays the orders. Also gives the change.
 fn sign(town: &Town, coins: &[Coin], orders: Vec<Order>) -> (File, Vec<Coin>) {
-    let (keys, mut file) = (keys(town, COLD), File::new());
+    sign_as(town, COLD, coins, orders)
+}
+
+fn sign_as(town: &Town, name: u32, coins: &[Coin], orders: Vec<Order>) -> (File, Vec<Coin>) {
+    let (keys, mut file) = (keys(town, name), File::new());
     let mut add = |coins: &[Coin], orders: Vec<Order>, mut change: Vec<u64>| {
         let paid = orders.iter().map(Order::total).chain(change.iter().copied()).sum::<u64>();
         change.push(coins.iter().map(|it| it.input.amount.0).sum::<u64>() - paid);
@@ -132,12 +141,12 @@ fn sign_payout(town: &mut Town, desk: &Holder, coins: &[Coin], rows: &[Row]) -> 
     let batches = Batch::cut(key_of(&Name::new(MARCH).unwrap()), 1, items);
     desk.wallet.flush().unwrap();
     let books =
-        thistle_books::Books::open(Box::new(desk.disk.snapshot()), &keys(town, COLD), false);
+        thistle_books::Books::open(Box::new(desk.disk.snapshot()), &keys(town, desk.name), false);
     let order = |(batch, _): (Batch, u64)| Order {
         id: Some(batch.to_string()),
         lines: books.as_ref().unwrap().lines_of(&batch).unwrap(),
     };
-    sign(town, coins, batches.into_iter().map(order).collect()).0
+    sign_as(town, desk.name, coins, batches.into_iter().map(order).collect()).0
 }
 
 /// One `submit` command. It also says whether all was paid.

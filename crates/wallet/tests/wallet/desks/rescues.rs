@@ -1,0 +1,336 @@
+//! A trip is open when two of the wallet's homes freeze for good. The town fails any test in which a key signs twice.
+
+use std::time::Duration;
+
+use thistle_money::Address;
+use thistle_protocol::Request;
+use thistle_wallet::RescueReport;
+use thistle_world::{Id, Verdict};
+
+use super::*;
+use crate::completeness::records;
+use crate::orders::ask_and_give_up;
+use crate::payouts::pay;
+use crate::town::{plain, request, silence};
+
+const OWNERS: std::ops::Range<u32> = 0..1000;
+const SHOP: u32 = 1000;
+const BANK: u32 = 1001;
+const HEIR: u32 = 1002;
+const COINS: [u64; 3] = [500, 400, 700];
+
+struct Scene {
+    town: Town,
+    /// The owner's.
+    name: u32,
+    coins: Vec<Coin>,
+    desk: Holder,
+    shop: Holder,
+    /// Those that the log has moved to.
+    homes: [Address; 3],
+    /// It merges the first two coins, splits that, and pays `a` and `b` 100 each.
+    file: File,
+}
+
+fn moved_homes(town: &Town, name: u32) -> [Address; 3] {
+    let keys = keys(town, name);
+    let owner = keys.next_log_key().unwrap().secret.public();
+    thistle_log::Keys { owner, signer: None, ..keys.log_keys() }.homes()
+}
+
+fn victims(town: &Town, homes: [Address; 3]) -> Vec<Id> {
+    homes[..2].iter().flat_map(|it| town.world.group(*it)[..3].to_vec()).collect()
+}
+
+impl Scene {
+    /// The freeze spares all other records, and every coin of the owner and of its trip.
+    fn new() -> Scene {
+        let units = OWNERS.flat_map(|name| COINS.map(|units| (name, units)));
+        let mut town = Town::new(1, 60, &Vec::from_iter(units.chain([(BANK, 1000)])));
+        let shop = town.create(SHOP);
+        let mut others = [SHOP, BANK, HEIR].map(|name| records(&town, name)).concat();
+        others.push(town.world.genesis().output(3 * OWNERS.end).unwrap().0.key.address());
+        let attempt = |name| {
+            let homes = moved_homes(&town, name);
+            let lost = victims(&town, homes);
+            let works = |it| town.world.group(it).iter().filter(|id| lost.contains(id)).count() < 3;
+            let kept = [&others[..], &records(&town, name), &homes[2..]].concat();
+            kept.into_iter().all(works).then_some(())?;
+            let coins = grants_of(&town, name, 3 * name..3 * name + 3);
+            let orders = ["a", "b"].map(|id| order(&town, &named(id, &shop, 100))).to_vec();
+            let (file, change) = sign_as(&town, name, &coins[..2], orders);
+            let inputs = file.iter().flat_map(|(plan, _)| plan.inputs.clone());
+            let mut inputs = inputs.chain([coins[2].input, change[0].input]);
+            inputs.all(|it| works(it.key.address())).then(|| (name, homes, coins, file.clone()))
+        };
+        let (name, homes, coins, file) = OWNERS.into_iter().find_map(attempt).unwrap();
+        let desk = open_desk(&mut town, name, MemoryStore::new());
+        coins.iter().for_each(|coin| desk.wallet.import_coin(coin.clone()).unwrap());
+        town.sync(&desk);
+        Scene { town, name, coins, desk, shop, homes, file }
+    }
+
+    /// The desk dies when its file has reached only the last home.
+    fn strand(&mut self, file: &File) {
+        let (id, homes) = (self.desk.id, self.homes);
+        self.town.sync(&self.desk);
+        self.town.world.filter(move |it| match request(it) {
+            Some(request @ Request::Accept { .. })
+                if it.from == id && homes[..2].contains(&request.address()) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        let _killed = start(&mut self.town, &self.desk, file);
+        self.town.world.run_for(Duration::from_secs(5));
+        self.town.crash(&self.desk);
+    }
+
+    /// The desk logs its file, and dies when it has sent so many of its transactions.
+    fn submit_only(&mut self, count: usize) {
+        let unsent = self.file[count..].iter().flat_map(|(plan, _)| &plan.inputs);
+        let (id, unsent) = (self.desk.id, Vec::from_iter(unsent.map(|it| it.key)));
+        self.town.world.filter(move |it| match request(it) {
+            Some(Request::Write { spend, .. }) if it.from == id && unsent.contains(&spend.key) => {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        });
+        // The last home is in the quorum.
+        silence(&mut self.town, &self.desk, self.homes[..1].to_vec());
+        let _killed = start(&mut self.town, &self.desk, &self.file);
+        self.town.world.run_for(Duration::from_secs(20));
+        assert_eq!(self.desk.wallet.is_id_taken("a"), Ok(true));
+        self.town.crash(&self.desk);
+        // The signatures that the filter has dropped have reached nobody.
+        let unsent = self.file[count..].iter().flat_map(|(plan, _)| &plan.inputs);
+        self.town.cheats.borrow_mut().extend(unsent.map(|it| it.key));
+    }
+
+    /// A copy with the seed that has read the log so far, and is shut.
+    fn folder(&mut self) -> MemoryStore {
+        let copy = self.town.restore(self.name);
+        copy.wallet.flush().unwrap();
+        self.town.crash(&copy);
+        copy.disk
+    }
+
+    fn freeze(&mut self) -> Vec<Id> {
+        let lost = victims(&self.town, self.homes);
+        lost.iter().for_each(|node| self.town.world.crash(*node));
+        self.town.world.run_for(Duration::from_secs(120));
+        lost
+    }
+
+    /// Rescues from the folder or else from the words, and repeats that in a new run.
+    fn rescue(&mut self, folder: Option<MemoryStore>) -> RescueReport {
+        let heir = self.town.restore(HEIR);
+        let to = heir.wallet.address();
+        let mut copy = match folder {
+            Some(disk) => self.town.open(self.name, disk),
+            None => self.town.seed_only(self.name),
+        };
+        let [report, repeat] = [(); 2].map(|()| {
+            let report = self.town.ask(&copy, async move |it| it.rescue(to).await).unwrap();
+            copy = self.town.run_again(&copy);
+            report
+        });
+        assert_eq!(report, repeat);
+        assert_eq!(self.town.sync(&heir).balance.spendable, report.moved);
+        report
+    }
+
+    fn takings(&mut self) -> Vec<String> {
+        takings(&mut self.town, &self.shop)
+    }
+}
+
+/// What is moved, what is left, and the ids that are never paid.
+fn outcome(report: RescueReport) -> (u64, u64, Vec<String>) {
+    let RescueReport { moved, unfinished, frozen, withheld, .. } = report;
+    let mut unpaid = [report.dropped_orders, report.unknown_orders].concat();
+    unpaid.sort();
+    (moved.0, unfinished.0 + frozen.0 + withheld.0, unpaid)
+}
+
+fn ids(ids: &[&str]) -> Vec<String> {
+    ids.iter().map(|it| it.to_string()).collect()
+}
+
+#[test]
+fn a_trip_that_has_lost_to_a_cancel_is_not_paid() {
+    for is_from_words in [false, true] {
+        let mut scene = Scene::new();
+        let (older, second) = (scene.folder(), new_desk(&mut scene.town, scene.name));
+        scene.strand(&scene.file.clone());
+        silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+        assert_eq!(scene.town.ask(&second, async |it| it.cancel("a".into()).await), Ok(false));
+        scene.town.crash(&second);
+        scene.freeze();
+        let report = scene.rescue((!is_from_words).then_some(older));
+        assert_eq!(scene.takings(), [""; 0]);
+        assert_eq!(outcome(report), (1600, 0, ids(&["a", "b"])));
+    }
+}
+
+#[test]
+fn rows_that_a_copy_with_the_seed_has_paid_from_unknown_income_are_not_paid_again() {
+    for is_from_words in [false, true] {
+        let mut scene = Scene::new();
+        let (older, hot) = (scene.folder(), scene.town.restore(scene.name));
+        let (rows, coins) = (payroll(&scene.town, &scene.shop, 3), scene.coins[..1].to_vec());
+        let file = sign_payout(&mut scene.town, &scene.desk, &coins, &rows);
+        scene.strand(&file);
+        silence(&mut scene.town, &hot, scene.homes[2..].to_vec());
+        let bank = scene.town.create(BANK);
+        scene.town.send(&bank, plain(&hot, 3)).unwrap();
+        scene.town.sync(&hot);
+        assert!(pay(&mut scene.town, &hot, &rows, MARCH).unwrap().1.is_none());
+        // A trip clears the note, so nothing leads to that income.
+        let errands = scene.town.ask(&hot, async |it| it.errands().await).unwrap();
+        let (keys, genesis) = (keys(&scene.town, scene.name), scene.town.world.genesis().genesis());
+        let signed = errands.sign(keys.spending().unwrap(), &genesis).unwrap();
+        scene.town.ask(&hot, async move |it| it.run_errands(&signed).await).unwrap();
+        scene.town.crash(&hot);
+        assert_eq!(scene.takings(), ["0"]);
+        scene.freeze();
+        let (moved, left, unpaid) = outcome(scene.rescue((!is_from_words).then_some(older)));
+        assert_eq!(scene.takings(), ["0"], "the rows are paid twice");
+        assert_eq!((moved, left, unpaid.len()), (1600, 0, 1));
+    }
+}
+
+/// Equal coins give equal merges, so a signed merge does not show that the rest of a trip was decided.
+#[test]
+fn a_trip_that_has_lost_is_not_paid_for_sharing_its_merge_with_the_winner() {
+    let mut scene = Scene::new();
+    let second = new_desk(&mut scene.town, scene.name);
+    scene.strand(&scene.file.clone());
+    let orders = vec![order(&scene.town, &named("c", &scene.shop, 50))];
+    let (winner, _) = sign_as(&scene.town, scene.name, &scene.coins[..2], orders);
+    assert_eq!(winner[0].1, scene.file[0].1);
+    silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+    assert_eq!(scene.town.ask(&second, async |it| it.cancel("a".into()).await), Ok(false));
+    let (id, merged) = (second.id, winner[1].0.inputs[0].key);
+    scene.town.cheats.borrow_mut().push(merged);
+    scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { spend, .. }) if it.from == id && spend.key == merged => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let _killed = start(&mut scene.town, &second, &winner);
+    scene.town.world.run_for(Duration::from_secs(20));
+    scene.town.crash(&second);
+    scene.freeze();
+    let report = scene.rescue(None);
+    assert_eq!(scene.takings(), [""; 0]);
+    assert_eq!(outcome(report), (1600, 0, ids(&["a", "b"])));
+}
+
+#[test]
+fn of_a_trip_that_was_half_sent_the_words_pay_what_is_signed_and_move_the_rest() {
+    for count in 0..=4 {
+        let mut scene = Scene::new();
+        scene.submit_only(count);
+        scene.freeze();
+        let (paid, unpaid) = ["a", "b"].split_at(count.saturating_sub(2));
+        assert_eq!(outcome(scene.rescue(None)), (1600 - 100 * paid.len() as u64, 0, ids(unpaid)));
+        assert_eq!(scene.takings(), paid);
+    }
+}
+
+/// A copy with the seed that has folded the trip, and has sent nothing of it.
+fn folder_with_the_trip(scene: &mut Scene) -> MemoryStore {
+    let copy = scene.town.seed_only(scene.name);
+    let id = copy.id;
+    scene.town.world.filter(move |it| match request(it) {
+        Some(Request::Write { .. }) if it.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.town.ask(&copy, async |it| it.refresh().await).unwrap();
+    assert_eq!(copy.wallet.is_id_taken("a"), Ok(true));
+    copy.wallet.flush().unwrap();
+    scene.town.crash(&copy);
+    copy.disk
+}
+
+#[test]
+fn a_folder_that_knows_a_trip_to_be_decided_finishes_it() {
+    for count in 0..4 {
+        let mut scene = Scene::new();
+        scene.submit_only(count);
+        let folder = folder_with_the_trip(&mut scene);
+        scene.freeze();
+        assert_eq!(outcome(scene.rescue(Some(folder))), (1400, 0, vec![]));
+        assert_eq!(scene.takings(), ["a", "b"]);
+    }
+}
+
+#[test]
+fn but_not_after_the_words_have_taken_it_back_and_it_counts_no_coin_that_never_came_to_be() {
+    for count in 0..3 {
+        let mut scene = Scene::new();
+        scene.submit_only(count);
+        let folder = folder_with_the_trip(&mut scene);
+        scene.freeze();
+        assert_eq!(outcome(scene.rescue(None)), (1600, 0, ids(&["a", "b"])));
+        let (moved, left, _) = outcome(scene.rescue(Some(folder)));
+        assert_eq!((moved, left, scene.takings()), (1600, 0, vec![]), "{count}");
+    }
+}
+
+#[test]
+fn a_desk_pays_nothing_of_a_trip_that_was_taken_back_when_the_homes_return() {
+    let mut scene = Scene::new();
+    scene.submit_only(2);
+    let lost = scene.freeze();
+    assert_eq!(outcome(scene.rescue(None)), (1600, 0, ids(&["a", "b"])));
+    scene.town.reopen(&lost);
+    let desk = open_desk(&mut scene.town, scene.name, MemoryStore::new());
+    let trip = start(&mut scene.town, &desk, &scene.file);
+    assert!(!scene.town.world.finish(trip).unwrap().1);
+    assert_eq!(scene.takings(), [""; 0]);
+    let heir = scene.town.restore(HEIR);
+    scene.town.drain(&heir, 1600);
+}
+
+#[test]
+fn the_coins_of_a_trip_are_withheld_once_while_one_member_is_silent() {
+    let mut scene = Scene::new();
+    scene.strand(&scene.file.clone());
+    scene.freeze();
+    let coin = scene.file[0].0.inputs[0].key.address();
+    let member = scene.town.world.group(coin)[0];
+    let silent = scene.town.world.filter(move |it| match request(it) {
+        Some(request) if it.to == member && request.address() == coin => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let words = scene.town.seed_only(scene.name);
+    words.wallet.flush().unwrap();
+    scene.town.crash(&words);
+    let (moved, left, _) = outcome(scene.rescue(Some(words.disk.clone())));
+    assert_eq!((moved, left), (700, 900));
+    scene.town.world.lift(silent);
+    assert_eq!(outcome(scene.rescue(Some(words.disk))), (1600, 0, ids(&["a", "b"])));
+    assert_eq!(scene.takings(), [""; 0]);
+}
+
+/// The folder has an order that a trip then paid, which only the frozen homes recorded.
+#[test]
+fn a_folder_that_has_followed_a_trip_learns_from_the_homes_which_ids_it_paid() {
+    let mut scene = Scene::new();
+    let hot = scene.town.restore(scene.name);
+    silence(&mut scene.town, &hot, scene.homes.to_vec());
+    ask_and_give_up(&mut scene.town, &hot, named("a", &scene.shop, 100));
+    hot.wallet.flush().unwrap();
+    scene.town.crash(&hot);
+    silence(&mut scene.town, &scene.desk, scene.homes[2..].to_vec());
+    submit(&mut scene.town, &scene.desk, &scene.file).unwrap();
+    scene.town.crash(&scene.desk);
+    let lost = scene.freeze();
+    let report = scene.rescue(Some(hot.disk.clone()));
+    assert_eq!((report.moved.0, report.unknown_orders), (1400, ids(&["a"])));
+    scene.town.reopen(&lost);
+    assert_eq!(outcome(scene.rescue(Some(hot.disk))), (1400, 0, vec![]));
+    assert_eq!(scene.takings(), ["a", "b"]);
+}
