@@ -7,7 +7,8 @@ The rescue hears 5 denials and sweeps the coin. Its key has then signed twice.
 
 **Fix, for a slow member.** Before it sweeps, a rescue asks every member about every coin, and waits until the read times out after 15 s. A coin whose spend any of them shows is not swept.
 
-**Cost.** One more read for each coin. Those with a dead member take the whole 15 s, 256 at a time. By that arithmetic, 10,000 such coins add 10 minutes.
+**Cost.** One more read for each coin. Those with a dead member take the whole 15 s, 16,384 at a time. It was 256, so that 10,000 such coins added 10 minutes.
+The client sends a group's next read once a majority has answered, and a read's time-out begins only when it is sent. `a_thousand_coins_wait_for_their_silent_members_together` has the case.
 
 **What is left.** A member that has the spend and stays silent for those 15 s. The coin is swept, as before.
 

@@ -13,6 +13,8 @@ use crate::context::{Result, Unsettled};
 use crate::transfers::Transfer;
 
 const READS_IN_FLIGHT: usize = 256;
+/// A read that needs every member may wait out its time-out, and sends little meanwhile. The client paces them.
+const WAITS_IN_FLIGHT: usize = 16_384;
 
 /// What a coin's own group has.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,7 +81,7 @@ impl<'a> Survey<'a> {
         let (client, has_new) = (rescue.client(), !coins.is_empty());
         let read = async |coin: Input| (coin, client.spend_at_any(coin.key).await);
         let readings =
-            stream::iter(coins.into_values()).map(read).buffer_unordered(READS_IN_FLIGHT);
+            stream::iter(coins.into_values()).map(read).buffer_unordered(WAITS_IN_FLIGHT);
         let mut unknown = Vec::new();
         for (coin, reading) in readings.collect::<Vec<_>>().await {
             self.denied.insert(coin.key, matches!(reading, Ok(None)));

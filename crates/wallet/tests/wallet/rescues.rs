@@ -1,6 +1,7 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use thistle_money::{Address, Amount, OneTimeKey, Source};
@@ -808,4 +809,31 @@ fn a_silent_member_withholds_no_coin_without_an_intent() {
         false => Verdict::Pass,
     });
     assert_eq!(scene.rescue(&words).moved, Amount(7000));
+}
+
+#[test]
+fn a_thousand_coins_wait_for_their_silent_members_together() {
+    let mut scene = Scene::new();
+    let recipients = vec![recipient(scene.owner.wallet.address(), 1, ""); 1000];
+    let paid = scene.town.send(&scene.bank, Payment { id: None, recipients }).unwrap().outputs;
+    // A sync would merge them.
+    scene.freeze();
+    let (owner, world) = (scene.reopened(), &mut scene.town.world);
+    let coins = paid.iter().map(|it| it.key.address());
+    let silent = BTreeSet::from_iter(coins.map(|coin| (coin, world.group(coin)[6])));
+    let (id, has_signed) = (owner.id, Rc::new(Cell::new(false)));
+    let seen = Rc::clone(&has_signed);
+    world.filter(move |it| match request(it).filter(|_| it.from == id) {
+        Some(Request::Read(coin)) if silent.contains(&(*coin, it.to)) => Verdict::Drop,
+        request => {
+            seen.update(|seen| seen || matches!(request, Some(Request::Write { .. })));
+            Verdict::Pass
+        }
+    });
+    let to = scene.heir.wallet.address();
+    let _rescue = world.spawn(id, async move { owner.wallet.rescue(to).await });
+    world.run_for(15 * SECOND);
+    assert!(!has_signed.get(), "it has not waited");
+    world.run_for(15 * SECOND);
+    assert!(has_signed.get(), "it waits twice");
 }
