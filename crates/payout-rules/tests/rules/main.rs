@@ -4,6 +4,7 @@ mod amendments;
 mod books;
 mod earlier_releases;
 mod months;
+mod payrolls;
 mod repeats;
 mod requests;
 mod size;

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use thistle_payout_rules::{Row, State};
 
 use crate::books::{Books, join, refused, row, staff, with_memo};
+use crate::payrolls::draws;
 
 #[test]
 fn a_counter_beside_a_year_is_no_month() {
@@ -51,9 +52,9 @@ fn only_a_late_payout_that_names_an_earlier_month_is_followed_by_the_next() {
 type Command<'a> = (&'a str, &'a [Row], usize);
 
 /// Each person is owed one row, however it is written.
-fn play(commands: [Command; 3], amends: bool) {
+fn play(commands: &[Command], amends: bool) {
     let mut books = Books::default();
-    for (id, file, paid) in commands {
+    for &(id, file, paid) in commands {
         if amends {
             let _ = books.amend(id, file);
         }
@@ -87,7 +88,12 @@ fn no_edits_slips_or_kills_pay_a_row_twice() {
     }
     for first in all.iter().filter(|it| it.1 == sheet) {
         for (second, third) in all.iter().flat_map(|it| all.iter().map(move |next| (it, next))) {
-            [false, true].into_iter().for_each(|amends| play([*first, *second, *third], amends));
+            [false, true].into_iter().for_each(|amends| play(&[*first, *second, *third], amends));
         }
+    }
+    // Longer runs, which may begin with any of the files.
+    for mut draw in (0..2000).map(draws) {
+        let commands = Vec::from_iter((0..7).map(|_| all[draw(all.len())]));
+        [false, true].into_iter().for_each(|amends| play(&commands, amends));
     }
 }
