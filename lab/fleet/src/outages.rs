@@ -55,6 +55,30 @@ impl State {
         self.surveyed_breaches.iter().any(|(cell, group)| cell.contains(position) && is_held(group))
     }
 
+    pub fn stalled_cells(&self) -> Vec<Cell> {
+        if self.broken_rosters.is_empty() {
+            return Vec::new();
+        }
+        let mut stalled = Vec::from_iter(self.surveyed_breaches.iter().map(|(cell, _)| *cell));
+        stalled.retain(|cell| self.is_held_by_liars(cell.first()));
+        for roster in self.broken_rosters.iter().chain([&self.roster]) {
+            let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
+            let all = cells(&positions, roster.quorum().size(), Cell::ALL).into_iter();
+            stalled.extend(all.map(|it| it.0).filter(|it| self.is_stalled(roster, it.first())));
+        }
+        stalled
+    }
+
+    pub fn is_beyond_premise(&self, position: Position) -> bool {
+        let is_broken = |roster: &Arc<Roster>| {
+            let group = roster.group(position);
+            let numbers = group.members().iter().filter_map(|seat| self.numbers.get(&seat.key));
+            numbers.filter(|it| self.is_faulty(**it)).count() > roster.quorum().faults()
+        };
+        self.broken_rosters.iter().chain([&self.roster]).any(is_broken)
+            || self.is_held_by_liars(position)
+    }
+
     fn has_stalled_jury(&self, seat: &Seat) -> bool {
         let quorum = self.roster.quorum();
         let jury = self.roster.nearest(seat.position, quorum.size() + 1);
@@ -99,6 +123,17 @@ impl Fleet {
             let cells = cells(&positions, roster.quorum().size(), region);
             cells.iter().any(|(cell, _)| state.is_stalled(roster, cell.first()))
         })
+    }
+
+    /// The cells in which it holds, and those of the present roster that have lost as many.
+    pub fn stalled_cells(&self) -> Vec<Cell> {
+        self.state().stalled_cells()
+    }
+
+    /// Those of `addresses` that still have a group with more than `f` faulty members.
+    pub fn beyond_premise_among(&self, addresses: &[Position]) -> BTreeSet<Position> {
+        let state = self.state();
+        addresses.iter().copied().filter(|at| state.is_beyond_premise(*at)).collect()
     }
 
     /// The share of the addresses whose present group has more than `f` members that are down or lying,

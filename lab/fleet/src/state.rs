@@ -445,6 +445,22 @@ mod tests {
     }
 
     #[test]
+    fn a_group_is_stalled_only_until_its_third_lost_member_returns() {
+        let (mut state, at) = (with_liars(Vec::new()), Position(0));
+        state.members.iter_mut().for_each(|it| it.set(Condition::Lying, false));
+        // With one machine for all, none can be spread.
+        let lost = [0, 1, 2].map(|it| state.numbers[&state.roster.group(at).members()[it].key]);
+        lost.iter().for_each(|it| state.members[*it].set(Condition::Killed, true));
+        state.broken_rosters.push(Arc::clone(&state.roster));
+        let is_listed = |state: &State, at| state.stalled_cells().iter().any(|it| it.contains(at));
+        assert!(is_listed(&state, at) && state.is_beyond_premise(at));
+        let far = Position(u64::MAX);
+        assert!(!is_listed(&state, far) && !state.is_beyond_premise(far));
+        state.members[lost[0]].set(Condition::Killed, false);
+        assert!(state.stalled_cells().is_empty() && !state.is_beyond_premise(at));
+    }
+
+    #[test]
     fn a_liar_keeps_its_place_in_the_count_while_it_is_evicted() {
         let mut state = with_liars(Vec::new());
         let captured = captured_after_loss(&state);

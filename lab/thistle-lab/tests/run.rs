@@ -525,3 +525,41 @@ fn the_report_shows_the_cells_that_a_lost_provider_stalls_and_the_shops_own_thre
     assert_eq!(shops["busiest"], json!([{"wallet": 0, "sends": 0, "receipts": 20}]), "{played}");
     assert_eq!(threads.len(), 3, "{played}");
 }
+
+/// Two machines are lost for good, and then 40 wallets each pay another.
+fn pay_beside_stalled_cells(loss: f64, patience_s: u64) -> Value {
+    let pay =
+        |id: u64| json!({"op": "pay", "id": id, "at_ms": 3000, "from": id, "to": [[id + 40, 1]]});
+    let lines = [
+        json!({"op": "setup", "wallets": 80, "balance": 10}),
+        json!({"op": "fault", "at_ms": 0, "kind": "kill", "machines": 2}),
+        json!({"op": "fault", "at_ms": 0, "kind": "loss", "fraction": loss}),
+    ];
+    let lines = lines.into_iter().chain((0..40).map(pay));
+    let trace: String = lines.map(|line| format!("{line}\n")).collect();
+    let folder = tempfile::tempdir().unwrap();
+    let history = folder.path().join("history");
+    let options = format!("--patience-s {patience_s} --history {}", history.display());
+    let command = format!("run - --threads 2 --nodes 24 --machines 8 {options}");
+    let mut played = report(&lab(&command, trace.as_bytes()));
+    let events = std::fs::read_to_string(history).unwrap();
+    let events = events.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    let broken = events.filter(|it| it["owed"] == true && it["final_us"].is_null());
+    played["unfinished_and_owed"] = broken.count().into();
+    played
+}
+
+#[test]
+fn stalled_cells_excuse_the_payments_that_wait_for_them() {
+    let played = pay_beside_stalled_cells(0.0, 20);
+    assert!((1..40).contains(&played["payments_final"].as_u64().unwrap()), "{played}");
+    assert_eq!(played["unfinished_and_owed"], 0, "{played}");
+}
+
+#[test]
+fn stalled_cells_excuse_no_payment_that_needs_none_of_them() {
+    // The lost datagrams stand for a bug that stops every payment.
+    let played = pay_beside_stalled_cells(1.0, 5);
+    assert_eq!(played["payments_final"], 0, "{played}");
+    assert!((1..40).contains(&played["unfinished_and_owed"].as_u64().unwrap()), "{played}");
+}

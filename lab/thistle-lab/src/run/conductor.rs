@@ -37,7 +37,7 @@ struct Conductor<'a> {
     /// Double spends that wait for money in their wallets, and those whose coins are being paid.
     unfunded: Vec<usize>,
     funding: BTreeMap<usize, Time>,
-    /// Whether groups have stayed beyond the premise, so that frozen coins break no promise.
+    /// Whether groups have stayed beyond the premise.
     ends_stalled: Option<bool>,
 }
 
@@ -235,21 +235,21 @@ impl Conductor<'_> {
             Tidings::Funded { wallet, index, coin } => self.funded(wallet, index, *coin.0),
             Tidings::Credit { wallet, at_us, latest_us, label, key, amount } => {
                 game.fleet.record(Event::Credit { at_us: latest_us, wallet, key: key.0, amount });
+                game.score().credits.push((key, wallet));
                 if let Label::Payment(index) = label {
                     game.score().payments[index].coins.push(key);
                 }
                 self.credit(label, (wallet, amount), Time(at_us));
             }
-            Tidings::Balance { wallet, mut spendable, pending, frozen } => {
+            Tidings::Balance { wallet, spendable, pending, frozen } => {
+                let mut score = game.score();
+                let event = score.balance_event(&game.trace, wallet, spendable, pending);
+                score.wallets_checked += 1;
                 if frozen > 0 {
-                    game.note("a wallet ended with frozen coins".to_owned());
-                    if self.ends_stalled() {
-                        spendable += frozen;
-                    }
+                    score.frozen_balances.push((event, frozen));
+                } else {
+                    game.fleet.record(event);
                 }
-                let event = game.score().balance_event(&game.trace, wallet, spendable, pending);
-                game.score().wallets_checked += 1;
-                game.fleet.record(event);
             }
             Tidings::Unreadable(key) if game.fleet.is_stalled(position_of(&key.address())) => {
                 game.note("a spend in a stalled group could not be read back".to_owned());

@@ -73,8 +73,8 @@ struct Stage {
     #[serde(flatten)]
     flow: Flow,
     slow_beyond_premise: usize,
-    /// Never final, in a run that ends with a lost provider's frozen cells. The lab cannot tell which coins
-    /// these wait for, so it does not know whether they are within the premise.
+    /// Never final, and may be waiting for a cell that is still stalled. The lab cannot tell which of its
+    /// payer's coins each needs, so it does not know whether they are within the premise.
     unfinished: usize,
     slow_elsewhere: usize,
     /// Without the first two.
@@ -222,7 +222,7 @@ impl Backlog {
 /// Such a payment is within the premise, whatever it has met since.
 fn was_slow_first(game: &Game, score: &Score, breaches: &Breaches, index: usize) -> bool {
     let slow_after = game.trace.payments[index].claim_after + SLOW;
-    score.payments[index].due.is_some_and(|due| !breaches.has_any_begun_by(due + slow_after))
+    score.payments[index].due.is_some_and(|due| !breaches.has_any_during(due..due + slow_after))
 }
 
 /// Where `stage` begins among the `offered` payments, of a run in which `begun` stages have begun.
@@ -244,7 +244,6 @@ impl Course {
         let used = |first: usize, last: usize| {
             (marks[last].nodes.since(&marks[first].nodes), wallets[last].since(&wallets[first]))
         };
-        let has_frozen_cells = trace.provider.is_some() && game.fleet.has_stalled_groups();
         let suspects = Suspects::of(trace, faults);
         let time = |first: usize, last: usize, payments: Range<usize>| {
             let (nodes, wallets) = used(first, last);
@@ -263,9 +262,7 @@ impl Course {
         let breaches = game.breaches.lock().expect("no holder panics");
         let wait = |index| score.final_wait(trace, index).unwrap_or(never);
         let was_slow_first = |index| was_slow_first(game, &score, &breaches, index);
-        let is_unfinished = |it: &usize| {
-            has_frozen_cells && score.payments[*it].finished.is_none() && !was_slow_first(*it)
-        };
+        let is_unfinished = |it: &usize| score.payments[*it].is_excused && !was_slow_first(*it);
         let is_within = |it: &usize| {
             wait(*it) <= SLOW
                 || was_slow_first(*it)

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use thistle_fleet::{Struck, Usage};
 use thistle_history::FaultKind;
-use thistle_overlay::Roster;
+use thistle_overlay::{Position, Roster};
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
@@ -19,6 +19,7 @@ use super::{
     course::{Flow, Mark, Tally},
     game::{Game, POLL_PERIOD},
     report::Blow,
+    stalls::Excuses,
     witness::{Change, Errand},
 };
 use crate::wallets::Cue;
@@ -28,7 +29,8 @@ use thistle_lab::trace::Action;
 const OLD_DISK_AGE: Duration = Duration::from_secs(10);
 /// Payments are given up when none has moved for this long. It outlasts an eviction.
 const STALL_LIMIT: Duration = Duration::from_secs(120);
-/// The same once a lost provider has frozen cells for good, and no eviction is left that could free a payment.
+/// The same once a lost provider has frozen cells for good, if no eviction is left that could free a payment,
+/// and those cells can be what each is waiting for.
 const FROZEN_LIMIT: Duration = Duration::from_secs(15);
 pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 /// How long a handover that is under way at the end may delay the last checks.
@@ -51,6 +53,11 @@ enum Step<'a> {
     CopyDisks(&'a Action),
     Strike(&'a Action),
     BeginStage,
+}
+
+fn are_all_excused(game: &Game) -> bool {
+    let (excuses, score) = (Excuses::of(game), game.score());
+    score.unfinished().all(|it| !score.is_owed(&game.trace, it) || excuses.cover(game, &score, it))
 }
 
 impl<'a> Director<'a> {
@@ -111,16 +118,19 @@ impl<'a> Director<'a> {
         let (ended, limit) = (now(), STALL_LIMIT.min(game.patience));
         let has_frozen_cells = trace.provider.is_some() && game.fleet.has_stalled_groups();
         self.has_frozen_cells = has_frozen_cells;
-        let mut last_eviction = ended;
+        let mut last_look = ended;
         self.wait_while(|| {
             if has_frozen_cells && game.fleet.awaits_evictions() {
-                last_eviction = now();
+                last_look = now();
+            }
+            let quiet = now() - game.score().last_progress.max(ended);
+            if has_frozen_cells && quiet.min(now() - last_look) >= FROZEN_LIMIT {
+                if are_all_excused(game) {
+                    return false;
+                }
+                last_look = now();
             }
             let score = game.score();
-            let quiet = now() - score.last_progress.max(ended);
-            if has_frozen_cells && quiet.min(now() - last_eviction) >= FROZEN_LIMIT {
-                return false;
-            }
             // Looking at every payment takes the lock for long, so not while many are moving.
             let is_flowing = score.finished < score.payments.len() && quiet < POLL_PERIOD * 25;
             is_flowing || (quiet < limit && score.is_waiting(trace))
@@ -250,9 +260,11 @@ impl<'a> Director<'a> {
         }
     }
 
-    /// Evictions draw further faulty members into groups, long after the fault.
+    /// Evictions draw further faulty members into groups, long after the fault. Other groups recover.
     fn note_breaches(&self) {
         let game = self.game;
+        let still_open = |open: &[Position]| game.fleet.beyond_premise_among(open);
+        game.breaches.lock().expect("no holder panics").close(now(), still_open);
         if game.trace.provider.is_some() {
             let (share, addresses) = game.fleet.cells_beyond_premise();
             Survey::of(game).beyond_premise.push((now(), share));

@@ -9,7 +9,7 @@ use thistle_lab::trace::Payment;
 use thistle_overlay::Prefix;
 use thistle_protocol::Time;
 
-use super::{bystanders::Floods, course::Course, game::Game};
+use super::{bystanders::Floods, course::Course, game::Game, stalls::Excuses};
 
 /// Payments that fall due this soon after a fault are also reported apart.
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -85,23 +85,31 @@ pub fn is_in_aftermath(faults: &[Blow], payment: &Payment) -> bool {
     before.last().is_some_and(|fault| at_s - fault.at_s <= AFTERMATH.as_secs_f64())
 }
 
-/// Adds each payment's fate to the history.
+/// Adds each payment's fate to the history, and the balances that have frozen coins.
 pub fn record_payments(game: &Game) {
-    let is_promised = !game.fleet.has_stalled_groups();
-    if !is_promised {
-        game.note(
-            "some groups stayed beyond the premise, so unfinished payments are no violation"
-                .to_owned(),
-        );
+    let (excuses, mut score) = (Excuses::of(game), game.score());
+    for (mut event, frozen) in std::mem::take(&mut score.frozen_balances) {
+        game.note("a wallet ended with frozen coins".to_owned());
+        if let Event::Balance { wallet, spendable, .. } = &mut event
+            && excuses.cover_frozen_coins(*wallet)
+        {
+            *spendable += frozen;
+        }
+        game.fleet.record(event);
     }
-    let score = game.score();
-    for (index, (payment, progress)) in game.trace.payments.iter().zip(&score.payments).enumerate()
-    {
+    for (index, payment) in game.trace.payments[..score.payments.len()].iter().enumerate() {
+        let is_excused = excuses.cover(game, &score, index);
+        if is_excused {
+            game.note("an unfinished payment may wait for a stalled cell".to_owned());
+        }
+        let owed = !is_excused && score.is_owed(&game.trace, index);
+        let progress = &mut score.payments[index];
+        progress.is_excused = is_excused;
         game.fleet.record(Event::Payment {
             id: payment.id.to_string(),
             due_us: progress.due.unwrap_or(game.start + payment.at).0,
             final_us: progress.finished.map(|time| time.0),
-            owed: is_promised && score.is_owed(&game.trace, index),
+            owed,
         });
     }
 }

@@ -39,6 +39,10 @@ impl Saved {
         Self { keys, shelves, keeps_parents, parents, contested, settled_first }
     }
 
+    pub fn keeps_parents(&self) -> bool {
+        self.keeps_parents
+    }
+
     /// Empty unless it was told to keep them.
     pub fn parents(&self) -> RwLockReadGuard<'_, Parents> {
         self.parents.read().expect("no holder panics")

@@ -23,12 +23,14 @@ pub struct Progress {
     /// When the payer held certificates for all its spends.
     pub saved: Option<Time>,
     pub finished: Option<Time>,
+    /// The run has ended without it, and it may be waiting for a stalled cell.
+    pub is_excused: bool,
     /// Of its last transaction.
     pub milestones: Option<Milestones>,
     /// The coins that its recipients were credited.
     pub coins: Vec<OneTimeKey>,
     /// The transfers that are not yet final.
-    awaited: Vec<Transfer>,
+    pub awaited: Vec<Transfer>,
     /// How much the payer has not yet been seen to pay.
     unpaid: u64,
 }
@@ -55,6 +57,10 @@ pub struct Score {
     pub wallets_checked: usize,
     pub wallets_synced: usize,
     pub spends_reread: usize,
+    /// Each coin that a wallet has shown as received.
+    pub credits: Vec<(OneTimeKey, u32)>,
+    /// The balances of wallets that ended with frozen coins, each with the amount that it leaves out.
+    pub frozen_balances: Vec<(Event, u64)>,
     /// Threads whose phones are all closed for good.
     pub threads_put_away: usize,
     /// Whether one recipient of each double spend has been paid.
@@ -80,6 +86,8 @@ impl Score {
             wallets_checked: 0,
             wallets_synced: 0,
             spends_reread: 0,
+            credits: Vec::new(),
+            frozen_balances: Vec::new(),
             threads_put_away: 0,
             cheats_paid: vec![false; trace.double_spends.len()],
             accounts: HashMap::new(),
@@ -168,6 +176,11 @@ impl Score {
     pub fn is_owed(&self, trace: &Trace, index: usize) -> bool {
         let progress = &self.payments[index];
         progress.due.is_some() && progress.unpaid <= self.funds(trace, trace.payments[index].from)
+    }
+
+    /// The indices of the payments that are not final.
+    pub fn unfinished(&self) -> impl Iterator<Item = usize> {
+        (0..self.payments.len()).filter(|index| self.payments[*index].finished.is_none())
     }
 
     /// Whether anything that can still finish has not.

@@ -3,8 +3,11 @@
 //! Each read goes to the history, so one that lacks its spend is a violation. Here it only counts how
 //! many had to wait, and for how long.
 
+mod excuses;
+
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -16,6 +19,7 @@ use thistle_money::{Address, OneTimeKey};
 use thistle_overlay::{GroupId, Position, Roster};
 use thistle_protocol::{Time, position_of};
 
+pub use self::excuses::Excuses;
 use super::{bystanders::ancestors, director::PROGRESS_PERIOD, game::Game, score::Score};
 
 const SPENDS_PER_GROUP: usize = 2;
@@ -37,40 +41,62 @@ pub struct Stall {
     stall_s_max: f64,
 }
 
-/// The groups that faults pushed beyond the premise, with when that was noticed and the rosters that had them.
+/// The groups that faults pushed beyond the premise, in the order in which that was noticed.
 #[derive(Default)]
-pub struct Breaches(Vec<(Time, Arc<Roster>, BTreeSet<GroupId>)>);
+pub struct Breaches(Vec<Breach>);
+
+struct Breach {
+    noticed: Time,
+    roster: Arc<Roster>,
+    /// An address of each, and when it was found within the premise again.
+    groups: BTreeMap<GroupId, (Position, Option<Time>)>,
+}
 
 impl Breaches {
     pub fn add(&mut self, now: Time, roster: Arc<Roster>, addresses: &[Position]) {
-        let mut groups = BTreeSet::from_iter(addresses.iter().map(|at| roster.group(*at).id()));
-        groups.retain(|group| self.0.iter().all(|(.., known)| !known.contains(group)));
-        self.0.extend((!groups.is_empty()).then_some((now, roster, groups)));
+        let found = addresses.iter().map(|at| (roster.group(*at).id(), (*at, None)));
+        let mut groups = BTreeMap::from_iter(found);
+        let is_open = |group: &GroupId| {
+            self.0.iter().any(|it| it.groups.get(group).is_some_and(|(_, end)| end.is_none()))
+        };
+        groups.retain(|group, _| !is_open(group));
+        self.0.extend((!groups.is_empty()).then_some(Breach { noticed: now, roster, groups }));
+    }
+
+    /// Ends those whose addresses `still_open` leaves out.
+    pub fn close(&mut self, now: Time, still_open: impl Fn(&[Position]) -> BTreeSet<Position>) {
+        let groups = self.0.iter_mut().flat_map(|it| it.groups.values_mut());
+        let open = Vec::from_iter(groups.filter(|(_, end)| end.is_none()));
+        let left = still_open(&Vec::from_iter(open.iter().map(|(at, _)| *at)));
+        open.into_iter().filter(|(at, _)| !left.contains(at)).for_each(|it| it.1 = Some(now));
     }
 
     /// Those that may have begun by `time`. A survey notices one up to a period later.
-    fn begun_by(
-        &self,
-        time: Time,
-    ) -> impl Iterator<Item = &(Time, Arc<Roster>, BTreeSet<GroupId>)> {
-        self.0.iter().take_while(move |(noticed, ..)| *noticed <= time + PROGRESS_PERIOD)
+    fn begun_by(&self, time: Time) -> impl Iterator<Item = &Breach> {
+        self.0.iter().take_while(move |it| it.noticed <= time + PROGRESS_PERIOD)
     }
 
-    pub fn has_any_begun_by(&self, time: Time) -> bool {
-        self.begun_by(time).next().is_some()
+    pub fn has_any_during(&self, span: Range<Time>) -> bool {
+        let mut groups = self.begun_by(span.end).flat_map(|it| it.groups.values());
+        groups.any(|(_, end)| end.is_none_or(|end| end >= span.start))
     }
 
-    /// Whether one of them has an inbox of that payment, an input or an input's parent. A breach that
-    /// began after the payment was final does not count.
+    fn hold(&self, at: Position, span: &Range<Time>) -> bool {
+        let mut groups =
+            self.begun_by(span.end).filter_map(|it| it.groups.get(&it.roster.group(at).id()));
+        groups.any(|(_, end)| end.is_none_or(|end| end >= span.start))
+    }
+
+    /// Whether one of them had an inbox of that payment, an input or an input's parent, while the payment
+    /// was waiting. One that never finished is excused only by those that never ended.
     pub fn touch(&self, game: &Game, score: &Score, payment: usize) -> bool {
-        let end = score.payments[payment].finished.unwrap_or_else(thistle_runtime::now);
+        let (progress, now) = (&score.payments[payment], thistle_runtime::now());
+        let span = progress.due.zip(progress.finished).map_or(now..now, |(due, end)| due..end);
         let inboxes =
             game.trace.payments[payment].to.iter().map(|to| game.address(to.0).inbox_key());
-        let coins = score.payments[payment].coins.iter().map(|key| key.0).collect();
+        let coins = progress.coins.iter().map(|key| key.0).collect();
         let coins = ancestors(coins, &game.saved.parents());
-        inboxes.chain(coins).map(|key| position_of(&Address::of(&key))).any(|at| {
-            self.begun_by(end).any(|(_, roster, groups)| groups.contains(&roster.group(at).id()))
-        })
+        inboxes.chain(coins).any(|key| self.hold(position_of(&Address::of(&key)), &span))
     }
 }
 
@@ -115,11 +141,33 @@ mod tests {
 
     use super::*;
 
+    fn second(count: u64) -> Time {
+        Time(count * 1_000_000)
+    }
+
+    fn breach_at(breaches: &mut Breaches, count: u64) {
+        breaches.add(second(count), Arc::new(Roster::new(Quorum::default(), [])), &[Position(7)]);
+    }
+
     #[test]
     fn a_breach_excuses_nothing_that_ended_before_it() {
-        let second = |count: u64| Time(count * 1_000_000);
-        let roster = Arc::new(Roster::new(Quorum::default(), []));
-        let breaches = Breaches(vec![(second(100), roster, BTreeSet::new())]);
-        assert_eq!([94, 95].map(|it| breaches.has_any_begun_by(second(it))), [false, true]);
+        let mut breaches = Breaches::default();
+        breach_at(&mut breaches, 100);
+        let has_any = |end| breaches.has_any_during(second(0)..second(end));
+        assert_eq!([94, 95].map(has_any), [false, true]);
+    }
+
+    #[test]
+    fn a_repaired_breach_excuses_no_later_wait_until_its_group_breaks_again() {
+        let mut breaches = Breaches::default();
+        breach_at(&mut breaches, 100);
+        breaches.close(second(110), |open| open.iter().copied().collect());
+        breaches.close(second(120), |_| BTreeSet::new());
+        breach_at(&mut breaches, 200);
+        for (due, is_excused) in [(115, true), (121, false), (180, false), (300, true)] {
+            let wait = second(due)..second(due + 10);
+            assert_eq!(breaches.hold(Position(7), &wait), is_excused, "due at {due}");
+            assert_eq!(breaches.has_any_during(wait), is_excused, "due at {due}");
+        }
     }
 }
