@@ -33,3 +33,4 @@ An older rule also hid waits: a breach excused slow payments of *earlier* stages
 Figures within the premise from before this change may be too low. `final_ms` always had every payment.
 
 **Still loose:** a breach excuses its addresses until the run's end, even once it is repaired. And beside a frozen cell, no unfinished payment is a violation.
+Both were [mended later](tests-removed-in-0.7.0.md#the-lab-beside-stalled-cells).
