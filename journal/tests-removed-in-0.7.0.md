@@ -48,6 +48,11 @@ assertion or a limit. A replacement was judged by reading it or, for most of tho
 | An audit's unread cell, a burn beside a liar and two lost members, an eviction with no jury | Never | If that very cell or jury is stalled | The same: nothing is promised there |
 | A repair in a stalled cell | If it stays stalled | At once, beside a provider | The same: a restart has a probe of its own |
 
+With every datagram lost beside stalled cells, the lab called none of 40 unfinished payments a violation, and now calls 15 so.
+Three runs of `target` on 56 to 60 nodes lost a provider, which stalled 5%, 11% and 24% of the addresses. The stricter rules found no violation among
+397 excused payments and 855 wallets with frozen coins. They were not run at the full size. The rules for frozen coins and for breaches have only unit tests,
+and the longer wait has no test.
+
 **Still loose:** a wallet with one such coin has all its unfinished payments and frozen coins excused, which will often be so for the top payer.
 A run that strikes no machine and has no flood follows no coins. An audit that cannot finish at all is excused beside any stalled cell, as at `42397439`.
 **Too strict:** two stalled places of one page of a log excuse nothing, since the lab does not know its pages.
