@@ -50,3 +50,13 @@ fn output_is_added_to_a_log_and_never_replaces_it_or_an_input() {
         assert_eq!(kept, [log.clone(), rows.clone(), network.clone()], "{line}");
     }
 }
+
+#[test]
+fn results_that_cannot_be_written_give_the_report_a_code() {
+    let crate::holder::Scene { folder, bob, .. } = &crate::holder::Scene::new();
+    folder.write("pay.csv", &format!("address,amount\n{bob},1\n"));
+    let output = folder.output("wallet --dir alice payout pay.csv --results /dev/full --json");
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    assert_eq!((&report["paid"], &report["code"]), (&1.into(), &"unavailable".into()), "{report}");
+}

@@ -14,7 +14,7 @@ use thistle_sheets::{Changes, Collection, Dropped, Report, RowResult, Sheet, ine
 use thistle_teller::failure::Code;
 use thistle_wallet::payout::{Name, Rehearsal};
 
-use crate::failure::{because, print_before};
+use crate::failure::{because, print_before, unless_coded};
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
 
@@ -147,7 +147,10 @@ impl<'s> Printer<'s> {
         path: Option<&Destination>,
         failure: Option<&Error>,
     ) -> Result<()> {
-        let saved = path.map_or(Ok(()), |path| self.save(rows, path));
+        let saved = (path.map_or(Ok(()), |path| self.save(rows, path)))
+            .context("cannot write the results; the same command writes them again")
+            .map_err(unless_coded(Code::Unavailable));
+        let failure = failure.or(saved.as_ref().err());
         let listed = if path.is_none() { rows } else { &[] };
         let widen = |(result, cells): (_, &'s [String])| WideRow {
             result,
@@ -156,7 +159,7 @@ impl<'s> Printer<'s> {
         let results = rows.iter().zip(self.other_cells()).map(widen).collect();
         let text = self.listing(listed)? + summary;
         print_before(failure, self.format, &Widened { totals, results }, text)?;
-        saved.context("cannot write the results; the same command writes them again")
+        saved
     }
 
     /// Those of each row in turn, and none without a file.
