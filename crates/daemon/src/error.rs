@@ -126,9 +126,7 @@ pub enum DaemonError {
     #[error(transparent)]
     Runtime(#[from] RuntimeError),
     /// The socket for metrics cannot be opened.
-    #[error(
-        "cannot serve metrics on {address}: {cause}; free the address, or change it in node.toml"
-    )]
+    #[error("cannot serve metrics on {address}: {cause}; free the address, or choose another")]
     Metrics {
         /// The socket's address.
         address: SocketAddr,

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 use serde::{Deserialize, Serialize};
 use thistle_node::{Phase, Reach, Room};
@@ -12,6 +14,8 @@ use crate::status::Reporter;
 use crate::{DaemonError, Status};
 
 const MOST_HEADERS: usize = 64;
+/// Further connections are closed at once.
+const MOST_CONNECTIONS: usize = 32;
 
 /// One value of one node.
 #[derive(Serialize, Deserialize)]
@@ -91,14 +95,23 @@ fn ailments(samples: &[Sample]) -> String {
 /// Serves the samples that `page` gives, until the listener is dropped.
 pub fn listen(
     address: SocketAddr,
-    mut page: impl FnMut() -> Option<Vec<Sample>> + Send + 'static,
+    page: impl FnMut() -> Option<Vec<Sample>> + Send + 'static,
 ) -> Result<Listener, DaemonError> {
+    let page = Arc::new(Mutex::new(page));
     let start = || {
         let listener = TcpListener::bind(address)?;
         let bound = listener.local_addr()?;
         tracing::info!(address = %bound, "serving metrics");
         let knock = move || TcpStream::connect_timeout(&bound, PATIENCE).is_ok();
-        Listener::start("metrics", move || answer(&listener.accept()?.0, &mut page), knock)
+        let serve_one = move || {
+            let (socket, _) = listener.accept()?;
+            if Arc::strong_count(&page) > MOST_CONNECTIONS {
+                return Err(io::ErrorKind::ResourceBusy.into());
+            }
+            let page = Arc::clone(&page);
+            thread::Builder::new().spawn(move || answer(&socket, || page.lock().ok()?())).map(drop)
+        };
+        Listener::start("metrics", serve_one, knock)
     };
     start().map_err(|cause| DaemonError::Metrics { address, cause })
 }
@@ -249,4 +262,24 @@ fn upgrades(node: &thistle_node::Status) -> Vec<(&'static str, &'static str, u64
         ("next_level_asked", "Members in its last count for the next level.", count.asked() as u64),
         ("next_level_ready", "Those of them that speak it.", count.ready as u64),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn a_silent_connection_holds_up_no_scrape() {
+        let address = TcpListener::bind("127.91.0.1:0").unwrap().local_addr().unwrap();
+        let _listener = listen(address, || Some(vec![Sample::up(true)])).unwrap();
+        let [mut silent, mut scrape] = [(); 2].map(|()| TcpStream::connect(address).unwrap());
+        for socket in [&mut scrape, &mut silent] {
+            socket.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer).unwrap();
+            assert!(answer.ends_with("\r\n\r\nwell\n"), "{answer}");
+        }
+    }
 }
