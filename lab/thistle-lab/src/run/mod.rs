@@ -236,7 +236,8 @@ pub fn run(args: &Args) -> Result<Report> {
     let scratch = tempfile::tempdir_in(&plan.directory)
         .with_context(|| format!("cannot write in {}", plan.directory.display()))?;
     let history = &args.history.clone().unwrap_or_else(|| scratch.path().join("history"));
-    let scribe = Scribe::start(history, !trace.floods.is_empty() || machines > 0)?;
+    let may_stall = machines > 0 || args.beyond_premise || !args.sites.is_empty();
+    let scribe = Scribe::start(history, !trace.floods.is_empty() || may_stall)?;
     plan.history = Some(scribe.events.clone());
     let fleet = Fleet::start(plan)?;
     fleet.stop_on_signal()?;
