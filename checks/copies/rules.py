@@ -6,6 +6,7 @@ from typing import Any
 
 from copies.firm import STAKE
 from user.books import INVOICE, name_of
+from user.exits import broken, may_yet_pay, row_with
 from user.program import KILLED, Entry
 from verdict import Verdict, Violation, Violations
 
@@ -44,7 +45,8 @@ def says_unpaid(entry: Entry) -> bool:
     """Whether it promises that no copy has paid the id, or ever will."""
     if entry["kind"] == "cancel":
         return entry["code"] == 0 and not entry["answer"].get("paid")
-    return entry["code"] == REFUSED or (entry["code"] == 1 and CANCELLED in entry["error"])
+    has_failed = entry["code"] == 1 or may_yet_pay(entry)
+    return entry["code"] == REFUSED or (has_failed and CANCELLED in entry["error"])
 
 
 def says_paid(entry: Entry) -> bool:
@@ -70,6 +72,10 @@ def progress(record: Record) -> Violations:
         yield Violation("progress", "the money was never counted")
 
 
+def _is_unknown(entry: Entry) -> bool:
+    return entry["code"] in UNKNOWN or may_yet_pay(entry)
+
+
 def _is_answer(entry: Entry) -> bool:
     return says_paid(entry) or says_unpaid(entry)
 
@@ -77,7 +83,7 @@ def _is_answer(entry: Entry) -> bool:
 def _claims_to_know(entry: Entry) -> bool:
     if entry["kind"] == "balance" and entry["code"] == 0:
         return bool(entry["answer"]["complete"])
-    return entry["code"] not in UNKNOWN or _is_answer(entry)
+    return not _is_unknown(entry) or _is_answer(entry)
 
 
 def _falls_short(entry: Entry) -> bool:
@@ -88,7 +94,7 @@ def _falls_short(entry: Entry) -> bool:
         return entry["code"] != 0
     if about.get("must_answer"):
         return not _is_answer(entry)
-    return entry["code"] not in (0, NOT_FOUND, CONFLICT, REFUSED, *UNKNOWN)
+    return entry["code"] not in (0, NOT_FOUND, CONFLICT, REFUSED) and not _is_unknown(entry)
 
 
 def payments(record: Record) -> Violations:
@@ -119,6 +125,18 @@ def payments(record: Record) -> Violations:
                 yield Violation("false_receipt", f"{name_of(entry)} shows {row}")
         if entry["code"] == 0 and not all(map(record.paid.get, entry["about"]["rows"])):
             yield Violation("row_unpaid", f"{name_of(entry)} left a row unpaid")
+
+
+def exits(record: Record) -> Violations:
+    """A command that may yet pay does not exit 1."""
+    asks: defaultdict[tuple[str, int], list[Entry]] = defaultdict(list)
+    for entry in record.of("send", "payout"):
+        about = entry["about"]
+        for terms in about["rows"].items() if entry["kind"] == "payout" else [(about["id"], about["amount"])]:
+            asks[terms].append(entry)
+    for (memo, amount), own in asks.items():
+        is_paid = any(line["amount"] == amount for line in record.paid.get(memo, []))
+        yield from (Violation("exit_code", it) for it in broken(memo, own, is_paid, row_with("memo", memo)))
 
 
 def invoices(record: Record) -> Violations:
@@ -198,7 +216,7 @@ def balances(record: Record) -> Violations:
             sum(it["about"]["rows"].values()) if it["kind"] == "payout" else it["about"]["amount"]
             for it in record.of("send", "payout")
             if it["about"]["folder"] == entry["about"]["folder"] and it["start_s"] < end_s
-            if it["code"] in UNKNOWN or start_s < it["end_s"]
+            if _is_unknown(it) or start_s < it["end_s"]
         )
         shown = sum(entry["answer"][share] for share in ("spendable", "pending", "frozen")) - STAKE
         if not least <= shown <= most:
@@ -243,7 +261,11 @@ def _parts(record: Record) -> Counter[tuple[str, str]]:
 
 def check(entries: list[Entry]) -> Verdict:
     record = Record(entries)
-    rules = [progress, turns, *([payments, invoices, money, balances] if record.worked("truth") else [])]
+    rules = [
+        progress,
+        turns,
+        *([payments, exits, invoices, money, balances] if record.worked("truth") else []),
+    ]
     waits_s = [entry["end_s"] - entry["start_s"] for entry in _log_writes(record)]
     events = [event for entry in record.worked("events") for event in _completing(entry)]
     counts = {

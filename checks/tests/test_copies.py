@@ -46,6 +46,12 @@ def events(*more: object) -> Entry:
     return entry("events", {"events": [LINE, INCOME, *more]}, at_s=9, last=True)
 
 
+def failed_send(code: int) -> Entry:
+    send = entry("send", None, code, id="rent", amount=7)
+    send.update({"arguments": ["send"], "failure": "stalled" if code == 1 else "outcome_unknown"})
+    return send
+
+
 def slow(request: Entry) -> Entry:
     request["end_s"] += 5
     return request
@@ -53,6 +59,10 @@ def slow(request: Entry) -> Entry:
 
 def test_a_true_record_passes() -> None:
     assert check([*record().values()]).violations == []
+
+
+def test_a_send_that_exits_3_may_be_paid() -> None:
+    assert check([*(record() | {"send": failed_send(3)}).values()]).violations == []
 
 
 @pytest.mark.parametrize(
@@ -64,6 +74,7 @@ def test_a_true_record_passes() -> None:
         ("false_receipt", "cancel", lambda: entry("cancel", {"paid": True}, id="regret")),
         ("false_receipt", "more", lambda: entry("send", {}, id="rent", amount=8)),
         ("false_receipt", "more", lambda: entry("send", None, 409, id="rent", amount=7)),
+        ("exit_code", "send", lambda: failed_send(1)),
         ("denial", "more", lambda: entry("find", None, 404, at_s=2, id="rent")),
         ("row_unpaid", "more", lambda: entry("payout", {}, id="wages", rows={"wages/0": 1})),
         ("invoice", "events", events),

@@ -107,6 +107,7 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "one_payment_an_id": lambda it: pay_more(it, 10**6),
     "all_or_none": lambda it: list.remove(*truth_of(it)),
     "cancels_hold": lambda it: afterwards(it, "cancel", 0, {"paid": False}),
+    "true_exits": lambda it: batch(it).update({"arguments": ["send"], "code": 1, "failure": "conflict"}),
     "refusals_hold": lambda it: afterwards(it, "send", 422).update({"start_s": -2, "end_s": -1}),
     "no_denial": lambda it: afterwards(it, "find", 404),
     "true_balances": lambda it: (sync := last(it, "sync")["answer"]).update(spendable=sync["spendable"] + 1),

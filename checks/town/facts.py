@@ -112,7 +112,7 @@ class Facts:
                 return all_are(Said.NEVER)
             case "send" | "find", 422:
                 return all_are(Said.NEVER if '"cancelled"' in error else Said.REFUSED)
-            case "send", 1 if "Nothing was paid" in error or "This command paid nothing" in error:
+            case "send", 1 | 3 if "Nothing was paid" in error or "This command paid nothing" in error:
                 return all_are(Said.REFUSED)
             case "find", 404:
                 return all_are(Said.NOT_YET)

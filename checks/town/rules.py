@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from town.facts import DAILY_TOKENS, INVOICE, LIMITED, WALLED, Facts, Said, is_command, is_old, rows
 from user.books import name_of
+from user.exits import broken, may_yet_pay, row_with
 from user.fleet import SUPPLY_TOKENS
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation
@@ -74,6 +75,12 @@ def refusals_hold(facts: Facts) -> Found:
         again = (ask for ask in facts.asks[amount] if is_command(ask) and ask is not entry)
         if not any(entry["start_s"] < it["end_s"] and it["start_s"] < facts.final_s[amount] for it in again):
             yield f"{name_of(entry)} stopped {amount}, which was paid although no command asked again"
+
+
+def true_exits(facts: Facts) -> Found:
+    """A command that may yet pay does not exit 1."""
+    for amount, asks in facts.asks.items():
+        yield from broken(amount, asks, amount in facts.truth, row_with("amount", amount))
 
 
 def no_denial(facts: Facts) -> Found:
@@ -216,9 +223,10 @@ def repaired(facts: Facts) -> Found:
 def progress(facts: Facts) -> Found:
     """Nothing crashes, hangs or gives an undocumented code, and on a whole network all succeeds."""
     for entry in facts.record:
+        is_documented = entry["code"] in CODES or may_yet_pay(entry)
         if entry["kind"] == "failure":
             yield entry["about"]["what"]
-        elif entry["code"] not in CODES or (entry["code"] and entry["about"].get("last")):
+        elif not is_documented or (entry["code"] and entry["about"].get("last")):
             yield f"{name_of(entry)} ended with {entry['code']}: {entry['error']}"
         elif entry["arguments"] and entry["end_s"] - entry["start_s"] >= PATIENCE_S:
             yield f"{name_of(entry)} hung"
@@ -246,6 +254,7 @@ RULES = [
     all_or_none,
     cancels_hold,
     refusals_hold,
+    true_exits,
     no_denial,
     true_balances,
     copies_agree,

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 from user.books import INVOICE, REFUSED, Books, Payment, name_of, trace
+from user.exits import broken, row_with
 from user.program import Entry
 from verdict import Violation, Violations
 
@@ -96,7 +97,13 @@ def balances(books: Books) -> Violations:
 
 
 def exits(books: Books) -> Violations:
-    """`sync` and `restore` exit 0 only with a complete balance."""
+    """`sync` and `restore` exit 0 only with a complete balance, and a command that may yet pay not 1."""
+    runs_by_id = [entry for entry in books.record if entry["kind"] == "finish"]
+    for name, payment in books.payments.items():
+        is_row = any(ask["kind"] == "payout" for ask in payment.asks)
+        asks = payment.asks + [run for run in runs_by_id if is_row and run["about"]["owner"] == payment.payer]
+        for detail in broken(name, asks, payment.paid_s < math.inf, row_with("memo", name)):
+            yield Violation("exit_code", detail)
     for entry in books.answers("sync", "restore"):
         if not entry["answer"]["complete"] and not entry["about"].get("released"):
             yield Violation("exit_code", f"{name_of(entry)} exited 0 with {entry['answer']}")

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 from user import answers, deliveries, events, payouts, seeds
 from user.books import REFUSED, Books, can_stop_a_group, name_of, trace
+from user.exits import may_yet_pay
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
 
@@ -35,6 +36,7 @@ def commands(books: Books) -> Violations:
             entry["code"] == CONFLICT
             and entry["about"].keys() & {"must_fail", "may_clash", "has_rival_terms"}
         )
+        is_documented = is_documented or may_yet_pay(entry)
         if entry["kind"] == "failure":
             yield Violation("progress", entry["about"]["what"])
         elif not is_documented or (entry["code"] and _must_succeed(entry)):

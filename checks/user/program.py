@@ -7,14 +7,12 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, TypedDict
+from typing import Any, NotRequired, TypedDict
 
 from user.wires import Wires
 
 # No passphrase, so that a kill lands in the payment and not in the key stretching before it.
 ENVIRONMENT = os.environ | {"THISTLE_PASSPHRASE": ""}
-MAY_YET_PAY = 3
-PAYING = frozenset({"send", "payout", "cancel"})
 PATIENCE_S = 180
 KILLED = -9
 """The code of a command that was killed, and of a request that got no answer."""
@@ -38,6 +36,8 @@ class Entry(TypedDict):
     code: int
     answer: Any
     error: str
+    failure: NotRequired[str]
+    """The `code` that a command has printed, or nothing. Requests and earlier releases lack the field."""
 
 
 class StuckError(Exception):
@@ -112,6 +112,7 @@ class Program:
         start_s = time.monotonic()
         pipe = subprocess.PIPE
         command = self.command([*arguments, "--json"])
+        is_old = self.is_released or _host(arguments) in self.kept_releases
         with subprocess.Popen(
             command,
             cwd=self.folder,
@@ -130,9 +131,14 @@ class Program:
         # A command may be killed after it has told its outcome.
         is_whole = process.returncode >= 0 or output.endswith(("}\n", "]\n"))
         answer = json.loads(output) if output and is_whole else None
+        failure = answer.get("code", "") if isinstance(answer, dict) else ""
         if isinstance(answer, dict) and answer.keys() == {"code", "message"}:
             answer = None
-        return self.answered(kind, about, start_s, arguments, process.returncode, answer, error)
+        entry = self._entry(kind, about, start_s)
+        entry.update({"arguments": arguments, "code": process.returncode, "answer": answer, "error": error})
+        if not is_old:
+            entry["failure"] = failure
+        return self._keep(entry)
 
     def answered(
         self,
@@ -144,8 +150,6 @@ class Program:
         answer: object,
         error: str,
     ) -> Entry:
-        # The rules take either for a failure, and judge its words. Any other command's 3 is undocumented.
-        code = 1 if code == MAY_YET_PAY and not PAYING.isdisjoint(arguments) else code
         entry = self._entry(kind, about, start_s)
         entry.update({"arguments": arguments, "code": code, "answer": answer, "error": error})
         return self._keep(entry)
