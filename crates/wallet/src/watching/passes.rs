@@ -6,6 +6,7 @@
 //! A pass begins by reading the log. It would otherwise leave out change that another copy has made before its date.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use thistle_books::WalletError;
@@ -97,7 +98,8 @@ impl Watching {
         }
     }
 
-    /// It gives up once it is of no use: a later one has ended, or a cell has reopened.
+    /// It gives up once it is of no use: a later one has ended, or a cell has reopened. Lots with a silent coin
+    /// come last, and if none of those is answered for a [`PASS_GAP`], it makes way for the next pass.
     async fn pass_over_coins(&self) -> Result<()> {
         let (client, pass, before) = (self.client(), self.begin_pass(), self.last_pass());
         let (limit, gap) = match before {
@@ -109,32 +111,53 @@ impl Watching {
             Search::new(self).check_spending().await.map(|()| 0)
         })
         .await?;
-        let mut last: Option<(u64, OneTimeKey)> = None;
-        while self.last_pass() == before && self.passes.reopenings.get() == pass.reopenings {
+        let is_of_use =
+            || self.last_pass() == before && self.passes.reopenings.get() == pass.reopenings;
+        let (mut last, mut unheard): (Option<(u64, OneTimeKey)>, _) = (None, VecDeque::new());
+        while is_of_use() {
             let (lot, began) = (self.read(|books| books.coins_after(last, limit))?, self.now());
             let is_last = lot.len() < limit;
             last = lot.last().copied();
-            self.until_answered(async || self.dispatcher.check_some_coins(lot.clone()).await)
-                .await?;
+            if !is_answered(self.dispatcher.check_some_coins(lot.clone()).await)? {
+                unheard.push_back(lot);
+            }
             if is_last {
-                self.end_pass(pass);
                 break;
             }
             client.sleep_until(began + gap).await;
         }
+        // Without a date no balance is complete, so the first pass has nothing to make way for.
+        let (mut backoff, mut heard_at) = (client.backoff(), self.now());
+        while is_of_use() && (before.is_none() || self.since(heard_at) < PASS_GAP) {
+            let Some(lot) = unheard.pop_front() else {
+                self.end_pass(pass);
+                break;
+            };
+            if is_answered(self.dispatcher.check_some_coins(lot.clone()).await)? {
+                heard_at = self.now();
+                client.sleep(gap).await;
+            } else {
+                unheard.push_back(lot);
+                backoff.wait().await;
+            }
+        }
         Ok(())
     }
 
-    /// Repeats `ask`, which counts its questions that had no answer, until there are none.
+    /// Repeats `ask` until all its questions have had an answer.
     async fn until_answered(&self, ask: impl AsyncFn() -> Result<u64>) -> Result<()> {
         let mut backoff = self.client().backoff();
-        loop {
-            match ask().await {
-                Ok(0) => return Ok(()),
-                Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => {}
-                Err(error) => return Err(error),
-            }
+        while !is_answered(ask().await)? {
             backoff.wait().await;
         }
+        Ok(())
+    }
+}
+
+/// `asked` counts the questions that had no answer.
+fn is_answered(asked: Result<u64>) -> Result<bool> {
+    match asked {
+        Err(WalletError::Unavailable | WalletError::Undecided) => Ok(false),
+        asked => Ok(asked? == 0),
     }
 }

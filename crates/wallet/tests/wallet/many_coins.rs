@@ -125,6 +125,31 @@ fn a_silent_coin_keeps_the_date_old_and_a_new_run_incomplete() {
     assert_eq!(undated(recent(&mut town, &again)), settled(1200));
 }
 
+#[test]
+fn a_silent_coin_holds_up_no_question_after_another() {
+    for silent_for in [0, 200] {
+        let mut town = Town::new(1, 7, &[(1, 900), (3, 1_000_000)]);
+        let (owner, payer) = (town.create(1), town.create(3));
+        // A pass begins with the largest coins.
+        shower(&mut town, &payer, &owner, 300, 1000);
+        let shop = watch_only(&mut town, 1);
+        town.serve(&shop);
+        town.world.run_for(20 * SECOND);
+        let coins = shop.wallet.coins().unwrap().into_iter().filter(|it| it.amount.0 == 1000);
+        let first = coins.map(|it| it.key).min().unwrap();
+        let before = recent(&mut town, &shop).coins_checked_unix_ms;
+        let filter = silence(&mut town, &shop, vec![first.address()]);
+        town.world.run_for(silent_for * SECOND);
+        spend_the_first_coin(&mut town);
+        town.world.run_for(150 * SECOND);
+        let balance = recent(&mut town, &shop);
+        assert_eq!(balance, Balance { coins_checked_unix_ms: before, ..settled(300_000) });
+        town.world.lift(filter);
+        town.world.run_for(60 * SECOND);
+        assert!(recent(&mut town, &shop).coins_checked_unix_ms > before);
+    }
+}
+
 fn is_page(request: &Request) -> bool {
     matches!(request, Request::List { watch: false, .. })
 }
