@@ -13,4 +13,7 @@ A repeat after `payout_stopped` lifts the cancel, as it always did. `payout --st
 
 **Why no check saw it.** When exit 3 came, the tests' `refuses` was widened to accept it, and `checks/` recorded it as 1. Now each test names its code, and `checks/user/exits.py` judges the record.
 
+**The strict tests then found the reverse.** `cancel --for-good` exited 3 for a name that has no payout, or whose payout had paid. Worse, so did two warnings of `send` that a repeat gets past:
+that an equal payment is stuck in a stalled cell, and that one of 0.2.0 may have been paid. A script that repeats on 3 would have paid twice. All four now exit 1.
+
 **Not changed.** `node join` pays for a ticket, and exits 1 for every failure. A repeat is always right there.

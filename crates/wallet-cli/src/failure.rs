@@ -110,6 +110,10 @@ fn of_library(error: &thistle_embed::Error) -> Option<Code> {
         HeldByServer { .. } | HeldByProgram { .. } | HeldByCommand | Busy => Code::Busy,
         Unavailable | Stopped(_) => Code::Unavailable,
         Expired => Code::Expired,
+        PayoutRefused { objection, .. } | PayoutBlocked { objection, .. } => {
+            Code::from(&**objection)
+        }
+        PayoutPaid { .. } | MayBeOldPayout => Code::Conflict,
         Wallet(error) => Failure::from(Wallet(error.clone())).code,
         Send(error) => Failure::from(error.clone()).code,
         InvalidRequest(_) => Code::Invalid,

@@ -331,8 +331,9 @@ fn warn_of_stuck(session: &Session, twin: &Untold, id: &str) -> Result<()> {
     if twin.successor.as_deref() == Some(id) {
         return Ok(());
     }
+    // No script may take it for an unknown outcome, since a repeat pays.
     let told = tell(&because(
-        Code::OutcomeUnknown,
+        Code::Conflict,
         format!(
             "an earlier payment of this amount to this address, with the id {:?}, is still under way, so \
          this command began no other. That one waits for a stalled cell, and cannot be stopped. Both \
@@ -373,7 +374,7 @@ fn refuse_old_twins(
 /// Fails once for a send that has ended, and that has no id by which to ask how.
 fn refuse_nameless(session: &Session, twin: &Untold) -> Result<()> {
     let doubt = because(
-        Code::OutcomeUnknown,
+        Code::Conflict,
         format!(
             "an earlier `send` of {} tokens to this address was cut short, and may have been paid since: \
          see `history`. Nothing more was paid; to pay all the same, run this again",

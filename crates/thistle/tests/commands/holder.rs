@@ -205,8 +205,12 @@ fn a_sync_that_is_cut_short_by_its_timeout_says_so_and_resumes() {
     folder.write("rows.csv", &format!("address,amount\n{bob},1"));
     devnet.signal(rustix::process::Signal::TERM);
     devnet.end();
-    for arguments in ["sync", "payout rows.csv", &format!("send {bob} all")] {
-        folder.refuses(&format!("wallet --dir alice {arguments} --timeout 1"), "within --timeout");
+    folder.refuses("wallet --dir alice sync --timeout 1", "within --timeout");
+    for arguments in ["payout rows.csv", &format!("send {bob} all")] {
+        folder.leaves_open(
+            &format!("wallet --dir alice {arguments} --timeout 1"),
+            "within --timeout",
+        );
     }
     let mut restore =
         folder.command(&format!("wallet --dir again restore --network {NETWORK} --timeout 1"));

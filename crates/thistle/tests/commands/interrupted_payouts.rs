@@ -274,7 +274,7 @@ fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
     folder.run("wallet --dir alice sync");
     drop(devnet);
     let send = format!("wallet --dir alice send {bob} 150 --id rent --timeout 1");
-    folder.refuses(&send, "may or may not");
+    folder.leaves_open(&send, "may or may not");
     let _devnet = folder.devnet("net");
     folder.write("pay.csv", &format!("address,amount\n{bob},1"));
     let told = folder.output("wallet --dir alice payout pay.csv --id march").stderr;

@@ -41,7 +41,7 @@ fn verify_leaves_a_waiting_order_alone() {
     folder.run(&format!("wallet --dir net/treasury send {alice} 100"));
     folder.run("wallet --dir alice sync");
     drop(devnet);
-    folder.refuses(
+    folder.leaves_open(
         &format!("wallet --dir alice send {bob} 5 --id rent --timeout 1"),
         "may or may not",
     );

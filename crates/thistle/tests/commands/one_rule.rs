@@ -74,7 +74,7 @@ fn copies_that_have_not_heard_of_a_refusal_do_not_refuse_each_other_in_turn() {
     scene.copy("alice", "copy");
     let send = |name, tokens| format!("wallet --dir {name} send {bob} {tokens} --id rent");
     folder.refuses(&send("alice", 500), "the wallet has 100");
-    folder.refuses(&send("copy", 5), "run the command again");
+    folder.leaves_open(&send("copy", 5), "run the command again");
     folder.run(&send("alice", 5));
     assert_eq!(folder.json(&send("copy", 5))["repeated"], true);
     assert_eq!(folder.synced_balance("bob"), 5 * TOKEN);
@@ -258,8 +258,8 @@ fn only_a_damaged_record_of_a_send_is_to_be_deleted() {
     let (send, record) =
         (format!("wallet --dir alice send {} 1", scene.bob), "alice/untold-send-0.json");
     fs::create_dir(scene.folder.path(record)).unwrap();
-    scene.folder.refuses(&send, "Keep it");
+    scene.folder.leaves_open(&send, "Keep it");
     fs::remove_dir(scene.folder.path(record)).unwrap();
     scene.folder.write(record, "{");
-    scene.folder.refuses(&send, "delete the file");
+    scene.folder.leaves_open(&send, "delete the file");
 }

@@ -14,9 +14,10 @@ fn sends_that_timed_out_are_listed_and_pay_once_unless_they_are_cancelled() {
     drop(devnet);
     let send = |tokens| format!("wallet --dir alice send {bob} {tokens}");
     for tokens in ["1", "2", "4 --id unwanted"] {
-        folder.refuses(&format!("{} --timeout 1", send(tokens)), "may or may not go through");
+        folder.leaves_open(&format!("{} --timeout 1", send(tokens)), "may or may not go through");
     }
-    folder.refuses("wallet --dir alice cancel unwanted --timeout 1", "may or may not go through");
+    folder
+        .leaves_open("wallet --dir alice cancel unwanted --timeout 1", "may or may not go through");
     let history = folder.json("wallet --dir alice history");
     let waiting = history.as_array().unwrap().iter().filter(|row| row["kind"] == "waiting");
     let amounts: Vec<_> = waiting.map(|row| row["amount"].as_u64().unwrap() / TOKEN).collect();
@@ -24,7 +25,7 @@ fn sends_that_timed_out_are_listed_and_pay_once_unless_they_are_cancelled() {
 
     let _devnet = folder.devnet("net");
     for retyped in ["1 --id rent", "1 --memo rent", "4"] {
-        folder.refuses(&send(retyped), "still under way");
+        folder.leaves_open(&send(retyped), "still under way");
     }
     folder.run("wallet --dir alice cancel unwanted");
     folder.run("wallet --dir alice sync");
@@ -52,13 +53,14 @@ fn a_send_that_corrects_a_waiting_one_is_told_in_time_to_cancel_it() {
     drop(devnet);
     let send = |terms: &str| format!("wallet --dir alice send {terms} --id rent");
     let slip = send(&format!("{wrong} 40 --timeout 1"));
-    folder.refuses(&slip, "also goes on with it");
-    folder.refuses(&send(&format!("{right} 40 --timeout 1")), "another address, amount or memo");
-    folder.refuses(&slip, "also goes on with it");
+    folder.leaves_open(&slip, "also goes on with it");
+    folder
+        .leaves_open(&send(&format!("{right} 40 --timeout 1")), "another address, amount or memo");
+    folder.leaves_open(&slip, "also goes on with it");
 
     let _devnet = folder.devnet("net");
     for terms in [format!("{right} 40"), format!("{right} all"), format!("{wrong} 4")] {
-        folder.refuses(&send(&terms), "another address, amount or memo");
+        folder.leaves_open(&send(&terms), "another address, amount or memo");
     }
     folder.run("wallet --dir alice cancel rent");
     folder.run(&format!("wallet --dir alice send {right} 40 --id rent-2"));

@@ -158,7 +158,10 @@ fn a_cancel_that_has_waited_in_vain_does_not_say_that_nothing_was_done() {
     let Scene { folder, .. } = &Scene::new();
     let directory = Directory::new(folder.path("alice"));
     let _holder = Session::open(directory, || Ok(String::new().into())).unwrap();
-    folder.refuses("wallet --dir alice cancel rent --timeout 1", "may or may not have carried out");
+    folder.leaves_open(
+        "wallet --dir alice cancel rent --timeout 1",
+        "may or may not have carried out",
+    );
 }
 
 /// Pays "march", and adds a row whose request then expires.

@@ -110,7 +110,7 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
     assert_eq!(folder.synced_balance("new"), moved);
     folder.refuses(&format!("wallet --dir old rescue {new}"), "Add --yes");
     folder.refuses(&format!("wallet --dir old rescue {old} --yes"), "this wallet's own");
-    folder.refuses(&format!("wallet --dir old send {new} 1"), "Use the new wallet");
+    folder.leaves_open(&format!("wallet --dir old send {new} 1"), "Use the new wallet");
 
     assert!(!restore(&folder, "again", &seed, " --timeout 2"));
     // Evictions go on meanwhile, and each can free coins that a stalled cell has paid.

@@ -22,7 +22,8 @@ fn a_command_names_the_server_that_holds_its_wallet_and_works_once_that_is_kille
     server.wait_for_line("Tokens:");
     let log = server.log();
     let url = log.lines().find_map(|line| line.strip_prefix("Serving on ")).unwrap();
-    for command in ["cancel x", "sync --timeout 3", "serve"] {
+    folder.leaves_open("wallet --dir alice cancel x", &format!("its API at {url},"));
+    for command in ["sync --timeout 3", "serve"] {
         folder.refuses(&format!("wallet --dir alice {command}"), &format!("its API at {url},"));
     }
     folder.run("wallet --dir alice address");
@@ -265,7 +266,7 @@ fn after_a_reboot_an_order_waits_for_a_cancel_that_tcp_brings_late() {
     let (bob, treasury) = (folder.create_wallet("bob", NETWORK), "wallet --dir launch/treasury");
     folder.run(&format!("{treasury} sync"));
     nodes.iter().for_each(|node| node.signal(Signal::STOP));
-    folder.refuses(&format!("{treasury} send {bob} 1 --id rent --timeout 1"), "rent");
+    folder.leaves_open(&format!("{treasury} send {bob} 1 --id rent --timeout 1"), "rent");
     nodes.iter().for_each(|node| node.signal(Signal::CONT));
 
     let uptime = fs::read_to_string("/proc/uptime").unwrap();

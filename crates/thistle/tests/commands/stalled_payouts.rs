@@ -21,6 +21,7 @@ use thistle_runtime::Driver;
 use thistle_wallet::payout::{Digest, ROWS_PER_BATCH};
 use thistle_wallet::{Seed, Wallet, address_of};
 
+use crate::failures::failure;
 use crate::interrupted_payouts::{build_shim, leave_waiting};
 use crate::support::{Folder, Process, TOKEN, wait_until};
 use crate::upgrade::upgrade;
@@ -331,7 +332,7 @@ fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
     let id = (0..).map(|it| format!("rent{it}")).find(|id| stall.hides(&payer.id(id))).unwrap();
     let send = format!("wallet --dir alice send {} 1 --id {id}", stall.payee());
     stall.begin();
-    folder.refuses(&send, "recorded this id in a stalled cell");
+    folder.leaves_open(&send, "recorded this id in a stalled cell");
     folder.refuses("wallet --dir alice sync", &id);
 }
 
@@ -419,8 +420,9 @@ fn beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver()
     }
     assert_eq!(folder.json(&format!("{payout} --waive-old-records"))["paid"], 1);
 
-    folder.refuses(&format!("wallet --dir office cancel {cancelled}"), "NOT stopped");
-    folder.refuses(&format!("wallet --dir office cancel {cancelled} --for-good"), "stalled cell");
+    folder.leaves_open(&format!("wallet --dir office cancel {cancelled}"), "NOT stopped");
+    folder
+        .leaves_open(&format!("wallet --dir office cancel {cancelled} --for-good"), "stalled cell");
     let office = Handle::open(folder.path("office"), "").wait().unwrap();
     let refused = office.pay(Pay::new(&name, address, Amount(500 * TOKEN))).wait();
     assert!(refused.unwrap_err().is_refusal());
@@ -440,7 +442,7 @@ fn a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches() {
     stall.begin();
     let cancel = format!("wallet --dir office cancel {name}");
     wait_until("the log has the cancel", || {
-        folder.refuses(&format!("{cancel} --timeout 3"), "may or may not");
+        folder.leaves_open(&format!("{cancel} --timeout 3"), "may or may not");
         !stall.look("office", |wallet| wallet.is_cancelling_name(&name).unwrap())
     });
     folder.refuses(&format!("wallet --dir alice payout --id {name}"), "was cancelled");
@@ -516,9 +518,41 @@ fn a_new_id_passes_an_equal_send_that_is_stuck_once_its_user_has_been_warned() {
     folder.refuses(&send("--id second"), "Both are paid if that reopens");
     folder.run(&send("--id second"));
     folder.refuses(&send("--id third"), "Both are paid if that reopens");
-    folder.refuses(&send("--memo retyped"), "still under way");
-    folder
-        .refuses(&format!("wallet --dir alice cancel {stuck} --timeout 5"), "no longer be stopped");
+    folder.leaves_open(&send("--memo retyped"), "still under way");
+    folder.leaves_open(
+        &format!("wallet --dir alice cancel {stuck} --timeout 5"),
+        "no longer be stopped",
+    );
+}
+
+#[test]
+fn a_cancelled_payout_whose_row_is_stuck_exits_as_one_that_may_yet_pay() {
+    let stall = Stall::new();
+    let (folder, payee) = (&stall.folder, stall.payee());
+    stall.payer(Hidden::Home, |_| ());
+    let rows = format!("address,amount\n{payee},{}\n", stall.pay_into_the_cell());
+    let sheet = Sheet::read(rows.as_bytes(), stall.network, Some(DecimalMark::Point)).unwrap();
+    let online = Handle::open(folder.path("alice"), "").wait().unwrap();
+    let overview = || online.ask(|wallet| wallet.payout("wages")).wait().unwrap().unwrap();
+    stall.begin_with(|| {
+        let _paying = online.payout(Payout::new("wages", sheet));
+        wait_until("the log has its intent", || overview().is_some_and(|it| it.committed == 1));
+    });
+    online.close().wait().unwrap();
+
+    folder.leaves_open("wallet --dir office cancel wages --timeout 5", "no longer be stopped");
+    let run = || {
+        let (exit, told) = failure(folder, "wallet --dir alice payout --id wages --timeout 20");
+        assert_eq!((exit, &told["code"]), (3, &"payout_stopped".into()), "{told}");
+        told
+    };
+    assert_eq!(run()["results"][0]["status"], "unknown");
+
+    // With an unpaid row the run is refused before it has results.
+    let late = address_of(&Seed(hash("late", &0).0), stall.network);
+    folder.write("longer", &format!("{rows}{late},3\n"));
+    folder.run("wallet --dir office payout longer --id wages --amend --decimal point");
+    assert_eq!(run()["results"], Value::Null);
 }
 
 #[test]

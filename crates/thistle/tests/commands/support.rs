@@ -77,26 +77,34 @@ impl Folder {
         serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
     }
 
-    /// What `node status` prints. It must succeed, unless that speaks of stalled cells.
+    /// What `node status` prints. It must exit 1 if that tells of a stalled cell, and otherwise 0.
     pub fn status(&self, node: &str) -> String {
         let Output { status, stdout, stderr } = self.output(&format!("node status --dir {node}"));
         let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        assert!(
-            status.success() || stdout.contains("next ") && stderr.contains("cells are stalled"),
-            "{stdout}\n{stderr}"
-        );
+        let has_stalls = stdout.contains(" is stalled.") || stdout.contains(" cells are stalled.");
+        assert_eq!(status.code(), Some(has_stalls.into()), "{stdout}\n{stderr}");
+        assert_eq!(stderr.contains("cells are stalled"), has_stalls, "{stdout}\n{stderr}");
         stdout
     }
 
-    /// Checks that a command fails, without a panic, and says `cause`.
+    /// Checks that a command fails, with nothing left that may pay, and says `cause`.
+    #[track_caller]
     pub fn refuses(&self, line: &str, cause: &str) {
-        let output = self.output(line);
-        let complaint = String::from_utf8(output.stderr).unwrap();
-        assert!(
-            matches!(output.status.code(), Some(1..=3)),
-            "`{line}`: {}\n{complaint}",
-            output.status
-        );
+        self.fails(line, &[1, 2], cause);
+    }
+
+    /// Checks that a command fails with the exit code after which a payment may yet be made, and says `cause`.
+    #[track_caller]
+    pub fn leaves_open(&self, line: &str, cause: &str) {
+        self.fails(line, &[3], cause);
+    }
+
+    #[track_caller]
+    fn fails(&self, line: &str, codes: &[i32], cause: &str) {
+        let Output { status, stderr, .. } = self.output(line);
+        let complaint = String::from_utf8(stderr).unwrap();
+        let has_code = status.code().is_some_and(|it| codes.contains(&it));
+        assert!(has_code, "`{line}` ended with {status}, not {codes:?}:\n{complaint}");
         assert!(complaint.contains(cause), "`{line}` did not say {cause:?}, but:\n{complaint}");
     }
 

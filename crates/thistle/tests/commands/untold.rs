@@ -111,7 +111,7 @@ fn send_all_is_a_repeat_where_its_id_was_refused_an_amount_before_another_copy_p
     folder.run("wallet --dir alice sync");
     scene.copy("alice", "other");
     folder.refuses(&send("alice", "101"), "the wallet has 100");
-    folder.refuses(&send("other", "all"), "run the command again");
+    folder.leaves_open(&send("other", "all"), "run the command again");
     folder.run(&send("other", "all"));
     folder.run("wallet --dir alice sync");
     let repeat = folder.json(&send("alice", "all"));
@@ -125,9 +125,9 @@ fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
         let request = folder.run(&format!("wallet --dir bob address --amount 5 --memo {order}"));
         format!("wallet --dir alice send {}", request.trim())
     });
-    folder.refuses(&format!("{first} --id order-17 --timeout 1"), "may or may not");
+    folder.leaves_open(&format!("{first} --id order-17 --timeout 1"), "may or may not");
     let _devnet = heal(&folder);
-    folder.refuses(&first, "still under way");
+    folder.leaves_open(&first, "still under way");
     folder.run(&second);
     folder.run("wallet --dir alice sync");
     folder.refuses(&first, "has already been paid");
@@ -138,9 +138,9 @@ fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
 fn send_all_is_no_repeat_of_an_id_that_was_given_an_amount() {
     let (folder, alice, bob) = outage();
     let send = |amount: &str, id: &str| format!("wallet --dir alice send {bob} {amount} --id {id}");
-    folder.refuses(&format!("{} --timeout 1", send("1", "waiting")), "may or may not");
+    folder.leaves_open(&format!("{} --timeout 1", send("1", "waiting")), "may or may not");
     let _devnet = heal(&folder);
-    folder.refuses(&send("all", "waiting"), "another address, amount or memo");
+    folder.leaves_open(&send("all", "waiting"), "another address, amount or memo");
     assert_eq!(folder.synced_balance("bob"), 0);
     folder.run(&send("1", "waiting"));
     folder.refuses(&send("all", "waiting"), "and not `all`");
@@ -158,7 +158,8 @@ fn send_all_is_no_repeat_of_an_id_that_was_given_an_amount() {
 fn a_cancel_of_an_address_in_place_of_its_id_does_not_report_success() {
     let (folder, _, bob) = outage();
     let request = format!("thistle:{bob}");
-    folder.refuses(&format!("wallet --dir alice send {request} 5 --timeout 1"), "may or may not");
+    folder
+        .leaves_open(&format!("wallet --dir alice send {request} 5 --timeout 1"), "may or may not");
     let history = folder.json("wallet --dir alice history");
     let id = history[1]["id"].as_str().unwrap();
     let _devnet = heal(&folder);
@@ -173,7 +174,7 @@ fn a_cancel_of_an_address_in_place_of_its_id_does_not_report_success() {
 fn the_cancel_of_an_id_that_is_an_address_can_be_repeated() {
     let (folder, _, bob) = outage();
     let send = format!("wallet --dir alice send {bob} 5 --id {bob} --timeout 1");
-    folder.refuses(&send, "may or may not");
+    folder.leaves_open(&send, "may or may not");
     let _devnet = heal(&folder);
     for _ in 0..2 {
         folder.run(&format!("wallet --dir alice cancel {bob}"));
@@ -185,7 +186,7 @@ fn a_sync_tells_of_the_waiting_payment_that_it_could_not_make() {
     let (folder, _, bob) = outage();
     for id in ["rent", "car"] {
         let send = format!("wallet --dir alice send {bob} 80 --id {id} --timeout 1");
-        folder.refuses(&send, "may or may not");
+        folder.leaves_open(&send, "may or may not");
     }
     let _devnet = heal(&folder);
     unheard(&folder, "wallet --dir alice sync");
@@ -309,7 +310,7 @@ fn neither_import_nor_restore_goes_on_with_a_waiting_payment() {
     let note = folder.run(&format!("wallet --dir net/treasury note {key}"));
     drop(devnet);
     let send = format!("wallet --dir alice send {bob} 60 --id mistake --timeout 1");
-    folder.refuses(&send, "may or may not");
+    folder.leaves_open(&send, "may or may not");
     let _devnet = heal(&folder);
     let imported = folder.output(&format!("wallet --dir alice import {}", note.trim()));
     let restored = restore_alice(&folder, "alice", &format!("--network {NETWORK}"));
@@ -326,10 +327,10 @@ fn a_request_that_waits_is_not_paid_again_under_an_id() {
     let (folder, ..) = outage();
     let request = folder.run("wallet --dir bob address --amount 9 --memo 17");
     let send = format!("wallet --dir alice send {}", request.trim());
-    folder.refuses(&format!("{send} --timeout 1"), "may or may not");
+    folder.leaves_open(&format!("{send} --timeout 1"), "may or may not");
     let _devnet = heal(&folder);
     let retyped = format!("{send} --id order-17");
-    folder.refuses(&retyped, "still under way");
+    folder.leaves_open(&retyped, "still under way");
     folder.run("wallet --dir alice sync");
     folder.refuses(&retyped, "has already been paid");
     assert_eq!(folder.synced_balance("bob"), 9 * TOKEN);
@@ -362,7 +363,7 @@ fn a_cancel_that_got_no_answer_outlives_a_damaged_store() {
     let folder = &folder;
     restore_alice(folder, "office", &format!("--network {NETWORK} --timeout 1"));
     for command in [&format!("alice send {bob} 1 --id rent"), "office cancel rent"] {
-        folder.refuses(&format!("wallet --dir {command} --timeout 1"), "may or may not");
+        folder.leaves_open(&format!("wallet --dir {command} --timeout 1"), "may or may not");
     }
     let _devnet = heal(folder);
     folder.write("office/store/head", "damaged");
@@ -377,7 +378,7 @@ fn a_cancel_that_got_no_answer_outlives_a_damaged_store() {
 fn history_says_that_a_cancel_is_waiting() {
     let (folder, _, bob) = outage();
     for command in [&format!("send {bob} 1 --id rent"), "cancel rent"] {
-        folder.refuses(&format!("wallet --dir alice {command} --timeout 1"), "may or may not");
+        folder.leaves_open(&format!("wallet --dir alice {command} --timeout 1"), "may or may not");
     }
     assert!(folder.run("wallet --dir alice history").contains("is being cancelled"));
 }
@@ -399,11 +400,11 @@ fn a_request_that_waits_is_not_paid_again_with_a_memo_or_an_id_added_or_left_out
         format!("wallet --dir alice send {}", typed.replace("REQUEST", request.trim()))
     };
     for (tokens, (first, _)) in (1..).zip(cases) {
-        folder.refuses(&format!("{} --timeout 1", send(tokens, first)), "may or may not");
+        folder.leaves_open(&format!("{} --timeout 1", send(tokens, first)), "may or may not");
     }
     let _devnet = heal(&folder);
     for (tokens, (_, retyped)) in (1..).zip(cases) {
-        folder.refuses(&send(tokens, retyped), "still under way");
+        folder.leaves_open(&send(tokens, retyped), "still under way");
     }
     folder.run("wallet --dir alice sync");
     for (tokens, (_, retyped)) in (1..).zip(cases) {

@@ -152,7 +152,7 @@ fn what_0_4_0_left_under_way_ends_as_it_would_have() {
         }
         assert_eq!(folder.json(&send(wallet, "32 --id waits --memo waits"))["repeated"], true);
     }
-    folder.refuses(&send("again", "64 --id refused"), "This command paid nothing");
+    folder.leaves_open(&send("again", "64 --id refused"), "This command paid nothing");
     upgrade(folder, "payroll");
     assert_eq!(folder.json("wallet --dir payroll payout pay.csv --id march")["already_paid"], 2);
     assert_eq!(folder.synced_balance("payee"), 87 * TOKEN);
@@ -293,7 +293,7 @@ fn send_all_pays_nothing_until_what_0_3_0_left_half_done_has_been_told() {
     copy(&Path::new(RELEASED).join("cut-short/0.3.0"), &folder.path("alice/store"));
     let bob = folder.run("wallet --dir bob address");
     let send = format!("wallet --dir alice send {} all", bob.trim());
-    folder.refuses(&send, "still under way");
+    folder.leaves_open(&send, "still under way");
     folder.run("wallet --dir alice sync");
     folder.refuses(&send, "has already been paid");
     assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
@@ -312,7 +312,7 @@ fn what_0_2_0_left_half_done_waits_like_any_payment() {
         let verify = "wallet --dir alice verify --to-genesis --genesis launch/genesis.bin";
         folder.refuses(verify, "needs a sync");
         let bob = folder.run("wallet --dir bob address");
-        folder.refuses(&format!("wallet --dir alice send {} 3", bob.trim()), "still under way");
+        folder.leaves_open(&format!("wallet --dir alice send {} 3", bob.trim()), "still under way");
         assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
         folder.run("wallet --dir alice sync");
         assert!(!folder.run("wallet --dir alice history").contains("waiting"));
