@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
 use super::caller::Caller;
+use super::progress::Recent;
 
 /// How long the shop may go without a payment before those that remain count as lost.
 const LONGEST_SILENCE_S: u64 = 30;
@@ -32,6 +33,8 @@ pub struct Load {
     pub takings: AtomicU64,
     /// New invoices whose status was `unknown`. They are paid all the same.
     pub unknown: AtomicU64,
+    pub billed: Recent,
+    pub shown: Recent,
 }
 
 pub fn price(number: u32) -> u64 {
@@ -85,6 +88,7 @@ impl Load {
             (payment["to"], payment["memo"]) = (to.as_str().into(), id.into());
         }
         let (billed, payer) = (Instant::now(), &self.payers[number as usize % self.payers.len()]);
+        self.billed.add(billed - self.due(number));
         let receipt = payer.call("/v1/payments", Some(payment)).await?;
         ensure!(receipt["amount"] == amount, "a payment of {amount} gave {receipt}");
         if self.is_for_shop(number) {
@@ -113,6 +117,7 @@ impl Load {
                 let number = name.as_str().context("no reference")?.parse()?;
                 ensure!(*amount == price(number), "the shop shows another amount: {event}");
                 paid.push((number, Instant::now()));
+                self.shown.add(self.due(number).elapsed());
             }
         }
         Ok(paid)

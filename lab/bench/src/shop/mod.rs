@@ -2,12 +2,13 @@
 
 mod caller;
 mod load;
+mod progress;
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -137,6 +138,8 @@ pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report>
         payers: payers.iter().map(caller).collect(),
         takings: 0.into(),
         unknown: 0.into(),
+        billed: Default::default(),
+        shown: Default::default(),
     });
     let usage = || {
         let payers = payers.iter().fold(Usage::default(), |sum, it| sum.plus(&it.usage()));
@@ -146,13 +149,18 @@ pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report>
     let threads = (args.rate / 1500).clamp(2, 6) as usize;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let ((billed, sent), paid, incomplete) = runtime.block_on(async {
+    let play = async {
         let ask = |(at, it)| tokio::spawn(Arc::clone(&load).ask_balances(caller(it), at == 0));
         tokio::try_join!(
             tokio::spawn(Arc::clone(&load).offer()),
             tokio::spawn(Arc::clone(&load).follow(caller(shop))),
             try_join_all(servers.iter().enumerate().map(ask)),
         )
+    };
+    let ((billed, sent), paid, incomplete) = std::thread::scope(|scope| {
+        let (_playing, ended) = mpsc::channel();
+        scope.spawn(|| progress::tell(&load, shop, usage, ended));
+        runtime.block_on(play)
     })?;
     let (after, paid) = (usage()?, paid?);
 
