@@ -21,8 +21,9 @@ LOADS = {
 }
 
 
-def lab(words: str, stdin: str | None = None) -> str:
-    return subprocess.run([LAB, *words.split()], input=stdin, capture_output=True, text=True, check=False).stdout
+def lab(words: str, stdin: str | None = None, stderr: int | None = subprocess.DEVNULL) -> str:
+    command = [str(LAB), *words.split()]
+    return subprocess.run(command, input=stdin, stdout=subprocess.PIPE, stderr=stderr, text=True, check=False).stdout
 
 
 def one_shop(rate: int = 2500, seconds: int = 8) -> str:
@@ -73,7 +74,7 @@ def served(name: str) -> str:
     """`served:RATE:SECONDS` is one served shop, with an invoice for each sale. `watched:...` has only the view key."""
     kind, rate, seconds = name.split(":")
     options = "--payers 6 --nodes 40 --rtt-ms 80" + (" --watch-only" if kind == "watched" else "")
-    printed = lab(f"shop --rate {rate} --seconds {seconds} {options}")
+    printed = lab(f"shop --rate {rate} --seconds {seconds} {options}", stderr=None)
     if not printed:
         return f"{name} failed"
     report = json.loads(printed.splitlines()[-1])

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use futures_util::future::try_join_all;
 use rayon::prelude::*;
@@ -98,9 +98,21 @@ struct Cost {
     rss_mib_max: f64,
 }
 
+/// How many requests may wait at each payer. A run that falls behind opens them all.
+fn payer_connections(args: &Args) -> Result<usize> {
+    let (payers, wanted) = (u64::from(args.payers), u64::from(args.connections));
+    let others = wanted + 1024;
+    let each = raise_limit(payers * wanted + others)?.saturating_sub(others) / payers;
+    ensure!(each > 0, "this process may open too few files: lower --connections");
+    if each < wanted {
+        eprintln!("The limit on open files leaves {each} connections for each payer.");
+    }
+    Ok(each as usize)
+}
+
 /// Runs the benchmark. The nodes are at the `sites` that share the `token`, or here if there is none.
 pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report> {
-    raise_limit((u64::from(args.payers) + 2) * u64::from(args.connections) + 1024)?;
+    let payer_connections = payer_connections(args)?;
     let round_trip = Duration::from_millis(args.rtt_ms.into());
     let plan = Plan::new(args.nodes, vec![genesis_output(0)]);
     let fleet = Fleet::start(Plan { round_trip, has_outsiders: true, sites, token, ..plan })?;
@@ -135,7 +147,7 @@ pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report>
         count: args.rate * args.seconds,
         shop: caller(shop),
         shop_address: folders[0].address.to_string(),
-        payers: payers.iter().map(caller).collect(),
+        payers: payers.iter().map(|it| Caller::new(&it.api, payer_connections)).collect(),
         takings: 0.into(),
         unknown: 0.into(),
         billed: Default::default(),
