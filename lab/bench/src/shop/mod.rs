@@ -110,6 +110,13 @@ fn payer_connections(args: &Args) -> Result<usize> {
     Ok(each as usize)
 }
 
+/// From when each payment was due. With a `part`, only the payments of that part of the run count.
+fn waits(load: &Load, times: &Times, part: Option<u32>) -> Option<Percentiles> {
+    let part_of = |number| (u64::from(number) * u64::from(PARTS) / u64::from(load.count)) as u32;
+    let times = times.iter().filter(|(number, _)| part.is_none_or(|it| it == part_of(*number)));
+    Percentiles::of(times.map(|(number, at)| *at - load.due(*number)).collect())
+}
+
 /// Runs the benchmark. The nodes are at the `sites` that share the `token`, or here if there is none.
 pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report> {
     let payer_connections = payer_connections(args)?;
@@ -185,12 +192,7 @@ pub fn run(args: &Args, sites: Vec<SocketAddr>, token: String) -> Result<Report>
     let wrong = wrong.inspect(|error| eprintln!("violation: {error:#}")).count();
     let shown = BTreeSet::from_iter(paid.iter().map(|(number, _)| number)).len();
     let missing = load.count as usize - sent.len() + for_shop().count() - shown;
-    let waits = |times: &Times, part: Option<u32>| {
-        let part_of =
-            |number| (u64::from(number) * u64::from(PARTS) / u64::from(load.count)) as u32;
-        let times = times.iter().filter(|(number, _)| part.is_none_or(|it| it == part_of(*number)));
-        Percentiles::of(times.map(|(number, at)| *at - load.due(*number)).collect())
-    };
+    let waits = |times, part| waits(&load, times, part);
     let length = sent.iter().map(|(_, at)| *at - load.start).max().unwrap_or(Duration::MAX);
     let [shop, payers, nodes, serial] = [0, 1, 2, 3].map(|at| Cost {
         cpu_us_per_payment: (after[at].since(&before[at]).cpu / load.count).as_micros() as f64,
