@@ -4,6 +4,7 @@
 //! fewer hold passes nowhere. Nothing rests on one: a certificate and a child both need a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Quorum, Stage};
@@ -41,6 +42,8 @@ pub struct Marks {
     marks: BTreeMap<(Address, TxId), Mark>,
     /// The nodes whose present disk began empty, and the stage that their seat had then.
     emptied: BTreeMap<Id, Stage>,
+    /// The incarnations that only a removed copy of the node had.
+    of_lost_copies: BTreeSet<(Id, u32)>,
 }
 
 impl Marks {
@@ -48,8 +51,10 @@ impl Marks {
     pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), seats: &[(Id, Stage)]) {
         let mark = self.marks.entry(spend).or_default();
         // The group still names such a disk, so nobody can tell that it was lost before this mark.
-        let is_lost =
-            |(id, stage): &&(Id, Stage)| self.emptied.get(id).is_some_and(|it| stage <= it);
+        let is_lost = |(id, stage): &&(Id, Stage)| {
+            self.emptied.get(id).is_some_and(|it| stage <= it)
+                || self.of_lost_copies.contains(&(*id, stage.incarnations()))
+        };
         mark.forgetful.extend(seats.iter().filter(is_lost).map(|(id, _)| *id));
         let group = Vec::from_iter(seats.iter().map(|(id, _)| *id));
         mark.markers.insert(id);
@@ -69,8 +74,14 @@ impl Marks {
         self.note_lost_incarnation(id);
     }
 
+    /// A copy of the node, which had taken these `incarnations`, is removed with its disk.
+    pub fn note_lost_copy(&mut self, id: Id, incarnations: RangeInclusive<u32>) {
+        self.of_lost_copies.extend(incarnations.map(|it| (id, it)));
+        self.note_lost_incarnation(id);
+    }
+
     /// No disk is left that can speak for one of the node's incarnations.
-    pub fn note_lost_incarnation(&mut self, id: Id) {
+    fn note_lost_incarnation(&mut self, id: Id) {
         for mark in self.marks.values_mut() {
             mark.forgetful.extend(mark.groups.iter().flatten().find(|member| **member == id));
         }
@@ -159,7 +170,10 @@ mod tests {
             match *step {
                 Shows(place) => marks.hear(sight, group[place], spend, &seats),
                 LosesDisk(place) => marks.absolve(group[place]),
-                LosesCopy(place) => marks.note_lost_incarnation(group[place]),
+                LosesCopy(place) => {
+                    let last = seats[place].1.incarnations();
+                    marks.note_lost_copy(group[place], last..=last);
+                }
                 StartsEmpty(place) => marks.note_empty_disk(group[place], seats[place].1),
                 Reenters(place) => seats[place].1 = seats[place].1.next(0).unwrap(),
                 HasHeir(place) => marks.note_heir(group[place]),
@@ -209,6 +223,12 @@ mod tests {
         assert!(is_undecidable(&[Shows(0), LosesCopy(1)], &[]));
         assert!(!is_undecidable(&[Shows(0), LosesCopy(0)], &[]));
         assert!(is_due_after(&[Shows(0), Shows(1), LosesCopy(1)]));
+    }
+
+    #[test]
+    fn it_excuses_a_later_showing_only_while_the_group_names_its_incarnation() {
+        assert!(is_undecidable(&[Reenters(1), LosesCopy(1), Shows(0)], &[]));
+        assert!(!is_undecidable(&[Reenters(1), LosesCopy(1), Reenters(1), Shows(0)], &[]));
     }
 
     #[test]
