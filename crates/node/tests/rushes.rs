@@ -270,3 +270,19 @@ fn a_providers_nodes_come_in_turns() {
 fn a_machines_nodes_come_in_turns_among_a_thousand() {
     at_a_provider(1000, 1);
 }
+
+#[test]
+#[should_panic(expected = "it stays aside")] // Known bug: shrunken-fleet-waits-twice-for-a-crowd
+fn a_fleet_that_has_shrunk_to_little_more_than_one_machine_is_at_rest_within_ten_minutes() {
+    for seed in [80, 202] {
+        let mut world =
+            World::found(Plan { seed, nodes: 25, machines: 5, faults: 1, ..Plan::default() });
+        world.settle();
+        let stays = |place: usize| place.is_multiple_of(5) || [1, 2, 6].contains(&place);
+        let leavers = Vec::from_iter((0..25).filter(|it| !stays(*it)).map(|it| world.nodes()[it]));
+        leavers.iter().for_each(|it| world.retire(*it));
+        let have_left = |world: &World| leavers.iter().all(|it| world.has_retired(*it));
+        assert!(world.run_until(Duration::from_secs(100), have_left));
+        assert!(world.run_until(Duration::from_secs(600), World::is_settled), "it stays aside");
+    }
+}

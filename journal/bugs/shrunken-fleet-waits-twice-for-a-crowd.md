@@ -1,0 +1,15 @@
+# A shrunken fleet waits twice for a crowd to go (open)
+
+**Found by** the simulator: seed 7011422 at 36e0724f, check `stuck`. It has been shown only on the virtual network, with `f = 1`.
+
+**How it shows.** Losses and retirements leave a fleet of 5 or 6 members, and one machine has too many of the nodes to be spread. Its nodes that stand aside should then come in.
+Some are still out after 10 minutes. Every cell is sealed meanwhile, and the machine crowds its groups either way.
+
+**Cause.** A node [remembers its machine's size](../machines.md#rushes) from when it gave way, and forgets that once the crowd has not shrunk for 300 s. Each node has its own clock, which runs only while the memory keeps it out.
+So the outsiders come in after 300 s. Members that still remember take that for a rush, give way, and wait 300 s more.
+
+Of about 220 worlds that shrank from 25 nodes to 8, two took over 10 minutes: 618 and 664 s.
+
+**Not built.** The clock could run from when the machine stops being modest, at members too. That is the rule which undoes a real rush, and it was too late to measure those again.
+
+**Test.** `a_fleet_that_has_shrunk_to_little_more_than_one_machine_is_at_rest_within_ten_minutes`, in `crates/node/tests/rushes.rs`, is expected to fail.
