@@ -20,7 +20,7 @@ In 1 of 5 runs, 7 cells were still stalled 95 s after the fifth member had retur
 The status of a survivor counted the returned node as a member, and named the two lost members and the lost stand-in as silent. That fits [the old bug](bugs/cell-frozen-after-stand-in-is-lost.md).
 
 The run fell in the highest load, and the nodes' logs were not kept. It may have been only slow, or have met the hearing that is [cut short](binding-late.md), or be a new fault.
-The source of `thistle-handover` was as in 0.6.0, but membership and the start of a node had changed. The four right runs do not clear it.
+The source of `thistle-handover` was as in 0.6.0, but membership and the start of a node had changed. The four right runs do not clear it. It was [a real fault](bugs/cell-bound-by-its-neighbour.md).
 
 It was then run 16 times with `WAIT=600` on an overloaded machine, two fleets to a core. Every cell reopened. In 12 plain runs that took 22 to 29 s.
 In 4 more, each node was stopped again and again, for up to 0.4 or 1 s, and it took 28 to 59 s. So starvation alone can double the wait, but no run reached 95 s or froze. Slowness is the likelier cause, and is not proved.

@@ -110,7 +110,8 @@ impl Answering {
         });
         let Some(since) = me.since else { return };
         let quorum = context.roster.quorum();
-        let has_bound = territory.bind(|patch| self.may_bind(quorum, asking, patch, context.now));
+        let has_bound =
+            territory.bind(quorum, |patch| self.may_bind(quorum, asking, patch, context.now));
         self.changed_at.take_if(|(version, _)| *version != territory.version());
         let (_, changed_at) =
             *self.changed_at.get_or_insert((territory.version(), context.copies.log_end()));

@@ -141,6 +141,16 @@ impl Patch {
         cells.iter().any(|cell| cell.intersection(self.cell).is_some())
     }
 
+    /// Its pieces that have had one group in each view that it owes.
+    fn former_cells(&self, quorum: Quorum) -> impl Iterator<Item = Self> {
+        let cut = |cells: Vec<Cell>, view: &Arc<View>| {
+            let pieces = cells.into_iter().flat_map(|cell| view.cells(quorum, cell));
+            pieces.map(|(piece, _)| piece).collect()
+        };
+        let cells = self.duty.owed.iter().fold(vec![self.cell], cut);
+        cells.into_iter().map(|cell| Self { cell, ..self.clone() })
+    }
+
     pub fn is_binding(&self) -> bool {
         self.duty.say == Say::Spoken
     }
@@ -204,11 +214,23 @@ impl Territory {
         Self { saved: resting.clone(), resting, scopes, are_scopes_unsaved, ..Self::default() }
     }
 
-    /// Binds the node to its present view in each patch that `is_due`. Returns whether that is news.
-    pub fn bind(&mut self, is_due: impl Fn(&Patch) -> bool) -> bool {
-        let mut has_bound = false;
+    /// Binds the node to its present view wherever that `is_due`. Returns whether that is news.
+    ///
+    /// A patch may join a cell that stalled to one that worked, so each of its former cells is judged alone.
+    pub fn bind(&mut self, quorum: Quorum, is_due: impl Fn(&Patch) -> bool) -> bool {
+        let (mut has_bound, mut bound_pieces) = (false, Vec::new());
         for patch in self.patches.iter_mut().filter(|patch| !patch.is_binding() && is_due(patch)) {
-            (patch.duty.say, has_bound) = (Say::Spoken, true);
+            let (due, rest): (Vec<_>, Vec<_>) = patch.former_cells(quorum).partition(&is_due);
+            has_bound |= !due.is_empty();
+            if rest.is_empty() {
+                patch.duty.say = Say::Spoken;
+            } else {
+                bound_pieces.extend(due.into_iter().map(|piece| piece.cell));
+            }
+        }
+        bound_pieces.into_iter().for_each(|cell| self.cut(cell, |duty| duty.say = Say::Spoken));
+        if has_bound {
+            self.coalesce();
         }
         self.is_unsaved |= has_bound;
         has_bound
@@ -373,6 +395,12 @@ impl Territory {
 
     /// Changes the duty in `part`, which must lie inside one patch.
     pub fn update(&mut self, part: Cell, change: impl FnOnce(&mut Duty)) {
+        self.cut(part, change);
+        self.version += 1;
+        self.is_unsaved = true;
+    }
+
+    fn cut(&mut self, part: Cell, change: impl FnOnce(&mut Duty)) {
         let Some(index) = self.patches.iter().position(|patch| patch.cell.covers(part)) else {
             return;
         };
@@ -382,8 +410,6 @@ impl Territory {
         patch.cell = part;
         change(&mut patch.duty);
         self.patches.push(patch);
-        self.version += 1;
-        self.is_unsaved = true;
     }
 
     /// Makes one patch of each whole cell whose pieces agree, so that past cuts do not add up.

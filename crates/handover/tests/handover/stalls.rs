@@ -143,6 +143,18 @@ fn a_cell_reopens_although_a_stand_in_was_lost() {
     assert!(fleet.reopens(), "the cell stays shut");
 }
 
+/// The cell beside it has node 7 in place of node 6, and so goes on working. The eviction gives both one group.
+#[test]
+fn a_cell_reopens_although_it_came_to_share_its_group_with_one_that_worked() {
+    let (mut fleet, beside) = (Fleet::new(1), Position(12 << 56));
+    fleet.down.insert(0);
+    fleet.lost.extend([1, 6]);
+    fleet.evict(0);
+    assert!(!fleet.works() && fleet.world.nodes[2].is_sealed(beside));
+    fleet.lost.insert(7);
+    assert!(fleet.reopens(), "the cell stays shut");
+}
+
 #[test]
 fn a_cell_reopens_although_a_joiner_died_as_it_entered() {
     let mut fleet = Fleet::new(1);
