@@ -25,11 +25,11 @@ Those two were in one group, so all others abstain. They must: had the two been 
 **Seed 5038 failed after the fixes of 0.6.0's bugs,** with `f = 1` and no liar. A reviewer (a model) traced it to this bug, with a copied node as the lost disk. One member alone marked a settle whose key was then burnt,
 and a copy of another took a new incarnation in that group. The simulator removed the copy and restarted the original, which cannot say what the copy had marked, so the others abstain to the end.
 The amounts are exact, and the code that rules on marks is that of 0.6.0, where this seed plays another storm. By reading, the check failed because it did not count a removed copy's disk as lost.
-The seed still failed at 36e0724f, since the oracle knew only the groups in which the mark had been shown before the copy went. The copy's incarnation entered the group later than that showing, and the next came after its removal.
-Now a group that names such an incarnation counts whenever the mark is shown in it, as one with an emptied disk does.
+**The seed still fails.** The oracle knows only the groups in which the mark had been shown before the copy went. The copy's incarnation entered the group later than that showing, and the next came after its removal.
 
-**Seed 7009576 failed at 36e0724f,** with `--aged`, `f = 1` and no liar. It is this bug too. An eviction and a retirement brought a node into the lone marker's group, and that node lost its disk 0.1 s later. Nobody read the marker in that group, so the oracle missed the loss.
-It now also counts a group that was the marker's own, after its mark, while a member's disk was lost. Only the loss in that very group counts there. Both seeds pass with this oracle, and the nodes' code is as it was.
+**Seed 7009576 fails too,** with `--aged`, `f = 1` and no liar. An eviction and a retirement brought a node into the lone marker's group, and that node lost its disk 0.1 s later. Nobody read the marker in that group.
+
+`bd845a0f` and `581fedc4` taught the oracle to excuse both. They were taken back, since the seeds show this bug, and the nodes had not changed.
 
 **Seed 48 failed at 6bf4529a.** It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
 Then two members lost their disks within a second, while the storm dropped the answers that the next ruling needed. The liar then fell silent, so the other members abstain to the end. A reviewer (a model) confirmed that from the trace; the rule is that of 0.6.0.

@@ -73,10 +73,9 @@ impl Trial {
             require!("copy", self.has_kept_one(pair), "{pair:?} both stopped");
         }
         for (original, copy) in pairs {
-            let first = self.churn.copied_after.remove(&original).map_or(0, |it| it + 1);
-            let taken = first..=self.incarnations(original);
-            if self.world.is_running(copy) && !taken.is_empty() {
-                self.oracle.marks.note_lost_copy(original, taken);
+            let before = self.churn.copied_after.remove(&original);
+            if self.world.is_running(copy) && before < Some(self.incarnations(original)) {
+                self.oracle.marks.note_lost_incarnation(original);
             }
             self.world.crash(copy);
             if self.fleet().contains(&original) {

@@ -8,8 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_liar::Plot;
 use thistle_money::Amount;
-use thistle_overlay::{Prefix, Seat};
-use thistle_protocol::position_of;
+use thistle_overlay::Prefix;
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Plan, Purse, World};
 
@@ -263,10 +262,6 @@ impl Trial {
                     self.premise.observe(&self.world, roster);
                 }
                 self.journal.observe(&self.world, roster);
-                self.oracle.marks.follow(id, |address| {
-                    let seat = |it: &Seat| Some((self.world.id_of(&it.key)?, it.stage));
-                    roster.group(position_of(&address)).members().iter().filter_map(seat).collect()
-                });
                 if !self.premise.promises_safety() {
                     return Err(Stop::TooManyLiars);
                 }

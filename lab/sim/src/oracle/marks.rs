@@ -4,7 +4,6 @@
 //! fewer hold passes nowhere. Nothing rests on one: a certificate and a child both need a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Quorum, Stage};
@@ -22,10 +21,6 @@ struct Mark {
     forgetful: BTreeSet<Id>,
     /// The groups in which it was shown.
     groups: BTreeSet<Vec<Id>>,
-    /// The group that each marker has now, if that came after its mark.
-    present_groups: BTreeMap<Id, Vec<Id>>,
-    /// Those that had a marker and a lost disk at once, each with that disk. A mark can be saved where nobody has read it.
-    marred_groups: BTreeSet<(Vec<Id>, Id)>,
     /// No later loss excuses it.
     is_firm: bool,
 }
@@ -41,37 +36,21 @@ impl Mark {
     }
 }
 
-/// The incarnations for which no disk can speak.
-#[derive(Default)]
-struct Lost {
-    /// The nodes whose present disk began empty, and the stage that their seat had then.
-    emptied: BTreeMap<Id, Stage>,
-    /// Those that only a removed copy of the node had.
-    of_copies: BTreeSet<(Id, u32)>,
-}
-
-impl Lost {
-    /// While a group names one, nobody can tell that it was lost before a mark.
-    fn among(&self, seats: &[(Id, Stage)]) -> Vec<Id> {
-        let is_lost = |(id, stage): &&(Id, Stage)| {
-            self.emptied.get(id).is_some_and(|it| stage <= it)
-                || self.of_copies.contains(&(*id, stage.incarnations()))
-        };
-        seats.iter().filter(is_lost).map(|(id, _)| *id).collect()
-    }
-}
-
 #[derive(Default)]
 pub struct Marks {
     marks: BTreeMap<(Address, TxId), Mark>,
-    lost: Lost,
+    /// The nodes whose present disk began empty, and the stage that their seat had then.
+    emptied: BTreeMap<Id, Stage>,
 }
 
 impl Marks {
     /// `id` has shown its mark of `spend`, as a member of the group that has these `seats`.
     pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), seats: &[(Id, Stage)]) {
         let mark = self.marks.entry(spend).or_default();
-        mark.forgetful.extend(self.lost.among(seats));
+        // The group still names such a disk, so nobody can tell that it was lost before this mark.
+        let is_lost =
+            |(id, stage): &&(Id, Stage)| self.emptied.get(id).is_some_and(|it| stage <= it);
+        mark.forgetful.extend(seats.iter().filter(is_lost).map(|(id, _)| *id));
         let group = Vec::from_iter(seats.iter().map(|(id, _)| *id));
         mark.markers.insert(id);
         mark.speakers.insert(id);
@@ -83,47 +62,23 @@ impl Marks {
         mark.is_firm |= words >= sight.world.network().quorum().majority();
     }
 
-    /// The roster of `id` has changed, and has these `seats` at each address.
-    pub fn follow(&mut self, id: Id, seats: impl Fn(Address) -> Vec<(Id, Stage)>) {
-        let is_open = |mark: &Mark| !mark.is_firm && mark.markers.contains(&id);
-        for ((address, _), mark) in self.marks.iter_mut().filter(|(_, mark)| is_open(mark)) {
-            let seats = seats(*address);
-            let group = Vec::from_iter(seats.iter().map(|(id, _)| *id));
-            mark.present_groups.remove(&id);
-            if group.contains(&id) {
-                let lost = self.lost.among(&seats).into_iter();
-                mark.marred_groups.extend(lost.map(|lost| (group.clone(), lost)));
-                mark.present_groups.insert(id, group);
-            }
-        }
-    }
-
     /// The node's disk is lost.
     pub fn absolve(&mut self, id: Id) {
-        self.lost.emptied.remove(&id);
+        self.emptied.remove(&id);
         self.marks.values_mut().for_each(|mark| _ = mark.markers.remove(&id));
         self.note_lost_incarnation(id);
     }
 
-    /// A copy of the node, which had taken these `incarnations`, is removed with its disk.
-    pub fn note_lost_copy(&mut self, id: Id, incarnations: RangeInclusive<u32>) {
-        self.lost.of_copies.extend(incarnations.map(|it| (id, it)));
-        self.note_lost_incarnation(id);
-    }
-
     /// No disk is left that can speak for one of the node's incarnations.
-    fn note_lost_incarnation(&mut self, id: Id) {
+    pub fn note_lost_incarnation(&mut self, id: Id) {
         for mark in self.marks.values_mut() {
             mark.forgetful.extend(mark.groups.iter().flatten().find(|member| **member == id));
-            mark.present_groups.retain(|marker, _| mark.markers.contains(marker));
-            let marred = mark.present_groups.values().filter(|group| group.contains(&id));
-            mark.marred_groups.extend(marred.map(|group| (group.clone(), id)));
         }
     }
 
     /// The disk that follows is empty, so it knows nothing of the seat's incarnations up to `stage`.
     pub fn note_empty_disk(&mut self, id: Id, stage: Stage) {
-        self.lost.emptied.insert(id, stage);
+        self.emptied.insert(id, stage);
     }
 
     /// The node's disk went after it had said all that it had, so it backs only the marks that it gave.
@@ -157,15 +112,9 @@ impl Marks {
             let may_back = |id: &Id| {
                 mark.markers.contains(id) || mark.forgetful.contains(id) || is_unheard(*id)
             };
-            let backers = |group: &Vec<Id>| {
-                let is_lost = |id: &Id| mark.marred_groups.contains(&(group.clone(), *id));
-                let may_back =
-                    |id: &&Id| mark.markers.contains(id) || is_lost(id) || is_unheard(**id);
-                group.iter().filter(may_back).count()
-            };
-            let marred = mark.marred_groups.iter().map(|(group, _)| backers(group));
-            let most = marred.fold(mark.most_in_one_group(may_back), usize::max);
-            survives && !mark.is_due(quorum) && most >= quorum.witnesses()
+            survives
+                && !mark.is_due(quorum)
+                && mark.most_in_one_group(may_back) >= quorum.witnesses()
         })
     }
 
@@ -191,17 +140,15 @@ mod tests {
         LosesCopy(usize),
         StartsEmpty(usize),
         Reenters(usize),
-        /// The first member's group comes to have this node, in the place of the last member.
-        Meets(usize),
         HasHeir(usize),
         Lies(usize),
         Whole,
     }
-    use Step::{HasHeir, Lies, LosesCopy, LosesDisk, Meets, Reenters, Shows, StartsEmpty, Whole};
+    use Step::{HasHeir, Lies, LosesCopy, LosesDisk, Reenters, Shows, StartsEmpty, Whole};
 
-    /// The marks after `steps`, which name places in a group of 4, or the node beside it.
+    /// The marks after `steps`, which name places in a group of 4.
     fn play(steps: &[Step]) -> (Marks, World) {
-        let world = World::found(Plan { nodes: 5, faults: 1, ..Plan::default() });
+        let world = World::found(Plan { nodes: 4, faults: 1, ..Plan::default() });
         let (group, quorum) = (world.nodes(), world.network().quorum());
         let (mut premise, mounts) = (Premise::new(&world), Mounts::default());
         let (mut marks, spend) =
@@ -210,13 +157,9 @@ mod tests {
         for step in steps {
             let sight = Sight { world: &world, premise: &premise, mounts: &mounts };
             match *step {
-                Shows(place) => marks.hear(sight, group[place], spend, &seats[..4]),
-                Meets(place) => marks.follow(group[0], |_| [&seats[..3], &[seats[place]]].concat()),
+                Shows(place) => marks.hear(sight, group[place], spend, &seats),
                 LosesDisk(place) => marks.absolve(group[place]),
-                LosesCopy(place) => {
-                    let last = seats[place].1.incarnations();
-                    marks.note_lost_copy(group[place], last..=last);
-                }
+                LosesCopy(place) => marks.note_lost_incarnation(group[place]),
                 StartsEmpty(place) => marks.note_empty_disk(group[place], seats[place].1),
                 Reenters(place) => seats[place].1 = seats[place].1.next(0).unwrap(),
                 HasHeir(place) => marks.note_heir(group[place]),
@@ -266,25 +209,6 @@ mod tests {
         assert!(is_undecidable(&[Shows(0), LosesCopy(1)], &[]));
         assert!(!is_undecidable(&[Shows(0), LosesCopy(0)], &[]));
         assert!(is_due_after(&[Shows(0), Shows(1), LosesCopy(1)]));
-    }
-
-    #[test]
-    fn it_excuses_a_later_showing_only_while_the_group_names_its_incarnation() {
-        assert!(is_undecidable(&[Reenters(1), LosesCopy(1), Shows(0)], &[]));
-        assert!(!is_undecidable(&[Reenters(1), LosesCopy(1), Reenters(1), Shows(0)], &[]));
-    }
-
-    #[test]
-    fn a_group_in_which_a_mark_was_not_shown_excuses_it_only_with_a_disk_that_was_lost_in_it() {
-        assert!(is_undecidable(&[Shows(0), Meets(4), LosesDisk(4)], &[]));
-        assert!(is_undecidable(&[Shows(0), LosesDisk(4), StartsEmpty(4), Meets(4), Meets(3)], &[]));
-        assert!(!is_undecidable(&[Shows(0), Meets(4)], &[4]));
-        assert!(!is_undecidable(&[Meets(4), Shows(0), LosesDisk(4)], &[]));
-        assert!(!is_undecidable(&[Shows(0), Meets(4), Meets(3), LosesDisk(4)], &[]));
-        assert!(!is_undecidable(
-            &[Shows(0), LosesDisk(4), StartsEmpty(4), Reenters(4), Meets(4)],
-            &[]
-        ));
     }
 
     #[test]
