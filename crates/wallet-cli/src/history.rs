@@ -68,6 +68,10 @@ fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String
     let wallet = session.wallet.clone();
     let is_dated = query.is_dated();
     let is_complete = is_dated && session.block_on(wallet.checked_balance(PATIENCE))?.complete;
+    // Only entries that are on disk can be read, and the check may have made some.
+    if wallet.last_sequence() < wallet.entries_made() {
+        wallet.flush()?;
+    }
     // The session's executor would also start the wallet's work on the network.
     let reader = futures_executor::block_on(Reader::new(&wallet, query, form, is_complete))?;
     let mut reader = reader.ok_or(thistle_embed::Error::ForeignCursor)?;

@@ -6,6 +6,7 @@ mod query;
 mod row;
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use thistle_money::WalletAddress;
 use thistle_wallet::{Entry, Kind, OpenOrder, Place, Wallet, WalletError};
@@ -28,6 +29,8 @@ pub struct Reader {
     layout: Layout,
     place: Place,
     end: Place,
+    /// The numbers of the entries that lie between the balances, in order. An income's date may change after the sums.
+    period: Vec<Range<u64>>,
     head: String,
     rows_written: usize,
     has_ended: bool,
@@ -56,12 +59,19 @@ impl Reader {
         let may_grow = wallet.unfinished_since().is_some_and(|it| !query.is_after(it));
         let is_complete = is_complete && !(query.to.is_some() && may_grow);
         let mut balances = Balances { is_complete, ..Balances::default() };
+        let mut period = Vec::<Range<u64>>::new();
         // The entries are in the order in which this copy learnt of them, and not of their dates.
         let mut count = |entry: &Entry| {
             let sign = if matches!(entry.kind, Kind::Received { .. }) { 1 } else { -1 };
             let amount = sign * i128::from(entry.amount.0);
             balances.opening.0 += if query.is_before(entry.unix_ms) { amount } else { 0 };
             balances.closing.0 += if query.is_after(entry.unix_ms) { 0 } else { amount };
+            if !query.is_before(entry.unix_ms) && !query.is_after(entry.unix_ms) {
+                match period.last_mut() {
+                    Some(run) if run.end == entry.sequence => run.end += 1,
+                    _ => period.push(entry.sequence..entry.sequence + 1),
+                }
+            }
         };
         let (start, last) = (query.after.unwrap_or(0), wallet.entries_made());
         let skipped = Place::count_in(start).min(last);
@@ -83,6 +93,7 @@ impl Reader {
             contacts,
             place,
             end,
+            period,
             rows_written: 0,
             has_ended: false,
             is_complete,
@@ -135,6 +146,10 @@ impl Reader {
         let left = self.end.count.saturating_sub(self.place.count).min(ENTRIES_PER_READ as u64);
         let entries = wallet.history(self.place.count, left as usize)?;
         if entries.is_empty() {
+            if left > 0 {
+                // The wallet is not durable yet, and a short list must not pass for the whole.
+                return Err(WalletError::Unavailable);
+            }
             let rows = |order: OpenOrder| {
                 order.recipients.iter().map(|it| Row::waiting(&order, it)).collect()
             };
@@ -143,7 +158,8 @@ impl Reader {
         let mut rows = Vec::new();
         for entry in entries {
             self.place.pass_entry(&entry);
-            if !self.query.is_before(entry.unix_ms) && !self.query.is_after(entry.unix_ms) {
+            let run = self.period.partition_point(|it| it.end <= entry.sequence);
+            if self.period.get(run).is_some_and(|it| it.contains(&entry.sequence)) {
                 rows.push(self.row(entry, wallet)?);
             }
         }

@@ -1,6 +1,7 @@
 //! Closing a month, from a wallet's folder and through its server.
 
 use serde_json::{Value, json};
+use thistle_embed::{Amount, Handle, HistoryForm, HistoryQuery, Pay};
 
 use crate::failures::failure;
 use crate::support::{Folder, Process, TOKEN};
@@ -101,4 +102,63 @@ fn a_statement_says_when_payments_may_be_missing_and_its_closing_balance_is_the_
             balance
         );
     }
+}
+
+/// It must be complete, and its entries must lead from the opening balance to the closing one.
+fn assert_adds_up(statement: &Value, closing: u64) {
+    let signed =
+        |it: &Value| it["amount"].as_i64().unwrap() * if it["kind"] == "received" { 1 } else { -1 };
+    let entries = statement["entries"].as_array().unwrap().iter().map(signed);
+    let sum = statement["opening"].as_i64().unwrap() + entries.sum::<i64>();
+    let found = json!([statement["complete"], statement["closing"], sum]);
+    assert_eq!(found, json!([true, closing, closing]), "{statement}");
+}
+
+#[test]
+fn a_statement_lists_what_its_own_check_learns_of_another_copy() {
+    let folder = Folder::new();
+    let _devnet = folder.devnet("net");
+    let [ann, bob] = ["ann", "bob"].map(|it| folder.create_wallet(it, "net/network.toml"));
+    folder.run(&format!("wallet --dir net/treasury send {ann} 100"));
+    folder.run("wallet --dir ann sync");
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-a").args(["ann", "ann2"].map(|it| folder.path(it))).status().unwrap().success()
+    );
+    let other = Handle::open(folder.path("ann"), "test").wait().unwrap();
+    for paid in 1..=6 {
+        other.pay(Pay::new(paid.to_string(), &bob, Amount::TOKEN)).wait().unwrap();
+        let statement = folder.json("wallet --dir ann2 history --from 2020-01-01");
+        assert_adds_up(&statement, (100 - paid) * TOKEN);
+    }
+}
+
+#[test]
+fn a_statement_adds_up_although_a_payment_gets_another_date_while_it_is_read() {
+    let folder = Folder::new();
+    let _devnet = folder.devnet("net");
+    let ann = folder.create_wallet("ann", "net/network.toml");
+    // The log will take the date of this copy, whose clock is two days ahead.
+    folder.write("jump", "");
+    let mut sync = folder.command("wallet --dir ann sync");
+    sync.env("LD_PRELOAD", folder.shim(include_str!("jumping_clock.c")));
+    assert!(sync.output().unwrap().status.success());
+    let view_key = folder.run("wallet --dir ann view-key");
+    let watcher = Handle::watch(folder.path("eye"), folder.path("net/network.toml"), &view_key, "");
+    let watcher = watcher.wait().unwrap();
+    folder.run(&format!("wallet --dir net/treasury send {ann} 5"));
+    watcher.sync().wait().unwrap();
+    let date = || watcher.history(0, 1).wait().unwrap()[0].unix_ms;
+    let (first_date, all) = (date(), folder.json("wallet --dir net/treasury history"));
+    let day = &all.as_array().unwrap().last().unwrap()["time"].as_str().unwrap()[..10];
+    let query = HistoryQuery { to: Some(day.parse().unwrap()), ..HistoryQuery::default() };
+    let export = watcher.statement(query, HistoryForm::Json).wait().unwrap();
+
+    assert!(sync.output().unwrap().status.success());
+    crate::support::wait_until("the watcher has the log's date", || {
+        watcher.sync().wait().unwrap();
+        date() > first_date + 24 * 3600 * 1000
+    });
+    let text = export.collect::<Result<String, _>>().unwrap();
+    assert_adds_up(&serde_json::from_str(&text).unwrap(), 5 * TOKEN);
 }
