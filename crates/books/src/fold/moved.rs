@@ -128,11 +128,11 @@ impl Books {
         self.events.push(Event::Unordered);
         let mut tree = Tree::default();
         for ((plan, _), (intent, signatures)) in plans.into_iter().zip(signed.0.0) {
-            let built =
-                match self.submitted.remove(&intent.transaction).as_ref().and_then(Weak::upgrade) {
-                    Some(built) => built,
-                    None => tree.build(self, plan)?,
-                };
+            let own = self.submitted.remove(&intent.transaction).as_ref().and_then(Weak::upgrade);
+            // Another desk may have logged the same transaction, with its own date or for other ids.
+            let is_same =
+                |it: &Rc<Built>| it.plan.unix_ms == plan.unix_ms && it.plan.ids().eq(plan.ids());
+            let built = own.filter(is_same).map_or_else(|| tree.build(self, plan), Ok)?;
             if built.id() != intent.transaction {
                 return Err(WalletError::NewerFormat);
             }

@@ -43,6 +43,20 @@ struct Trip {
     roots: Vec<Input>,
 }
 
+impl Trip {
+    /// No signature covers the date. A transaction that the books share is logged already, and keeps its own.
+    fn date(&mut self, unix_ms: u64) {
+        let date = |built| match Rc::<Built>::try_unwrap(built) {
+            Ok(mut built) => {
+                built.plan.unix_ms = unix_ms;
+                Rc::new(built)
+            }
+            Err(shared) => shared,
+        };
+        self.built = self.built.drain(..).map(date).collect();
+    }
+}
+
 impl Trips {
     pub async fn submit(
         &self,
@@ -54,12 +68,12 @@ impl Trips {
         if !self.takes_desks()? {
             return Err(WalletError::Unmoved.into());
         }
-        let trip = self.check_trip(signed).await?;
+        let mut trip = self.check_trip(signed).await?;
         let transactions = Vec::from_iter(trip.built.iter().map(|it| it.id()));
         let mut is_repeat = true;
         // A record that does not count was overtaken, and the next round finds by what.
         while !self.is_logged(&trip)? {
-            let drafted = self.draft(&trip).await;
+            let drafted = self.draft(&mut trip).await;
             if !self.is_logged(&trip)? {
                 self.books.borrow_mut().expect_signed(&trip.built);
                 self.record(&drafted?).await?;
@@ -129,8 +143,8 @@ impl Trips {
         Ok(trip)
     }
 
-    /// The record of a trip that would count now.
-    async fn draft(&self, trip: &Trip) -> Result<Record, SubmitError> {
+    /// The record of a trip that would count now. It has the present date, since the plan's month may be closed.
+    async fn draft(&self, trip: &mut Trip) -> Result<Record, SubmitError> {
         let knows = |it: &Input| self.read(|books| books.knows_coin(&it.key)) == Ok(true);
         if !trip.roots.iter().all(knows) || self.read(|books| Ok(books.doubted_coins > 0))? {
             self.persist(async |_| self.watching.refresh().await).await?;
@@ -144,6 +158,7 @@ impl Trips {
         self.dispatcher.ask_after_all(&self.roots_of(trip)?).await?;
         self.lead().await?;
         let lives = self.lives_of(trip)?;
+        trip.date(self.unix_ms());
         let intents = trip.built.iter().zip(lives).map(|(built, lives)| Intent::new(built, lives));
         Ok(Record::Signed(Signed(intents.zip(trip.signatures.iter().cloned()).collect())))
     }

@@ -316,3 +316,44 @@ fn a_complete_copy_knows_the_date_that_an_unfinished_payment_will_have() {
     assert_eq!((since.is_some(), sent.map(|it| it.unix_ms).min()), (true, since));
     assert_eq!(watcher.wallet.unfinished_since(), None);
 }
+
+fn dates(copy: &Holder) -> Vec<u64> {
+    let payments = copy.history().into_iter().filter(|it| it.amount.0 == 100);
+    payments.map(|it| it.unix_ms).collect()
+}
+
+/// Or it would enter a month that has been closed.
+#[test]
+fn a_trip_is_dated_when_it_is_submitted_for_its_payer_and_its_recipient() {
+    let (mut town, coins, desk, shop) = scene(1, &[500, 400]);
+    let file = three_payments(&town, &coins, &shop);
+    town.world.run_for(Duration::from_secs(120));
+    town.sync(&shop);
+    let start = town.world.now().as_millis() as u64;
+    assert_eq!(submit(&mut town, &desk, &file), Ok(false));
+    let date = dates(&desk)[0];
+    assert!((start..=town.world.now().as_millis() as u64).contains(&date), "{date}");
+    town.world.run_for(Duration::from_secs(120));
+    assert_eq!(submit(&mut town, &desk, &file), Ok(true));
+    town.sync(&shop);
+    for copy in [&desk, &new_desk(&mut town, COLD), &shop] {
+        assert_eq!(dates(copy), [date; 3]);
+    }
+}
+
+#[test]
+fn desks_that_submit_one_trip_at_once_agree_on_its_date() {
+    for delay_ms in (1..400).step_by(20) {
+        let (mut town, coins, desk, shop) = scene(delay_ms, &[500, 400]);
+        let (file, other) = (three_payments(&town, &coins, &shop), new_desk(&mut town, COLD));
+        coins.iter().for_each(|coin| other.wallet.import_coin(coin.clone()).unwrap());
+        let first = start(&mut town, &desk, &file);
+        town.world.run_for(Duration::from_millis(delay_ms));
+        let second = start(&mut town, &other, &file);
+        for trip in [first, second] {
+            assert!(town.world.finish(trip).unwrap().1, "{delay_ms}");
+        }
+        assert_eq!((dates(&desk).len(), dates(&desk)), (3, dates(&other)), "{delay_ms}");
+        assert_eq!(takings(&mut town, &shop), ["a", "b", "c"], "{delay_ms}");
+    }
+}
