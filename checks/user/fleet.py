@@ -10,6 +10,7 @@ import time
 import tomllib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import product
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,8 @@ EXPECTED = "--expect-nodes=7"
 FAULTS = 2
 NAMED_SEEDS = 7
 FIRST_NAMED_PORT = 7300
+STRAGGLERS_ONE_IN = 8
+"""A small network is nearly ready for the next level when no greater share is behind."""
 
 
 class Fleet:
@@ -181,6 +184,18 @@ class Fleet:
     def settle(self) -> None:
         for number in self._nodes.keys() - self._liars:
             self._await_sealed(number)
+
+    def settle_in_a_roll(self) -> None:
+        """The last few nodes of the earlier release may be evicted, and then return only once upgraded."""
+        behind = {number for number in self._nodes if _folder(number) in self._program.kept_releases}
+        stragglers = behind if len(behind) <= len(self._nodes) // STRAGGLERS_ONE_IN else set()
+
+        def has_settled(number: int) -> bool:
+            status = self._status(number)
+            return _is_sealed(status) or (number in stragglers and status.get("phase") == "joining")
+
+        for number in self._nodes:
+            wait_for(f"node {number} to be a sealed member", partial(has_settled, number))
 
     def shuffled(self) -> list[int]:
         return self._pick(None)

@@ -54,7 +54,7 @@ def _roll(fleet: Fleet, path: Path) -> None:
     for turn, number in enumerate(fleet.shuffled()):
         with fleet.upgrading(number, path):
             (fleet.pause if turn % 2 else fleet.kill)(FAULTS - 1, DOWN_S, sparing=number)
-        fleet.settle()
+        fleet.settle_in_a_roll()
 
     def has_begun() -> bool:
         fleet.kill(FAULTS, 0)
