@@ -357,3 +357,66 @@ fn desks_that_submit_one_trip_at_once_agree_on_its_date() {
         assert_eq!(takings(&mut town, &shop), ["a", "b", "c"], "{delay_ms}");
     }
 }
+
+/// The copy that finds the burn has the spared coins before the log does.
+#[test]
+fn spared_coins_are_spent_once_by_copies_that_race_to_find_the_burn() {
+    for delay_ms in (0..1200).step_by(150) {
+        let (mut town, file, shop) = burn_one_merge(delay_ms as usize / 150 % 2, 1);
+        let hots = [(); 2].map(|()| town.seed_only(COLD));
+        let desk = open_desk(&mut town, COLD, MemoryStore::new());
+        hots.iter().for_each(|hot| town.serve(hot));
+        let old = start(&mut town, &desk, &file);
+        assert!(
+            town.world.run_until(Duration::from_secs(60), |_| hots[0].balance().spendable.0 == 180)
+        );
+        let rent = town.start(&hots[0], named("rent", &shop, 170));
+        town.world.run_for(Duration::from_millis(delay_ms));
+        let again = town.start(&hots[1], named("rent", &shop, 170));
+        town.world.finish(rent).unwrap();
+        _ = town.world.finish(again);
+        assert!(!town.world.finish(old).unwrap().1);
+        town.world.run_for(Duration::from_secs(70));
+        let late = open_desk(&mut town, COLD, MemoryStore::new());
+        let old = start(&mut town, &late, &file);
+        assert!(!town.world.finish(old).unwrap().1);
+        for copy in [&hots[0], &hots[1], &desk, &late] {
+            town.sync(copy);
+            assert_eq!((lost_units(copy), copy.balance()), (160, settled(10)), "{delay_ms}");
+        }
+        assert_eq!(takings(&mut town, &shop), ["rent"]);
+    }
+}
+
+#[test]
+fn a_desk_that_is_killed_as_it_finds_a_burn_spares_the_same_coins_for_the_next_trip() {
+    for (round, messages) in (0..).step_by(61).enumerate() {
+        let (mut town, file, shop) = burn_one_merge(round % 2, 1);
+        let desk = open_desk(&mut town, COLD, MemoryStore::new());
+        let was_killed = kill_after(&mut town, &desk, messages, |town| start(town, &desk, &file));
+        let next =
+            open_desk(&mut town, COLD, [desk.disk, MemoryStore::new()][round / 2 % 2].clone());
+        let old = start(&mut town, &next, &file);
+        assert!(!town.world.finish(old).unwrap().1);
+        town.sync(&next);
+        next.wallet.flush().unwrap();
+        let disk = Box::new(next.disk.snapshot());
+        let books = thistle_books::Books::open(disk, &keys(&town, COLD), false).unwrap();
+        let spared = next.wallet.coins().unwrap().into_iter();
+        let spared = Vec::from_iter(spared.map(|it| books.unspent(&it.key).unwrap().unwrap()));
+        let new = sign_payment(&town, &spared, "rent", &shop, 170);
+        assert_eq!(submit(&mut town, &next, &new), Ok(false), "{messages}");
+        let (hot, watcher) = (town.restore(COLD), watch_only(&mut town, COLD));
+        let old = start(&mut town, &next, &file);
+        assert!(!town.world.finish(old).unwrap().1);
+        for copy in [&next, &hot, &watcher] {
+            town.sync(copy);
+            assert_eq!((lost_units(copy), copy.balance()), (160, settled(10)), "{messages}");
+            assert_eq!(copy.logged(), hot.logged());
+        }
+        assert_eq!(takings(&mut town, &shop), ["rent"]);
+        if !was_killed {
+            break;
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! A trip is open when two of the wallet's homes freeze for good. The town fails any test in which a key signs twice.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use thistle_money::Address;
@@ -9,6 +11,7 @@ use thistle_world::{Id, Verdict};
 
 use super::*;
 use crate::completeness::records;
+use crate::copies::kill_after;
 use crate::orders::ask_and_give_up;
 use crate::payouts::pay;
 use crate::town::{plain, request, silence};
@@ -30,6 +33,8 @@ struct Scene {
     homes: [Address; 3],
     /// It merges the first two coins, splits that, and pays `a` and `b` 100 each.
     file: File,
+    /// The nodes that the freeze takes.
+    lost: Vec<Id>,
 }
 
 fn moved_homes(town: &Town, name: u32) -> [Address; 3] {
@@ -38,22 +43,34 @@ fn moved_homes(town: &Town, name: u32) -> [Address; 3] {
     thistle_log::Keys { owner, signer: None, ..keys.log_keys() }.homes()
 }
 
-fn victims(town: &Town, homes: [Address; 3]) -> Vec<Id> {
-    homes[..2].iter().flat_map(|it| town.world.group(*it)[..3].to_vec()).collect()
-}
-
 impl Scene {
     /// The freeze spares all other records, and every coin of the owner and of its trip.
     fn new() -> Scene {
+        Scene::with(false)
+    }
+
+    /// If the freeze `hides` the first coin, it takes three of that coin's group too.
+    fn with(hides: bool) -> Scene {
         let units = OWNERS.flat_map(|name| COINS.map(|units| (name, units)));
         let mut town = Town::new(1, 60, &Vec::from_iter(units.chain([(BANK, 1000)])));
         let shop = town.create(SHOP);
         let mut others = [SHOP, BANK, HEIR].map(|name| records(&town, name)).concat();
         others.push(town.world.genesis().output(3 * OWNERS.end).unwrap().0.key.address());
-        let attempt = |name| {
+        let groups = RefCell::new(BTreeMap::new());
+        let group =
+            |it| groups.borrow_mut().entry(it).or_insert_with(|| town.world.group(it)).clone();
+        let attempt = |(name, members): (u32, u8)| {
             let homes = moved_homes(&town, name);
-            let lost = victims(&town, homes);
-            let works = |it| town.world.group(it).iter().filter(|id| lost.contains(id)).count() < 3;
+            let mut lost =
+                Vec::from_iter(homes[..2].iter().flat_map(|it| group(*it)[..3].to_vec()));
+            let first = town.world.genesis().output(3 * name).unwrap().0.key.address();
+            lost.extend(
+                (0..)
+                    .zip(group(first))
+                    .filter(|(at, _)| members >> at & 1 == 1)
+                    .map(|(_, node)| node),
+            );
+            let works = |it| group(it).iter().filter(|id| lost.contains(id)).count() < 3;
             let kept = [&others[..], &records(&town, name), &homes[2..]].concat();
             kept.into_iter().all(works).then_some(())?;
             let coins = grants_of(&town, name, 3 * name..3 * name + 3);
@@ -61,13 +78,16 @@ impl Scene {
             let (file, change) = sign_as(&town, name, &coins[..2], orders);
             let inputs = file.iter().flat_map(|(plan, _)| plan.inputs.clone());
             let mut inputs = inputs.chain([coins[2].input, change[0].input]);
-            inputs.all(|it| works(it.key.address())).then(|| (name, homes, coins, file.clone()))
+            let fits = inputs.all(|it| works(it.key.address()) != (hides && it == coins[0].input));
+            fits.then(|| (name, homes, coins, file.clone(), lost.clone()))
         };
-        let (name, homes, coins, file) = OWNERS.into_iter().find_map(attempt).unwrap();
+        let choices = (0..128u8).filter(|it| it.count_ones() == 3 * u32::from(hides));
+        let mut cases = OWNERS.flat_map(|name| choices.clone().map(move |members| (name, members)));
+        let (name, homes, coins, file, lost) = cases.find_map(attempt).unwrap();
         let desk = open_desk(&mut town, name, MemoryStore::new());
         coins.iter().for_each(|coin| desk.wallet.import_coin(coin.clone()).unwrap());
         town.sync(&desk);
-        Scene { town, name, coins, desk, shop, homes, file }
+        Scene { town, name, coins, desk, shop, homes, file, lost }
     }
 
     /// The desk dies when its file has reached only the last home.
@@ -117,10 +137,9 @@ impl Scene {
     }
 
     fn freeze(&mut self) -> Vec<Id> {
-        let lost = victims(&self.town, self.homes);
-        lost.iter().for_each(|node| self.town.world.crash(*node));
+        self.lost.iter().for_each(|node| self.town.world.crash(*node));
         self.town.world.run_for(Duration::from_secs(120));
-        lost
+        self.lost.clone()
     }
 
     /// Rescues from the folder or else from the words, and repeats that in a new run.
@@ -333,4 +352,68 @@ fn a_folder_that_has_followed_a_trip_learns_from_the_homes_which_ids_it_paid() {
     scene.town.reopen(&lost);
     assert_eq!(outcome(scene.rescue(Some(hot.disk))), (1400, 0, vec![]));
     assert_eq!(scene.takings(), ["a", "b"]);
+}
+
+#[test]
+fn a_rescue_that_is_killed_is_made_good_by_another_store_and_then_by_its_own() {
+    for (round, messages) in [255, 240].into_iter().enumerate() {
+        let mut scene = Scene::new();
+        scene.submit_only(0);
+        let (folder, words) = (folder_with_the_trip(&mut scene), scene.town.seed_only(scene.name));
+        words.wallet.flush().unwrap();
+        scene.town.crash(&words);
+        scene.freeze();
+        let mut disks = [folder, words.disk];
+        disks.rotate_left(round % 2);
+        let heir = scene.town.restore(HEIR);
+        let (to, first) = (heir.wallet.address(), scene.town.open(scene.name, disks[0].clone()));
+        let was_killed = kill_after(&mut scene.town, &first, messages, |town| {
+            let wallet = first.wallet.clone();
+            town.world.spawn(first.id, async move { wallet.rescue(to).await })
+        });
+        assert!(was_killed);
+        scene.town.world.run_for(Duration::from_secs(5));
+        let reports = [1, 0].map(|at| {
+            let copy = scene.town.open(scene.name, disks[at].clone());
+            let report = scene.town.ask(&copy, async move |it| it.rescue(to).await).unwrap();
+            scene.town.crash(&copy);
+            outcome(report)
+        });
+        let (paid, has) = (scene.takings(), scene.town.sync(&heir).balance.spendable.0);
+        assert_eq!(has + 100 * paid.len() as u64, 1600, "{messages}: {reports:?}");
+        for (moved, left, _) in &reports {
+            assert!(moved + left <= 1600, "{messages}: {reports:?}");
+        }
+    }
+}
+
+/// A spend that is saved proves its coin, whatever has become of that coin's parents.
+#[test]
+#[should_panic(expected = "the change is left")] // Known bug: rescue-leaves-the-change-beneath-a-frozen-coin
+fn the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen() {
+    let mut scene = Scene::with(true);
+    let (desk, file) = (&scene.desk, scene.file.clone());
+    let first = silence(&mut scene.town, desk, scene.homes[..1].to_vec());
+    let trip = scene.town.ask(desk, async move |it| it.submit(file).await).unwrap();
+    scene.town.world.lift(first);
+    silence(&mut scene.town, desk, scene.homes[2..].to_vec());
+    let paid =
+        scene.town.ask(desk, async move |it| it.await_transactions(&trip.transactions).await);
+    assert_eq!(paid, Ok(true));
+    scene.town.crash(desk);
+    assert_eq!(scene.takings(), ["a", "b"]);
+    scene.freeze();
+    assert_eq!(outcome(scene.rescue(None)), (1400, 0, vec![]), "the change is left");
+}
+
+#[test]
+#[should_panic(expected = "unpaid ids are not named")] // Known bug: rescue-omits-ids-that-another-took-back
+fn a_folder_names_the_ids_that_the_words_have_taken_back() {
+    let mut scene = Scene::new();
+    scene.submit_only(0);
+    let folder = folder_with_the_trip(&mut scene);
+    scene.freeze();
+    scene.rescue(None);
+    let report = scene.rescue(Some(folder));
+    assert_eq!(outcome(report).2, ["a", "b"], "unpaid ids are not named");
 }

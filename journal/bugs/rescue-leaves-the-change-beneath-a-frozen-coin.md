@@ -1,0 +1,12 @@
+# A rescue leaves the change of a paid plan beneath a frozen coin (open)
+
+**Found by** [an independent tester (a model)](../testing-the-rescue-of-plans.md).
+
+**How it showed.** A plan merges 500 and 400, splits that, and pays 100 twice. All is final, but the last home has the plan without its ends. The freeze also hides the coin of 500.
+A rescue from the words counts all 900 as left, though 200 are paid. It does not move the change of 700, whose key and parent lie in working cells.
+
+**Cause.** Each transaction of a trip waits until its parents are seen to be final, and the merge cannot be until its cell reopens. That the split's spend is saved proves it, but nothing uses that.
+
+**Likely fix.** Let a saved spend of a trip's transaction mark the parent that made its coin as final.
+
+**Test.** `the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen`, in `crates/wallet/tests/wallet/desks/rescues.rs`, is expected to fail.
