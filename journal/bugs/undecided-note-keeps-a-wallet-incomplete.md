@@ -29,7 +29,10 @@ The amounts are exact, and the code that rules on marks is that of 0.6.0, where 
 
 **Seed 7009576 fails too,** with `--aged`, `f = 1` and no liar. An eviction and a retirement brought a node into the lone marker's group, and that node lost its disk 0.1 s later. Nobody read the marker in that group.
 
-`bd845a0f` and `581fedc4` taught the oracle to excuse both. They were taken back, since the seeds show this bug, and the nodes had not changed.
+**Seed 73003490 fails at c197668d,** with `f = 2` and no liar. One member speaks for the settle, and six abstain. One other member of its group lost its disk. An eviction then brought in a node that had lost its own, until that was evicted 0.3 s later.
+Those are three. The trace shows the two evictions in that order, and not the marker's own view of that group.
+
+`bd845a0f` and `581fedc4` taught the oracle to excuse seeds 5038 and 7009576. They were taken back, since the seeds show this bug, and the nodes had not changed.
 
 **Seed 48 failed at 6bf4529a.** It is the case of seed 61002066, with `f = 2`. No honest member showed a mark of the settle, and one liar gave its word for it. The group had ruled that out, and denied it.
 Then two members lost their disks within a second, while the storm dropped the answers that the next ruling needed. The liar then fell silent, so the other members abstain to the end. A reviewer (a model) confirmed that from the trace; the rule is that of 0.6.0.

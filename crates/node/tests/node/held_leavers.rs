@@ -153,3 +153,41 @@ fn a_leaver_that_far_members_have_forgotten_still_goes() {
     world.restart(leaver);
     assert!(world.run_until(LONG, |world| world.has_retired(leaver)), "it is still retiring");
 }
+
+/// One group and a spare. Two liars back no departure, and say for ever that they are starting, to all members
+/// but `untold` of them.
+fn is_the_last_spare_taken_beside_idle_liars(untold: usize) -> bool {
+    let positions = (0..8).map(|place| Position(place << 61)).collect();
+    let mut world = World::found(Plan { nodes: 8, positions, ..Plan::default() });
+    let nodes = world.nodes();
+    let (untold, leaver) = (nodes[2..][..untold].to_vec(), nodes[7]);
+    let liars = [nodes[0], nodes[1]];
+    world.filter(move |sent| {
+        let Message::Membership(bytes) = &sent.message else { return Verdict::Pass };
+        let is_withheld = match wire::Message::decode(bytes) {
+            Some(wire::Message::Absent) => untold.contains(&sent.to),
+            Some(wire::Message::Endorse(fact) | wire::Message::Vouch { fact, .. }) => {
+                !fact.seat.stage.is_live()
+            }
+            _ => false,
+        };
+        if is_withheld && liars.contains(&sent.from) { Verdict::Drop } else { Verdict::Pass }
+    });
+    let plot = Plot::new(1, Vec::new()).only(Tactic::Silent);
+    liars.iter().for_each(|liar| world.corrupt(*liar, plot.clone()));
+    world.run_for(LONG / 2);
+    world.retire(leaver);
+    world.run_for(LONG);
+    world.roster().live().len() == 7
+}
+
+#[test]
+fn in_a_fleet_with_one_spare_an_idle_liar_is_evicted_or_a_leaver_goes() {
+    assert!(is_the_last_spare_taken_beside_idle_liars(0));
+}
+
+#[test]
+#[should_panic(expected = "the jurors stay split")] // Known bug: liars-hold-the-last-spare
+fn also_if_one_juror_has_no_cause_to_evict_the_liars() {
+    assert!(is_the_last_spare_taken_beside_idle_liars(1), "the jurors stay split");
+}
