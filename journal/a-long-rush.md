@@ -19,11 +19,13 @@ Waits are the p50 and p99 in ms, and include making the invoice. They are of the
 | 3 | Memory, beside run 2 | 3,000 | `36e0724f` | 684; 1,035 | 1,651; 2,170 | 4,225; 5,786 | All paid, and balances exact |
 | 4 | Memory | 3,000 | `ed8ab35e` | 634; 740 | 639; 754 | 644; 768 | All paid, and balances exact |
 | 5 | Disk | 1,500 | `ed8ab35e` | 614; 734 | 675; 1,012 | 1,002; 1,873 | All paid, and balances exact |
-RUN6
+| 6 | Memory | 4,000 | `4c378c96` | 7,968; 8,657 | 33,269; 35,419 | 89,410; 90,677 | It took about 3,400 a second. Stopped at 670 s with no error, and no balance was checked |
 
+Runs 1 and 2, and the first try below, were stopped by a rule: at the first error, or once the median passed 10 or 15 s.
 Runs 2 and 3 kept 25 of the 32 cores busy, and had 2,400 connections to each server, not 3,000. An earlier try of that pair lost half its CPU time to the VM's host, and both were stopped within 100 s, 10 to 18 s behind.
 
 In run 4 the shop took 2.5 cores, of which its wallet's thread had 0.5 to 0.6. Its memory was 351 MiB after two minutes and 394 at the end, with 1.8 million coins. Its folder had about 0.8 GB.
+In run 6 that thread had 0.7 to 0.8 of a core, and the backlog was of invoices yet to be made. No rate between 3,000 and 4,000 was tried.
 **A payer's memory still rose,** from 109 MiB to 205. We did not trace that.
 
 ## The disk

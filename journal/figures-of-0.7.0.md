@@ -1,6 +1,77 @@
 # The figures of 0.7.0
 
-Every run behind [the manual's page](../docs/performance.md), which has the method. No run was dropped. Each of the three series had its own VM.
+Every run behind [the manual's page](../docs/performance.md), which has the method. No run was dropped. Each of the four series had its own VM. The shop's runs of ten minutes are [apart](a-long-rush.md).
+
+## The release's series: `4c378c96` against 0.6.0
+
+"0.6.0" is `42397439`, unchanged, under the newer `measure.py`. The two took turns, and each cell has seeds 7501, 7502 and 7503 in order. Every payment became final, and no run had a violation.
+The VM waited for its host's cores for 3 / 17 / 21 s in the runs of 0.6.0, and 3 / 5 / 49 s in the others. The last sync of wallets and the reading back of spends were each cut off after 5 s.
+
+That build lacks `phones`, so **its `calm` ran alone, and the other's beside `phones`.** The series below have its `phones`. Its `real` was not run again.
+
+| Load | Figure | 0.6.0 | `4c378c96` |
+|---|---|---|---|
+| `peak` | Final, ms: p50 | 402 / 432 / 419 | 327 / 330 / 348 |
+| | p99 | 2570 / 2570 / 2655 | 585 / 595 / 859 |
+| | p99.9 | 3361 / 3047 / 3319 | 733 / 797 / 1092 |
+| | Slowest | 6713 / 3884 / 5070 | 1836 / 1248 / 1268 |
+| | Messages | 254 / 252 / 254 | 174 / 173 / 172 |
+| | KB | 226 / 225 / 226 | 177 / 177 / 178 |
+| | fsyncs | 9.2 / 8.8 / 8.8 | 7.6 / 7.3 / 6.0 |
+| | Node CPU, ms | 18.2 / 17.7 / 17.7 | 15.1 / 15.0 / 14.6 |
+| | Wallet CPU, ms | 5.5 / 5.4 / 5.6 | **6.4 / 6.4 / 6.7** |
+| | Slowest burn, s | 6.4 / 9.3 / 6.4 | **10.1 / 9.9 / 10.7** |
+| | Slowest repair, s | 22.0 / 25.7 / 23.5 | **27.6 / 27.6 / 29.0** |
+| `half` | Final, ms: p50 | 301 / 300 / 298 | 288 / 288 / 294 |
+| | p99 | 1233 / 1143 / 1146 | 387 / 407 / 412 |
+| | p99.9 | 2409 / 2395 / 2494 | 570 / 898 / 619 |
+| | Slowest | 3052 / 2474 / 2911 | 788 / 1411 / 950 |
+| | Messages | 282 / 275 / 261 | 180 / 178 / 177 |
+| | KB | 220 / 221 / 210 | 144 / 144 / 143 |
+| | fsyncs | 28.1 / 26.8 / 26.7 | 25.6 / 25.0 / 23.1 |
+| | Node CPU, ms | 31.1 / 29.9 / 29.5 | 23.9 / 23.7 / 24.1 |
+| | Wallet CPU, ms | 9.0 / 8.8 / 8.8 | 7.3 / 7.4 / 7.9 |
+| `shop` | Final, ms: p50 | 1454 / 1166 / 2462 | 312 / 314 / 334 |
+| | p99 | 4403 / 3207 / 5320 | 375 / 380 / 400 |
+| | p99.9 | 4773 / 3584 / 5619 | 458 / 452 / 477 |
+| | Slowest | 4986 / 3729 / 5805 | 534 / 539 / 501 |
+| | Messages | 159 / 159 / 159 | 99 / 99 / 99 |
+| | KB | 145 / 148 / 147 | 70 / 70 / 72 |
+| | fsyncs | 3.0 / 3.1 / 2.9 | 2.1 / 2.0 / 1.6 |
+| | Node CPU, ms | 7.7 / 7.9 / 8.3 | 5.7 / 5.7 / 5.6 |
+| | Wallet CPU, ms | 2.8 / 2.8 / 2.9 | **3.0 / 3.1 / 3.2** |
+| `calm` | Final, ms: p50 | 249 / 249 / 250 | 250 / 251 / 252 |
+| | p99 | 254 / 256 / 334 | **339 / 318 / 378** |
+| | Slowest | 482 / 434 / 497 | 484 / 438 / 507 |
+| | Messages | 297 / 294 / 302 | 205 / 203 / 204 |
+| | KB | 128 / 131 / 132 | 90 / 91 / 90 |
+| | fsyncs | 58.6 / 58.9 / 59.2 | 41.1 / 41.6 / 41.9 |
+| | Node CPU, ms | 46.7 / 44.4 / 49.7 | 33.2 / 35.3 / 36.2 |
+| | Wallet CPU, ms | 8.2 / 7.6 / 8.5 | 6.7 / 7.3 / 7.4 |
+| `phones` | Final, ms: p50 | | 335 / 336 / 338 |
+| | p99 | | 353 / 352 / 353 |
+| | Slowest | | 364 / 355 / 360 |
+| | Messages | | 521 / 521 / 518 |
+| | KB | | 272 / 262 / 264 |
+| | fsyncs | | 116.8 / 117.0 / 116.6 |
+| | Node CPU, ms | | 90.1 / 94.5 / 95.5 |
+| | Wallet CPU, ms | | 22.6 / 23.8 / 24.3 |
+
+**The bold figures are worse than 0.6.0's,** and none was traced. Beside `phones`, 0.6.0's `calm` had a p99 of 351 to 380 in the series below. A proven liar is now [banned](bans.md), so `peak` and `half` have fewer active liars late in a run.
+
+Peak's p99 is above that of `b0e47052` below, which had another VM. It is highest from 45 to 50 s, when the 32 nodes restart: 684 / 787 / 1115 ms. The p99 of any other 5 s was at most 579.
+
+| `real`, ms | 0.6.0, [from that release](figures-of-0.6.0.md) | `b0e47052`, seed 7423 | `4c378c96` |
+|---|---|---|---|
+| To a known shop | 253–255 | 251 | 255 / 251 / 252 |
+| To a new shop | 257–260 | 254 | 253 / 255 / 254 |
+| To a view key | 254–256 | 252 | 256 / 251 / 253 |
+| A minted id; a prepared one | 254–256 | 250–252 | 254 / 252 / 253; 258 / 252 / 252 |
+| Between old seeds | 334–336 | 331 | 334 / 333 / 333 |
+| `send` | 337–400 | 269 | 250 / 264 / 258 |
+| `send`, until it exits | 443–459 | 343 | 334 / 364 / 345 |
+| `sync` | 538–576 | 335 | 334 / 340 / 347 |
+| The unlock, which those leave out | | About 120 | 135 / 124 / 131 |
 
 ## `b0e47052` against 0.6.0
 
@@ -31,11 +102,12 @@ From `6bf4529a` to `834db0f1` the median fell by 60 to 110 ms, but the p99's ran
 | `phones`, 0.6.0 | 338; 394; 442 | 968 | 570 | 176.6 | 142.5; 28.4 |
 | `phones`, `b0e47052` | 335; 347; 353 | 518 | 257 | 116.6 | 85.8; 21.2 |
 
-`real` ran once, with seed 7423, and so did `served:6000:20`. The manual has their figures. The latter's p99 rose in every tenth, from 2.6 s to 11.3, and no invoice was `unknown`.
+`real` ran once, as above, and so did `served:6000:20`. That paid 3,882 a second, at 160 µs of the wallet's thread. The p50 and p99 were 570 and 1,196 ms from the bill, and 5,491 and 11,140 with the invoice.
+That p99 rose in every tenth, from 2.6 s to 11.3, and no invoice was `unknown`.
 
 **The shop's long run failed.** It was `thistle-lab shop --rate 3000 --seconds 600 --payers 6 --nodes 40 --rtt-ms 80`, since ten minutes' sales at 6,000 would take over 15 minutes.
 We stopped it after 720 s, so it gave no report and checked no final balance. It had printed 38,725 lines of errors, and we kept only the start of the first.
-That was a payer's 504, `outcome_unknown`: "it is paid, and waiting for its recipient's inbox". The disk had 43 GB left, and the cores were about a third busy on average. We did not trace it, and do not know when it began.
+That was a payer's 504, `outcome_unknown`: "it is paid, and waiting for its recipient's inbox". The disk had 43 GB left, and the cores were about a third busy on average. It was [traced later](a-long-rush.md).
 
 ## The first series: `e17d0876` against 0.6.0
 
