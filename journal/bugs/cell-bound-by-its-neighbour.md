@@ -1,6 +1,6 @@
 # A stalled cell froze since the cell beside it could seal
 
-**Found by** an independent tester (a model). The old script `cell-frozen-after-stand-in-is-lost` failed in 2 of 25 runs. [An earlier failure](../earlier-scripts-after-0.6.0.md#the-stalled-cell) had been put down to load. 0.6.0 has the same code.
+**Found by** an independent tester (a model). The old script `cell-frozen-after-stand-in-is-lost` failed in 3 of 36 runs. [An earlier failure](../earlier-scripts-after-0.6.0.md#the-stalled-cell) had been put down to load. 0.6.0 has the same code.
 
 **How it showed.** A cell stalled, and one of its silent members was evicted. That gave it the same group as the cell beside it, which worked. Its new member was then lost, and it stayed shut when its fifth disk came back.
 
@@ -13,3 +13,5 @@
 **What is left.** A node that slept through the last working view owes only older ones, and may lack the line between the two cells. It then binds itself in both, which matters only if it is the fifth disk.
 
 **Test.** `a_cell_reopens_although_it_came_to_share_its_group_with_one_that_worked`.
+
+With such a layout picked, real nodes froze in 5 of 5 runs before the fix, and in 1 of 7 after it. In that one the script had missed a narrow cell whose own group had all three lost nodes.

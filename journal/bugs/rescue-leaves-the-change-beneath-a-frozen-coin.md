@@ -1,4 +1,4 @@
-# A rescue leaves the change of a paid plan beneath a frozen coin (open)
+# A rescue leaves the change of a paid plan beneath a frozen coin
 
 **Found by** [an independent tester (a model)](../testing-the-rescue-of-plans.md).
 
@@ -7,6 +7,6 @@ A rescue from the words counts all 900 as left, though 200 are paid. It does not
 
 **Cause.** Each transaction of a trip waits until its parents are seen to be final, and the merge cannot be until its cell reopens. That the split's spend is saved proves it, but nothing uses that.
 
-**Likely fix.** Let a saved spend of a trip's transaction mark the parent that made its coin as final.
+**Fix.** In a rescue, a coin's saved spend marks the open transaction that made it as final, and that one's ancestors too. Nodes save a spend only on its parents' settles.
 
-**Test.** `the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen`, in `crates/wallet/tests/wallet/desks/rescues.rs`, is expected to fail.
+**Test.** `the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen`, in `crates/wallet/tests/wallet/desks/rescues.rs`.

@@ -1,4 +1,4 @@
-# A rescue omits the ids that another has taken back (open)
+# A rescue omits the ids that another has taken back
 
 **Found by** [an independent tester (a model)](../testing-the-rescue-of-plans.md).
 
@@ -8,6 +8,6 @@ The rescue from the words names the ids, unless it is killed before its report.
 
 **Cause.** The report lists waiting orders, and the transactions that this store has taken back. A decided one is never taken back, and stays open when a sweep has its coins. By reading, the same holds for a plain intent.
 
-**Likely fix.** Also list the ids of an open transaction that has a coin which has signed another, and those of its descendants.
+**Fix.** The report also lists the ids of an open transaction that has a coin which has signed another, and those of its descendants.
 
-**Test.** `a_folder_names_the_ids_that_the_words_have_taken_back`, in `crates/wallet/tests/wallet/desks/rescues.rs`, is expected to fail.
+**Test.** `a_folder_names_the_ids_that_the_words_have_taken_back`, in `crates/wallet/tests/wallet/desks/rescues.rs`.

@@ -43,7 +43,7 @@ pub struct RescueReport {
     /// The store began from the seed alone, or has met payments that neither it nor the homes have. The last home
     /// may lack the latest income, so coins may be unknown.
     pub lacks_records: bool,
-    /// The ids of the orders that were waiting here or only proposed, and that this store will never pay.
+    /// The ids of the orders that were waiting here, only proposed or overtaken, and that this store will never pay.
     pub dropped_orders: Vec<String>,
     /// Those ids come here instead if the store `lacks_records`, since another may have paid them.
     pub unknown_orders: Vec<String>,
@@ -177,7 +177,7 @@ impl Rescue {
     fn report_rescue(&self, survey: &Survey<'_>) -> Result<RescueReport> {
         self.heed_stalls()?;
         let lacks_records = self.is_outdated() || self.is_restoring();
-        let unpaid = self.read(Books::dropped_for_rescue)?;
+        let unpaid = [self.read(Books::dropped_for_rescue)?, survey.overtaken_orders()].concat();
         let (dropped_orders, unknown_orders) =
             if lacks_records { (Vec::new(), unpaid) } else { (unpaid, Vec::new()) };
         Ok(RescueReport {

@@ -1,6 +1,7 @@
 //! What the network says of each coin, and which coins that leaves free.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -183,6 +184,9 @@ impl<'a> Survey<'a> {
             stream::iter(coins.into_values()).map(read).buffer_unordered(READS_IN_FLIGHT);
         let mut unknown = Vec::new();
         for (coin, reading) in readings.try_collect::<Vec<_>>().await? {
+            if matches!(reading, Some(Reading::Valid(_))) {
+                self.take_maker_for_final(&coin)?;
+            }
             let trace = match reading {
                 None => Trace::Hidden,
                 Some(Reading::Absent) => Trace::None,
@@ -197,6 +201,35 @@ impl<'a> Survey<'a> {
             self.follow(&assembled).await?;
         }
         Ok(has_new)
+    }
+
+    /// A saved spend of `coin` proves the transaction that made it, which a stalled cell may hide.
+    fn take_maker_for_final(&self, coin: &Input) -> Result<()> {
+        let made_it =
+            |it: &Rc<Transfer>| it.built.change.iter().any(|change| change.input.key == coin.key);
+        let Some(maker) = self.rescue.transfers.unsaved().into_iter().find(made_it) else {
+            return Ok(());
+        };
+        maker.built.plan.inputs.iter().try_for_each(|it| self.take_maker_for_final(it))?;
+        self.rescue.write(|books| books.mark_saved(&maker))
+    }
+
+    /// The ids of the open transactions that can never be finished, since a coin of theirs or of an ancestor's has signed another.
+    pub fn overtaken_orders(&self) -> Vec<String> {
+        let (mut open, mut overtaken) = (self.rescue.transfers.unsaved(), BTreeMap::new());
+        loop {
+            let is_overtaken = |transfer: &mut Rc<Transfer>| {
+                let has_rival = |it: &Input| matches!(self.traces.get(&it.key), Some(Trace::Signed(id)) if *id != transfer.built.id());
+                transfer.built.plan.inputs.iter().any(has_rival)
+                    || transfer.parents().any(|it| overtaken.contains_key(it))
+            };
+            let found = Vec::from_iter(open.extract_if(.., is_overtaken));
+            if found.is_empty() {
+                let ids = overtaken.values().flat_map(|it: &Rc<Transfer>| it.built.plan.ids());
+                return ids.map(str::to_owned).collect();
+            }
+            overtaken.extend(found.into_iter().map(|it| (it.built.id(), it)));
+        }
     }
 
     /// The transaction that the coin has signed. It joins the `unknown` if the books lack it and the spend has it whole.

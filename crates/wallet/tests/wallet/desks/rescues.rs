@@ -389,7 +389,6 @@ fn a_rescue_that_is_killed_is_made_good_by_another_store_and_then_by_its_own() {
 
 /// A spend that is saved proves its coin, whatever has become of that coin's parents.
 #[test]
-#[should_panic(expected = "the change is left")] // Known bug: rescue-leaves-the-change-beneath-a-frozen-coin
 fn the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen() {
     let mut scene = Scene::with(true);
     let (desk, file) = (&scene.desk, scene.file.clone());
@@ -407,7 +406,6 @@ fn the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen()
 }
 
 #[test]
-#[should_panic(expected = "unpaid ids are not named")] // Known bug: rescue-omits-ids-that-another-took-back
 fn a_folder_names_the_ids_that_the_words_have_taken_back() {
     let mut scene = Scene::new();
     scene.submit_only(0);
