@@ -133,8 +133,12 @@ impl Node {
         node
     }
 
-    pub fn restart(&mut self, seed: u64) {
+    pub fn save(&mut self) {
         self.handover.save(&mut self.store);
+    }
+
+    pub fn restart(&mut self, seed: u64) {
+        self.save();
         self.handover =
             Handover::open(&self.store, NETWORK, self.secret.clone(), self.me, seed).unwrap();
         self.shelf.copied.clear();
