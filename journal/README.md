@@ -15,9 +15,10 @@ are under [`experiments/`](../experiments). Testers and reviewers are models.
 | After 0.5.0 | [Hostile streams](hostile-streams.md), [binding late](binding-late.md), [counting rows](counting-rows.md), [evidence and answers](evidence-and-answers.md), [lone items](lone-items.md), [waiting notes](waiting-notes.md), [request tags](request-tags.md), [the manual's contradictions](contradictions-of-0.5.0.md), [the tests that changed](tests-changed-after-0.5.0.md), [the cost](cost-of-the-fixes-after-0.5.0.md), [the figures of 0.6.0](figures-of-0.6.0.md) |
 | After 0.6.0 | [Payouts as objects](payouts-as-objects.md), [their commands](payout-commands.md), [those of earlier releases](old-payouts-as-items.md), [old disks](old-disks.md), [what a stalled cell repeats](stalled-cells-repeat-settles.md), [rescue](rescue.md), [the page's one rule](one-rule-for-twins.md), [events in the log's order](events-in-the-logs-order.md), [a quick build](quick-builds.md), [an honest lab](an-honest-lab.md), [the cost](cost-of-the-fixes-after-0.6.0.md) |
 | The tail and the cost | [Where the time goes](where-the-time-goes.md), [the bridge](the-bridge.md), [income afterwards](income-afterwards.md), [a short visit](a-short-visit.md), [a cheaper log](a-cheaper-log.md), [cheap copying](cheap-copying.md), [bans](bans.md), [far facts](far-facts.md), [settles first](settles-first.md), [the folder's sync](the-folders-sync.md), [disk for good](disk-for-good.md), [a wallet with walls](a-wallet-with-walls.md), [the figures of 0.7.0](figures-of-0.7.0.md) |
-| Scale and the busy shop | [A disk with too many writes](a-full-disk.md), [a shop on many threads](a-shop-on-many-threads.md), [many coins](many-coins.md), [batches](batches.md), [losses at the target](losses-at-the-target.md), [a known list of stalls](known-stalls-cost-little.md), [a head start](a-head-start.md), [the first switch](the-first-switch.md), [the rehearsal](rehearsal.md), [the full size](full-size-of-0.7.0.md) |
+| Scale and the busy shop | [A disk with too many writes](a-full-disk.md), [a shop on many threads](a-shop-on-many-threads.md), [many coins](many-coins.md), [batches](batches.md), [losses at the target](losses-at-the-target.md), [a known list of stalls](known-stalls-cost-little.md), [a head start](a-head-start.md), [the first switch](the-first-switch.md), [the rehearsal](rehearsal.md), [a long rush](a-long-rush.md), [the full size](full-size-of-0.7.0.md) |
 | Treasurers and operators | [A signer with no network](a-signer-with-no-network.md), [a desk that cannot spend](a-desk-that-cannot-spend.md), [an audit that follows](following.md), [statements and exit codes](statements-and-exit-codes.md), [contacts and sweeps](contacts-and-sweeps.md) |
-| Testing after 0.6.0 | [The bridge](testing-the-bridge-after-0.6.0.md), [the log](testing-the-log-after-0.6.0.md), [income](testing-income-after-0.6.0.md), [copying](testing-copying-after-0.6.0.md), [bans](testing-bans-and-far-facts-after-0.6.0.md), [payouts](testing-payouts-after-0.6.0.md), [old payouts](testing-old-payouts-after-0.6.0.md), [the wallet](testing-wallet-after-0.6.0.md), [the page](testing-the-page-after-0.6.0.md), [stores](testing-stores-after-0.6.0.md), [cells](testing-cells-after-0.6.0.md), [levels](testing-levels-after-0.6.0.md), [nodes that stand aside](testing-aside-after-0.6.0.md), [offline signing](testing-offline-signing-after-0.6.0.md), [sweeps, statements and the rescue](testing-money-after-0.6.0.md), [busy leaders and the lab's excuses](testing-the-log-and-the-lab-after-0.6.0.md), [the head start](testing-the-advance-after-0.6.0.md), [bookmarks and merges](testing-busy-shops-after-0.6.0.md), [the testers' fixes](testing-the-fixes-after-0.6.0.md), [the earlier scripts](earlier-scripts-after-0.6.0.md) |
+| Testing after 0.6.0 | [The bridge](testing-the-bridge-after-0.6.0.md), [the log](testing-the-log-after-0.6.0.md), [income](testing-income-after-0.6.0.md), [copying](testing-copying-after-0.6.0.md), [bans](testing-bans-and-far-facts-after-0.6.0.md), [payouts](testing-payouts-after-0.6.0.md), [old payouts](testing-old-payouts-after-0.6.0.md), [the wallet](testing-wallet-after-0.6.0.md), [the page](testing-the-page-after-0.6.0.md), [stores](testing-stores-after-0.6.0.md), [cells](testing-cells-after-0.6.0.md), [levels](testing-levels-after-0.6.0.md), [nodes that stand aside](testing-aside-after-0.6.0.md), [offline signing](testing-offline-signing-after-0.6.0.md), [sweeps, statements and the rescue](testing-money-after-0.6.0.md), [busy leaders and the lab's excuses](testing-the-log-and-the-lab-after-0.6.0.md), [the head start](testing-the-advance-after-0.6.0.md), [bookmarks and merges](testing-busy-shops-after-0.6.0.md), [the testers' fixes](testing-the-fixes-after-0.6.0.md), [the earlier scripts](earlier-scripts-after-0.6.0.md), [the rescue of plans](testing-the-rescue-of-plans.md), [bound cells](testing-bound-cells.md) |
+| The check of 0.7.0 | [The outside check](outside-check-of-0.7.0.md), [the long checks](long-checks-of-0.7.0.md), [seeds and fuzzing](seeds-for-0.7.0.md), [the testers' scripts](scripts-on-0.7.0.md), [the tests that were removed](tests-removed-in-0.7.0.md) |
 | Checking | [The outside check](outside-check.md), [fuzzing and a stranger](main-job-after-0.5.0.md), [the simulator](simulator.md), [testing the log](testing-the-log.md), [testing the upgrade](testing-the-upgrade.md), [old scripts after it](scripts-after-the-log.md), [testing seats](testing-seats.md), [attacking marks](attacking-marks.md), [the last test](the-last-test.md), [an exact oracle](exact-oracle.md), [loosened tests](loosened-tests.md), [the wallet's replaced tests](replaced-wallet-tests.md), [their review](tests-replaced-for-the-log.md), [the wallet's tests on settles](tests-replaced-for-the-settle-wallet.md), [the lab's](tests-replaced-for-the-settle-lab.md), [the settle's review](review-of-the-settle.md), [checking wallets](user-checks.md), [their blind spots](blind-spots.md), [testers' programs](adapted-scripts.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [real wallets](real-wallets.md), [the full size](full-size.md), [walking the graph](walking-the-graph.md), [the layout, the size and the quick tests](layout.md) |
 
 ## Bugs

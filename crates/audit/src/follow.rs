@@ -140,6 +140,8 @@ impl Follower<'_> {
         let start = walker.client.now();
         walker.cache_mut().begin_run();
         walker.unverified.replace(Some(BTreeSet::new()));
+        // Nothing is read in a zone once the round has given it up, as it will for these.
+        self.retries.take().into_iter().for_each(|doubtful| self.reads.add(doubtful));
         census.take(async |roster, seat| self.hear(roster, seat).await).await;
 
         let Behind { to_sweep, out_of_reach } = self.feeds.borrow().behind(census);
@@ -155,7 +157,7 @@ impl Follower<'_> {
         let open = self.sightings.borrow_mut().expire(round + u64::from(is_last));
         let lone = worth_reading(&census.roster, walker.news(open)?);
         let lone = lone.iter().map(|reports| (reports[0].1.key, reports[0].1.settles));
-        lone.chain(self.retries.take()).for_each(|doubtful| self.reads.add(doubtful));
+        lone.for_each(|doubtful| self.reads.add(doubtful));
         if is_last {
             self.reads.until_fewer_than(1).await;
         }

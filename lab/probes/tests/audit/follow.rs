@@ -208,6 +208,31 @@ fn it_is_incomplete_beside_a_stalled_cell_and_catches_up_when_that_reopens() {
 }
 
 #[test]
+fn it_catches_up_too_if_the_stall_was_listed_and_its_members_evicted() {
+    for seed in 0..4 {
+        let mut world = distant(Plan { nodes: 20, seed, ..Plan::default() });
+        let (mut followers, mut purses) = (vec![Following::start(&mut world)], purses(&world));
+        pay_on(&mut world, &mut purses);
+        let lost = world.group(purses[5].key().address())[..3].to_vec();
+        lost.iter().for_each(|id| world.crash(*id));
+        for _ in 0..3 {
+            world.run_for(MINUTE / 2);
+            followers.push(Following::start(&mut world));
+        }
+        lost.iter().for_each(|id| world.restart(*id));
+        world.settle();
+        for following in followers {
+            following.until(&mut world, |round| round.verdict == AuditVerdict::Sound);
+            following.is_ending.set(true);
+            let found = world.finish(following.task).unwrap();
+            // A settle that could not be read is read again only if something depends on it.
+            let (this_run, settles) = (found.this_run, found.settles);
+            assert_eq!(found, Audit { this_run, settles, ..audit(&mut world) }, "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_round_does_not_wait_for_a_listed_cell() {
     let mut world = distant(Plan { nodes: 40, ..Plan::default() });
     let following = Following::start(&mut world);
