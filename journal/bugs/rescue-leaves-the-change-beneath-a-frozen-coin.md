@@ -7,6 +7,11 @@ A rescue from the words counts all 900 as left, though 200 are paid. It does not
 
 **Cause.** Each transaction of a trip waits until its parents are seen to be final, and the merge cannot be until its cell reopens. That the split's spend is saved proves it, but nothing uses that.
 
-**Fix.** In a rescue, a coin's saved spend marks the open transaction that made it as final, and that one's ancestors too. Nodes save a spend only on its parents' settles.
+**Fix.** In a rescue, a coin's saved spend marks the open transaction that made it as final, and that one's ancestors too. Nodes save a spend only on its parents' settles. One of the maker's own coins must have signed it.
+
+**The first fix lacked that last condition, and was wrong.** Two rivals with one lead coin and equal change have the same change key. So a payment that had lost was called sent, and its other coin was forgotten.
+An independent tester (a model) found that, and wrote the cure and its four tests, which follow the one below.
+
+**What is left.** If every coin of the maker is hidden, its change stays behind until one of their cells reopens.
 
 **Test.** `the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen`, in `crates/wallet/tests/wallet/desks/rescues.rs`.

@@ -182,10 +182,10 @@ impl<'a> Survey<'a> {
         };
         let readings =
             stream::iter(coins.into_values()).map(read).buffer_unordered(READS_IN_FLIGHT);
-        let mut unknown = Vec::new();
+        let (mut unknown, mut saved) = (Vec::new(), Vec::new());
         for (coin, reading) in readings.try_collect::<Vec<_>>().await? {
             if matches!(reading, Some(Reading::Valid(_))) {
-                self.take_maker_for_final(&coin)?;
+                saved.push(coin.key);
             }
             let trace = match reading {
                 None => Trace::Hidden,
@@ -197,21 +197,33 @@ impl<'a> Survey<'a> {
             };
             self.traces.insert(coin.key, trace);
         }
+        self.take_makers_for_final(saved)?;
         for assembled in unknown {
             self.follow(&assembled).await?;
         }
         Ok(has_new)
     }
 
-    /// A saved spend of `coin` proves the transaction that made it, which a stalled cell may hide.
-    fn take_maker_for_final(&self, coin: &Input) -> Result<()> {
-        let made_it =
-            |it: &Rc<Transfer>| it.built.change.iter().any(|change| change.input.key == coin.key);
-        let Some(maker) = self.rescue.transfers.unsaved().into_iter().find(made_it) else {
-            return Ok(());
-        };
-        maker.built.plan.inputs.iter().try_for_each(|it| self.take_maker_for_final(it))?;
-        self.rescue.write(|books| books.mark_saved(&maker))
+    /// A saved spend of a coin proves the transaction that made it, which a stalled cell may hide. Rivals with one lead
+    /// coin can have equal change, so one of the maker's own coins must have signed it too.
+    fn take_makers_for_final(&self, mut spent: Vec<OneTimeKey>) -> Result<()> {
+        let mut makers = BTreeMap::new();
+        for transfer in self.rescue.transfers.unsaved() {
+            let signed = Trace::Signed(transfer.built.id());
+            if transfer.built.plan.inputs.iter().any(|it| self.traces.get(&it.key) == Some(&signed))
+            {
+                makers.extend(
+                    transfer.built.change.iter().map(|it| (it.input.key, Rc::clone(&transfer))),
+                );
+            }
+        }
+        while let Some(key) = spent.pop() {
+            if let Some(maker) = makers.get(&key).filter(|it| !it.is_saved()) {
+                spent.extend(maker.built.plan.inputs.iter().map(|it| it.key));
+                self.rescue.write(|books| books.mark_saved(maker))?;
+            }
+        }
+        Ok(())
     }
 
     /// The ids of the open transactions that can never be finished, since a coin of theirs or of an ancestor's has signed another.

@@ -415,3 +415,102 @@ fn a_folder_names_the_ids_that_the_words_have_taken_back() {
     let report = scene.rescue(Some(folder));
     assert_eq!(outcome(report).2, ["a", "b"], "unpaid ids are not named");
 }
+
+/// What a rescue has moved and left, the ids that it calls unpaid, and the memos that the history calls sent.
+fn rescue_at(scene: &mut Scene, copy: &Holder) -> (u64, u64, Vec<String>, Vec<String>) {
+    let heir = scene.town.restore(HEIR);
+    let to = heir.wallet.address();
+    let report = scene.town.ask(copy, async move |it| it.rescue(to).await).unwrap();
+    let sent = copy.history().into_iter().filter(|it| matches!(it.kind, Kind::Sent { .. }));
+    let sent = Vec::from_iter(sent.filter(|it| it.memo != "rescue").map(|it| it.memo));
+    let (moved, left, unpaid) = outcome(report);
+    (moved, left, unpaid, sent)
+}
+
+/// `loser` reaches only the last home, and `winners` only the others.
+fn lose_to(scene: &mut Scene, loser: &File, winners: &[File]) {
+    let second = new_desk(&mut scene.town, scene.name);
+    scene.strand(loser);
+    silence(&mut scene.town, &second, scene.homes[2..].to_vec());
+    assert_eq!(scene.town.ask(&second, async |it| it.cancel("a".into()).await), Ok(false));
+    for file in winners {
+        submit(&mut scene.town, &second, file).unwrap();
+    }
+    scene.town.crash(&second);
+}
+
+fn file_of(scene: &Scene, coins: &[Coin], orders: &[(&str, u64)]) -> (File, Vec<Coin>) {
+    let orders =
+        orders.iter().map(|(id, units)| order(&scene.town, &named(id, &scene.shop, *units)));
+    sign_as(&scene.town, scene.name, coins, orders.collect())
+}
+
+#[test]
+fn a_payment_that_lost_is_not_final_for_sharing_its_change_key_with_the_winner() {
+    let mut scene = Scene::new();
+    let (loser, lost_change) = file_of(&scene, &scene.coins[..1], &[("a", 100)]);
+    let (winner, change) = file_of(&scene, &scene.coins[..1], &[("c", 100)]);
+    assert_eq!(lost_change[0].input, change[0].input);
+    let (next, _) = file_of(&scene, &change, &[("d", 50)]);
+    lose_to(&mut scene, &loser, &[winner, next]);
+    scene.freeze();
+    let copy = scene.town.seed_only(scene.name);
+    let (moved, left, unpaid, sent) = rescue_at(&mut scene, &copy);
+    assert!(!sent.contains(&"a".into()), "a is in the history");
+    assert_eq!((moved + left, unpaid), (1450, ids(&["a"])));
+}
+
+#[test]
+fn a_split_that_lost_is_not_final_for_sharing_a_key_with_the_winner() {
+    let mut scene = Scene::new();
+    let (winner, _) = file_of(&scene, &scene.coins[..2], &[("c", 100), ("d", 50)]);
+    let loser = scene.file.clone();
+    lose_to(&mut scene, &loser, &[winner]);
+    scene.freeze();
+    let copy = scene.town.seed_only(scene.name);
+    let (moved, left, ..) = rescue_at(&mut scene, &copy);
+    assert_eq!((moved, left), (1450, 0));
+}
+
+#[test]
+fn a_second_store_does_not_take_the_first_ones_sweep_for_proof_of_a_loser() {
+    let mut scene = Scene::new();
+    let older = scene.folder();
+    let (loser, _) = file_of(&scene, &scene.coins[..1], &[("a", 100)]);
+    let (winner, _) = file_of(&scene, &scene.coins[..1], &[("c", 100)]);
+    lose_to(&mut scene, &loser, &[winner]);
+    scene.freeze();
+    let copy = scene.town.seed_only(scene.name);
+    rescue_at(&mut scene, &copy);
+    scene.town.crash(&copy);
+    let copy = scene.town.open(scene.name, older);
+    let (moved, left, unpaid, sent) = rescue_at(&mut scene, &copy);
+    assert!(!sent.contains(&"a".into()), "a is in the history");
+    assert_eq!((moved + left, unpaid), (1500, ids(&["a"])));
+}
+
+/// The loser has a second coin that the winner lacks: 500 + 400 - 500 = 500 - 100.
+#[test]
+fn a_coin_of_a_loser_is_not_forgotten() {
+    let mut scene = Scene::new();
+    let (keys, coins) = (keys(&scene.town, scene.name), scene.coins[..2].to_vec());
+    let plan = Plan {
+        entropy: hash("entropy", &7u8),
+        unix_ms: 1,
+        inputs: coins.iter().map(|it| it.input).collect(),
+        orders: vec![order(&scene.town, &named("a", &scene.shop, 500))],
+        change: vec![Amount(400)],
+        steering: Steering::default(),
+    };
+    let built = Built::new(plan, &coins, &keys).unwrap();
+    let secrets = coins.iter().map(|coin| keys.spending().unwrap().secret(coin));
+    let signatures = secrets.map(|it| Signed::new(keys.network, built.id(), &it).signature);
+    let loser = vec![(built.plan.clone(), signatures.collect())];
+    let (winner, change) = file_of(&scene, &scene.coins[..1], &[("c", 100)]);
+    let (next, _) = file_of(&scene, &change, &[("d", 50)]);
+    lose_to(&mut scene, &loser, &[winner, next]);
+    scene.freeze();
+    let copy = scene.town.seed_only(scene.name);
+    let (moved, left, ..) = rescue_at(&mut scene, &copy);
+    assert_eq!(moved + left, 1450);
+}
