@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), before any release had statements.
 
-**How it showed.** Soon after another copy had paid, `history --from` in a folder that was not served said `complete`, but opening and entries did not add up to closing. It did so in 55 of 60 tries.
+**How it showed.** Soon after another copy had paid, `history --from` in a folder that was not served said `complete`, but opening and entries did not add up to closing. It did so in 54 of 60 tries.
 
 **Cause.** The statement's own check entered the other copy's payment. The sums counted every entry, and the list read only those on disk, and took their end for the history's. The server and the library wait for the disk, and the command did not.
 
