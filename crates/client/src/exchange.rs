@@ -140,7 +140,10 @@ impl Exchange {
             client.routes().frozen && client.routes().zone(position_of(&address)).is_none();
         if is_unroutable || is_futile {
             client.sleep(FUTILE_PAUSE).await;
-            return Err(Error::Unavailable);
+            // The answers to a probe can overtake the lists that take its cell off.
+            if is_unroutable || client.stalls().contains(&address) {
+                return Err(Error::Unavailable);
+            }
         }
         let client = client.wanted_since(client.wanted_since.unwrap_or(client.now()));
         let (start, mut group) = (client.now(), client.find_group(address).await?);
