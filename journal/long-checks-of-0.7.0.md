@@ -58,3 +58,5 @@ So overload is the likely cause, but it is not proved: nobody checked whether a 
 The key had been read three times: once as valid, and twice as burnt, after its payer signed again. Then a wallet's last sync wrote its saved settle once more, 1.3 s after the lab's last read. `durability` wants a read after every certificate.
 
 The lab means to read back [each key that its last syncs settle](outside-check.md#every-failure). In this record it added no read for late settles of burnt keys, and only this one came after the usual read. Why it skipped them was not found.
+
+A non-author read the change to the switch's drill, `3710b53c`, against [the levels](../docs/levels.md), and agreed with it.

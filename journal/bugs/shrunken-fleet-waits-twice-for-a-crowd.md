@@ -12,4 +12,4 @@ Of about 220 worlds that shrank from 25 nodes to 8, two took over 10 minutes: 61
 
 **Not built.** The clock could run from when the machine stops being modest, at members too. That is the rule which undoes a real rush, and it was too late to measure those again.
 
-**Test.** `a_fleet_that_has_shrunk_to_little_more_than_one_machine_is_at_rest_within_ten_minutes`, in `crates/node/tests/rushes.rs`, is expected to fail.
+**Test.** `so_is_another_such_fleet`, in `crates/node/tests/rushes.rs`, is expected to fail. The two worlds that first showed it pass since [a change of the queue](two-outsiders-displace-at-once.md), and are a test beside it. After that change 4 of 1,101 worlds failed.

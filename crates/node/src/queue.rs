@@ -26,14 +26,14 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// Counts the outsiders before `own` that share its fate. Those with room go first.
+    /// Counts the outsiders before `own` that share its fate, and that `go_first`.
     pub fn line_up(
         &mut self,
         shared: &Shared,
         own: &Seat,
         groups: &[(Cell, Vec<Seat>)],
         shares_fate: impl Fn(&Seat) -> bool,
-        has_room: impl Fn(&Seat) -> bool,
+        go_first: impl Fn(&Seat) -> bool,
     ) {
         let near = || groups.iter().flat_map(|(_, members)| members);
         let inside = BTreeSet::from_iter(near().filter(|it| shares_fate(it)).map(|it| it.position));
@@ -47,10 +47,9 @@ impl Queue {
         if is_needed || self.inside.is_empty() {
             return;
         }
-        let crowds = !has_room(own);
         let outsiders = shared.membership.outsiders(first, own.position);
         let ahead = outsiders.filter(|it| it.key != own.key && shares_fate(it));
-        let place = ahead.filter(|it| crowds || has_room(it)).count() as u32;
+        let place = ahead.filter(|it| go_first(it)).count() as u32;
         self.wait = shared.config.courtesy * LONGEST_WAIT * place / (place + MIDDLE_PLACE);
     }
 

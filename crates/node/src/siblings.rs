@@ -161,7 +161,15 @@ impl Siblings {
             seat.crowds_with(&groups, most, on_machine).is_empty()
                 && seat.crowds_with(&groups, quorum.faults(), at_provider).is_empty()
         };
-        self.queue.line_up(shared, own, groups, |it| on_machine(it) || at_provider(it), has_room);
+        let may_displace = |seat: &Seat| {
+            let groups = seat.groups_around(live, quorum);
+            seat.gives_way_to(&groups, most, on_machine).is_empty()
+                && seat.gives_way_to(&groups, quorum.faults(), at_provider).is_empty()
+        };
+        // Those that stay out take no place, or the rest would stand too close together in line.
+        let crowds = !has_room(own);
+        let goes_first = |it: &Seat| if crowds { may_displace(it) } else { has_room(it) };
+        self.queue.line_up(shared, own, groups, |it| on_machine(it) || at_provider(it), goes_first);
     }
 
     /// Whether the machine's `share` is modest without the crowd that came after this node gave way.
@@ -210,8 +218,10 @@ impl Siblings {
         let is_sibling = |seat: &Seat| {
             seat.machine() == own.machine() && (trusts_roster || self.proven.contains(&seat.key))
         };
-        // It can displace only a member that will make way.
-        let preferred = match do_members_go {
+        // It can displace only a member that will make way, and only once the last that was displaced has gone.
+        let is_early = !own.stage.is_live()
+            && !own.crowds_with(groups, quorum.faults() + 1, is_sibling).is_empty();
+        let preferred = match do_members_go && !is_early {
             true => own.gives_way_to(groups, most, is_sibling),
             false => own.crowds_with(groups, most, is_sibling).concat(),
         };

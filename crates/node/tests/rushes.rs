@@ -70,7 +70,11 @@ fn lose(scene: &mut Scene, nodes: &[Id]) {
 
 /// The peak is 3 if a newcomer displaces a member.
 fn comes_in_turns(each: usize, count: usize, upset: fn(&mut World, &[Id])) {
-    let mut scene = Scene::of(plan(each));
+    comes_in_turns_with(plan(each), count, upset);
+}
+
+fn comes_in_turns_with(plan: Plan, count: usize, upset: fn(&mut World, &[Id])) {
+    let mut scene = Scene::of(plan);
     let large = add(&mut scene, std::iter::repeat_n(LARGE, count));
     let world = &mut scene.world;
     assert!(watch(world, &large, 60) <= 3, "the joiners rushed");
@@ -92,6 +96,12 @@ fn one_crash_brings_in_one_of_thirty() {
 #[test]
 fn one_crash_among_machines_of_four_crowds_no_group() {
     comes_in_turns(4, 50, crash_one);
+}
+
+#[test]
+#[should_panic(expected = "those that stood aside rushed")] // Known bug: two-outsiders-displace-at-once
+fn nor_does_it_in_another_such_fleet() {
+    comes_in_turns_with(Plan { seed: 37, ..plan(4) }, 50, crash_one);
 }
 
 #[test]
@@ -272,9 +282,18 @@ fn a_machines_nodes_come_in_turns_among_a_thousand() {
 }
 
 #[test]
-#[should_panic(expected = "it stays aside")] // Known bug: shrunken-fleet-waits-twice-for-a-crowd
 fn a_fleet_that_has_shrunk_to_little_more_than_one_machine_is_at_rest_within_ten_minutes() {
-    for seed in [80, 202] {
+    shrinks_and_rests(&[80, 202]);
+}
+
+#[test]
+#[should_panic(expected = "it stays aside")] // Known bug: shrunken-fleet-waits-twice-for-a-crowd
+fn so_is_another_such_fleet() {
+    shrinks_and_rests(&[762, 908]);
+}
+
+fn shrinks_and_rests(seeds: &[u64]) {
+    for &seed in seeds {
         let mut world =
             World::found(Plan { seed, nodes: 25, machines: 5, faults: 1, ..Plan::default() });
         world.settle();
