@@ -3,7 +3,7 @@
 //! It is a Unix socket in the node's directory, open to the node's own user only. A connection
 //! carries one line of JSON each way.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::io::{self, BufReader, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -157,15 +157,6 @@ fn send(mut socket: &UnixStream, value: &impl Serialize) -> io::Result<()> {
     socket.write_all(&line)
 }
 
-/// Calls `open` with the socket's path. Such a path may be only about 100 bytes long, so on Linux
-/// it goes through a descriptor of the folder, and the node's directory can lie at any depth.
 fn at_socket<T>(directory: &Path, open: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
-    use std::os::fd::AsRawFd;
-    let folder = directory.join(FOLDER);
-    if cfg!(target_os = "linux") {
-        let folder = File::open(folder)?;
-        open(format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into())
-    } else {
-        open(folder.join(SOCKET))
-    }
+    thistle_program::socket::open_in(&directory.join(FOLDER), SOCKET, open)
 }

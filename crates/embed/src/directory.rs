@@ -175,6 +175,12 @@ impl Directory {
         self.announce(&Holder::Server(url))
     }
 
+    /// Tells them that the server is ending, so that they wait for it.
+    pub fn announce_stop(&self) {
+        // Otherwise they fail, as they did a moment ago.
+        _ = File::options().write(true).truncate(true).open(self.lock_file());
+    }
+
     pub(crate) fn announce(&self, holder: &Holder) -> Result<()> {
         let text = match holder {
             Holder::Command => String::new(),

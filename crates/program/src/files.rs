@@ -1,6 +1,6 @@
 //! The small files that several commands read or write.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
@@ -96,7 +96,7 @@ pub fn exists(path: &Path) -> Result<bool, FileError> {
 }
 
 /// Where the links from `path` end, whether or not anything is there.
-fn follow(path: &Path) -> Result<PathBuf, FileError> {
+pub(crate) fn follow(path: &Path) -> Result<PathBuf, FileError> {
     let mut end = path.to_owned();
     for _ in 0..=MAX_LINKS {
         if !end.is_symlink() {
@@ -114,16 +114,30 @@ pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileEr
     if !folder_of(path).is_dir() {
         make_folder(folder_of(path), Readers::Anyone)?;
     }
+    let path = &follow(path)?;
+    // Root must not take a file from the user whose program needs it. But in a folder such as /tmp, anybody
+    // can put a file under the name that root will write.
+    let is_at_home =
+        |old: &Metadata| folder_of(path).metadata().is_ok_and(|it| it.uid() == old.uid());
+    put(path, bytes, readers, path.metadata().ok().filter(is_at_home))
+}
+
+/// Like [`replace`], but it follows no link, and the file is ours unless root gives it to the owner of `like`.
+pub(crate) fn put(
+    path: &Path,
+    bytes: &[u8],
+    readers: Readers,
+    like: Option<Metadata>,
+) -> Result<(), FileError> {
     if path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()) {
         return Err(FileError::new("write", path, "it is no ordinary file"));
     }
-    let path = &follow(path)?;
     let folder = folder_of(path);
     let write = || -> io::Result<()> {
         let permissions = Permissions::from_mode(readers as u32);
         let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
-        // Root must not take a file from the user whose program needs it. Not every file system can help that.
-        if let Some(old) = path.metadata().ok().filter(|_| rustix::process::geteuid().is_root()) {
+        // Not every file system has owners.
+        if let Some(old) = like.filter(|_| rustix::process::geteuid().is_root()) {
             _ = fchown(draft.as_file(), Some(old.uid()), Some(old.gid()));
         }
         draft.write_all(bytes)?;

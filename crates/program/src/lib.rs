@@ -5,3 +5,4 @@ pub mod files;
 pub mod home;
 pub mod open_files;
 pub mod output;
+pub mod socket;

@@ -1,5 +1,6 @@
 //! The tokens and the webhook secret, and what each token may do.
 
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::str::FromStr;
@@ -7,20 +8,24 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use subtle::ConstantTimeEq;
 use thistle_embed::Handle;
 use thistle_money::Amount;
 use thistle_program::files::{Readers, replace};
+use thistle_wallet::payout::is_batch;
 
 use crate::allowance::Allowance;
 use crate::failure::{Code, Failure};
+use crate::share::Share;
 use crate::shop::Shop;
 
 /// An operator may replace a secret with one of their own, but not with one that can be guessed.
 const LEAST_SECRET_CHARACTERS: usize = 32;
 const MAX_NAME_BYTES: usize = 32;
+const SWEEP_PREFIX: &str = "sweep:";
 
 /// The secret in the file `name`, which is made from `fresh` if it is missing.
 pub(crate) fn secret(folder: &Path, name: &str, fresh: &str) -> Result<String> {
@@ -57,9 +62,120 @@ impl FromStr for DailyLimit {
             (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_plain),
             "a token's name is 1 to {MAX_NAME_BYTES} small letters, digits, hyphens and underscores"
         );
-        let is_taken = Access::LESSER.iter().chain([&Access::Full]).any(|it| it.kind() == name);
+        let is_taken = Kind::ALL.iter().any(|it| *it != Kind::Limited && it.name() == name);
         ensure!(!is_taken, "{name}.token can have no limit; choose another name");
         Ok(Self { name: name.to_owned(), amount: amount.parse()? })
+    }
+}
+
+/// What a [route](crate::routes) or a payout's mode asks of a token.
+#[derive(Clone, Copy)]
+pub(crate) enum Right {
+    /// To see addresses, invoices and incoming payments.
+    SeeIncome,
+    /// To make invoices and addresses.
+    Bill,
+    /// To see all.
+    See,
+    /// To post a payout's rows. Its mode asks for one of the others too.
+    Propose,
+    /// To make and change payouts that are held.
+    Draft,
+    Pay,
+    Own,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Hold,
+    Receive,
+    Read,
+    Limited,
+    Full,
+}
+
+impl Kind {
+    pub const ALL: [Self; 5] = [Self::Hold, Self::Receive, Self::Read, Self::Limited, Self::Full];
+
+    pub fn has(self, right: Right) -> bool {
+        use Kind::{Full, Hold, Limited, Read, Receive};
+        let kinds: &[Kind] = match right {
+            Right::SeeIncome => &[Full, Limited, Read, Receive],
+            Right::Bill => &[Full, Limited, Receive],
+            Right::See => &[Full, Limited, Read],
+            Right::Propose => &[Full, Limited, Read, Hold],
+            // Whoever pays those rows later may have no limit.
+            Right::Draft => &[Full, Hold],
+            Right::Pay => &[Full, Limited],
+            Right::Own => &[Full],
+        };
+        kinds.contains(&self)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Hold => "hold",
+            Self::Receive => "receive",
+            Self::Read => "read",
+            Self::Limited => "limited",
+            Self::Full => "full",
+        }
+    }
+}
+
+/// What the request's token allows. The router has checked it against the route's right.
+#[derive(Clone)]
+pub(crate) struct Access {
+    pub kind: Kind,
+    /// That of a limited token.
+    pub allowance: Option<Allowance>,
+    pub share: Share,
+}
+
+impl Access {
+    pub fn new(kind: Kind, allowance: Option<Allowance>) -> Self {
+        Self { kind, allowance, share: Share::of(kind) }
+    }
+
+    pub fn sees_only_income(&self) -> bool {
+        !self.kind.has(Right::See)
+    }
+
+    pub fn require(&self, right: Right) -> Result<(), Failure> {
+        let refuse = |what| {
+            Err(Code::Forbidden.because(format!("this token can only {what}; use the full token")))
+        };
+        match self.kind {
+            kind if kind.has(right) => Ok(()),
+            Kind::Limited => Err(Code::Forbidden.because("only the full token can do this")),
+            Kind::Hold => refuse("propose a payout"),
+            kind => refuse(kind.name()),
+        }
+    }
+
+    /// Whoever pays or cancels an id takes it, and the wallet needs some for itself.
+    pub fn require_for_id(&self, id: &str) -> Result<(), Failure> {
+        if (id.starts_with(SWEEP_PREFIX) || is_batch(id)) && !self.kind.has(Right::Own) {
+            let refusal = "only the full token can use the id of a sweep or of a payout's batch";
+            return Err(Code::Forbidden.because(refusal));
+        }
+        Ok(())
+    }
+
+    /// The wallet as the request may spend from it. No handler pays through any other handle.
+    pub fn wallet(&self, shop: &Shop) -> Handle {
+        match self.allowance.clone() {
+            Some(allowance) => shop.wallet.behind(Arc::new(allowance)),
+            None => shop.wallet.clone(),
+        }
+    }
+}
+
+impl FromRequestParts<Shop> for Access {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Shop) -> Result<Self, Infallible> {
+        Ok(parts.extensions.get::<Self>().expect("the router has admitted the request").clone())
     }
 }
 
@@ -69,163 +185,30 @@ pub(crate) struct Tokens(Vec<(String, Access)>);
 impl Tokens {
     /// Reads each from its file, which is made from `fresh` if it is missing.
     pub fn load(folder: &Path, limited: &[Allowance], fresh: impl Fn() -> String) -> Result<Self> {
-        let limited = limited.iter().cloned().map(Access::Limited);
-        let all = Access::LESSER.into_iter().chain(limited).chain([Access::Full]);
+        let of_kind = |kind| match kind {
+            Kind::Limited => limited.iter().map(|it| Access::new(kind, Some(it.clone()))).collect(),
+            _ => vec![Access::new(kind, None)],
+        };
         let load = |access: Access| {
-            let name = match &access {
-                Access::Limited(allowance) => allowance.name(),
-                access => access.kind(),
-            };
+            let name = access.allowance.as_ref().map_or(access.kind.name(), Allowance::name);
             Ok((secret(folder, &format!("{name}.token"), &fresh())?, access))
         };
-        all.map(load).collect::<Result<_>>().map(Self)
-    }
-}
-
-/// What the request's token allows.
-#[derive(Clone)]
-pub(crate) enum Access {
-    /// Addresses, invoices and incoming payments.
-    Receive,
-    /// To see everything, and change nothing.
-    Read,
-    /// To propose payouts, and nothing else.
-    Hold,
-    Limited(Allowance),
-    Full,
-}
-
-impl Access {
-    const LESSER: [Self; 3] = [Self::Hold, Self::Receive, Self::Read];
-
-    pub fn kind(&self) -> &'static str {
-        match self {
-            Self::Receive => "receive",
-            Self::Read => "read",
-            Self::Hold => "hold",
-            Self::Limited(_) => "limited",
-            Self::Full => "full",
-        }
+        Kind::ALL.into_iter().flat_map(of_kind).map(load).collect::<Result<_>>().map(Self)
     }
 
-    pub fn sees_only_income(&self) -> bool {
-        matches!(self, Self::Receive)
-    }
-
-    pub fn refusal(&self) -> Failure {
-        let right = if let Self::Hold = self { "propose a payout" } else { self.kind() };
-        Code::Forbidden.because(format!("this token can only {right}; use the full token"))
-    }
-}
-
-/// Shows that the request may see the balance and outgoing payments.
-pub(crate) struct Reader;
-
-/// Shows that the request may make invoices and addresses.
-pub(crate) struct Biller;
-
-/// The wallet as the request may spend from it. No handler pays through any other handle.
-pub(crate) struct Payer(pub Handle);
-
-impl Payer {
-    pub fn of(access: Access, shop: &Shop) -> Result<Self, Failure> {
-        match access {
-            Access::Full => Ok(Self(shop.wallet.clone())),
-            Access::Limited(allowance) => Ok(Self(shop.wallet.behind(Arc::new(allowance)))),
-            Access::Receive | Access::Read | Access::Hold => Err(access.refusal()),
-        }
-    }
-}
-
-/// The access of a request that may post a payout's rows. No other handler takes the hold token.
-pub(crate) struct Proposer(pub Access);
-
-/// The wallet, for a request with the full token.
-pub(crate) struct Owner(pub Handle);
-
-impl Owner {
-    pub fn of(access: &Access, shop: &Shop) -> Result<Self, Failure> {
-        match access {
-            Access::Full => Ok(Self(shop.wallet.clone())),
-            _ => Err(Code::Forbidden.because("only the full token can do this")),
-        }
-    }
-}
-
-impl FromRequestParts<Shop> for Owner {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        Self::of(&Access::from_request_parts(parts, shop).await?, shop)
-    }
-}
-
-impl FromRequestParts<Shop> for Access {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        match Self::of(parts, shop)? {
-            access @ Access::Hold => Err(access.refusal()),
-            access => Ok(access),
-        }
-    }
-}
-
-impl FromRequestParts<Shop> for Proposer {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        match Access::of(parts, shop)? {
-            access @ Access::Receive => Err(access.refusal()),
-            access => Ok(Self(access)),
-        }
-    }
-}
-
-impl Access {
-    fn of(parts: &Parts, shop: &Shop) -> Result<Self, Failure> {
+    pub fn find(&self, headers: &HeaderMap) -> Result<Access, Failure> {
         let credentials =
-            parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+            headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let given = credentials
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
             .map(|(_, token)| token);
         let is_given = |(token, _): &&(String, _)| {
             given.is_some_and(|given| given.as_bytes().ct_eq(token.as_bytes()).into())
         };
-        shop.tokens.0.iter().find(is_given).map(|(_, access)| access.clone()).ok_or_else(|| {
+        self.0.iter().find(is_given).map(|(_, access)| access.clone()).ok_or_else(|| {
             Code::Unauthorized.because(
                 "send `Authorization: Bearer TOKEN`, with a token from the wallet's shop folder",
             )
         })
-    }
-}
-
-impl FromRequestParts<Shop> for Reader {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        match Access::from_request_parts(parts, shop).await? {
-            access @ Access::Receive => Err(access.refusal()),
-            _ => Ok(Self),
-        }
-    }
-}
-
-impl FromRequestParts<Shop> for Biller {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        match Access::from_request_parts(parts, shop).await? {
-            access @ Access::Read => Err(access.refusal()),
-            _ => Ok(Self),
-        }
-    }
-}
-
-impl FromRequestParts<Shop> for Payer {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        Self::of(Access::from_request_parts(parts, shop).await?, shop)
     }
 }

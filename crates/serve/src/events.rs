@@ -14,10 +14,11 @@ use thistle_embed::HistoryForm;
 use thistle_teller::limits::MAX_WAIT_S;
 use tokio::time::{Instant, timeout_at};
 
-use crate::access::{Access, Reader};
+use crate::access::Access;
 use crate::books::{Books, History, Page};
 use crate::failure::{Code, Failure};
 use crate::measured::exactly;
+use crate::payments::PATIENCE;
 use crate::shop::{Shop, page_limit};
 
 const FOREIGN_CURSOR: &str = "this cursor is from other books, whose events differ from these. Start again from 0, and \
@@ -104,13 +105,14 @@ pub(crate) async fn history(
 
 /// A failure on the way breaks the connection, so that no part passes for the whole.
 pub(crate) async fn export(
-    _: Reader,
+    access: Access,
     version: Version,
     Extension(form): Extension<HistoryForm>,
     State(shop): State<Shop>,
     query: Result<Query<thistle_embed::HistoryQuery>, QueryRejection>,
 ) -> Result<Response, Failure> {
-    let export = shop.wallet.statement(query?.0, form).await?;
+    let (Query(query), room) = (query?, access.share.export(Instant::now() + PATIENCE).await?);
+    let export = shop.wallet.statement(query, form).await?;
     let kind = match form {
         HistoryForm::Text => "text/plain; charset=utf-8",
         HistoryForm::Csv => "text/csv; charset=utf-8",
@@ -126,8 +128,9 @@ pub(crate) async fn export(
         Version::HTTP_10 => Some(export.bytes_left().await?),
         _ => None,
     };
-    let parts =
-        try_unfold(export, async |mut export| Ok(export.read().await?.map(|part| (part, export))));
+    let parts = try_unfold((export, room), async |(mut export, room)| {
+        Ok(export.read().await?.map(|part| (part, (export, room))))
+    });
     let body = match length {
         // A row gains its payee if the wallet learns that meanwhile.
         Some(bytes) => Body::from_stream(exactly(bytes, parts)),

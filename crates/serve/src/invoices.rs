@@ -17,7 +17,6 @@ use thistle_wallet::{
     Attachment, INVOICE_PREFIX, InvalidPayment, PaymentUri, Terms, Wallet, WalletError,
 };
 
-use crate::access::{Access, Biller};
 use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, Status, memo_of};
 use crate::names::{Name, Subject, ambiguous, other_reading};
@@ -237,7 +236,6 @@ async fn ensure_unused(shop: &Shop, other: Option<&str>) -> Result<(), Failure> 
 }
 
 pub(crate) async fn create(
-    _: Biller,
     State(shop): State<Shop>,
     body: Result<Json<NewInvoice>, JsonRejection>,
 ) -> Result<(StatusCode, Json<Bill>), Failure> {
@@ -299,7 +297,6 @@ pub(crate) async fn create(
 }
 
 pub(crate) async fn find(
-    _: Access,
     State(shop): State<Shop>,
     mut request: Parts,
 ) -> Result<Json<Bill>, Failure> {
@@ -336,7 +333,6 @@ pub(crate) struct List {
 }
 
 pub(crate) async fn list(
-    _: Access,
     State(shop): State<Shop>,
     uri: Uri,
     query: Result<Query<ListQuery>, QueryRejection>,

@@ -25,8 +25,11 @@ mod payouts;
 mod plans;
 mod proofs;
 mod requests;
+mod routes;
 mod server;
+mod share;
 mod shop;
+mod socket;
 mod sweeping;
 mod webhook;
 
@@ -34,6 +37,7 @@ use std::net::SocketAddr;
 
 pub use access::DailyLimit;
 pub use server::Server;
+pub use socket::ask;
 pub use sweeping::Sweeping;
 use thistle_teller::failure;
 

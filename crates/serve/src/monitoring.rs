@@ -12,7 +12,6 @@ use serde_json::{Value, json};
 use thistle_wallet::{Wallet, WalletError};
 use tokio::sync::Mutex;
 
-use crate::access::Reader;
 use crate::allowance::Allowance;
 use crate::failure::{Code, Failure};
 use crate::shop::{NETWORK_PATIENCE, Shop, unix_ms};
@@ -104,7 +103,7 @@ async fn describe_wallet(wallet: &Wallet, limited: &[Allowance]) -> Result<Page,
     Ok(page)
 }
 
-pub(crate) async fn metrics(_: Reader, State(shop): State<Shop>) -> Result<Response, Failure> {
+pub(crate) async fn metrics(State(shop): State<Shop>) -> Result<Response, Failure> {
     let limited = shop.allowances.clone();
     let page = shop.wallet.run(async move |wallet, _| describe_wallet(&wallet, &limited).await);
     let (page, is_healthy) = tokio::join!(page, is_healthy(shop.clone()));

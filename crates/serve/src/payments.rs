@@ -1,20 +1,26 @@
 //! The routes that send. The teller has their rules.
 
 use axum::Json;
+use axum::body::HttpBody;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{FromRequestParts, Query, Request, State};
+use axum::extract::{FromRequest, FromRequestParts, Query, Request, State};
+use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde_json::Value;
-use thistle_embed::{Line, Pay, PayAll};
+use thistle_embed::{Handle, Line, Pay, PayAll};
 pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, TwinsQuery, check_id};
-use thistle_wallet::{OrderState, Wallet};
+use thistle_wallet::{OrderState, Wallet, WalletError};
+use tokio::time::Instant;
 
-use crate::access::{Payer, Proposer, Reader};
+use crate::access::Access;
 use crate::failure::{Code, Failure};
 use crate::names::{Name, Subject, ambiguous, other_reading};
-use crate::shop::Shop;
+use crate::shop::{NETWORK_PATIENCE, Shop};
+
+/// A kilobyte for each recipient.
+pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// The payment's id in a request's path or query.
 pub(crate) struct Id(Name);
@@ -28,24 +34,29 @@ impl FromRequestParts<Shop> for Id {
     }
 }
 
+fn payer(access: &Access, shop: &Shop, id: &str) -> Result<Handle, Failure> {
+    check_id(id)?;
+    access.require_for_id(id).map(|()| access.wallet(shop))
+}
+
 pub(crate) async fn send(
-    Payer(wallet): Payer,
+    access: Access,
     State(shop): State<Shop>,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
     let Json(payment) = body?;
-    check_id(&payment.id)?;
+    let wallet = payer(&access, &shop, &payment.id)?;
     let _name = shop.doubles.hold(&payment.id);
     payments::send(&wallet, payment).await.map(Json)
 }
 
 pub(crate) async fn send_all(
-    Payer(wallet): Payer,
+    access: Access,
     State(shop): State<Shop>,
     body: Result<Json<PayAll>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
     let Json(pay) = body?;
-    check_id(&pay.id)?;
+    let wallet = payer(&access, &shop, &pay.id)?;
     let _name = shop.doubles.hold(&pay.id);
     payments::send_all(&wallet, pay).await.map(Json)
 }
@@ -59,12 +70,14 @@ pub(crate) struct NewBatch {
 }
 
 pub(crate) async fn send_batch(
-    Payer(wallet): Payer,
+    access: Access,
     State(shop): State<Shop>,
-    body: Result<Json<NewBatch>, JsonRejection>,
+    request: Request,
 ) -> Result<Json<Value>, Failure> {
-    let Json(NewBatch { id, recipients, after_refusal }) = body?;
-    check_id(&id)?;
+    let bytes = request.body().size_hint().upper().unwrap_or(MAX_BATCH_BYTES as u64);
+    let _room = access.share.batch(bytes as u32, Instant::now() + PATIENCE).await?;
+    let Json(NewBatch { id, recipients, after_refusal }) = Json::from_request(request, &()).await?;
+    let wallet = payer(&access, &shop, &id)?;
     let _name = shop.doubles.hold(&id);
     let pay = recipients.into_iter().fold(None, |pay: Option<Pay>, Line { to, amount, memo }| {
         let pay = pay.map_or_else(|| Pay::new(&id, &to, amount), |pay| pay.and(&to, amount));
@@ -101,19 +114,11 @@ async fn ensure_unused(shop: &Shop, other: Option<&str>) -> Result<(), Failure> 
 }
 
 /// A payout that has begun under one reading of its `id` would pay again under the other.
-pub(crate) async fn check_id_in_query(
-    _: Proposer,
-    State(shop): State<Shop>,
-    request: Request,
-) -> Result<Request, Failure> {
-    ensure_unused(&shop, other_reading(request.uri(), "id").as_deref()).await.map(|()| request)
+pub(crate) async fn check_id_in_query(shop: &Shop, uri: &Uri) -> Result<(), Failure> {
+    ensure_unused(shop, other_reading(uri, "id").as_deref()).await
 }
 
-pub(crate) async fn find(
-    _: Reader,
-    State(shop): State<Shop>,
-    Id(name): Id,
-) -> Result<Json<Value>, Failure> {
+pub(crate) async fn find(State(shop): State<Shop>, Id(name): Id) -> Result<Json<Value>, Failure> {
     let answer = payments::find(&shop.wallet, name.text.clone()).await;
     if answer.as_ref().is_err_and(Failure::is_denial) {
         ensure_unused(&shop, name.other.as_deref()).await?;
@@ -121,13 +126,48 @@ pub(crate) async fn find(
     name.vet(&shop, answer).await.map(Json)
 }
 
+/// A cancel holds any payout of its name, and stops whoever's payment waits under it. A limited token may
+/// stop only what it was charged for, and what nobody has asked for yet.
+async fn ensure_may_cancel(access: &Access, shop: &Shop, id: &str) -> Result<(), Failure> {
+    let Some(allowance) = access.allowance.clone() else { return Ok(()) };
+    access.require_for_id(id)?;
+    let id = id.to_owned();
+    let check = shop.wallet.run(async move |wallet, client| {
+        let refuse = |it| Err(Code::Forbidden.because(format!("only the full token can {it}")));
+        let is_own = || match wallet.order(&id)? {
+            OrderState::UnderWay(order) if !wallet.is_id_taken(&id)? => {
+                let amounts = order.recipients.iter().map(|it| it.amount.0);
+                Ok(Some(allowance.covers(&id, amounts.fold(0, u64::saturating_add))))
+            }
+            _ => Ok::<_, WalletError>(None),
+        };
+        // Its own payment it can stop in an outage too. Otherwise another copy may have made a payout.
+        let has_looked = is_own()?.is_some()
+            || matches!(
+                client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await,
+                Some(Ok(()) | Err(WalletError::UnreadPages))
+            );
+        match is_own()? {
+            _ if wallet.payout(&id)?.is_some() => refuse("cancel a payout"),
+            Some(false) => refuse("cancel another token's payment"),
+            None if !has_looked => Err(WalletError::Unavailable.into()),
+            _ => Ok(()),
+        }
+    });
+    check.await?
+}
+
 pub(crate) async fn cancel(
-    Payer(wallet): Payer,
+    access: Access,
     State(shop): State<Shop>,
     mut request: Parts,
 ) -> Result<Json<Value>, Failure> {
     let name = Name::of(Subject::Payment, &mut request).await?;
+    for id in [&name.text].into_iter().chain(&name.other) {
+        ensure_may_cancel(&access, &shop, id).await?;
+    }
     name.ensure_meant(&shop).await?;
+    let wallet = access.wallet(&shop);
     let Some(other) = name.other else {
         return payments::cancel(&wallet, name.text).await.map(Json);
     };
@@ -147,12 +187,16 @@ pub(crate) async fn cancel(
     if is_unused { Ok(Json(answer)) } else { Err(ambiguous(&other)) }
 }
 
-pub(crate) async fn mint(Payer(wallet): Payer) -> Result<Json<Value>, Failure> {
-    payments::mint(&wallet).await.map(Json)
+pub(crate) async fn mint(State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
+    payments::mint(&shop.wallet).await.map(Json)
 }
 
-pub(crate) async fn prepare(Payer(wallet): Payer, Id(name): Id) -> Result<Json<Value>, Failure> {
-    payments::prepare(&wallet, name.text).await.map(Json)
+pub(crate) async fn prepare(
+    access: Access,
+    State(shop): State<Shop>,
+    Id(name): Id,
+) -> Result<Json<Value>, Failure> {
+    payments::prepare(&payer(&access, &shop, &name.text)?, name.text).await.map(Json)
 }
 
 #[derive(Deserialize)]
@@ -164,7 +208,6 @@ pub(crate) struct ListQuery {
 }
 
 pub(crate) async fn under_way(
-    _: Reader,
     State(shop): State<Shop>,
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
@@ -173,7 +216,6 @@ pub(crate) async fn under_way(
 }
 
 pub(crate) async fn twins(
-    _: Reader,
     State(shop): State<Shop>,
     query: Result<Query<TwinsQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {

@@ -13,19 +13,17 @@ use thistle_embed::local::for_programs;
 use thistle_embed::{DecimalMark, Ended, Error, Handle, Line, Payout, Payouts, Sheet};
 use thistle_money::NetworkId;
 use thistle_wallet::{SendError, WalletError};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
-use crate::access::{Access, Owner, Payer, Proposer, Reader};
+use crate::access::{Access, Kind, Right};
 use crate::failure::{Code, Failure};
 use crate::names::Held;
-use crate::payments::PATIENCE;
+use crate::payments::{PATIENCE, check_id_in_query};
+use crate::share::Room;
 use crate::shop::Shop;
 
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
-/// Requests whose rows are in memory. Others wait, unread.
-pub(crate) const MAX_AT_ONCE: usize = 8;
 /// No body holds so many true rows, and each false one takes memory.
 const MAX_LINES: usize = 200_000;
 
@@ -57,24 +55,44 @@ pub(crate) struct Terms {
     rows: Option<Vec<Line>>,
 }
 
+impl Terms {
+    fn check_rights(&self, access: &Access) -> Result<(), Failure> {
+        access.require(match self.mode {
+            Mode::Status => Right::See,
+            // A dry run counts as a report, on which the guard relies.
+            Mode::Pay | Mode::DryRun => Right::Pay,
+            Mode::Hold | Mode::Amend | Mode::AmendDryRun => Right::Draft,
+        })?;
+        // It approves a proposal, or undoes the owner's cancel.
+        if self.after_refusal.is_some() && matches!(self.mode, Mode::Pay) {
+            access.require(Right::Own)?;
+        }
+        if matches!(self.mode, Mode::Status) { Ok(()) } else { access.require_for_id(&self.id) }
+    }
+}
+
 pub(crate) async fn of_rows(
-    Proposer(access): Proposer,
+    access: Access,
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Response, Failure> {
-    let place = Place::take(&shop).await?;
+    let place = Place::take(&access).await?;
     let Json(terms) = Json::<Terms>::from_request(request, &()).await?;
+    terms.check_rights(&access)?;
     let sheet = block_in_place(|| terms.rows.as_ref().map(|it| Sheet::of(it, shop.network)));
     place.run(access, shop, terms, sheet).await
 }
 
 pub(crate) async fn of_file(
-    Proposer(access): Proposer,
+    access: Access,
     State(shop): State<Shop>,
     query: Result<Query<Terms>, QueryRejection>,
     request: Request,
 ) -> Result<Response, Failure> {
-    let (Query(terms), place) = (query?, Place::take(&shop).await?);
+    let Query(terms) = query?;
+    terms.check_rights(&access)?;
+    check_id_in_query(&shop, request.uri()).await?;
+    let place = Place::take(&access).await?;
     let kind = request.headers().get("content-type");
     if kind.is_some_and(|it| it.as_bytes().starts_with(b"multipart/")) {
         return Err(Code::Invalid.because("send the file itself as the body, and not in a form"));
@@ -84,7 +102,7 @@ pub(crate) async fn of_file(
     place.run(access, shop, terms, Some(sheet)).await
 }
 
-pub(crate) async fn list(_: Reader, State(shop): State<Shop>) -> Result<Json<Payouts>, Failure> {
+pub(crate) async fn list(State(shop): State<Shop>) -> Result<Json<Payouts>, Failure> {
     Ok(Json(shop.wallet.with_patience(PATIENCE / 3).payouts().await?))
 }
 
@@ -95,14 +113,16 @@ pub(crate) struct Named {
 }
 
 pub(crate) async fn end(
-    Owner(wallet): Owner,
+    State(Shop { wallet, .. }): State<Shop>,
     body: Result<Json<Named>, JsonRejection>,
 ) -> Result<Json<Ended>, Failure> {
     let ended = wallet.with_patience(PATIENCE).end_payout(body?.0.id).await;
     ended.map(Json).map_err(|error| failure(error, Mode::Amend))
 }
 
-pub(crate) async fn upgrade(Owner(wallet): Owner) -> Result<Json<Value>, Failure> {
+pub(crate) async fn upgrade(
+    State(Shop { wallet, .. }): State<Shop>,
+) -> Result<Json<Value>, Failure> {
     wallet.with_patience(PATIENCE).upgrade().await?;
     Ok(Json(json!({ "upgraded": true })))
 }
@@ -118,14 +138,14 @@ fn read(file: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> anyhow::R
 
 /// Room for one request's rows, and when its answer is due.
 pub(crate) struct Place {
-    room: OwnedSemaphorePermit,
+    room: Room,
     pub end: Instant,
 }
 
 /// A run outlasts its request, and keeps its room until it lets go of its rows.
 struct Lodged {
     sheet: Sheet,
-    _room: OwnedSemaphorePermit,
+    _room: Room,
     _name: Option<Held>,
 }
 
@@ -136,10 +156,9 @@ impl Borrow<Sheet> for Lodged {
 }
 
 impl Place {
-    pub async fn take(shop: &Shop) -> Result<Self, Failure> {
+    pub async fn take(access: &Access) -> Result<Self, Failure> {
         let end = Instant::now() + PATIENCE;
-        let room = timeout_at(end, shop.payout_places.clone().acquire_owned()).await;
-        Ok(Self { room: room.ok().and_then(Result::ok).ok_or_else(Failure::busy)?, end })
+        Ok(Self { room: access.share.payout(end).await?, end })
     }
 
     async fn run(
@@ -150,12 +169,9 @@ impl Place {
         sheet: Option<anyhow::Result<Sheet>>,
     ) -> Result<Response, Failure> {
         let wallet = match mode {
-            _ if matches!(access, Access::Hold) => for_proposal(&shop, &id, mode, again).await?,
+            _ if access.kind == Kind::Hold => for_proposal(&shop, &id, again).await?,
             Mode::Status => shop.wallet.with_patience(PATIENCE / 3),
-            // A dry run counts as a report, on which the guard relies.
-            Mode::Pay | Mode::DryRun => Payer::of(access, &shop)?.0,
-            // Whoever pays those rows later may have no limit.
-            Mode::Hold | Mode::Amend | Mode::AmendDryRun => Owner::of(&access, &shop)?.0,
+            _ => access.wallet(&shop),
         };
         let unusable = |cause: &str| {
             Code::Invalid.because(for_programs(format!("this request did nothing, since {cause}")))
@@ -195,13 +211,11 @@ impl Place {
 
 /// The wallet, if the request only proposes rows. A payout that is opened at this very moment may be held
 /// again, which pays nothing.
-async fn for_proposal(shop: &Shop, id: &str, mode: Mode, again: bool) -> Result<Handle, Failure> {
+async fn for_proposal(shop: &Shop, id: &str, again: bool) -> Result<Handle, Failure> {
     let refuse = |right| Err(Code::Forbidden.because(format!("only the full token can {right}")));
-    match mode {
-        Mode::Pay | Mode::DryRun | Mode::Status => return Err(Access::Hold.refusal()),
-        // Whoever opens the payout would never see the guard's warning.
-        _ if again => return refuse("give `again`"),
-        _ => {}
+    // Whoever opens the payout would never see the guard's warning.
+    if again {
+        return refuse("give `again`");
     }
     let known = shop.wallet.with_patience(PATIENCE / 3).payouts().await?;
     if known.payouts.iter().any(|it| it.id == id && !it.held) {

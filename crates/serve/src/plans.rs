@@ -11,7 +11,7 @@ use thistle_embed::{Amount, Error, Pay, Payout, Signed, Submission};
 use tokio::task::block_in_place;
 use tokio::time::{timeout, timeout_at};
 
-use crate::access::Owner;
+use crate::access::Access;
 use crate::failure::{Code, Failure};
 use crate::payments::PATIENCE;
 use crate::payouts::{self, Place};
@@ -35,7 +35,7 @@ pub(crate) enum Terms {
 }
 
 pub(crate) async fn make(
-    Owner(wallet): Owner,
+    State(Shop { wallet, .. }): State<Shop>,
     body: Result<Json<Terms>, JsonRejection>,
 ) -> Result<Response, Failure> {
     let planning = match body?.0 {
@@ -54,11 +54,11 @@ pub(crate) async fn make(
 }
 
 pub(crate) async fn submit(
-    Owner(wallet): Owner,
+    access: Access,
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Json<Submission>, Failure> {
-    let place = Place::take(&shop).await?;
+    let (place, wallet) = (Place::take(&access).await?, &shop.wallet);
     let file = Bytes::from_request(request, &()).await?;
     let unusable = |cause| Code::Invalid.because(format!("the body paid nothing, since {cause}"));
     let signed = block_in_place(|| Signed::from_bytes(&file)).map_err(unusable)?;

@@ -9,13 +9,11 @@ use thistle_embed::Error;
 use thistle_money::{OneTimeKey, WalletAddress};
 use thistle_wallet::{PaymentProof, ProofError};
 
-use crate::access::{Access, Reader};
 use crate::failure::{Code, Failure};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop};
 
 pub(crate) async fn make(
-    _: Reader,
     State(shop): State<Shop>,
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Value>, Failure> {
@@ -34,7 +32,6 @@ pub(crate) struct Named {
 }
 
 pub(crate) async fn of_id(
-    _: Reader,
     State(shop): State<Shop>,
     query: Result<Query<Named>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
@@ -54,7 +51,6 @@ pub(crate) struct Shown {
 }
 
 pub(crate) async fn check(
-    _: Access,
     State(shop): State<Shop>,
     body: Result<Json<Shown>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {

@@ -7,13 +7,11 @@ use serde::Deserialize;
 use serde_json::Value;
 use thistle_teller::requests::{self, AddressQuery};
 
-use crate::access::{Access, Biller};
 use crate::failure::Failure;
 use crate::payments::PATIENCE;
 use crate::shop::Shop;
 
 pub(crate) async fn make(
-    _: Access,
     State(Shop { address, .. }): State<Shop>,
     query: Result<Query<AddressQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
@@ -27,7 +25,6 @@ pub(crate) struct RequestQuery {
 }
 
 pub(crate) async fn read(
-    _: Access,
     State(shop): State<Shop>,
     query: Result<Query<RequestQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
@@ -41,7 +38,6 @@ pub(crate) struct NewAddress {
 }
 
 pub(crate) async fn fresh(
-    _: Biller,
     State(shop): State<Shop>,
     body: Result<Json<NewAddress>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {

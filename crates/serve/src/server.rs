@@ -9,19 +9,21 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use axum::Extension;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use thistle_client::Client;
-use thistle_embed::local::{Desk, JournalFolder};
+use thistle_embed::local::{Desk, Directory, JournalFolder};
 use thistle_program::files::{Readers, make_folder};
+use thistle_program::output::notice;
 use thistle_store::{DiskStore, StoreError};
 use thistle_teller::limits::CANCEL_GRACE;
 use thistle_wallet::Wallet;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
-use crate::access::{Tokens, secret};
+use crate::access::{Access, Kind, Tokens, secret};
 use crate::allowance::Allowances;
 use crate::books::Books;
 use crate::clerk::Clerk;
@@ -29,9 +31,11 @@ use crate::copying::{Copied, Copier};
 use crate::log_order::LogOrder;
 use crate::names::Doubles;
 use crate::shop::Shop;
+use crate::socket::{self, SocketFile};
 use crate::webhook::{self, Webhook};
-use crate::{Args, api, listener, payouts};
+use crate::{Args, api, listener};
 
+pub(crate) const SHOP_FOLDER: &str = "shop";
 const BOOKS_FOLDER: &str = "books";
 const LOG_ORDER_FOLDER: &str = "log-order";
 /// One answers about 5,000 requests a second. Between these bounds, there is one for each two cores.
@@ -47,6 +51,8 @@ const REBOOT_GRACE: Duration = Duration::from_secs(120);
 /// A listening server. Requests that need the wallet wait until it is [run](Self::run).
 pub struct Server {
     address: SocketAddr,
+    directory: Directory,
+    socket_file: Option<SocketFile>,
     folder: PathBuf,
     wallet: Wallet,
     client: Client,
@@ -70,7 +76,7 @@ impl Server {
     ) -> Result<Self> {
         args.sweeping.check(&wallet, client.network().id())?;
         let connections = listener::make_room()?;
-        let folder = wallet_folder.join("shop");
+        let folder = wallet_folder.join(SHOP_FOLDER);
         make_folder(&folder, Readers::Owner)?;
         // Whatever the modes of the files within, also in a folder of an earlier release or from a backup.
         fs::set_permissions(&folder, Permissions::from_mode(OWNER_ONLY))
@@ -111,9 +117,7 @@ impl Server {
             network,
             address: wallet.address(),
             is_watch_only: wallet.is_watch_only(),
-            tokens,
             allowances: Arc::clone(&allowances.all),
-            payout_places: Arc::new(Semaphore::new(payouts::MAX_AT_ONCE)),
             monitor: Arc::default(),
             wallet: handle,
             journal: JournalFolder::of(wallet_folder),
@@ -125,9 +129,24 @@ impl Server {
             doubles: Doubles::default(),
             webhook_error,
         };
-        runtime.spawn(listener::serve(socket, connections, api::router(shop)));
+        let router = api::router(shop, &tokens);
+        let socket_file = match runtime.block_on(async { socket::listen(&folder) }) {
+            Ok((commands, file)) => {
+                let router = router.clone().layer(Extension(Access::new(Kind::Read, None)));
+                runtime.spawn(listener::serve_commands(commands, socket::CONNECTIONS, router));
+                Some(file)
+            }
+            Err(error) => {
+                let folder = folder.display();
+                notice!("No command can ask this server: {folder} takes no socket ({error}).");
+                None
+            }
+        };
+        runtime.spawn(listener::serve(socket, connections, router));
         Ok(Self {
             address,
+            directory: Directory::new(wallet_folder.to_owned()),
+            socket_file,
             folder,
             wallet,
             client,
@@ -191,7 +210,8 @@ impl Server {
             }
             Err(error) = copier.run() => Err(error),
         };
-        drop(desk);
+        self.directory.announce_stop();
+        drop((self.socket_file, desk));
         runtime.shutdown_timeout(STOP_PATIENCE);
         wallet.go_offline();
         // What is left goes to the log at the next start.

@@ -9,9 +9,8 @@ pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
 pub(crate) use thistle_teller::limits::{NETWORK_PATIENCE, page_limit};
 use thistle_wallet::Wallet;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
-use crate::access::Tokens;
 use crate::allowance::Allowance;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
@@ -29,9 +28,7 @@ pub(crate) struct Shop {
     pub network: NetworkId,
     pub address: WalletAddress,
     pub is_watch_only: bool,
-    pub tokens: Arc<Tokens>,
     pub allowances: Arc<[Allowance]>,
-    pub payout_places: Arc<Semaphore>,
     pub monitor: Arc<Monitor>,
     pub wallet: Handle,
     pub journal: JournalFolder,

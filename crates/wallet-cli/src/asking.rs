@@ -1,22 +1,21 @@
 //! Asking the server that holds a wallet's folder, for the commands that only read.
 
-use std::fs;
-use std::io::Read;
-use std::time::Duration;
+use std::io::{BufReader, Read};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use http::Response;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use thistle_embed::Error;
 use thistle_embed::local::Directory;
 use thistle_teller::failure::Code;
-use ureq::http::Response;
-use ureq::{Agent, Body};
 
 use crate::Session;
 use crate::failure::{because, unless_coded};
 
-/// Beyond all that a server itself waits for.
-const PATIENCE: Duration = Duration::from_secs(60);
+const SILENCE: &str = "a server holds this wallet, and gave no answer through shop/server.sock. \
+    It must run on this machine, and be of release 0.8.0 or later";
 
 /// Who can answer for a wallet.
 pub(crate) enum Source {
@@ -25,8 +24,7 @@ pub(crate) enum Source {
 }
 
 pub(crate) struct Server {
-    url: String,
-    token: String,
+    folder: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -37,53 +35,35 @@ struct Refusal {
 
 impl Source {
     pub fn open(directory: Directory) -> Result<Source> {
-        let token_file = directory.path().join("shop/read.token");
-        let error = match Session::open_in(directory) {
-            Ok(session) => return Ok(Source::Folder(session.into())),
-            Err(error) => error,
-        };
-        let Some(thistle_embed::Error::HeldByServer { url }) = error.downcast_ref() else {
-            return Err(error);
-        };
-        let token = fs::read_to_string(&token_file).with_context(|| {
-            format!("a server holds this wallet, and {} cannot be read", token_file.display())
-        })?;
-        Ok(Source::Server(Server { url: url.clone(), token: token.trim().to_owned() }))
+        let folder = directory.path().to_owned();
+        match Session::open_in(directory) {
+            Ok(session) => Ok(Source::Folder(session.into())),
+            Err(error) if matches!(error.downcast_ref(), Some(Error::HeldByServer { .. })) => {
+                Ok(Source::Server(Server { folder }))
+            }
+            Err(error) => Err(error),
+        }
     }
 }
 
 impl Server {
-    pub fn get(&self, path: &str, query: &impl Serialize) -> Result<Response<Body>> {
-        let ask = || {
-            // The token must go to no proxy, and to no other place.
-            let config = Agent::config_builder().proxy(None).max_redirects(0);
-            let config = config.http_status_as_error(false).timeout_connect(Some(PATIENCE));
-            let agent = config.timeout_recv_response(Some(PATIENCE)).build().new_agent();
-            let url = format!("{}/v1/{path}?{}", self.url, serde_urlencoded::to_string(query)?);
-            let response = agent.get(url).header("authorization", format!("Bearer {}", self.token));
-            anyhow::Ok(response.call()?)
-        };
-        let response =
-            ask().with_context(|| self.silence()).map_err(unless_coded(Code::Unavailable))?;
+    pub fn get(&self, path: &str, query: &impl Serialize) -> Result<Response<impl Read>> {
+        let target = format!("/v1/{path}?{}", serde_urlencoded::to_string(query)?);
+        let response = thistle_serve::ask(&self.folder, &target);
+        let response = response.context(SILENCE).map_err(unless_coded(Code::Unavailable))?;
         if response.status().is_success() {
             return Ok(response);
         }
-        let Refusal { code, message } = self.parse(response)?;
+        let Refusal { code, message } = parse(response)?;
         Err(because(code, message))
     }
 
     pub fn get_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
-        self.parse(self.get(path, query)?)
+        parse(self.get(path, query)?)
     }
+}
 
-    fn parse<T: DeserializeOwned>(&self, response: Response<Body>) -> Result<T> {
-        let text = response.into_body().into_reader().take(1 << 20);
-        serde_json::from_reader(text)
-            .with_context(|| self.silence())
-            .map_err(unless_coded(Code::Unavailable))
-    }
-
-    fn silence(&self) -> String {
-        format!("a server holds this wallet, and gave no answer at {}", self.url)
-    }
+fn parse<T: DeserializeOwned>(response: Response<impl Read>) -> Result<T> {
+    let parsed = serde_json::from_reader(BufReader::new(response.into_body()));
+    parsed.context(SILENCE).map_err(unless_coded(Code::Unavailable))
 }

@@ -106,11 +106,11 @@ fn from_server(server: &Server, query: &Query, form: Form) -> Result<String> {
         Form::Csv => "history.csv",
         Form::Json => "history.json",
     };
-    let (head, body) = server.get(path, query)?.into_parts();
+    let (head, mut body) = server.get(path, query)?.into_parts();
     let header = |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
     if header("thistle-complete") != "true" {
         notice!("{NOT_UP_TO_DATE}");
     }
-    io::copy(&mut body.into_reader(), &mut results())?;
+    io::copy(&mut body, &mut results())?;
     Ok(header("thistle-next").to_owned())
 }

@@ -146,6 +146,12 @@ impl Allowance {
         Ok(Amount(tally.left_of(self.limit().0, now)))
     }
 
+    /// Whether the token is charged so many `units` for this id.
+    pub fn covers(&self, id: &str, units: u64) -> bool {
+        let (tally, now) = self.tally_now();
+        tally.cost_of(id, units, now) == 0
+    }
+
     /// The tally goes by the earliest and the latest date that it has seen, so one right clock is enough.
     fn tally_now(&self) -> (MutexGuard<'_, Tally>, Moment) {
         let (mut tally, (start, run)) = (self.tally(), self.0.started);

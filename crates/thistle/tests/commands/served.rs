@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -30,6 +30,28 @@ fn a_command_names_the_server_that_holds_its_wallet_and_works_once_that_is_kille
     server.kill();
     folder.run("wallet --dir alice history");
     assert_eq!(folder.read("alice/lock"), "");
+}
+
+#[test]
+fn a_command_asks_its_own_server_in_a_folder_of_any_depth_and_nobody_at_a_port() {
+    let scene = Scene::new();
+    let (folder, deep) = (&scene.folder, "deep".repeat(50));
+    fs::rename(folder.path("alice"), folder.path(&deep)).unwrap();
+    let wallet = |line| format!("wallet --dir {deep} {line}");
+    let balance = folder.json(&wallet("balance"));
+    let mut server = folder.start(&wallet("serve --listen 127.0.0.1:0"), "serve.log");
+    server.wait_for_line("Tokens:");
+    // As if the server were in a container, and a stranger had the same port outside.
+    let stranger = TcpListener::bind("127.0.0.1:0").unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    folder.write(&format!("{deep}/lock"), &format!("http://{}", stranger.local_addr().unwrap()));
+    assert_eq!(folder.json(&wallet("balance"))["spendable"], balance["spendable"]);
+    assert!(folder.run(&wallet("history --csv")).contains("received"));
+    assert!(stranger.accept().is_err(), "the stranger was asked");
+    server.signal(Signal::TERM);
+    assert!(server.end().success());
+    assert_eq!(folder.read(&format!("{deep}/lock")), "", "commands would not wait for its end");
+    assert!(!folder.path(format!("{deep}/shop/server.sock")).exists());
 }
 
 #[test]

@@ -4,49 +4,18 @@ use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
 use serde_json::{Value, json};
-use thistle_bench::{Api, Served};
+use thistle_bench::Served;
 use thistle_history::FaultKind;
 
 use crate::cursors::counted;
 use crate::market::{FORTUNE, Market, address, assert_fails};
 
 #[test]
-fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists() {
+fn only_their_owner_can_read_the_tokens() {
     let mut market = Market::open(None);
     market.shop.stop().unwrap();
     market.shop =
         Served::start_limited(&market.fleet, 1, &market.shop_folder(), "limited=1").unwrap();
-    market.await_balance(&market.shop, 0);
-    let shop = &market.shop;
-    let stranger = |token: &str| Api::new(shop.full.url.clone(), token.to_owned());
-    let description = stranger("").get("/openapi.json").unwrap();
-    let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 37);
-    for (path, methods) in paths {
-        let path = &path.replace(['{', '}'], "");
-        for (method, operation) in methods.as_object().unwrap() {
-            let body = (method == "post").then(|| json!({}));
-            let security = operation.get("security").unwrap_or(&description["security"]);
-            if *security == json!([]) {
-                assert_eq!((&path[..], stranger("").call(path, None).unwrap().0), ("/health", 200));
-                continue;
-            }
-            for token in ["", &shop.full.token[1..], &market.customer.full.token] {
-                assert_fails(&stranger(token), path, body.clone(), 401, "Bearer");
-            }
-            let call = |api: &Api| api.call_raw(path, body.as_ref().map(Value::to_string)).unwrap();
-            let (status, answer) = call(&shop.full);
-            assert!(
-                matches!(status, 200 | 400 | 404) && !answer.contains("no such path"),
-                "{path}: {answer}"
-            );
-            for name in ["limited", "read", "receive", "hold"] {
-                let is_listed = security.as_array().unwrap().contains(&json!({ name: [] }));
-                let expected = if is_listed { status } else { 403 };
-                assert_eq!(call(&shop.api(name).unwrap()).0, expected, "{name} at {path}");
-            }
-        }
-    }
     for name in [
         "full.token",
         "hold.token",

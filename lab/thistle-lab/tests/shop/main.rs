@@ -28,6 +28,7 @@ mod phone;
 mod phone_wallet;
 mod proxy;
 mod refused_requests;
+mod rights;
 mod stalls;
 mod storm;
 mod sweeps;

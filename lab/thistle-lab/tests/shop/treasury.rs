@@ -173,7 +173,7 @@ fn only_the_full_token_changes_rows_that_it_does_not_pay_for() {
         assert_eq!(api.get("/v1/payouts").unwrap()["payouts"][0]["unpaid"], 1);
     }
     let bare = json!({ "id": "2027-03", "after_refusal": held["refusal"] });
-    assert_eq!(payout(&clerk, &bare).1["code"], "over_limit");
+    assert_fails(&clerk, "/v1/payouts", Some(bare), 403, "full token");
     market.await_balance(&market.customer, FORTUNE);
 }
 
