@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Prefix, Quorum, Roster, Stage, View};
+use thistle_overlay::{Cell, Peer, Prefix, Quorum, Roster, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Claim, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
@@ -80,18 +80,29 @@ impl Answering {
         }
     }
 
+    /// Where each member of `patch` has said that it could seal in that view.
+    fn promises<'a>(&'a self, patch: &'a Patch) -> impl Iterator<Item = &'a [Cell]> {
+        let askers = patch.group.members().iter();
+        let askers = askers.filter_map(|seat| self.askers.get(&seat.key)?.get(&patch.zone));
+        askers.filter(|it| it.ask.view == patch.duty.view.digest()).map(|it| &it.ask.sealable[..])
+    }
+
     /// Whether this node may come to owe its view of `patch`: a majority of the group is there to give
     /// that view a hearing later, and an honest member could seal in it. So a stalled cell owes no view
     /// but those that it owed when it stalled, whoever passes through its group.
     fn may_bind(&self, quorum: Quorum, asking: &Asking, patch: &Patch, now: Time) -> bool {
-        let could_seal = |key: &PublicKey| {
-            let asker = self.askers.get(key).and_then(|zones| zones.get(&patch.zone));
-            asker.is_some_and(|Asker { ask, .. }| {
-                patch.touches(&ask.sealable) && ask.view == patch.duty.view.digest()
-            })
-        };
+        let promisers = || self.promises(patch).filter(|cells| patch.touches(cells)).count();
         asking.members_present(patch, now) >= quorum.majority()
-            && (asking.could_seal(patch) || patch.group.count(could_seal) >= quorum.witnesses())
+            && (patch.touches(asking.promising(patch)) || promisers() >= quorum.witnesses())
+    }
+
+    /// The cells at whose edges [`Self::may_bind`] can change its answer. Its own come first, and then the
+    /// shortest lists, since there may not be room to cut along all.
+    fn edges(&self, asking: &Asking, patch: &Patch) -> Vec<Cell> {
+        let mut lists = Vec::from_iter(self.promises(patch));
+        lists.sort_by_key(|cells| cells.len());
+        lists.insert(0, asking.promising(patch));
+        lists.concat()
     }
 
     /// Sends each asker in the same view its report, unless it already has it.
@@ -110,8 +121,8 @@ impl Answering {
         });
         let Some(since) = me.since else { return };
         let quorum = context.roster.quorum();
-        let has_bound =
-            territory.bind(quorum, |patch| self.may_bind(quorum, asking, patch, context.now));
+        let is_due = |patch: &Patch| self.may_bind(quorum, asking, patch, context.now);
+        let has_bound = territory.bind(quorum, is_due, |patch| self.edges(asking, patch));
         self.changed_at.take_if(|(version, _)| *version != territory.version());
         let (_, changed_at) =
             *self.changed_at.get_or_insert((territory.version(), context.copies.log_end()));

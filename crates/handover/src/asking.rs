@@ -16,14 +16,13 @@ use thistle_protocol::{Level, Time};
 
 use crate::closure::{Debt, Judge, Voice};
 use crate::farewell::{Departed, Farewells};
+use crate::presence::Presence;
 use crate::territory::{Duty, Patch, Territory, reach};
 use crate::witnesses::{Witnesses, past_views};
 use crate::{Action, Context, Me, Need};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 pub(crate) const LAST_RETRY: Duration = Duration::from_secs(2);
-/// A node that has not reported for this long has missed two retries, and may be gone.
-const PRESENCE: Duration = Duration::from_secs(5);
 /// A release voids this node's report. If liars made up the majority, an honest newcomer may still
 /// be copying on the strength of it.
 const RELEASE_PAUSE: Duration = Duration::from_millis(700);
@@ -45,15 +44,10 @@ struct Hearing {
     cursor: Cursor,
     drops: u64,
     debts: Vec<Debt>,
-    /// When it last came.
-    heard_at: Time,
+    presence: Presence,
 }
 
 impl Hearing {
-    fn is_recent(&self, now: Time) -> bool {
-        now < self.heard_at + PRESENCE
-    }
-
     /// A disk that has since bound itself to the same view might as well have done so before this report.
     fn bind_as(&mut self, later: &Self) {
         if (self.since, self.cursor.log) != (later.since, later.cursor.log) {
@@ -158,12 +152,9 @@ impl Asking {
 
     /// How many members of `patch` have lately reported in its view with their disks, or are this node.
     pub fn members_present(&self, patch: &Patch, now: Time) -> usize {
-        let is_present = |seat: &&Seat| {
-            let round = self.rounds.get(&patch.zone);
-            let hearing = round.and_then(|round| round.hearings.get(&seat.position));
-            hearing.is_some_and(|it| it.is_recent(now) && it.since <= seat.stage)
-        };
-        patch.group.members().iter().filter(is_present).count() + usize::from(patch.is_member)
+        let round = self.rounds.get(&patch.zone);
+        round.map_or(0, |round| round.members_heard(patch, |it| it.presence.is_recent(now)))
+            + usize::from(patch.is_member)
     }
 
     /// Ends a bystander's wait, since a member may need it to bind itself.
@@ -173,10 +164,12 @@ impl Asking {
         }
     }
 
-    /// Whether binding claims would let this node seal some of `patch`.
-    pub fn could_seal(&self, patch: &Patch) -> bool {
-        patch.is_member
-            && self.rounds.get(&patch.zone).is_some_and(|it| patch.touches(&it.sealable))
+    /// The cells near `patch` that binding claims would let this node seal. A non-member seals none.
+    pub fn promising(&self, patch: &Patch) -> &[Cell] {
+        match self.rounds.get(&patch.zone) {
+            Some(round) if patch.is_member => &round.sealable,
+            _ => &[],
+        }
     }
 
     pub fn differs(&self, from: Peer, id: u64, scope: Prefix, actions: &mut VecDeque<Action>) {
@@ -212,6 +205,11 @@ impl Asking {
         }
         let Some(mut debts) = debts_in(report, &views) else { return };
         debts.retain(|debt| debt.owed.iter().all(|view| view.scope().depth() >= widest));
+        let same_disk = round.hearings.get(&from.position).filter(|old| old.since == report.since);
+        let before = same_disk.map(|old| old.presence);
+        let all = round.hearings.values().map(|it| it.presence);
+        round.has_news |= !before.is_some_and(|it| it.is_current(context.now, all));
+        let presence = Presence::heard(before, context.now);
         // Keeping the older cursor of an unchanged report keeps a busy peer's log from outrunning us.
         let unchanged = round.hearings.get_mut(&from.position).filter(|old| {
             (old.since, old.drops, old.cursor.log)
@@ -219,12 +217,11 @@ impl Asking {
                 && old.debts == debts
         });
         if let Some(old) = unchanged {
-            round.has_news |= !old.is_recent(context.now);
-            old.heard_at = context.now;
+            old.presence = presence;
             return;
         }
         let Report { since, cursor, drops, .. } = *report;
-        let hearing = Hearing { key: from.key, since, cursor, drops, debts, heard_at: context.now };
+        let hearing = Hearing { key: from.key, since, cursor, drops, debts, presence };
         if let Some(old) = round.hearings.insert(from.position, hearing) {
             let first = round.first_hearings.entry(from.position).or_insert(old);
             first.bind_as(&round.hearings[&from.position]);
@@ -444,8 +441,16 @@ impl Round {
         (parts, Some(Need { cell, listers, crowded }))
     }
 
-    /// Notes where binding claims would let it seal. The other members find that out as it does,
-    /// so only former ones are told before the next retry.
+    /// How many members of `patch` have a report that `counts`, from the disk that the view names.
+    fn members_heard(&self, patch: &Patch, counts: impl Fn(&Hearing) -> bool) -> usize {
+        let is_heard = |seat: &&Seat| {
+            self.hearings.get(&seat.position).is_some_and(|it| it.since <= seat.stage && counts(it))
+        };
+        patch.group.members().iter().filter(is_heard).count()
+    }
+
+    /// Notes where binding claims would let it seal, if their disks and a majority of the group have run at
+    /// one moment. The other members find that out as it does, so only former ones are told before the next retry.
     fn foresee(&mut self, context: Context, me: Me, patch: &Patch) {
         let quorum = context.roster.quorum();
         let is_noted = |sealable: &[Cell], part| sealable.iter().any(|it| it.covers(part));
@@ -455,8 +460,17 @@ impl Round {
         {
             return;
         }
-        let is_recent = |one: &Hearing| one.is_recent(context.now);
-        for part in self.judge(quorum, me, patch, is_recent, Judge::promising) {
+        let recent = self.hearings.values().map(|it| it.presence);
+        let recent = Vec::from_iter(recent.filter(|it| it.is_recent(context.now)));
+        let mut parts = Vec::new();
+        for moment in Presence::moments(&recent) {
+            let ran =
+                |it: &Hearing| it.presence.is_recent(context.now) && it.presence.includes(moment);
+            if self.members_heard(patch, ran) + 1 >= quorum.majority() {
+                parts.extend(self.judge(quorum, me, patch, ran, Judge::promising));
+            }
+        }
+        for part in parts {
             if self.sealable.len() < MAX_CELLS && !is_noted(&self.sealable, part) {
                 self.sealable.push(part);
                 let mut former = members_in(quorum, part, self.owed_in(patch));

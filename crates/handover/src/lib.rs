@@ -13,6 +13,7 @@ mod asking;
 mod bridges;
 mod closure;
 mod farewell;
+mod presence;
 mod scopes;
 mod status;
 mod stored;

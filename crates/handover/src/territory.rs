@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_overlay::{
     Cell, Group, Mandate, Position, Prefix, Quorum, Roster, STANDBYS, Seat, Stage, View,
 };
+use thistle_protocol::limits::MAX_CELLS;
 
 use crate::Me;
 use crate::bridges::Bridges;
@@ -23,6 +24,10 @@ pub const ASKED_BITS: u8 = 5;
 /// Bits say little where members cluster, so a prefix with up to this many groups' worth of them
 /// is near enough for both.
 const FEW_GROUPS: usize = 8;
+/// Members may lie about where they could seal. A zone's patches must still fit one report, so their
+/// words cut it into no more than this many.
+const MAX_PATCHES_ON_REQUEST: usize = MAX_CELLS / 4;
+
 /// The durable state at one address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Duty {
@@ -141,14 +146,25 @@ impl Patch {
         cells.iter().any(|cell| cell.intersection(self.cell).is_some())
     }
 
-    /// Its pieces that have had one group in each view that it owes.
-    fn former_cells(&self, quorum: Quorum) -> impl Iterator<Item = Self> {
+    /// Its pieces that have had one group in each view that it owes, cut further along each of `edges`
+    /// that leaves at most `room` of them.
+    fn pieces(&self, quorum: Quorum, edges: Vec<Cell>, room: usize) -> impl Iterator<Item = Self> {
         let cut = |cells: Vec<Cell>, view: &Arc<View>| {
             let pieces = cells.into_iter().flat_map(|cell| view.cells(quorum, cell));
             pieces.map(|(piece, _)| piece).collect()
         };
-        let cells = self.duty.owed.iter().fold(vec![self.cell], cut);
-        cells.into_iter().map(|cell| Self { cell, ..self.clone() })
+        let cut_along = |cells: Vec<Cell>, edge: Cell| {
+            let inside = cells.iter().filter_map(|cell| cell.intersection(edge));
+            let outside = cells.iter().flat_map(|cell| cell.without([edge]));
+            let finer = Vec::from_iter(inside.chain(outside).take(room + 1));
+            if finer.len() > room { cells } else { finer }
+        };
+        let former = self.duty.owed.iter().fold(vec![self.cell], cut);
+        edges
+            .into_iter()
+            .fold(former, cut_along)
+            .into_iter()
+            .map(|cell| Self { cell, ..self.clone() })
     }
 
     pub fn is_binding(&self) -> bool {
@@ -217,14 +233,30 @@ impl Territory {
     /// Binds the node to its present view wherever that `is_due`. Returns whether that is news.
     ///
     /// A patch may join a cell that stalled to one that worked, so each of its former cells is judged alone.
-    pub fn bind(&mut self, quorum: Quorum, is_due: impl Fn(&Patch) -> bool) -> bool {
+    /// A node that slept while the two were apart learns of their border only from the `edges`.
+    pub fn bind(
+        &mut self,
+        quorum: Quorum,
+        is_due: impl Fn(&Patch) -> bool,
+        edges: impl Fn(&Patch) -> Vec<Cell>,
+    ) -> bool {
         let (mut has_bound, mut bound_pieces) = (false, Vec::new());
-        for patch in self.patches.iter_mut().filter(|patch| !patch.is_binding() && is_due(patch)) {
-            let (due, rest): (Vec<_>, Vec<_>) = patch.former_cells(quorum).partition(&is_due);
+        let mut added = BTreeMap::<Prefix, usize>::new();
+        for index in 0..self.patches.len() {
+            let patch = &self.patches[index];
+            if patch.is_binding() || !is_due(patch) {
+                continue;
+            }
+            let added = added.entry(patch.zone).or_default();
+            let room =
+                MAX_PATCHES_ON_REQUEST.saturating_sub(self.in_zone(patch.zone).count() + *added);
+            let (due, rest): (Vec<_>, Vec<_>) =
+                patch.pieces(quorum, edges(patch), room).partition(&is_due);
             has_bound |= !due.is_empty();
             if rest.is_empty() {
-                patch.duty.say = Say::Spoken;
-            } else {
+                self.patches[index].duty.say = Say::Spoken;
+            } else if !due.is_empty() {
+                *added += due.len() + rest.len();
                 bound_pieces.extend(due.into_iter().map(|piece| piece.cell));
             }
         }

@@ -3,11 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use thistle_overlay::{Position, Seat};
-use thistle_protocol::handover::{Claim, Message};
+use thistle_overlay::{Cell, Position, Seat};
+use thistle_protocol::Level;
+use thistle_protocol::handover::{Ask, Claim, Message};
+use thistle_protocol::limits::MAX_CELLS;
 
 use crate::world::{Packet, World};
 
@@ -35,7 +37,11 @@ struct Fleet {
 
 impl Fleet {
     fn new(seed: u64) -> Self {
-        let mut world = World::new(2, &PLACES.map(|place| Position(place << 56)), JOINER, seed);
+        Self::laid_out(PLACES, seed)
+    }
+
+    fn laid_out(places: [u64; 14], seed: u64) -> Self {
+        let mut world = World::new(2, &places.map(|place| Position(place << 56)), JOINER, seed);
         world.run(12, |_| true);
         let mut last_working = BTreeMap::new();
         for address in addresses() {
@@ -73,6 +79,11 @@ impl Fleet {
     fn has_disks(&self, address: Position) -> bool {
         let disks = self.last_working[&address].iter().filter(|node| !self.lost.contains(node));
         disks.count() >= self.world.quorum.majority()
+    }
+
+    /// One that has the disks to work, and does not.
+    fn shut_address(&self) -> Option<Position> {
+        addresses().find(|it| self.has_disks(*it) && !self.works_at(*it))
     }
 
     /// Those that are up learn every fact, and act on it.
@@ -278,7 +289,6 @@ fn a_cell_reopens_although_its_fifth_disk_woke_beside_one_that_could_seal() {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-bound-by-its-neighbour
 fn a_cell_reopens_although_its_fifth_disk_slept_through_the_view_that_told_the_two_apart() {
     assert!(reopens_after_a_shared_group(true), "the cell stays shut");
 }
@@ -359,7 +369,6 @@ fn a_cell_reopens_after_any_faults_that_leave_five_disks_of_its_last_working_vie
 
 /// Some cell stalls, and loses a stand-in. Random faults follow, after a lull if it `is_missed_first`.
 fn judge_all_cells(is_missed_first: bool) {
-    let shut = |fleet: &Fleet| addresses().find(|it| fleet.has_disks(*it) && !fleet.works_at(*it));
     let (mut stalls, mut frozen) = (0, Vec::new());
     for seed in 0..150 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -371,9 +380,9 @@ fn judge_all_cells(is_missed_first: bool) {
             fleet.settle();
         }
         (0..seed % 6).for_each(|_| fleet.suffer(&mut random));
-        stalls += usize::from(shut(&fleet).is_some());
+        stalls += usize::from(fleet.shut_address().is_some());
         fleet.reopens();
-        frozen.extend(shut(&fleet).map(|address| (seed, address)));
+        frozen.extend(fleet.shut_address().map(|address| (seed, address)));
     }
     assert!(stalls >= 100, "{stalls} stalls show too little");
     assert!(frozen.is_empty(), "cells stay shut in {frozen:?}, of {stalls} stalls");
@@ -384,9 +393,93 @@ fn every_cell_reopens_that_keeps_five_disks_of_its_last_working_view() {
     judge_all_cells(true);
 }
 
-/// The lost stand-in still counts as present, so the survivors bind themselves to a view with three lost disks.
+/// Both have reported within seconds, but they never ran together.
 #[test]
-#[should_panic(expected = "cells stay shut")] // Known limit: journal/binding-late.md
 fn every_cell_reopens_although_its_fifth_disk_may_return_just_as_a_stand_in_is_lost() {
     judge_all_cells(false);
+}
+
+/// A fleet at random places, with a stalled cell at the address. The node has slept since before that cell's
+/// last working view. Two members of that view are lost, and one more is down.
+fn with_a_sleeper(seed: u64) -> (Fleet, Position, usize) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut places = Vec::from_iter((0..256).step_by(4));
+    places.shuffle(&mut random);
+    let mut fleet = Fleet::laid_out(std::array::from_fn(|node| places[node]), seed);
+    fleet.admit(JOINER);
+    let address = Position(random.random_range(0..64) << 58);
+    let mut group = fleet.group(address);
+    group.shuffle(&mut random);
+    let (sleeper, replaced, late) = (group[0], group[1], group[2]);
+    fleet.down.insert(sleeper);
+    fleet.lost.insert(replaced);
+    fleet.evict(replaced);
+    fleet.down.insert(late);
+    let awake = Vec::from_iter(fleet.group(address).into_iter().filter(|it| fleet.is_up(*it)));
+    fleet.lost.extend(awake.sample(&mut random, 2));
+    if random.random() {
+        fleet.evict(sleeper);
+    }
+    fleet.evict(late);
+    (fleet, address, sleeper)
+}
+
+#[test]
+fn every_cell_reopens_whoever_slept_through_its_last_working_view() {
+    let (mut stalls, mut frozen) = (0, Vec::new());
+    for seed in 0..150 {
+        let (mut fleet, address, sleeper) = with_a_sleeper(seed);
+        fleet.restart(sleeper);
+        let is_stand_in = |node: &usize| !fleet.last_working[&address].contains(node);
+        fleet.lost.extend(fleet.group(address).into_iter().find(is_stand_in));
+        fleet.settle();
+        stalls += usize::from(fleet.shut_address().is_some());
+        fleet.reopens();
+        frozen.extend(fleet.shut_address().map(|_| seed));
+    }
+    assert!(stalls >= 100, "{stalls} stalls show too little");
+    assert!(frozen.is_empty(), "cells stay shut in {frozen:?}, of {stalls} stalls");
+}
+
+#[test]
+fn liars_that_could_seal_in_many_odd_cells_do_not_fill_a_report() {
+    let mut longest = 0;
+    for seed in 0..40 {
+        let (mut fleet, address, sleeper) = with_a_sleeper(seed);
+        let mut liars = fleet.group(address);
+        liars.retain(|node| fleet.lost.contains(node));
+        fleet.down.remove(&sleeper);
+        let up = Vec::from_iter((0..PLACES.len()).filter(|node| fleet.is_up(*node)));
+        let (world, mut random) = (&mut fleet.world, ChaCha8Rng::seed_from_u64(seed));
+        world.nodes[sleeper].restart(seed);
+        world.nodes[sleeper].learn(fleet.facts.iter().copied());
+        for _ in 0..LULL / 4 {
+            for liar in &liars {
+                let mut odd = || {
+                    let [a, b, c, value] = random.random::<[u64; 4]>();
+                    Cell::new(a & b & c, value)
+                };
+                let ask = Ask {
+                    id: 1,
+                    zone: world.issued.zone_prefix(address),
+                    view: world.issued.view(address).digest(),
+                    handing_over: None,
+                    missing: Vec::new(),
+                    left: None,
+                    sealable: (0..MAX_CELLS).map(|_| odd()).collect(),
+                    level: Level::FIRST,
+                };
+                world.deliver((*liar, sleeper, Packet::Handover(Message::Ask(ask))));
+            }
+            world.turn(sleeper);
+            for (_, _, packet) in world.in_flight.iter().filter(|(from, ..)| *from == sleeper) {
+                if let Packet::Handover(Message::Report(report)) = packet {
+                    longest = longest.max(report.claims.len());
+                }
+            }
+            world.run(1, |node| up.contains(&node));
+        }
+    }
+    assert!(longest > MAX_CELLS / 8, "the liars cut nothing: {longest} claims");
+    assert!(longest <= MAX_CELLS / 2, "{longest} claims");
 }
