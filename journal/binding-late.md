@@ -18,7 +18,12 @@ argument for safety is unchanged, and so are all messages and rows. Nodes of 0.5
 
 **What is left.** Nodes can bind themselves, a fault can then stop the hearing, and that view can lose 3 disks before it is heard. No rule avoids this. Take a run without the fault, and the first moment at which 5 members
 may acknowledge. Let three of them, with two liars, save a spend, while all that they have sent since they sealed is lost, and then their disks. The rest cannot tell that from a hearing that was cut short, so they must stay shut in both.
-[The proof for a liar](bugs/liar-keeps-a-cell-shut.md) has the same step. It forces a window of one hearing. The 5 s are a choice, so that a hearing survives lost datagrams.
+[The proof for a liar](bugs/liar-keeps-a-cell-shut.md) has the same step. It forces a window of one hearing.
+
+Up to 0.7.0 the window was 5 s, since any reports of that time added up. A stand-in that had just been lost and a fifth disk that had just returned then made five, and 9 of 600 aimed runs froze.
+Now a report stands for the time from its disk's first report to 250 ms after its last, and a member could seal only on reports that share a moment. A further report never spoils a moment, so a liar cannot delay that.
+In the designer's trial (a model's) the window fell to 0.3 s. A seal took no longer at up to 10% loss, and 6.7 s in place of 3.8 at 30% with two members down. One clock for all, restarted at each arrival, took 8.6 s there.
+The test is `every_cell_reopens_although_its_fifth_disk_may_return_just_as_a_stand_in_is_lost`.
 
 A node that follows a zone for the first time still owes the view that it finds. No test has needed such a voice.
 

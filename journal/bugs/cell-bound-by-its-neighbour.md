@@ -8,10 +8,12 @@
 
 **Fix.** A patch is cut along the cells of the views that it owes, and each piece is judged alone. Messages and rows are unchanged, since a seal already cuts patches so.
 
-**Why not cut where the askers say.** Two liars could then cut a patch into more pieces than a report holds. A node's own views are its own word.
+**The sleeper.** That fix, in 0.7.0, missed a node that slept through the last working view. It owes only older views, lacks the line between the two cells, and bound itself in both. If it was the fifth disk, the cell froze:
+in 91 of 600 random layouts, by the designer's trial. So a patch is now also cut along the cells that the node, or members, say they could seal.
 
-**What is left.** A node that slept through the last working view owes only older ones, and may lack the line between the two cells. It then binds itself in both, which matters only if it is the fifth disk.
+Two liars could use that to cut a patch into more pieces than a report holds. Such cuts therefore stop at 64 patches in a zone, and the node's own and the shortest lists go first. Liars that use them up get the rule of 0.7.0 back.
+Nodes of earlier releases keep the bug until they are upgraded.
 
-**Test.** `a_cell_reopens_although_it_came_to_share_its_group_with_one_that_worked`.
+**Tests.** `a_cell_reopens_although_it_came_to_share_its_group_with_one_that_worked`, `every_cell_reopens_whoever_slept_through_its_last_working_view` and `liars_that_could_seal_in_many_odd_cells_do_not_fill_a_report`.
 
-With such a layout picked, real nodes froze in 5 of 5 runs before the fix, and in 1 of 7 after it. In that one the script had missed a narrow cell whose own group had all three lost nodes.
+With such a layout picked, real nodes froze in 5 of 5 runs before the first fix, and in 1 of 7 after it. In that one the script had missed a narrow cell whose own group had all three lost nodes.

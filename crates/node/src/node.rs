@@ -533,6 +533,7 @@ impl Node {
         self.shared.records.tend_witnesses(now)?;
         self.strays.offer(&mut self.shared)?;
         self.tombstones.tick(&mut self.shared);
+        self.shared.membership.set_stalled(self.stalls.awaits_any(now));
         self.duties.tick(&mut self.shared)
     }
 

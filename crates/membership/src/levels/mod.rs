@@ -94,6 +94,8 @@ pub struct Ascent {
     stragglers: Stragglers,
     /// See [`crate::Membership::set_sealed`].
     pub is_sealed: bool,
+    /// See [`crate::Membership::set_stalled`].
+    pub is_stalled: bool,
 }
 
 impl Ascent {
@@ -123,6 +125,7 @@ impl Ascent {
             ripe_ticks: (0, 0),
             stragglers: Stragglers::default(),
             is_sealed: true,
+            is_stalled: false,
         })
     }
 
@@ -160,7 +163,7 @@ impl Ascent {
         let Self { highest, active, ripe_ticks: (waited, _), .. } = *self;
         // A count misses those who came in while it ran, unless stragglers were kept out all that time.
         let is_over = |count: Count| waited > 0 && count.is_whole() || waited >= PATIENCE_TICKS;
-        let is_due = self.is_sealed && self.count.is_some_and(is_over);
+        let is_due = self.is_sealed && !self.is_stalled && self.count.is_some_and(is_over);
         Announcement { highest, active, due: if is_due { highest } else { active } }
     }
 
@@ -283,7 +286,7 @@ impl Ascent {
         self.ripe_ticks.1 = if self.is_ripe() { self.ripe_ticks.1.saturating_add(1) } else { 0 };
         if self.highest.max(self.confirmed.highest) == self.active {
             (self.poll, self.count) = (Poll::default(), None);
-        } else if let Some(count) = self.poll.tick(context) {
+        } else if let Some(count) = self.poll.tick(context, self.is_stalled) {
             self.count = Some(count);
             self.ripe_ticks.0 = if self.is_ripe() { self.ripe_ticks.1 } else { 0 };
             // All may have gone back.

@@ -1,16 +1,21 @@
 //! Counts the members that speak the next level: all of a small fleet, and a sample of a large one.
 
+use std::collections::BTreeMap;
+
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
 use thistle_overlay::Seat;
 
+use super::live_seat;
 use crate::context::Context;
 use crate::liveness::census::Census;
 
 /// If 90% are ready, one sample in 300 million has 95%.
 const SAMPLE: usize = 1024;
 const PINGS_PER_TICK: usize = 32;
+/// A silent member still counts for 2 minutes after its eviction. By then any stall that it left is listed.
+const MISSED_TICKS: u32 = 24;
 
 /// The outcome of one poll.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +24,7 @@ pub struct Count {
     pub ready: usize,
     /// Those that do not.
     pub behind: usize,
-    /// Those that answered neither of two pings.
+    /// Those that answered neither of two pings, or were lately evicted after that.
     pub silent: usize,
 }
 
@@ -59,10 +64,13 @@ pub struct Poll {
     awaited: [Vec<Seat>; 2],
     count: Count,
     rest_ticks: usize,
+    /// Those found silent, and for how many more ticks each counts once it is no member.
+    missed: BTreeMap<PublicKey, u32>,
 }
 
 impl Poll {
     pub fn hear(&mut self, from: &PublicKey, is_ready: bool) {
+        self.missed.remove(from);
         for awaited in &mut self.awaited {
             let answers = awaited.extract_if(.., |seat| seat.key == *from).count();
             *(if is_ready { &mut self.count.ready } else { &mut self.count.behind }) += answers;
@@ -70,8 +78,19 @@ impl Poll {
     }
 
     /// Pings the next few. Returns the count of a poll that has ended, and begins another.
-    pub fn tick(&mut self, context: &mut Context) -> Option<Count> {
-        self.count.silent += std::mem::take(&mut self.awaited[1]).len();
+    /// While a cell `is_stalled` no silent member is forgotten, since it may be what that cell waits for.
+    pub fn tick(&mut self, context: &mut Context, is_stalled: bool) -> Option<Count> {
+        self.missed.retain(|key, ticks| {
+            *ticks -= u32::from(!is_stalled && live_seat(context, key).is_none());
+            *ticks > 0
+        });
+        for seat in std::mem::take(&mut self.awaited[1]) {
+            self.count.silent += 1;
+            // Two samples would add up, and a poll of so large a fleet outlasts the listing of a stall.
+            if context.book.roster().live().len().max(self.missed.len()) < SAMPLE {
+                self.missed.insert(seat.key, MISSED_TICKS);
+            }
+        }
         self.awaited.swap(0, 1);
         let Self { size, count, .. } = *self;
         let is_over = count.is_hopeless(size) || count.asked() == size;
@@ -80,7 +99,10 @@ impl Poll {
             let rest_ticks = self.unasked.len() / PINGS_PER_TICK;
             let drawn = context.book.roster().live().sample(&mut context.random, SAMPLE);
             let unasked = Vec::from_iter(drawn.copied());
-            *self = Self { size: unasked.len(), unasked, rest_ticks, ..Self::default() };
+            let missed = std::mem::take(&mut self.missed);
+            let silent = missed.keys().filter(|key| live_seat(context, key).is_none()).count();
+            let (size, count) = (unasked.len() + silent, Count { silent, ..Count::default() });
+            *self = Self { size, unasked, count, rest_ticks, missed, ..Self::default() };
         }
         if let Some(left) = self.rest_ticks.checked_sub(1) {
             self.rest_ticks = left;

@@ -23,6 +23,12 @@ impl Membership {
         self.ascent.is_sealed = is_sealed;
     }
 
+    /// Says whether a cell has lately stalled anywhere. No switch is due then: the members that it waits for may
+    /// have been evicted, and could not be heard at a level that they lack.
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        self.ascent.is_stalled = is_stalled;
+    }
+
     pub(super) fn tick_levels(&mut self) {
         let straggler = self.ascent.tick(&mut self.context);
         if let Some(fact) = straggler.and_then(|position| self.context.book.at(position)) {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Position, Prefix, Seat};
-use thistle_protocol::Time;
+use thistle_protocol::{Level, Time};
 
 use crate::adopting::polls::Question;
 use crate::adopting::proof;
@@ -133,8 +133,11 @@ impl Batches {
     }
 
     /// Notes that facts come from the tellers at `depth`, so that no tree brings them to those below.
+    /// At level 1 only a liar says so, and listeners may be unable to read a batch.
     pub fn note_source(&mut self, context: &Context, depth: u8) {
-        self.sources.insert(depth, context.now + context.tick * TELLS_TICKS);
+        if context.level >= Level::SECOND {
+            self.sources.insert(depth, context.now + context.tick * TELLS_TICKS);
+        }
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -187,7 +190,7 @@ impl Batches {
     ) -> usize {
         let Some(own) = context.seat().filter(|_| (1..64).contains(&depth)) else { return 0 };
         let tellers = context.book.roster().group(Prefix::of(own.position, depth).first());
-        if !tellers.contains(&from) {
+        if context.level < Level::SECOND || !tellers.contains(&from) {
             return 0;
         }
         self.note_source(context, depth);

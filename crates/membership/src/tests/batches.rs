@@ -126,6 +126,27 @@ fn batches_prove_a_fact_only_on_the_word_of_three_tellers() {
     assert_eq!(members_after(&mut fleet, listener, &tellers[2..3], &batch), 119);
 }
 
+#[test]
+fn at_the_first_level_no_liar_makes_a_node_take_or_send_a_batch() {
+    let mut config = Config { small_fleet: 28, ..Config::default() };
+    config.levels.highest = Level::FIRST;
+    let mut fleet = Fleet::found_as(config, 120, 2);
+    let members = fleet.numbers_of(fleet.roster().live());
+    let (leaver, tellers) = (members[110], fleet.roster().group(Position(0)));
+    let (fact, liar) = (fleet.fact(leaver).left(), fleet.jury(leaver)[0]);
+    let batch = batch(fleet.roster(), &[fact], &[fact]);
+    let tellers = fleet.numbers_of(tellers.members());
+    assert_eq!(members_after(&mut fleet, members[30], &tellers[..3], &batch), 120);
+
+    let counts = count_kinds(&mut fleet);
+    let news = Message::News { fact, certificate: Default::default(), relay: Some(0) };
+    members.iter().for_each(|to| fleet.forge(liar, *to, &news));
+    fleet.act(leaver, |node, now| node.retire(now));
+    fleet.run_for(seconds(15));
+    assert_eq!(fleet.roster().live().len(), 119);
+    assert_eq!(counts.borrow().get("Batch"), None);
+}
+
 /// Only liars say that the second was ever gone while the first was still there.
 #[test]
 fn batches_make_no_group_that_fewer_than_three_tellers_have_had() {

@@ -249,6 +249,34 @@ fn an_unsealed_neighbourhood_keeps_its_straggler() {
     fleet.run_until(seconds(60), |fleet| fleet.switched() == 29);
 }
 
+/// 16 of 20 have upgraded, and the other four have been down until their eviction.
+fn after_an_outage_of_the_stragglers() -> Fleet {
+    let mut fleet = Fleet::found(20, 15);
+    fleet.install(BOTH, 0..16);
+    (16..20).for_each(|number| fleet.kill(number));
+    fleet.run_until(seconds(300), |fleet| fleet.roster().live().len() == 16);
+    fleet
+}
+
+#[test]
+fn no_switch_follows_an_eviction_before_a_stall_could_be_listed() {
+    let mut fleet = after_an_outage_of_the_stragglers();
+    fleet.run_for(seconds(100));
+    assert_eq!(fleet.switched(), 0);
+    fleet.run_until(seconds(60), |fleet| fleet.switched() == 16);
+}
+
+#[test]
+fn stragglers_that_were_evicted_in_a_stall_return_to_a_fleet_that_has_not_switched() {
+    let mut fleet = after_an_outage_of_the_stragglers();
+    (0..16).for_each(|number| fleet.act(number, |node, _| node.set_stalled(true)));
+    fleet.run_for(seconds(4000));
+    (0..16).for_each(|number| fleet.act(number, |node, _| node.set_stalled(false)));
+    (16..20).for_each(|number| fleet.start(number));
+    fleet.run_for(seconds(300));
+    assert_eq!((fleet.switched(), fleet.roster().live().len()), (0, 20));
+}
+
 #[test]
 fn members_out_of_reach_are_not_taken_for_ready() {
     let mut fleet = Fleet::found(40, 6);

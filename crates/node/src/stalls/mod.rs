@@ -54,6 +54,8 @@ const CELLS_PER_DATAGRAM: usize = 64;
 const SAVED_UP: Duration = Duration::from_secs(20);
 /// Bounds the work of one step, since a cell whose members have just been asked costs no question.
 const MAX_CELLS_PER_STEP: usize = 256;
+/// A cell that has been listed for this long may be shut for good, and the fleet goes on without it.
+const AWAITED_FOR: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct StallList {
     own: Own,
@@ -68,6 +70,8 @@ pub(crate) struct StallList {
     questions: Pacer,
     rumours: Pacer,
     known: Stalls,
+    /// Since when each of its cells has been listed in this run.
+    listed_since: Vec<(Cell, Time)>,
     /// It has changed since it was last told.
     is_untold: bool,
     /// What clients are told, and its digest.
@@ -104,6 +108,7 @@ impl StallList {
             questions: Pacer::saving(QUESTIONS_PER_S, SAVED_UP),
             rumours: Pacer::saving(RUMOURS_PER_S, SAVED_UP),
             known: Stalls::default(),
+            listed_since: Vec::new(),
             is_untold: false,
             listed: Stalls::default(),
             digest: 0,
@@ -114,11 +119,17 @@ impl StallList {
             tell_at: shared.now,
             recheck_at: shared.now,
         };
-        list.believe(stored.unwrap_or_default());
+        list.believe(shared.now, stored.unwrap_or_default());
         Ok(list)
     }
 
-    fn believe(&mut self, known: Stalls) {
+    fn believe(&mut self, now: Time, known: Stalls) {
+        let since = |cell: Cell| {
+            let earlier = self.listed_since.iter().filter(|it| it.0.intersection(cell).is_some());
+            let is_covered = cell.without(earlier.clone().map(|it| it.0)).is_empty();
+            earlier.map(|it| it.1).max().filter(|_| is_covered).unwrap_or(now)
+        };
+        self.listed_since = known.cells().iter().map(|cell| (*cell, since(*cell))).collect();
         // When everything is stalled there is nowhere to steer. That is an outage, to be waited out.
         let share: f64 = known.cells().iter().map(|cell| cell.share()).sum();
         self.listed = if share >= 1.0 { Stalls::default() } else { known.clone() };
@@ -132,6 +143,11 @@ impl StallList {
     /// The same, but also when it holds the whole space.
     pub fn known(&self) -> &Stalls {
         &self.known
+    }
+
+    /// Whether a listed cell may yet reopen.
+    pub fn awaits_any(&self, now: Time) -> bool {
+        self.listed_since.iter().any(|(_, since)| now < *since + AWAITED_FOR)
     }
 
     /// Whether the list is fit to be shown. Until then the node must serve no client.
@@ -261,7 +277,7 @@ impl StallList {
         }
         if is_news {
             self.is_untold |= disagreements(&self.known, &known).next().is_some();
-            self.believe(known);
+            self.believe(now, known);
         }
         self.tell(shared);
         self.leads.weigh(&self.known, |cell| self.inquiry.awaits_word_of(shared, cell));

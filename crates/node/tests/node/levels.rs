@@ -98,6 +98,21 @@ fn nor_does_it_have_a_cell_listed_as_stalled_after_a_power_cut() {
     assert!(living.iter().all(|node| has_switched(&world, *node)));
 }
 
+#[test]
+fn no_level_is_due_while_a_cell_is_stalled_although_its_silent_members_were_evicted() {
+    let mut plan = Plan { nodes: 30, outputs: Purse::outputs(1), ..Plan::default() };
+    plan.config.membership.levels.highest = NEXT;
+    let mut world = World::found(plan);
+    let down = world.group(world.purse(0).pay(1).0.address())[..3].to_vec();
+    down.iter().for_each(|node| world.crash(*node));
+    world.run_for(Duration::from_secs(600));
+    assert_eq!(world.roster().live().len(), 27);
+    assert!(world.honest_nodes().all(|(_, it)| !it.stalls().is_empty() && it.level() < NEXT));
+    down.iter().for_each(|node| world.restart(*node));
+    let is_over = |world: &World| world.honest_nodes().all(|(_, it)| it.level() == NEXT);
+    assert!(world.run_until(Duration::from_secs(300), is_over));
+}
+
 fn date(scene: &mut Scene) -> Option<Duration> {
     let client = scene.world.client(scene.client);
     let asking = scene.world.spawn(scene.client, async move { client.date().await });
