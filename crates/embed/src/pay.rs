@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use thistle_client::Client;
 use thistle_money::{Amount, NetworkId};
 use thistle_sheets::Line;
 use thistle_wallet::payout::MAX_NAME_BYTES;
@@ -13,7 +14,7 @@ use thistle_wallet::{
 };
 
 use crate::clock::unix_ms;
-use crate::gate::Due;
+use crate::gate::{Due, Gate};
 use crate::{Error, Handle, Reply};
 
 /// The longest that [`Handle::await_archive`] waits.
@@ -179,25 +180,36 @@ impl Handle {
     pub fn send_as(&self, payment: Payment, asking: Asking) -> Reply<Receipt> {
         let (patience, gate) = (self.patience, Arc::clone(&self.gate));
         self.call(async move |wallet, client| {
-            let id = payment.id.as_deref().unwrap_or_default();
-            check_id(id)?;
-            let total = Amount::checked_sum(payment.recipients.iter().map(|it| it.amount));
-            let total = total.ok_or(SendError::Invalid(InvalidPayment::Overflow))?;
-            // Such an id follows no refusal, whichever the caller names.
-            let refusal = asking.refusal.as_deref().filter(|_| !payment.has_lookalike_id());
-            let request = Some(wallet.fingerprint(&payment, refusal)?);
-            let due = Due { id: id.to_owned(), amount: total, request };
-            let _pass = gate.admit(&wallet, vec![due]).await?;
-            let pay = wallet.send_chosen(payment.clone(), asking.clone());
-            let Some(outcome) = client.timeout(patience, pay).await else {
-                return Err(match wallet.goes_on_with(&payment, refusal)? {
-                    true => unfinished(&wallet, id).await?,
-                    false => SendError::IdInUse.into(),
-                });
-            };
-            Ok(outcome?)
+            send(&wallet, &client, &*gate, payment, asking, patience).await
         })
     }
+}
+
+pub(crate) async fn send(
+    wallet: &Wallet,
+    client: &Client,
+    gate: &dyn Gate,
+    payment: Payment,
+    asking: Asking,
+    patience: Duration,
+) -> Result<Receipt, Error> {
+    let id = payment.id.as_deref().unwrap_or_default();
+    check_id(id)?;
+    let total = Amount::checked_sum(payment.recipients.iter().map(|it| it.amount));
+    let total = total.ok_or(SendError::Invalid(InvalidPayment::Overflow))?;
+    // Such an id follows no refusal, whichever the caller names.
+    let refusal = asking.refusal.as_deref().filter(|_| !payment.has_lookalike_id());
+    let request = Some(wallet.fingerprint(&payment, refusal)?);
+    let due = Due { id: id.to_owned(), amount: total, request };
+    let _pass = gate.admit(wallet, vec![due]).await?;
+    let pay = wallet.send_chosen(payment.clone(), asking.clone());
+    let Some(outcome) = client.timeout(patience, pay).await else {
+        return Err(match wallet.goes_on_with(&payment, refusal)? {
+            true => unfinished(wallet, id).await?,
+            false => SendError::IdInUse.into(),
+        });
+    };
+    Ok(outcome?)
 }
 
 pub(crate) fn check_id(id: &str) -> Result<(), SendError> {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use thistle_embed::Handle;
+use thistle_embed::local::sweep_as;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::output::notice;
-use thistle_wallet::Wallet;
+use thistle_wallet::{Leaving, Sweep, Wallet};
 use tokio::time::sleep;
 
 /// A look costs no message.
@@ -39,10 +40,11 @@ impl Sweeping {
 
     pub(crate) async fn run(self, wallet: Handle) {
         let Some((to, threshold)) = self.sweep_to.zip(self.sweep_above) else { return };
+        let sweep = Sweep { leaving: Leaving::PaymentsAndPayouts, keep: threshold, gap: SWEEP_GAP };
         loop {
             sleep(LOOK_GAP).await;
             if wallet.ask(move |it| it.balance().spendable > threshold).await.unwrap_or(false) {
-                match wallet.sweep(to, threshold).await {
+                match sweep_as(&wallet, to, sweep).await {
                     // Another copy was first.
                     Err(error) if error.is_conflict() => {}
                     Err(error) => {

@@ -4,15 +4,16 @@ use std::io::{IsTerminal, stdin};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use thistle_embed::local::Directory;
+use thistle_embed::local::{Directory, sweep_as};
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::output::Format;
 use thistle_teller::failure::Code;
-use thistle_wallet::{Balance, SendError, WalletError};
+use thistle_wallet::{Balance, SendError, Sweep, WalletError};
 
 use crate::Session;
 use crate::failure::{because, print_before, unless_coded};
 use crate::patience::Patience;
+use crate::untold::telling_unpaid;
 
 const STAYS: [&str; 5] = [
     "Payment ids. The new wallet does not know which have paid, and would pay them again. Keep `history --csv`.",
@@ -43,10 +44,15 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let mut session = Session::open_for_network(patience.bound(directory), Some(*address))?;
     ensure!(!session.wallet.is_watch_only(), SendError::WatchOnly);
     ensure!(!session.wallet.is_desk(), WalletError::Desk);
+    telling_unpaid(&mut session, |session| move_all(session, args, format))
+}
+
+fn move_all(session: &mut Session, args: &Args, format: Format) -> Result<()> {
+    let Args { address, patience, .. } = args;
     // A thief may be racing us, so what this copy knows goes first. That also stops at a mistaken address.
-    let mut moved = sweep(&mut session, args)?;
+    let mut moved = sweep(session, args)?;
     let report = session.sync(patience.for_sync())?;
-    moved += sweep(&mut session, args)?;
+    moved += sweep(session, args)?;
     session.try_to_archive()?;
 
     let left = Balance { complete: report.balance.complete, ..session.wallet.balance().into() };
@@ -79,7 +85,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
 /// Pays what is spendable, and returns how much that was.
 fn sweep(session: &mut Session, args: &Args) -> Result<u64> {
     let wallet = session.handle().with_patience(args.patience.for_payment());
-    match session.block_on(wallet.move_to(args.address))? {
+    match session.block_on(sweep_as(&wallet, args.address, Sweep::MOVE))? {
         Ok(receipt) => Ok(receipt.map_or(0, |it| it.outputs[0].amount.0)),
         // Another copy has spent some meanwhile. What is left is told afterwards.
         Err(error) if error.is_conflict() || error.is_refusal() => Ok(0),

@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use thistle_crypto::hash;
-use thistle_embed::local::{Directory, amount_under, check_desk, unix_ms};
+use thistle_embed::local::{Directory, amount_under, check_desk, has_found_all, unix_ms};
 use thistle_embed::{Error, PlanningError};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
 use thistle_sheets::Contacts;
 use thistle_teller::failure::Code;
 use thistle_wallet::{
-    Asking, Counted, IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri,
-    Receipt, Recipient, SendError, StopsHeard, Waiting, Wallet, WalletError,
+    Asking, Counted, IdUse, InvalidPayment, Leaving, MAX_ID_BYTES, OrderState, Payee, Payment,
+    PaymentUri, Receipt, Recipient, SendError, StopsHeard, Waiting, Wallet, WalletError,
 };
 
 use crate::Session;
@@ -162,11 +162,13 @@ fn plan(
         Naming::Given(id) | Naming::Request(id) => Some(id.clone()),
         Naming::Minted => None,
     };
-    let amount = request.amount.map_or_else(|| whole_balance(&mut session, None, patience), Ok)?;
+    let all = || whole_balance(&mut session, id.as_deref(), patience);
+    let amount = request.amount.map_or_else(all, Ok)?;
     let terms = hash("thistle/plan-id", &(request.address, amount, &request.memo));
     let id = id.unwrap_or_else(|| format!("plan-{}", hex::encode(&terms.0[..16])));
     let has_expired = request.has_expired(unix_ms());
-    let asking = Asking { has_expired, counted: counted.clone(), ..Asking::default() };
+    let is_all = request.amount.is_none();
+    let asking = Asking { has_expired, is_all, counted: counted.clone(), ..Asking::default() };
     let handle = session.handle().with_patience(patience.for_payment());
     match session.block_on(handle.plan_as(untold(request, id, amount, false).payment(), asking))? {
         Err(paid @ Error::Planning(PlanningError::Paid)) => {
@@ -545,27 +547,33 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
         ensure!(session.wallet.was_whole_balance(id, amount)?, not_all(id, amount));
         return Ok(amount);
     }
+    ensure!(
+        has_found_all(&session.wallet, balance),
+        "the balance could not be brought up to date, so no new payment was begun; run this \
+         again later, or give an amount"
+    );
     if balance.has_stalled_records {
         notice!("This may not be all: {STALLED_RECORDS}.");
-    } else if session.wallet.lacks_only_undecided_notes() {
+    } else if !balance.complete {
         notice!(
             "This may not be all: an announced payment is undecided, and its payer has cheated."
-        );
-    } else {
-        ensure!(
-            balance.complete,
-            "the balance could not be brought up to date, so no new payment was begun; run this \
-             again later, or give an amount"
         );
     }
     if balance.frozen > Amount::ZERO {
         notice!("Another {} tokens are frozen in a stalled cell, and stay here.", balance.frozen);
     }
+    let free = session.wallet.free_funds(Leaving::PaymentsAndPayouts)?;
+    let promised = Amount(session.wallet.balance().spendable.0.saturating_sub(free.0));
+    if promised > Amount::ZERO {
+        notice!(
+            "{promised} tokens stay for the payments that wait, and for open payouts: see `history` and `payouts`."
+        );
+    }
     ensure!(
-        balance.spendable > Amount::ZERO,
+        free > Amount::ZERO,
         because(Code::InsufficientFunds, "the wallet has nothing to send")
     );
-    Ok(balance.spendable)
+    Ok(free)
 }
 
 fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse> {

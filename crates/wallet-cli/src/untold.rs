@@ -207,6 +207,19 @@ fn path(session: &Session, id: &str) -> PathBuf {
     session.directory.path().join(format!("{PREFIX}{name}.json"))
 }
 
+/// Does `work`, which wakes the folder's orders, and then tells of those that have ended unpaid, however it went.
+pub(crate) fn telling_unpaid<T>(
+    session: &mut Session,
+    work: impl FnOnce(&mut Session) -> Result<T>,
+) -> Result<T> {
+    let (sends, batches) = (Untold::list(session)?, Batches::list(session)?);
+    let outcome = work(session);
+    // Nothing may fail a command whose payment is made. The next sync tells of them instead.
+    let _ = tell_unpaid(session, &sends);
+    let _ = batches.tell_unpaid(session, |_| true);
+    outcome
+}
+
 /// Tells of each of the `earlier` sends that has ended unpaid, or that the store no longer has.
 pub(crate) fn tell_unpaid(session: &mut Session, earlier: &[Untold]) -> Result<()> {
     let wallet = session.wallet.clone();

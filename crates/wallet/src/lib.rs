@@ -11,6 +11,7 @@
 //! wallet      the handle
 //! rescue      moves the coins out of a wallet whose log is lost
 //! trips       logs what was signed elsewhere
+//! sweeps      counts what "all" is
 //! payout      runs of payouts
 //! watching    searches, syncs, and being online
 //! orders      looks an id up, and queues the payment or has it refused
@@ -28,6 +29,7 @@ mod orders;
 pub mod payout;
 mod receiving;
 mod rescue;
+mod sweeps;
 mod transfers;
 mod trips;
 mod wallet;
@@ -41,6 +43,7 @@ pub use orders::{
 pub use payout::Cancelled;
 pub use receiving::treasury_delivery;
 pub use rescue::{RescueError, RescueReport};
+pub use sweeps::{Leaving, Sweep};
 pub use thistle_books::old::OldLine;
 pub use thistle_books::{
     Attachment, Bookmark, COMPLETED_PREFIX, Completion, DeskKey, Entry, Errands, INVOICE_PREFIX,

@@ -57,6 +57,8 @@ pub(crate) trait Above {
     fn import_old(&self) -> LocalBoxFuture<'_, Result<()>>;
     /// Whether a search has found all that there was.
     fn has_searched(&self) -> bool;
+    /// Whether the id is that of a sweep which must give way. `units` of its money are in no proposal yet.
+    fn is_sweep_outgrown(&self, id: &str, units: u64) -> Result<bool>;
     /// Looks for money that a payment lacks. If `is_afresh`, only a look that begins now will do.
     fn look_for_funds(&self, is_afresh: bool) -> LocalBoxFuture<'_, Result<()>>;
 }

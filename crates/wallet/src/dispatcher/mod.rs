@@ -313,7 +313,10 @@ impl Dispatcher {
                 request.waiting.set(Waiting::Network);
                 overtaken.push(request);
             } else if request.units <= budget - batch.units {
-                if self.can_reach_recipients(&request.order) {
+                let id = request.order.id.as_deref().unwrap_or_default();
+                if self.above()?.is_sweep_outgrown(id, request.units)? {
+                    let _ = request.reply.send(Err(Refusal::Withdrawn));
+                } else if self.can_reach_recipients(&request.order) {
                     batch.add(request);
                 } else {
                     let _ = request.reply.send(Err(Refusal::Stalled));

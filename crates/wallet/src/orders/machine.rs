@@ -288,6 +288,10 @@ impl Machine {
                 })
             }
             Ok(None) => Stage::Opening,
+            // It waits for no money, since the next one counts anew.
+            Err(refusal) if order.id.as_ref().map_or(Ok(false), |id| orders.is_sweep(id))? => {
+                Stage::Refusing(self.handle.doom(refusal))
+            }
             // Another copy may have been paid, or have made change, since this one last looked.
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. }) if !self.has_looked => {
                 self.has_looked = true;

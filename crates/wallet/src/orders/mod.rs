@@ -8,12 +8,14 @@
 //! requests   paying a request once, whichever id has paid it
 //! twins      equal payments under other ids
 //! remarks    whether an order was for the whole balance
+//! funds      the money that orders wait for
 //! used       what an id has paid, by looks that change nothing
 //! state      what callers are told about an order
 //! ```
 
 mod again;
 mod cancel;
+mod funds;
 mod machine;
 mod remarks;
 mod requests;
@@ -35,6 +37,7 @@ use thistle_books::{
 use thistle_crypto::Hash;
 use thistle_money::OneTimeKey;
 
+pub(crate) use remarks::sweep_id;
 pub use state::{Asking, OpenOrder, OrderState, RefusedOrder};
 pub use thistle_books::Seen;
 pub use twins::Twins;
@@ -378,7 +381,8 @@ impl Orders {
                 self.change(|books| books.forget_order(id))?;
                 continue;
             }
-            let is_cancelled = self.is_being_cancelled(id)?;
+            // A sweep's amount and address were another run's.
+            let is_cancelled = self.is_being_cancelled(id)? || self.is_sweep(id)?;
             let handle = Machine::start(self, placed)?;
             if is_cancelled {
                 handle.withdraw();

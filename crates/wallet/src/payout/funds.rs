@@ -36,14 +36,9 @@ impl Payouts {
                 left.0 = left.0.saturating_sub(total.0);
             }
         }
-        for placed in self.read(|books| books.placed_orders())? {
-            if let Some(id) = placed.order.id.as_ref().filter(|id| !proposed.contains(*id))
-                && self.read(|books| books.admits_order(id, placed.life))?
-                && !self.is_being_cancelled(id)?
-            {
-                // One that the wallet cannot afford will be refused.
-                left.0 = left.0.checked_sub(placed.order.total()).unwrap_or(left.0);
-            }
+        for claim in self.orders.claims()? {
+            // One that the wallet cannot afford will be refused.
+            left.0 = left.0.checked_sub(claim).unwrap_or(left.0);
         }
         Ok((needed > left).then_some(Objection::Promised { needed, left }))
     }

@@ -22,6 +22,7 @@ use crate::orders::{
 };
 use crate::payout::{Cancelled, Ended, Overview, Payout, PayoutError, PlanningError};
 use crate::rescue::{RescueError, RescueReport};
+use crate::sweeps::{Leaving, Sweep};
 use crate::transfers::PaymentProof;
 use crate::trips::Submitted;
 use crate::watching::SyncReport;
@@ -518,9 +519,6 @@ forward! {
     /// All payouts, oldest first.
     pub fn payouts(&self) -> Result<Vec<Overview>, WalletError>;
 
-    /// The sum of the unpaid rows of the payouts that are not held.
-    pub fn owed_by_payouts(&self) -> Result<Amount, WalletError>;
-
     /// The payout with this id.
     pub fn payout(&self, id: &str) -> Result<Option<Overview>, WalletError>;
 
@@ -549,6 +547,17 @@ forward! {
     /// Asks whether an earlier release has paid the batches that it booked. Until some copy has had the
     /// answer, their rows count as committed. False if a stalled cell or an outage hides any.
     pub async fn ask_after_old_payouts(&self) -> Result<bool, WalletError>;
+}
+
+forward! {
+    sweeps:
+
+    /// What a payment of all takes, as of this copy's last look: what is spendable, and promised to nobody.
+    pub fn free_funds(&self, leaving: Leaving) -> Result<Amount, WalletError>;
+
+    /// The id and the amount of the sweep that is due, to be asked for [as all](Asking::is_all). It first reads the
+    /// log and the list of stalls, and has a sweep that still waits refused. It waits for as long as the network is unavailable.
+    pub async fn next_sweep(&self, sweep: Sweep) -> Result<Option<(String, Amount)>, WalletError>;
 }
 
 forward! {

@@ -138,6 +138,10 @@ impl Above for Parts {
         self.watching.freshness().has_searched()
     }
 
+    fn is_sweep_outgrown(&self, id: &str, units: u64) -> Result<bool, WalletError> {
+        self.sweeps.is_sweep_outgrown(id, units)
+    }
+
     fn look_for_funds(&self, is_afresh: bool) -> LocalBoxFuture<'_, Result<(), WalletError>> {
         Box::pin(self.watching.look_for_funds(is_afresh))
     }

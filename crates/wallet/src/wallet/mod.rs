@@ -33,6 +33,7 @@ use crate::orders::Orders;
 use crate::payout::Payouts;
 use crate::receiving::Receiving;
 use crate::rescue::Rescue;
+use crate::sweeps::Sweeps;
 use crate::transfers::Transfers;
 use crate::trips::Trips;
 use crate::watching::Watching;
@@ -54,6 +55,7 @@ struct Parts {
     orders: Rc<Orders>,
     watching: Rc<Watching>,
     payouts: Rc<Payouts>,
+    sweeps: Rc<Sweeps>,
     trips: Rc<Trips>,
     rescue: Rc<Rescue>,
     observer: RefCell<Option<Observer>>,
@@ -71,6 +73,7 @@ impl Parts {
         let orders = Orders::new(&context, &transfers, &old, &receiving, &dispatcher);
         let watching = Watching::new(&context, &transfers, &old, &receiving, &dispatcher, &orders);
         let payouts = Payouts::new(&context, &transfers, &old, &dispatcher, &orders, &watching);
+        let sweeps = Sweeps::new(&context, &dispatcher, &orders, &payouts);
         let trips = Trips::new(&context, &transfers, &old, &receiving, &dispatcher, &watching);
         let rescue = Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching);
         let (observer, stop_observer, awaited_names) = Default::default();
@@ -83,6 +86,7 @@ impl Parts {
             orders,
             watching,
             payouts,
+            sweeps,
             trips,
             rescue,
             observer,

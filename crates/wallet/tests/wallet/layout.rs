@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each part's module and type, from the lowest.
-const PARTS: [(&str, &str); 11] = [
+const PARTS: [(&str, &str); 12] = [
     ("context", "Context"),
     ("transfers", "Transfers"),
     ("old", "Old"),
@@ -14,6 +14,7 @@ const PARTS: [(&str, &str); 11] = [
     ("orders", "Orders"),
     ("watching", "Watching"),
     ("payout", "Payouts"),
+    ("sweeps", "Sweeps"),
     ("trips", "Trips"),
     ("rescue", "Rescue"),
     ("wallet", "Wallet"),

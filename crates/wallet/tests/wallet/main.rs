@@ -58,6 +58,7 @@ mod soaking;
 mod stale_payers;
 mod stalls;
 mod storm;
+mod sweeps;
 mod telling;
 mod thawing;
 mod town;

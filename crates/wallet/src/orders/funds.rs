@@ -1,0 +1,21 @@
+//! The money that orders wait for.
+
+use super::Orders;
+use crate::context::Result;
+
+impl Orders {
+    /// The totals of the stored orders that can still be paid, and hold no coins yet. A sweep gives way, so it has no claim.
+    pub fn claims(&self) -> Result<Vec<u64>> {
+        let (proposed, mut claims) = (self.dispatcher.proposed_ids(), Vec::new());
+        for placed in self.read(|books| books.placed_orders())? {
+            if let Some(id) = placed.order.id.as_ref().filter(|id| !proposed.contains(*id))
+                && self.read(|books| books.admits_order(id, placed.life))?
+                && !self.is_being_cancelled(id)?
+                && !self.is_sweep(id)?
+            {
+                claims.push(placed.order.total());
+            }
+        }
+        Ok(claims)
+    }
+}
