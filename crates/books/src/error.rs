@@ -270,9 +270,23 @@ pub enum SubmitError {
          submit it again once that cell has reopened"
     )]
     Frozen,
+    /// They would put money, or the news of it, in a stalled cell.
+    #[error(
+        "the signed file would pay into a stalled cell of the network. It paid nothing; submit it again \
+         once that cell has reopened, or cancel its id and make a new plan"
+    )]
+    Stalled,
+    /// The request that they pay has expired.
+    #[error("the signed file is void, since its payment request has expired. It paid nothing")]
+    Expired,
+    /// They were planned to be paid beside no twin, and these ids have paid the same since.
+    #[error(
+        "the signed file is void, since {0:?} paid the same address, amount and memo. It paid nothing"
+    )]
+    Twins(Vec<String>),
     /// This id, or this batch of a payout, can no longer be paid as it was planned.
     #[error(
-        "the signed file is void, since {0:?} has been paid, cancelled or amended. It paid nothing"
+        "the signed file is void, since {0:?} has been paid, refused, cancelled or amended. It paid nothing"
     )]
     Void(String),
     /// The outcome is unknown, and a repeat finds it out.

@@ -34,6 +34,7 @@
 
 mod books;
 mod claim;
+mod conditions;
 mod errands;
 mod error;
 mod event;
@@ -51,6 +52,7 @@ pub use books::{
     Seen, StopsHeard, Terms, Trade, Unpaid, completion_by, missing, names_its_request,
 };
 pub use claim::{Claim, Finding};
+pub use conditions::Conditions;
 pub use errands::{Errands, MAX_ERRANDS, SignedErrands, Uncleared};
 pub use error::{InvalidPayment, SendError, SubmitError, WalletError};
 pub use event::Event;

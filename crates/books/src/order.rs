@@ -17,7 +17,7 @@ use crate::{Payment, Recipient, SendError};
 /// The stored form keeps these low bits free.
 const SPARE_BITS: u32 = 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Life(u32);
 
 impl Life {

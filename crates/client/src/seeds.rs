@@ -22,6 +22,7 @@ pub(crate) struct Bearings {
     /// The network file, if it is no longer the one that the host began with.
     file: Option<Network>,
     lost_since: Option<Time>,
+    last_lost_at: Option<Time>,
     lost: Notify,
     new_seeds: Notify,
 }
@@ -72,15 +73,22 @@ impl Client {
         self.lost_since().is_none() && self.routes().working.is_some()
     }
 
+    /// Whether it has been lost since a group last gave a quorum. Then [`Self::stalls`] may be of any age.
+    pub fn has_missed_news(&self) -> bool {
+        let heard_at = self.last_quorum_at();
+        self.router.borrow().bearings.last_lost_at > heard_at
+    }
+
     /// Ends when a lookup next finds that it needs other seeds than it has.
     pub fn needs_seeds(&self) -> impl Future<Output = ()> + use<> {
         self.router.borrow().bearings.lost.notified()
     }
 
     pub(crate) fn lose_bearings(&self) {
-        let since = self.lost_since().unwrap_or(self.now());
+        let now = self.now();
+        let since = self.lost_since().unwrap_or(now);
         let bearings = &mut self.router.borrow_mut().bearings;
-        bearings.lost_since = Some(since);
+        (bearings.lost_since, bearings.last_lost_at) = (Some(since), Some(now));
         bearings.lost.notify_all();
     }
 

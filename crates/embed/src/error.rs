@@ -102,6 +102,9 @@ pub enum Error {
         /// What [`Payout::after_refusal`](crate::Payout::after_refusal) needs, if it is held.
         refusal: Option<String>,
     },
+    /// A payout that was [only proposed](crate::Payout::unless_opened) has been open before. It is unchanged.
+    #[error("{}", PayoutError::Opened)]
+    PayoutOpened,
     /// A plan is unusable, so it was neither signed nor paid.
     #[error(transparent)]
     Plan(#[from] PlanError),
@@ -218,6 +221,7 @@ impl From<PayoutError> for Error {
     fn from(error: PayoutError) -> Self {
         match error {
             PayoutError::Refused(it) => Self::PayoutRefused { objection: it.into(), refusal: None },
+            PayoutError::Opened => Self::PayoutOpened,
             PayoutError::Wallet(error) => error.into(),
         }
     }

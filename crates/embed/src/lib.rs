@@ -118,7 +118,7 @@ pub mod local {
     #[cfg(unix)]
     pub use crate::journal::{JournalFolder, note_files_in, read_plan_file, signed_files_in};
     pub use crate::payouts::for_programs;
-    pub use crate::plans::{check_desk, with_errands};
+    pub use crate::plans::{check_desk, note_shown, pay_plan, with_errands};
     pub use crate::secret::{Secret, new_seed, seed_words};
     #[cfg(unix)]
     pub use crate::session::{Past, Session};

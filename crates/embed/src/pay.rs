@@ -73,7 +73,7 @@ impl Pay {
         if lines.len() > MAX_RECIPIENTS {
             return Err(SendError::Invalid(InvalidPayment::Size).into());
         }
-        let (mut recipients, mut has_expired) = (Vec::new(), false);
+        let (mut recipients, mut has_expired, mut expires) = (Vec::new(), false, None);
         for (number, Line { to, amount, memo }) in (1..).zip(&lines) {
             let invalid = |reason: &dyn Display| match lines.len() {
                 1 => Error::InvalidRequest(reason.to_string()),
@@ -88,10 +88,11 @@ impl Pay {
                 _ => invalid(&reason),
             })?;
             has_expired |= request.has_expired(unix_ms());
+            expires = expires.into_iter().chain(request.expires).min();
             recipients.push(recipient);
         }
         let counted = Counted::in_request(&lines[0].to);
-        let asking = Asking { has_expired, counted, unless_twin, ..after_refusal.into() };
+        let asking = Asking { has_expired, expires, counted, unless_twin, ..after_refusal.into() };
         Ok((Payment { id: Some(id), recipients }, asking))
     }
 }

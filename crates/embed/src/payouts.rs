@@ -45,6 +45,7 @@ pub struct Payout {
     id: String,
     sheet: Option<Arc<dyn Borrow<Sheet> + Send + Sync>>,
     again: bool,
+    is_proposal: bool,
     after_refusal: Option<String>,
 }
 
@@ -58,13 +59,19 @@ impl Payout {
 
     /// The payout that any copy has created under this id, with the rows that it has now.
     pub fn existing(id: impl Into<String>) -> Payout {
-        Payout { id: id.into(), sheet: None, again: false, after_refusal: None }
+        Payout { id: id.into(), sheet: None, again: false, is_proposal: false, after_refusal: None }
     }
 
     /// Pays rows that another payout has paid too. Next month's id needs no such leave.
     #[must_use]
     pub fn again(self, again: bool) -> Payout {
         Payout { again, ..self }
+    }
+
+    /// Fails with [`Error::PayoutOpened`] if the payout has ever been open. For a caller that may only propose rows.
+    #[must_use]
+    pub fn unless_opened(self, is_proposal: bool) -> Payout {
+        Payout { is_proposal, ..self }
     }
 
     /// Pays a payout that is held, by the `refusal` of the error, the report or the list that said so.
@@ -88,6 +95,7 @@ impl Payout {
         }
         let heeds_all = StopsHeard::default();
         let run = payout::Payout::new(wallet, rows, Some(&self.id), heeds_all)?.again(self.again);
+        let run = run.unless_opened(self.is_proposal);
         Ok(run.after_refusal(self.after_refusal.as_deref().unwrap_or_default()))
     }
 }

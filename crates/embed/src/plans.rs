@@ -97,33 +97,48 @@ impl Handle {
     /// Keep the file: it can [restore](crate::Signer::remember) the signer's journal.
     pub fn submit(&self, signed: Signed) -> Reply<Submission> {
         let patience = self.patience;
-        self.call(async move |wallet, client| {
-            let transactions = signed.open(client.network().id(), wallet.view_keys())?;
-            let mut repeated = false;
-            if !transactions.is_empty() {
-                let submitted = client.timeout(patience, wallet.submit(transactions)).await;
-                let submitted =
-                    submitted.ok_or(Error::PlanUnfinished)?.map_err(|error| match error {
-                        // No user knows a payout by the ids of its batches.
-                        SubmitError::Void(_) => {
-                            SubmitError::Void(signed.plan().purpose.id().into())
-                        }
-                        error => error,
-                    })?;
-                await_all(&wallet, &client, &submitted.transactions, patience).await?;
-                repeated = submitted.is_repeat;
+        self.start(async move |wallet, client, reply| {
+            let mut paid = pay_plan(&wallet, &client, &signed, patience).await;
+            if paid.is_ok() && !reply.is_closed() {
+                paid = note_shown(&wallet, &signed).and(paid);
             }
-            let (plan, summary) = (signed.name(), signed.plan().summary());
-            let key = conclude(&wallet, &signed.plan().purpose)?;
-            // Upkeep must not hold up the news of a payment for long, and the next plan has what is left.
-            let patience = if summary.rows > 0 { patience.min(UPKEEP_PATIENCE) } else { patience };
-            let upkeep = client.timeout(patience, wallet.run_errands(signed.errands())).await;
-            if summary.rows == 0 {
-                upkeep.ok_or(Error::Unavailable)??;
-            }
-            Ok(Submission { plan, summary, repeated, key })
+            drop(reply.send(paid));
         })
     }
+}
+
+/// [`Handle::submit`], for a program that [notes](note_shown) itself when its user has seen the result.
+pub async fn pay_plan(
+    wallet: &Wallet,
+    client: &Client,
+    signed: &Signed,
+    patience: Duration,
+) -> Result<Submission, Error> {
+    let (unsigned, mut repeated) = (signed.plan(), false);
+    let transactions = signed.open(client.network().id(), wallet.view_keys())?;
+    if !transactions.is_empty() {
+        let submitting = wallet.submit(transactions, &unsigned.conditions);
+        let submitted = client.timeout(patience, submitting).await.ok_or(Error::PlanUnfinished)?;
+        let submitted = submitted.map_err(|error| match error {
+            // No user knows a payout by the ids of its batches.
+            SubmitError::Void(_) => SubmitError::Void(unsigned.purpose.id().into()),
+            error => error,
+        })?;
+        await_all(wallet, client, &submitted.transactions, patience).await?;
+        repeated = submitted.is_repeat;
+    }
+    let (plan, summary) = (signed.name(), unsigned.summary());
+    let key = match &unsigned.purpose {
+        Purpose::Payment { id, .. } => wallet.receipt(id)?.map(|it| it.outputs[0].key),
+        Purpose::Payout { .. } | Purpose::Upkeep => None,
+    };
+    // Upkeep must not hold up the news of a payment for long, and the next plan has what is left.
+    let patience = if summary.rows > 0 { patience.min(UPKEEP_PATIENCE) } else { patience };
+    let upkeep = client.timeout(patience, wallet.run_errands(signed.errands())).await;
+    if summary.rows == 0 {
+        upkeep.ok_or(Error::Unavailable)??;
+    }
+    Ok(Submission { plan, summary, repeated, key })
 }
 
 async fn await_all(
@@ -144,17 +159,12 @@ async fn await_all(
     are_paid.then_some(()).ok_or(Error::PlanBurnt)
 }
 
-/// Gives a single payment's key. Of a payout it records that its user has been shown the end.
-fn conclude(wallet: &Wallet, purpose: &Purpose) -> Result<Option<OneTimeKey>, Error> {
-    match purpose {
-        Purpose::Upkeep => Ok(None),
-        Purpose::Payment { id, .. } => Ok(wallet.receipt(id)?.map(|it| it.outputs[0].key)),
-        Purpose::Payout { name, .. } => {
-            let run =
-                payout::Payout::new(wallet, None, Some(name.as_str()), StopsHeard::default())?;
-            // The plan is paid, whatever may be wrong with the payout's other rows.
-            run.rehearse(Aim::Pay).iter().try_for_each(|it| run.note_reported(&it.results))?;
-            Ok(None)
-        }
+/// Records that the user has been shown the end of a plan's payout. Until then the guard doubts that they know it.
+pub fn note_shown(wallet: &Wallet, signed: &Signed) -> Result<(), Error> {
+    if let Purpose::Payout { name, .. } = &signed.plan().purpose {
+        let run = payout::Payout::new(wallet, None, Some(name.as_str()), StopsHeard::default())?;
+        // The plan is paid, whatever may be wrong with the payout's other rows.
+        run.rehearse(Aim::Pay).iter().try_for_each(|it| run.note_reported(&it.results))?;
     }
+    Ok(())
 }

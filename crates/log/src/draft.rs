@@ -133,7 +133,7 @@ impl Draft {
     }
 
     /// Where the next head would end. Items that do not all fit wait for their page.
-    fn reach(&self) -> u64 {
+    pub fn reach(&self) -> u64 {
         let most = if self.appends { MAX_APPENDED_TAIL_BYTES } else { MAX_TAIL_BYTES };
         let all_fit = within(self.items.iter(), most).count() == self.items.len();
         if all_fit { self.end() } else { self.shown.max(self.start.entries) }

@@ -38,7 +38,7 @@ pub use cursor::Cursor;
 pub use keys::{Keys, Signer};
 pub use log::{Log, Reading};
 pub use moving::{NextKey, Opening};
-pub use outbox::{Appending, Outcome};
+pub use outbox::{Appending, Outcome, Verdict};
 
 /// The longest entry.
 pub const MAX_ENTRY_BYTES: usize = 16 << 20;

@@ -19,6 +19,17 @@ pub enum Outcome {
     Withdrawn,
 }
 
+/// What an entry's [check](Appending::only_if) says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Propose it.
+    Go,
+    /// Ask again once another of this copy's earlier entries has ended. Later ones wait too.
+    Wait,
+    /// [Withdraw](Appending::withdraw) it.
+    Withdraw,
+}
+
 /// What a reader can do with an entry while it is open, and so what its writer owes it.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Kind {
@@ -46,17 +57,43 @@ impl Appending {
         }
     }
 
+    /// Whether it has its [outcome](Self::outcome).
+    pub fn has_ended(&self) -> bool {
+        self.0.has_ended()
+    }
+
+    /// Has `check` asked whenever the entry is about to be proposed, in any turn. Give it before any `await`.
+    ///
+    /// By then the owner has had all that stands before the entry, but for facts and this copy's own entries. So the
+    /// check binds like a rule of the fold.
+    pub fn only_if(&self, check: impl Fn() -> Verdict + 'static) {
+        self.0.check.replace(Some(Rc::new(check)));
+    }
+
     /// The entry is sent no more, unless a member turns out to have it. Then it is decided all the same.
     pub fn withdraw(&self) {
         let pending = &self.0;
-        if pending.is_withdrawn.replace(true) || pending.has_ended() {
+        if pending.is_withdrawn.get() || pending.has_ended() {
             return;
         } else if pending.was_proposed.get() {
             pending.recall.set(true);
-        } else {
-            pending.end(Ok(Outcome::Withdrawn));
         }
+        self.leave_out();
         pending.log_changed.notify_all();
+    }
+
+    /// Withdraws one that the present turn has not taken.
+    pub(crate) fn leave_out(&self) {
+        self.0.is_withdrawn.set(true);
+        if !self.0.was_proposed.get() {
+            self.0.end(Ok(Outcome::Withdrawn));
+        }
+    }
+
+    /// `None` if it has no check. The outbox must not be borrowed.
+    pub(crate) fn verdict(&self) -> Option<Verdict> {
+        let check = self.0.check.borrow().clone();
+        check.map(|check| check())
     }
 }
 
@@ -66,6 +103,7 @@ pub(crate) struct Pending {
     /// A large entry has none until its pieces are stored.
     pub item: RefCell<Option<Item>>,
     kind: Kind,
+    check: RefCell<Option<Rc<dyn Fn() -> Verdict>>>,
     was_proposed: Cell<bool>,
     is_withdrawn: Cell<bool>,
     /// It is in the log that the present turn extends.
@@ -92,6 +130,7 @@ impl Pending {
     fn end(&self, outcome: Result<Outcome, Error>) {
         self.outcome.get_or_init(|| outcome);
         self.large.take();
+        self.check.take();
         self.ended.notify_all();
     }
 }
@@ -118,12 +157,13 @@ impl Outbox {
             ..=MAX_INLINE_BYTES => (RefCell::new(Some(Item::Inline(bytes))), RefCell::default()),
             _ => (RefCell::default(), bytes.into()),
         };
-        let (was_proposed, is_withdrawn, is_placed, outcome, ended) = Default::default();
+        let (check, was_proposed, is_withdrawn, is_placed, outcome, ended) = Default::default();
         let (log_changed, recall) = (log_changed.clone(), Rc::clone(&self.recall));
         let pending = Rc::new(Pending {
             large,
             item,
             kind,
+            check,
             was_proposed,
             is_withdrawn,
             is_placed,
@@ -174,8 +214,8 @@ impl Outbox {
         }
     }
 
-    /// The next entry to propose, which will have this `number`.
-    pub fn take(&mut self, number: u64) -> Option<(Entry, Kind)> {
+    /// The next entry to propose.
+    pub fn next(&mut self) -> Option<Appending> {
         loop {
             let pending = self.queue.get(self.taken)?;
             if pending.has_ended() || pending.is_placed.get() {
@@ -184,14 +224,19 @@ impl Outbox {
                 self.doubtful.push(Rc::clone(pending));
                 self.taken += 1;
             } else {
-                let item = pending.item.borrow().clone()?;
-                pending.was_proposed.set(true);
-                self.places.entry(number).or_default().push(Rc::clone(pending));
-                self.taken += 1;
-                let joined = pending.large.borrow().clone();
-                return Some((Entry { item, joined }, pending.kind));
+                return pending.item.borrow().is_some().then(|| Appending(Rc::clone(pending)));
             }
         }
+    }
+
+    /// Proposes the [next](Self::next) entry, which will have this `number`.
+    pub fn take(&mut self, number: u64) -> Option<(Entry, Kind)> {
+        let Appending(pending) = self.next()?;
+        let (item, joined) = (pending.item.borrow().clone()?, pending.large.borrow().clone());
+        pending.was_proposed.set(true);
+        self.places.entry(number).or_default().push(Rc::clone(&pending));
+        self.taken += 1;
+        Some((Entry { item, joined }, pending.kind))
     }
 
     /// Whether the turn must end, since each of its heads extends the one before.

@@ -13,10 +13,10 @@ use thistle_protocol::Time;
 
 use crate::catch_up::Open;
 use crate::draft::Draft;
-use crate::format::{Head, Link, Stage};
+use crate::format::{Entry, Head, Link, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
-use crate::outbox::Kind;
+use crate::outbox::{Appending, Kind, Verdict};
 use crate::run::{Run, alarm};
 use crate::text::Text;
 use crate::turns::Bid;
@@ -42,6 +42,8 @@ const LINK_AFTER: Duration = Duration::from_secs(60);
 const FINISH_TIMEOUTS: u32 = 3;
 /// While a head has gone unanswered for this long, new entries stay where they can be withdrawn.
 const OVERDUE: Duration = Duration::from_secs(1);
+/// An entry that is still in no head after this long, as for want of its page, is checked again.
+const VERDICT_STANDS: Duration = Duration::from_secs(1);
 /// Steps must not wrap.
 const LAST_STEP: u32 = 1 << 31;
 
@@ -78,6 +80,8 @@ pub(crate) struct Term<'a> {
     tidy_due: Option<Time>,
     /// This turn's own log, from where it is not known to be decided.
     open: Open,
+    /// The entries with checks that no head has had, each with its number and the time of its verdict.
+    unsent: VecDeque<(u64, Time, Appending)>,
     flights: VecDeque<Flight<'a>>,
     pages: FuturesOrdered<LocalBoxFuture<'a, Link>>,
     resting: Option<LocalBoxFuture<'a, ()>>,
@@ -109,6 +113,7 @@ impl<'a> Term<'a> {
             written: (text, head.pages, adopted_end),
             draft: Draft::new(head.pages, head.tail),
             open,
+            unsent: VecDeque::new(),
             flights: VecDeque::new(),
             pages: FuturesOrdered::new(),
             resting: None,
@@ -147,7 +152,7 @@ impl<'a> Term<'a> {
         // The owner may withdraw its entries once it has folded those that were adopted.
         while shared.is_leading.get()
             && self.draft.has_room()
-            && let Some((entry, kind)) = shared.outbox.borrow_mut().take(self.draft.end())
+            && let Some((entry, kind)) = self.take_entry()
         {
             self.draft.push(entry.item.clone());
             self.open.entries.push(entry);
@@ -185,6 +190,35 @@ impl<'a> Term<'a> {
             if is_woken { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
         .await
+    }
+
+    /// The next entry that its check lets pass.
+    fn take_entry(&mut self) -> Option<(Entry, Kind)> {
+        let (outbox, number) = (&self.run.shared.outbox, self.draft.end());
+        loop {
+            let next = outbox.borrow_mut().next()?;
+            match next.verdict() {
+                Some(Verdict::Wait) => return None,
+                Some(Verdict::Withdraw) => next.leave_out(),
+                Some(Verdict::Go) => {
+                    self.unsent.push_back((number, self.run.client().now(), next));
+                    break;
+                }
+                None => break,
+            }
+        }
+        outbox.borrow_mut().take(number)
+    }
+
+    /// Whether all that the next head would be the first to have still passes. If not, the turn is about to end.
+    fn checks_hold(&mut self, now: Time) -> bool {
+        let reach = self.draft.reach();
+        while let Some((_, checked_at, entry)) = self.unsent.pop_front_if(|it| it.0 < reach) {
+            if now - checked_at >= VERDICT_STANDS && entry.verdict() != Some(Verdict::Go) {
+                entry.withdraw();
+            }
+        }
+        !self.run.shared.outbox.borrow().is_recalled()
     }
 
     fn is_behind(&self) -> bool {
@@ -229,6 +263,8 @@ impl<'a> Term<'a> {
             return None;
         } else if self.head_due > now + HEAD_GAP * (HEAD_BURST - 1) {
             return Some(now + (self.head_due - (now + HEAD_GAP * (HEAD_BURST - 1))));
+        } else if !self.checks_hold(now) {
+            return Some(now);
         }
         self.head_due = self.head_due.max(now) + HEAD_GAP;
         let confirms = self.run.shared.confirms.take();

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_embed::local::for_programs;
-use thistle_embed::{DecimalMark, Ended, Error, Handle, Line, Payout, Payouts, Sheet};
+use thistle_embed::{DecimalMark, Ended, Error, Line, Payout, Payouts, Sheet};
 use thistle_money::NetworkId;
 use thistle_wallet::{SendError, WalletError};
 use tokio::task::block_in_place;
@@ -168,8 +168,12 @@ impl Place {
         Terms { id, mode, again, ignore_unfinished, after_refusal, .. }: Terms,
         sheet: Option<anyhow::Result<Sheet>>,
     ) -> Result<Response, Failure> {
+        let is_proposal = access.kind == Kind::Hold;
         let wallet = match mode {
-            _ if access.kind == Kind::Hold => for_proposal(&shop, &id, again).await?,
+            // Whoever opens the payout would never see the guard's warning.
+            _ if is_proposal && again => {
+                return Err(Code::Forbidden.because("only the full token can give `again`"));
+            }
             Mode::Status => shop.wallet.with_patience(PATIENCE / 3),
             _ => access.wallet(&shop),
         };
@@ -193,7 +197,7 @@ impl Place {
             }
             (None, _) => return Err(unusable("this mode needs `rows`")),
         };
-        let payout = payout.again(again).after_refusal(after_refusal);
+        let payout = payout.again(again).after_refusal(after_refusal).unless_opened(is_proposal);
         let run = async {
             Ok(match mode {
                 Mode::Pay => answer(wallet.payout(payout).await?),
@@ -207,21 +211,6 @@ impl Place {
         let outcome = timeout_at(self.end, run).await.unwrap_or(Err(Error::Unavailable));
         outcome.map_err(|error| failure(error, mode))
     }
-}
-
-/// The wallet, if the request only proposes rows. A payout that is opened at this very moment may be held
-/// again, which pays nothing.
-async fn for_proposal(shop: &Shop, id: &str, again: bool) -> Result<Handle, Failure> {
-    let refuse = |right| Err(Code::Forbidden.because(format!("only the full token can {right}")));
-    // Whoever opens the payout would never see the guard's warning.
-    if again {
-        return refuse("give `again`");
-    }
-    let known = shop.wallet.with_patience(PATIENCE / 3).payouts().await?;
-    if known.payouts.iter().any(|it| it.id == id && !it.held) {
-        return refuse("change a payout that has been opened");
-    }
-    if known.complete { Ok(shop.wallet.clone()) } else { Err(Error::Unavailable.into()) }
 }
 
 fn answer(report: impl serde::Serialize) -> Response {
@@ -242,6 +231,10 @@ fn failure(error: Error, mode: Mode) -> Failure {
     let (code, refusal) = match (&error, mode) {
         (Error::PayoutRefused { objection, refusal }, _) => {
             (Code::from(&**objection), refusal.clone())
+        }
+        (Error::PayoutOpened, _) => {
+            let right = "only the full token can change a payout that has been opened";
+            return Code::Forbidden.because(right);
         }
         (Error::PayoutBlocked { objection, report }, _) => {
             return Code::from(&**objection).because(&error).listing(report.results.clone());

@@ -8,6 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use thistle_embed::{Amount, Error, Pay, Payout, Signed, Submission};
+use thistle_teller::payments::failure_of_order;
 use tokio::task::block_in_place;
 use tokio::time::{timeout, timeout_at};
 
@@ -25,6 +26,7 @@ pub(crate) enum Terms {
         to: String,
         amount: Amount,
         memo: Option<String>,
+        after_refusal: Option<String>,
     },
     /// Its rows come first, with the mode `hold`.
     Payout {
@@ -38,17 +40,24 @@ pub(crate) async fn make(
     State(Shop { wallet, .. }): State<Shop>,
     body: Result<Json<Terms>, JsonRejection>,
 ) -> Result<Response, Failure> {
-    let planning = match body?.0 {
+    let (Json(terms), mut payment_id) = (body?, None);
+    let planning = match terms {
         Terms::Upkeep {} => wallet.plan_upkeep(),
-        Terms::Payment { id, to, amount, memo } => {
-            wallet.plan_payment(Pay::new(id, to, amount).memo(memo.unwrap_or_default()))
+        Terms::Payment { id, to, amount, memo, after_refusal } => {
+            let pay = Pay::new(payment_id.insert(id).as_str(), to, amount);
+            wallet.plan_payment(pay.memo(memo.unwrap_or_default()).after_refusal(after_refusal))
         }
         Terms::Payout { id, after_refusal } => {
             wallet.plan_payout(Payout::existing(id).after_refusal(after_refusal))
         }
     };
     let plan = timeout(PATIENCE, planning).await.unwrap_or(Err(Error::Unavailable));
-    let plan = plan.map_err(payouts::refusal)?;
+    let plan = match (plan, payment_id) {
+        (Err(error), Some(id)) if error.is_refusal() => {
+            return Err(failure_of_order(&wallet, id, error).await);
+        }
+        (plan, _) => plan.map_err(payouts::refusal)?,
+    };
     Ok(([(CONTENT_TYPE, "application/octet-stream")], block_in_place(|| plan.to_bytes()))
         .into_response())
 }

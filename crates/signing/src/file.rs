@@ -1,6 +1,7 @@
 //! The frame of both files: a line with the kind and the version, a length, the contents, and a checksum.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_books::Conditions;
 use thistle_crypto::{Hash, hash};
 
 use crate::plan::Unsigned;
@@ -11,7 +12,9 @@ pub const MAX_FILE_BYTES: usize = 64 << 20;
 
 const UNSIGNED: &[u8] = b"thistle plan ";
 const SIGNED: &[u8] = b"thistle signed plan ";
-const VERSION: &[u8] = b"1\n";
+const FIRST_VERSION: &[u8] = b"1\n";
+/// It adds [`Unsigned::conditions`]. A signer of release 0.7.0 cannot read it, so it is written only if one is set.
+const SECOND_VERSION: &[u8] = b"2\n";
 
 /// Why a file cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,24 +54,33 @@ fn checksum(contents: &[u8]) -> Hash {
     hash("thistle/plan-file", contents)
 }
 
-fn frame(kind: &[u8], contents: &impl BorshSerialize) -> Vec<u8> {
-    let contents = borsh::to_vec(contents).expect("memory takes any encoding");
+fn frame(kind: &[u8], contents: &impl BorshSerialize, plan: &Unsigned) -> Vec<u8> {
+    let (version, contents) = match plan.later_fields() {
+        None => (FIRST_VERSION, borsh::to_vec(contents)),
+        Some(later) => (SECOND_VERSION, borsh::to_vec(&(contents, later))),
+    };
+    let contents = contents.expect("memory takes any encoding");
     let length = (contents.len() as u64).to_le_bytes();
-    [kind, VERSION, &length, &contents, &checksum(&contents).0].concat()
+    [kind, version, &length, &contents, &checksum(&contents).0].concat()
 }
 
-fn unframe<T: borsh::BorshDeserialize>(rest: &[u8]) -> Result<T, FileError> {
-    let lack = if VERSION.starts_with(rest) { FileError::Cut } else { FileError::Version };
-    let rest = rest.strip_prefix(VERSION).ok_or(lack)?;
-    let (length, rest) = rest.split_first_chunk().ok_or(FileError::Cut)?;
+fn unframe<T: BorshDeserialize>(rest: &[u8]) -> Result<(T, Conditions), FileError> {
+    let versions = [FIRST_VERSION, SECOND_VERSION];
+    let Some(version) = versions.into_iter().find(|it| rest.starts_with(it)) else {
+        let is_cut = versions.iter().any(|it| it.starts_with(rest));
+        return Err(if is_cut { FileError::Cut } else { FileError::Version });
+    };
+    let (length, rest) = rest[version.len()..].split_first_chunk().ok_or(FileError::Cut)?;
     let (contents, sum) = rest.split_last_chunk().ok_or(FileError::Cut)?;
-    match (u64::from_le_bytes(*length), checksum(contents) == Hash(*sum)) {
-        (length, true) if length == contents.len() as u64 => {
-            borsh::from_slice(contents).map_err(|_| FileError::Damaged)
+    let decoded = match (u64::from_le_bytes(*length), checksum(contents) == Hash(*sum)) {
+        (length, false) if length > contents.len() as u64 => return Err(FileError::Cut),
+        (length, is_whole) if !is_whole || length != contents.len() as u64 => None,
+        _ if version == FIRST_VERSION => {
+            borsh::from_slice(contents).ok().map(|it| (it, Conditions::default()))
         }
-        (length, false) if length > contents.len() as u64 => Err(FileError::Cut),
-        _ => Err(FileError::Damaged),
-    }
+        _ => borsh::from_slice(contents).ok().filter(|(_, it)| *it != Conditions::default()),
+    };
+    decoded.ok_or(FileError::Damaged)
 }
 
 impl File {
@@ -77,9 +89,12 @@ impl File {
         if bytes.len() > MAX_FILE_BYTES {
             Err(FileError::TooLong)
         } else if let Some(rest) = bytes.strip_prefix(UNSIGNED) {
-            unframe(rest).map(File::Unsigned)
+            let (plan, conditions) = unframe(rest)?;
+            Ok(File::Unsigned(Box::new(Unsigned { conditions, ..plan })))
         } else if let Some(rest) = bytes.strip_prefix(SIGNED) {
-            unframe(rest).map(File::Signed)
+            let (mut signed, conditions) = unframe::<Box<Signed>>(rest)?;
+            signed.plan.conditions = conditions;
+            Ok(File::Signed(signed))
         } else if UNSIGNED.starts_with(bytes) || SIGNED.starts_with(bytes) {
             Err(FileError::Cut)
         } else {
@@ -99,14 +114,14 @@ impl File {
 impl Unsigned {
     /// Its file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        frame(UNSIGNED, self)
+        frame(UNSIGNED, self, self)
     }
 }
 
 impl Signed {
     /// Its file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        frame(SIGNED, self)
+        frame(SIGNED, self, self.plan())
     }
 
     /// Reads its file. See [`Signed::verify`].

@@ -25,3 +25,4 @@ pub use journal::{Clash, Conflict, Journal};
 pub use plan::{MAX_BATCHES, MAX_COINS, MAX_ROWS, PlanError, Purpose, Row, Unsigned, digest_of};
 pub use review::{Review, ShownRow, Summary};
 pub use signed::{Checked, PlanName, Signed};
+pub use thistle_books::Conditions;

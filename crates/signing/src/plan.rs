@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_books::payout::{Batch, is_batch, key_of};
-use thistle_books::{Destination, Errands, Line, MAX_ID_BYTES, Order};
+use thistle_books::{Conditions, Destination, Errands, Line, MAX_ID_BYTES, Order};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{
     Amount, Coin, MAX_MEMO_BYTES, NetworkId, OneTimeKey, PayError, PublicKeys, WalletAddress,
@@ -38,6 +38,9 @@ pub struct Unsigned {
     pub purpose: Purpose,
     /// What else takes the seed. It pays nobody.
     pub errands: Errands,
+    /// What `submit` checks of a single payment. If any is set, the file has version 2, and they end it.
+    #[borsh(skip)]
+    pub conditions: Conditions,
 }
 
 /// What a plan pays.
@@ -201,6 +204,11 @@ impl Unsigned {
         digest_of(self.purpose.rows().map(|it| (it.to.address(self.network), it.amount, &*it.memo)))
     }
 
+    /// Its conditions, if a file of version 1 cannot say as much.
+    pub(crate) fn later_fields(&self) -> Option<&Conditions> {
+        Some(&self.conditions).filter(|it| **it != Conditions::default())
+    }
+
     /// What its rows leave of its coins, if it is well formed.
     pub fn change(&self) -> Result<Amount, PlanError> {
         let (needed, mut keys) = (self.purpose.total()?, HashSet::new());
@@ -208,6 +216,9 @@ impl Unsigned {
             || self.coins.len() > MAX_COINS
         {
             return Err(PlanError::Coins);
+        }
+        if self.later_fields().is_some() && !matches!(self.purpose, Purpose::Payment { .. }) {
+            return Err(PlanError::Malformed("only a single payment has conditions"));
         }
         if !self.coins.iter().all(|coin| keys.insert(coin.input.key)) {
             return Err(PlanError::Malformed("it spends a coin twice"));

@@ -55,7 +55,7 @@ pub struct Checked {
 /// A plan with its signatures. Whoever holds it can have it paid.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Signed {
-    plan: Unsigned,
+    pub(crate) plan: Unsigned,
     pub(crate) transactions: Vec<(TxId, Vec<(OneTimeKey, Signature)>)>,
     errands: SignedErrands,
     /// Of all the rest, since no spend's signature covers an id or a version.
@@ -67,7 +67,10 @@ fn seal_tweak(view: &ViewKeys, network: NetworkId) -> Hash {
 }
 
 fn sealed(plan: &Unsigned, transactions: &impl BorshSerialize, errands: &SignedErrands) -> Hash {
-    hash("thistle/plan-seal", &(plan, transactions, errands))
+    match plan.later_fields() {
+        None => hash("thistle/plan-seal", &(plan, transactions, errands)),
+        Some(later) => hash("thistle/plan-seal/2", &(plan, transactions, errands, later)),
+    }
 }
 
 impl Unsigned {

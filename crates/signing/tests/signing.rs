@@ -9,8 +9,8 @@ use thistle_overlay::Cell;
 use thistle_payout_rules::Name;
 use thistle_protocol::stalls::Stalls;
 use thistle_signing::{
-    Clash, File, FileError, Journal, MAX_BATCHES, MAX_COINS, PlanError, Purpose, Row, Signed,
-    Unsigned, digest_of,
+    Clash, Conditions, File, FileError, Journal, MAX_BATCHES, MAX_COINS, PlanError, Purpose, Row,
+    Signed, Unsigned, digest_of,
 };
 
 struct Treasury {
@@ -57,6 +57,7 @@ impl Treasury {
             stalls: Stalls::default(),
             purpose,
             errands: Errands::default(),
+            conditions: Conditions::default(),
         }
     }
 
@@ -261,7 +262,7 @@ fn a_file_that_is_cut_or_edited_says_so() {
     let signed = treasury.sign(plan.clone(), &mut Journal::default()).unwrap();
     assert_eq!(Signed::from_bytes(&plan.to_bytes()), Err(FileError::NotSigned));
     assert_eq!(File::from_bytes(b"address,amount\n"), Err(FileError::Foreign));
-    assert_eq!(File::from_bytes(b"thistle plan 2\n"), Err(FileError::Version));
+    assert_eq!(File::from_bytes(b"thistle plan 3\n"), Err(FileError::Version));
     assert_eq!(Signed::from_bytes(&signed.to_bytes()).as_ref(), Ok(&signed));
     for bytes in [plan.to_bytes(), signed.to_bytes()] {
         assert_eq!(File::from_bytes(&bytes).unwrap().into_plan(), plan);
@@ -287,6 +288,26 @@ fn no_byte_of_a_signed_plan_can_be_changed() {
         let edited = borsh::from_slice::<Signed>(&edited).ok();
         assert!(edited.is_none_or(|it| it.open(network, treasury.keys.view()).is_err()));
     }
+}
+
+#[test]
+fn a_payment_s_conditions_take_version_2_and_are_under_its_seal_and_not_in_its_name() {
+    let treasury = Treasury::new(1, 1000);
+    let bare = treasury.plan(0..1, payment("rent", row(1, 500)));
+    let conditions = Conditions { expires: Some(0x0707_0707), ..Conditions::default() };
+    let plan = Unsigned { conditions: conditions.clone(), ..bare.clone() };
+    assert_eq!(File::from_bytes(&plan.to_bytes()).unwrap().into_plan(), plan);
+    let journal = &mut Journal::default();
+    let [old, new] = [bare, plan].map(|it| treasury.sign(it, journal).unwrap());
+    assert!(old.to_bytes().starts_with(b"thistle signed plan 1\n"));
+    assert!(new.to_bytes().starts_with(b"thistle signed plan 2\n"));
+    assert_eq!((Signed::from_bytes(&new.to_bytes()).as_ref(), new.name()), (Ok(&new), old.name()));
+
+    let stripped = borsh::from_slice::<Signed>(&borsh::to_vec(&new).unwrap()).unwrap();
+    let verdict = stripped.verify(new.plan().network, treasury.keys.view());
+    assert_eq!(verdict, Err(PlanError::Forged), "conditions can be taken off");
+    let rows = Unsigned { conditions, ..treasury.plan(0..1, payout("March", 1, 0..2)) };
+    assert!(matches!(treasury.refusal(rows), PlanError::Malformed(_)));
 }
 
 /// A signer and its desk may run different releases, and a journal is kept for ever.

@@ -130,7 +130,7 @@ async fn refused_before(wallet: &Handle, id: String) -> Failure {
 }
 
 /// A refusal that need not be the id's last word says how to ask again.
-async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Failure {
+pub async fn failure_of_order(wallet: &Handle, id: String, error: Error) -> Failure {
     let failure = match error {
         Error::Send(SendError::Withdrawn) => refused_before(wallet, id.clone()).await,
         Error::Send(short @ (SendError::Insufficient { .. } | SendError::Frozen { .. }))

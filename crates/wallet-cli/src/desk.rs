@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use thistle_embed::local::{Directory, JournalFolder};
+use thistle_embed::local::{Directory, JournalFolder, note_shown, pay_plan};
 use thistle_embed::{Error, Unsigned};
 use thistle_program::destination::Destination;
 use thistle_program::files::Readers;
@@ -76,14 +76,19 @@ pub fn submit(directory: Directory, args: &SubmitArgs, format: Format) -> Result
     JournalFolder::of(session.directory.path())
         .keep(&signed)
         .context("this command paid nothing")?;
-    let paying = session.handle().with_patience(args.patience.for_payment()).submit(signed);
-    let paid = session.block_on(paying)??;
-    session.try_to_archive()?;
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let paid =
+        session.block_on(pay_plan(&wallet, &client, &signed, args.patience.for_payment()))??;
     let verb = match (paid.summary.rows, paid.repeated) {
         (0, _) => "Did",
         (_, true) => "This file was submitted before, and has paid",
         (_, false) => "Paid",
     };
     let key = paid.key.map(|key| format!("\nPayment key: {key}")).unwrap_or_default();
-    format.print(&paid, format_args!("{verb} {}.{key}", paid.summary))
+    let printed = format.print(&paid, format_args!("{verb} {}.{key}", paid.summary));
+    if printed.is_ok() {
+        note_shown(&wallet, &signed)?;
+    }
+    session.try_to_archive()?;
+    printed
 }

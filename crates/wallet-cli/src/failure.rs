@@ -80,6 +80,7 @@ fn code_of(error: &Error) -> Option<Code> {
     let of_wallet = |it: &WalletError| Failure::from(thistle_embed::Error::from(it.clone())).code;
     let of_payout = |it: &PayoutError| match it {
         PayoutError::Refused(objection) => Code::from(objection),
+        PayoutError::Opened => Code::Forbidden,
         PayoutError::Wallet(error) => of_wallet(error),
     };
     let of_proof = |it: &ProofError| Failure::from(thistle_embed::Error::from(*it)).code;

@@ -167,8 +167,14 @@ fn plan(
     let terms = hash("thistle/plan-id", &(request.address, amount, &request.memo));
     let id = id.unwrap_or_else(|| format!("plan-{}", hex::encode(&terms.0[..16])));
     let has_expired = request.has_expired(unix_ms());
-    let is_all = request.amount.is_none();
-    let asking = Asking { has_expired, is_all, counted: counted.clone(), ..Asking::default() };
+    let asking = Asking {
+        has_expired,
+        expires: request.expires,
+        is_command: true,
+        is_all: request.amount.is_none(),
+        counted: counted.clone(),
+        ..Asking::default()
+    };
     let handle = session.handle().with_patience(patience.for_payment());
     match session.block_on(handle.plan_as(untold(request, id, amount, false).payment(), asking))? {
         Err(paid @ Error::Planning(PlanningError::Paid)) => {
@@ -227,6 +233,7 @@ fn pay(
     let asking = Asking {
         refusal,
         has_expired: request.has_expired(unix_ms()),
+        expires: request.expires,
         is_command: true,
         is_all: this.is_all,
         counted: asked.counted.clone(),

@@ -46,10 +46,10 @@ pub use rescue::{RescueError, RescueReport};
 pub use sweeps::{Leaving, Sweep};
 pub use thistle_books::old::OldLine;
 pub use thistle_books::{
-    Attachment, Bookmark, COMPLETED_PREFIX, Completion, DeskKey, Entry, Errands, INVOICE_PREFIX,
-    InvalidPayment, Kind, MAX_ADDRESSES, MAX_ID_BYTES, MAX_RECIPIENTS, MAX_REFUSED_ORDERS, Past,
-    Payee, Payment, Receipt, Recipient, Seed, SendError, SignedErrands, StopsHeard, SubmitError,
-    Terms, Trade, WalletError, address_of,
+    Attachment, Bookmark, COMPLETED_PREFIX, Completion, Conditions, DeskKey, Entry, Errands,
+    INVOICE_PREFIX, InvalidPayment, Kind, MAX_ADDRESSES, MAX_ID_BYTES, MAX_RECIPIENTS,
+    MAX_REFUSED_ORDERS, Past, Payee, Payment, Receipt, Recipient, Seed, SendError, SignedErrands,
+    StopsHeard, SubmitError, Terms, Trade, WalletError, address_of,
 };
 pub use thistle_money::{Counted, PaymentUri, UriError};
 pub use transfers::{PaymentProof, ProofError, Waiting};

@@ -56,6 +56,8 @@ pub fn examples() -> Vec<Vec<u8>> {
         Purpose::Payment { id: "rent".into(), row },
     ];
     let forms = |purpose| {
+        let expires = matches!(purpose, Purpose::Payment { .. }).then_some(2);
+        let conditions = thistle_signing::Conditions { expires, ..Default::default() };
         let plan = Unsigned {
             network: tree.genesis().id(),
             wallet: keys.view().public(),
@@ -64,6 +66,7 @@ pub fn examples() -> Vec<Vec<u8>> {
             stalls: Stalls::new([Cell::new(15 << 60, 0)]),
             purpose,
             errands: Errands::default(),
+            conditions,
         };
         let signed = sign(plan.clone()).expect("it is sound");
         let bare = [borsh::to_vec(&plan), borsh::to_vec(&signed)].map(|it| it.expect("it encodes"));

@@ -1,10 +1,11 @@
 //! The cancels of names that this copy has stored, and that have yet to end.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_payout_rules::Digest;
+use thistle_payout_rules::{Digest, Name};
 use thistle_store::{StoreError, StoreExt};
 
 use super::Books;
+use crate::fold::payout::{Batch, key_of};
 use crate::fold::tables::NAME_CANCELS;
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -51,8 +52,12 @@ impl Books {
         Ok(self.unlogged_cancels()?.into_iter().map(|it| it.name).collect())
     }
 
-    /// Whether a draft with this id must wait for a cancel. Its booking may have yet to be imported.
+    /// Whether a batch with this id must wait for a cancel. An earlier release's booking may have yet to be imported.
     pub fn is_payout_being_cancelled(&self, id: &str) -> Result<bool, StoreError> {
+        if let Some(batch) = Batch::of(id) {
+            let is_meant = |it: &String| Name::new(it).is_ok_and(|it| key_of(&it) == batch.payout);
+            return Ok(self.names_being_cancelled()?.iter().any(is_meant));
+        }
         if Digest::in_id(id).is_none() {
             return Ok(false);
         }

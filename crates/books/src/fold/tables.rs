@@ -162,6 +162,8 @@ pub(super) const PAYEE_NUMBERS: Table = Table(149);
 pub(super) const PAYEES: Table = Table(150);
 /// The complement of each payout's number, so that the highest comes first, to that number.
 pub(super) const NUMBERS: Table = Table(151);
+/// `Key` to the last version at which the payout had never been opened. No entry's count depends on it.
+pub(super) const UNOPENED: Table = Table(157);
 /// A stopped name to the length of this copy's history when it was cancelled. Earlier releases kept none.
 pub(super) const CANCELLED_AFTER: Table = Table(158);
 /// A booked id to `Adopted`.

@@ -5,6 +5,7 @@ mod agreement;
 mod appending;
 mod basics;
 mod busy;
+mod checks;
 mod costs;
 mod pages;
 mod stage;

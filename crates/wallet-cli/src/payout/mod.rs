@@ -395,6 +395,7 @@ impl Args {
             }
             (PayoutError::Refused(objection), None) => objection.into(),
             (PayoutError::Wallet(error), _) => error.into(),
+            (opened @ PayoutError::Opened, _) => opened.into(),
         }
     }
 }

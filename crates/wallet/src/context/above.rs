@@ -3,12 +3,12 @@
 use std::rc::Rc;
 
 use futures_util::future::LocalBoxFuture;
-use thistle_books::Event;
+use thistle_books::{Conditions, Event, Order};
 use thistle_crypto::Hash;
 use thistle_money::{OneTimeKey, TxId};
 use thistle_protocol::Time;
 
-use super::{Context, Result};
+use super::{Bar, Context, Result};
 
 /// What a copy learns while it looks for a moment.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +53,10 @@ pub(crate) enum Notice {
 pub(crate) trait Above {
     fn hear(&self, event: Event) -> Result<()>;
     fn notice(&self, notice: Notice);
+    /// Those of this copy's order with the id, but for its life.
+    fn conditions_of(&self, id: &str) -> Result<Conditions>;
+    /// How a payment in the log bars the order, if one does.
+    fn rival_of(&self, order: &Order, conditions: &Conditions) -> Result<Option<Bar>>;
     /// One attempt at the import, which must come before any record.
     fn import_old(&self) -> LocalBoxFuture<'_, Result<()>>;
     /// Whether a search has found all that there was.

@@ -15,6 +15,9 @@ impl Context {
     pub async fn lead(&self) -> Result<()> {
         self.await_import().await?;
         self.log.lead().await?;
+        if self.client().has_missed_news() {
+            self.persist(async |_| Ok(self.log.confirm().await?)).await?;
+        }
         self.notice(Notice::CaughtUp);
         Ok(())
     }
@@ -36,6 +39,10 @@ impl Context {
     /// Queues a record behind the chores, which may bring the coins that it names. Only for a caller
     /// that has [awaited the import](Self::await_import).
     pub fn append(&self, record: &Record) -> Result<Appending> {
+        self.append_any(record)
+    }
+
+    pub(super) fn append_any(&self, record: &Record) -> Result<Appending> {
         self.send_chores()?;
         // A reader that finds an intent open goes by its spends.
         let is_intent = matches!(record, Record::Intent(_));

@@ -6,6 +6,7 @@ mod clock;
 mod fence;
 mod finality;
 mod flushing;
+mod gate;
 mod ids;
 mod inboxes;
 mod log;
@@ -33,6 +34,7 @@ pub(crate) use above::{Above, News, Notice};
 pub use clock::Clock;
 pub(crate) use finality::has_moved_on;
 pub use finality::{Finality, finality};
+pub(crate) use gate::{Bar, Draft, Proviso, Spending};
 pub(crate) use part::{Base, part};
 pub(crate) use reading::Interest;
 pub(crate) use settles::{Outcome, Unsettled};
@@ -40,6 +42,7 @@ pub(crate) use stalls::unless;
 
 use chores::Chores;
 use flushing::Flushes;
+use gate::Gate;
 use inboxes::{Clearing, InboxKeys, SpareNotes};
 use presence::Presence;
 use settles::Certificates;
@@ -78,6 +81,7 @@ pub(crate) struct Context {
     presence: Presence,
     stage: Cell<Stage>,
     chores: Chores,
+    gate: Gate,
     flushes: Flushes,
     certificates: Certificates,
     inbox_keys: InboxKeys,
@@ -110,6 +114,7 @@ impl Context {
             presence: Presence::default(),
             stage: Cell::new(stage),
             chores: Chores::default(),
+            gate: Gate::default(),
             flushes: Flushes::new(client.now()),
             client: RefCell::new(client),
             certificates: Certificates::default(),

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
-use thistle_books::log::{Intent, Record, Sum};
+use thistle_books::log::{Intent, Sum};
 use thistle_books::{Built, Life, Order, Plan, missing};
 use thistle_crypto::Hash;
 use thistle_log::Appending;
@@ -12,7 +12,7 @@ use thistle_money::{Amount, OneTimeKey, Steering, TxId};
 use super::Dispatcher;
 use super::choose::Candidate;
 use super::pool::Proposal;
-use crate::context::Result;
+use crate::context::{Draft, Result, Spending};
 use crate::transfers::Waiting;
 
 /// What [`Wallet::conduct`](Dispatcher::conduct) needs.
@@ -49,7 +49,9 @@ impl Dispatcher {
             self.read(|books| built.plan.ids().map(|id| books.remark(id)).collect())?;
         let intent = Intent::new(&built, lives.clone()).with_remarks(&remarks);
         let intent = intent.with_sum(self.untold.take());
-        let appending = self.append(&Record::Intent(intent))?;
+        let transactions = vec![(Rc::clone(&built), lives.clone())];
+        let appending =
+            self.pass_gate(Draft::Intent(intent, Spending { transactions, conditions: None }))?;
         let proposed = Proposed(Rc::clone(&built), appending.clone());
         let _single = self.transfers.announce(&built);
         self.pool.borrow_mut().propose(Proposal { built, lives, appending, _single });
@@ -74,16 +76,14 @@ impl Dispatcher {
         Ok(counts.then_some(built))
     }
 
-    /// Does what this copy can to keep an intent with the id out of the log, and has its order look again.
+    /// Does what this copy can to keep a payment with the id out of the log, and has its order look again.
     pub fn take_back(&self, id: &str) {
         self.take_back_all(|it| it == id);
     }
 
     pub fn take_back_all(&self, is_meant: impl Fn(&str) -> bool) {
         self.unqueue(|order| order.id.as_deref().is_some_and(&is_meant));
-        let pool = self.pool.borrow();
-        let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(&is_meant));
-        proposals.for_each(|proposal| proposal.appending.withdraw());
+        self.withdraw_payments(is_meant);
     }
 
     /// Frees the coins of intents that the log has overtaken.

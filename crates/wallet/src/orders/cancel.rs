@@ -113,13 +113,13 @@ impl Orders {
         Ok(stop)
     }
 
-    /// Has this copy's order of the id refused, unless an intent of it is decided first.
+    /// Has this copy's order or plan of the id refused, unless an intent of it is decided first.
     fn halt_order(&self, id: &str) {
         if let Some(handle) = self.find(id) {
             handle.withdraw();
-            self.dispatcher.take_back(id);
             self.signal.notify_all();
         }
+        self.dispatcher.take_back(id);
     }
 
     /// Decides the id's stored cancel, and says whether it had paid. An earlier cancel of the id may end

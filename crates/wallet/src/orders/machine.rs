@@ -265,9 +265,10 @@ impl Machine {
                 return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
             }
         }
-        // Nothing is awaited from here to the queue, where a twin that is decided later finds the order.
-        if let Some(refusal) = orders.logged_twins(id, order)? {
-            self.handle.doom(refusal);
+        if let Some(seen) = orders.conditions_of(id)?.unless_twin
+            && let twins @ [_, ..] = &orders.logged_twins(id, order, &seen)?[..]
+        {
+            self.handle.doom(Refusal::Twins(twins.to_vec()));
         }
         Ok(self.handle.refusal.borrow().clone().map_or(Stage::Paying, Stage::Refusing))
     }

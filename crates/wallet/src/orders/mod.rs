@@ -3,6 +3,7 @@
 //! ```text
 //! mod        what callers can ask, and how a repeat joins the order that is under way
 //! machine    the stages of one order
+//! admission  what the gate asks about an order
 //! cancel     ending an id unpaid, at a caller's word
 //! again      asking for a refused id again
 //! requests   paying a request once, whichever id has paid it
@@ -13,6 +14,7 @@
 //! state      what callers are told about an order
 //! ```
 
+mod admission;
 mod again;
 mod cancel;
 mod funds;

@@ -57,18 +57,4 @@ impl Orders {
             Ok(false)
         })
     }
-
-    /// Has this copy's orders for requests look again, if these `orders` of another copy pay those.
-    pub fn give_way_to(&self, orders: &[Order]) -> Result<()> {
-        let ids = self.by_id.borrow();
-        for id in ids.keys().filter(|id| names_its_request(Some(id))) {
-            if let Some(placed) = self.read(|books| books.placed(id))?
-                && let Some(request) = Request::of(&placed.order, self.keys.network)
-                && orders.iter().any(|order| request.is_also_in(order))
-            {
-                self.dispatcher.take_back(id);
-            }
-        }
-        Ok(())
-    }
 }

@@ -12,6 +12,8 @@ pub struct Asking {
     pub refusal: Option<String>,
     /// Its payment request's time is over. An order that was placed in time stands.
     pub has_expired: bool,
+    /// When that time is over, in seconds since 1970. Only a plan needs it, since no order is placed for one.
+    pub expires: Option<u64>,
     /// Its caller follows whatever its copy has heard of. If that is [outdated](SendError::Outdated), the id
     /// is not refused once more, which would outdate every other copy in turn.
     pub is_command: bool,

@@ -1,13 +1,12 @@
 //! Twins: payments with one payee, amount and memo. Either may be the other, entered again under a new id.
 //!
 //! An order that waits is in no log, so its condition is judged twice: against this copy's orders and history as it
-//! is taken, and against the log before each proposal. A copy folds all earlier entries before the log takes its own,
-//! and a twin among those takes the proposal back.
+//! is taken, and against the log by the gate.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use thistle_books::{Direction, Entry, Kind, Order, Recipient, Refusal, Seen, SendError};
+use thistle_books::{Direction, Entry, Kind, Order, Recipient, Seen, SendError};
 use thistle_money::OneTimeKey;
 
 use super::Orders;
@@ -107,9 +106,8 @@ impl Orders {
         Ok(())
     }
 
-    /// The refusal of an order whose condition the log no longer meets.
-    pub(super) fn logged_twins(&self, id: &str, order: &Order) -> Result<Option<Refusal>> {
-        let Some(seen) = self.conditions.borrow().get(id).cloned() else { return Ok(None) };
+    /// The twins that the log has, and that the order's author had not seen.
+    pub(super) fn logged_twins(&self, id: &str, order: &Order, seen: &Seen) -> Result<Vec<String>> {
         let mut ids = Vec::new();
         for line in &order.lines {
             ids.extend(self.sent_twins(&line.recipient(self.keys.network), seen.since)?);
@@ -123,20 +121,8 @@ impl Orders {
             }
         }
         ids.retain(|it| it != id);
-        let mut ids = unseen(ids, &seen);
+        let mut ids = unseen(ids, seen);
         ids.truncate(MAX_NAMED);
-        Ok((!ids.is_empty()).then_some(Refusal::Twins(ids)))
-    }
-
-    /// Has this copy's orders with a condition look again, if these decided `orders` are their twins.
-    pub fn give_way_to_twins(&self, orders: &[Order]) -> Result<()> {
-        for id in self.conditions.borrow().keys() {
-            if let Some(placed) = self.read(|books| books.placed(id))?
-                && orders.iter().flat_map(|it| &it.lines).any(|it| placed.order.lines.contains(it))
-            {
-                self.dispatcher.take_back(id);
-            }
-        }
-        Ok(())
+        Ok(ids)
     }
 }

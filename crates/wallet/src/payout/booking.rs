@@ -1,18 +1,18 @@
 //! All that comes before a run's first payment.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_books::payout::{Batch, Change, Part, Record, Standing, State, Terms, key_of};
-use thistle_books::{InvalidPayment, Payee, Recipient, StopsHeard, WalletError, log};
+use thistle_books::payout::{Batch, Change, Part, Standing, State, Terms, key_of};
+use thistle_books::{InvalidPayment, Payee, Recipient, StopsHeard, WalletError};
 use thistle_money::Amount;
 use thistle_payout_rules::{self as rules, Ask, File, Name, Objection, Plan, Refusal, Row};
 
 use super::Payouts;
 use super::old::Looks;
 use super::past::Known;
-use crate::context::{Interest, Result};
+use crate::context::{Draft, Interest, Proviso, Result};
 
 const REFUSAL_BYTES: usize = 6;
 
@@ -22,6 +22,9 @@ pub enum PayoutError {
     /// The rules refuse it.
     #[error(transparent)]
     Refused(#[from] Objection),
+    /// The run may [only propose](Payout::unless_opened) rows.
+    #[error("the payout has been opened, so a mere proposal cannot change it")]
+    Opened,
     /// It could not be checked or booked.
     #[error(transparent)]
     Wallet(#[from] WalletError),
@@ -54,6 +57,7 @@ pub struct Payout<'a> {
     pub(super) file: Option<File<'a>>,
     pub(super) old: Looks,
     again: bool,
+    is_proposal: bool,
     began: StopsHeard,
     followed: Option<String>,
 }
@@ -111,7 +115,16 @@ impl<'a> Payout<'a> {
             None => Name::new(id.unwrap_or_default())?,
         };
         let (payouts, old) = (Rc::clone(payouts), Looks::new(id));
-        let mut payout = Payout { payouts, name, file, old, again: false, began, followed: None };
+        let mut payout = Payout {
+            payouts,
+            name,
+            file,
+            old,
+            again: false,
+            is_proposal: false,
+            began,
+            followed: None,
+        };
         Ok(payout.find_old_name().map(|()| payout)?)
     }
 
@@ -119,6 +132,12 @@ impl<'a> Payout<'a> {
     #[must_use]
     pub fn again(self, again: bool) -> Self {
         Self { again, ..self }
+    }
+
+    /// Has the run refuse a payout that has ever been open, even if it is held now.
+    #[must_use]
+    pub fn unless_opened(self, is_proposal: bool) -> Self {
+        Self { is_proposal, ..self }
     }
 
     /// Has the run open the version that [this name](Payout::last_refusal) stands for. Nothing shows when a
@@ -182,6 +201,7 @@ impl<'a> Payout<'a> {
             }
             let (payout, plan) = (payouts.standing(&self.name)?, self.check(aim)?);
             let change = self.change_for(aim, &payout, &plan)?;
+            let proviso = change.as_ref().map(|(it, _)| self.proviso_for(it, &payout, &plan));
             let planned = self.edits(&payout, &plan)?;
             if aim == Aim::Pay {
                 dues = payouts.dues.add(self.dues(&payout, &plan)?);
@@ -199,7 +219,7 @@ impl<'a> Payout<'a> {
                 }
                 admit(dues.to_vec()).await?;
             }
-            let Some((change, parts)) = change else {
+            let Some(((change, parts), proviso)) = change.zip(proviso.transpose()?) else {
                 let (lines, unpaid) = (self.lines(&payout, &plan)?, payout.unpaid as usize);
                 let (is_held, version) = (payout.held_since.is_some(), payout.version);
                 return Ok(Booked { edits, is_held, version, lines, unpaid, _dues: dues });
@@ -211,8 +231,8 @@ impl<'a> Payout<'a> {
                 let is_moot = || Ok(payouts.standing(&self.name)?.version != payout.version);
                 payouts.log_rows(&lacking, &patience, is_moot).await?;
             } else {
-                let change = log::Record::Payout(Record::Change(change));
-                payouts.in_time(patience(), payouts.record(&change)).await??;
+                let recording = payouts.record_by_gate(Draft::Change(change, proviso));
+                payouts.in_time(patience(), recording).await??;
                 edits = Some(planned).filter(|it| *it != Edits::default()).unwrap_or(edits);
             }
         }
@@ -220,6 +240,10 @@ impl<'a> Payout<'a> {
 
     /// What the file means for the payout as it stands now.
     pub(super) fn check(&self, aim: Aim) -> Result<Plan<'a>, PayoutError> {
+        let payout = self.payouts.standing(&self.name)?;
+        if self.is_proposal && !self.payouts.read(|books| books.is_unopened(&payout))? {
+            return Err(PayoutError::Opened);
+        }
         let (past, now) =
             (Known::new(&self.payouts, &self.name, aim)?, self.payouts.unix_ms() / 1000);
         let ask = Ask { name: &self.name, again: self.again, now };
@@ -282,6 +306,30 @@ impl<'a> Payout<'a> {
             opens,
         };
         Ok(Some((change, parts)))
+    }
+
+    /// What would have the plan's check made anew. It belongs in the same turn as that.
+    fn proviso_for(&self, change: &Change, payout: &Standing, plan: &Plan) -> Result<Proviso> {
+        let is_held = payout.held_since.is_some();
+        let mut due = Vec::from_iter(plan.adds.iter().map(|row| (row.mark(), row.request)));
+        due.extend(plan.supplies.iter().map(|(_, row)| (row.mark(), None)));
+        if change.opens && is_held {
+            let unpaid = self.items()?.into_iter().filter(|item| item.state == State::Unpaid);
+            due.extend(unpaid.map(|item| (item.mark, item.terms.and_then(|it| it.request))));
+        }
+        let expires = due.iter().filter_map(|(_, request)| request.as_ref()?.expires).min();
+        let marks = HashSet::<_>::from_iter(due.into_iter().map(|(mark, _)| mark));
+        let payees = HashSet::<_>::from_iter(marks.iter().map(|it| it.payee).filter(|_| is_held));
+        let bare = marks.iter().filter(|it| !it.has_memo());
+        let bare = HashSet::<_>::from_iter(bare.map(|it| (it.payee, it.units)));
+        // The guard minds any payment to an address of a held payout. Of an open one, a row may be a request.
+        let is_meant = move |it: rules::Mark| {
+            payees.contains(&it.payee)
+                || marks.contains(&it)
+                || bare.contains(&(it.payee, it.units))
+        };
+        let lookout = (!self.again).then(|| self.payouts.look_out_for(is_meant));
+        Ok(Proviso { is_proposal: self.is_proposal, expires, lookout })
     }
 
     /// An item never changes, so one that cannot be paid must not be made.

@@ -7,14 +7,14 @@
 use std::cell::RefCell;
 
 use futures_util::future::try_join_all;
-use thistle_books::payout::{Cancel, Change, Item, ROWS_PER_BATCH, Record, State, key_of};
+use thistle_books::payout::{Batch, Cancel, Change, Item, ROWS_PER_BATCH, Record, State, key_of};
 use thistle_books::{Books, NameCancel, Stop, WalletError, cancel_of, log};
 use thistle_payout_rules::{MAX_NAME_BYTES, Name, Objection};
 use thistle_store::short::List;
 
 use super::Payouts;
 use super::booking::PayoutError;
-use crate::context::{Interest, Result};
+use crate::context::{Draft, Interest, Proviso, Result};
 use crate::orders::{OpenOrder, OrderState};
 
 /// What [`Wallet::cancel_by_name`](crate::Wallet::cancel_by_name) found. All that it found unpaid is stopped.
@@ -120,6 +120,20 @@ impl Payouts {
             Some(cancel) if !self.is_watch_only() => self.log_name_cancel(&cancel).await,
             _ => Ok(()),
         }
+    }
+
+    /// Has the log take the stored cancels that hold up this id, which may be a batch's. It wakes no order.
+    pub async fn log_cancels_for(&self, id: &str) -> Result<()> {
+        let payout = Batch::of(id).map(|batch| batch.payout);
+        for name in self.read(Books::names_being_cancelled)? {
+            if payout.is_none_or(|key| Name::new(&name).is_ok_and(|it| key_of(&it) == key)) {
+                self.log_cancel_of(&name).await?;
+            }
+        }
+        if self.read(|books| books.cancel(id))?.is_some() {
+            self.orders.is_paid(id.to_owned()).await?;
+        }
+        self.durable().await
     }
 
     fn resume_name_cancel(&self, cancel: NameCancel) {
@@ -253,7 +267,7 @@ impl Payouts {
                 rows: List(Vec::new()),
                 opens: false,
             };
-            self.record(&log::Record::Payout(Record::Change(change))).await?;
+            self.record_by_gate(Draft::Change(change, Proviso::default())).await?;
             let count =
                 |items: &[Item]| items.iter().filter(|it| it.state == State::Dropped).count();
             dropped +=

@@ -2,8 +2,8 @@
 
 use thistle_books::payout::{Batch, State, Terms, is_batch, key_of};
 use thistle_books::{
-    Destination, End, Errands, IdState, InvalidPayment, Line, Order, Payment, Request, SendError,
-    WalletError, missing,
+    Conditions, Destination, End, Errands, IdState, InvalidPayment, Line, Order, Payment, Refusal,
+    SendError, WalletError, missing,
 };
 use thistle_client::Stalls;
 use thistle_money::{Amount, Coin};
@@ -11,6 +11,7 @@ use thistle_signing::{MAX_BATCHES, MAX_COINS, MAX_ROWS, PlanError, Purpose, Row,
 
 use super::Payouts;
 use super::booking::{Booked, Payout};
+use crate::context::Bar;
 use crate::dispatcher::covering;
 use crate::orders::Asking;
 
@@ -56,23 +57,28 @@ impl Payouts {
         let [Line { to: Destination::Wallet(to), amount, memo }] = &order.lines[..] else {
             return Err(PlanningError::Recipients);
         };
-        let request = Request::of(&order, self.keys.network);
-        let is_paid = |it| self.write(|books| books.has_paid_but_for(&it, &asking.counted));
-        let refusal = match self.read(|books| books.id_state(&id))? {
-            _ if is_batch(&id) => SendError::Invalid(InvalidPayment::BatchId),
-            IdState::Taken { order: paid, .. } if paid == order.digest() => {
-                return Err(PlanningError::Paid);
-            }
-            IdState::Taken { .. } => SendError::IdReused,
-            IdState::Open(life) if life.is_closed() => SendError::IdClosed,
-            _ if request.map_or(Ok(false), is_paid)? => SendError::RequestPaid,
-            _ if asking.has_expired => SendError::Expired,
-            _ if self.read(|books| books.pays_reserved(&order))? => SendError::Reserved,
-            _ if !self.can_reach_recipients(&order) => SendError::Stalled,
-            _ => {
+        if is_batch(&id) {
+            return Err(SendError::Invalid(InvalidPayment::BatchId).into());
+        }
+        let conditions = self.orders.conditions_for(&id, asking)?;
+        let refusal = match self.bar_to(&order, &conditions)? {
+            None => {
                 let row = Row { to: *to, amount: *amount, memo: memo.clone() };
-                return self.plan(Purpose::Payment { id, row });
+                return Ok(Unsigned { conditions, ..self.plan(Purpose::Payment { id, row })? });
             }
+            Some(Bar::Ended) => match self.read(|books| books.id_state(&id))? {
+                IdState::Taken { order: paid, .. } if paid == order.digest() => {
+                    return Err(PlanningError::Paid);
+                }
+                IdState::Taken { .. } => SendError::IdReused,
+                IdState::Open(life) => life.explain(Refusal::Withdrawn).into(),
+            },
+            Some(Bar::Cancelling | Bar::Contested) => return Err(WalletError::Unavailable.into()),
+            Some(Bar::RequestPaid) => SendError::RequestPaid,
+            Some(Bar::Twins(ids)) => SendError::Twins(ids),
+            Some(Bar::Expired) => SendError::Expired,
+            Some(Bar::Reserved) => SendError::Reserved,
+            Some(Bar::Stalled | Bar::Frozen) => SendError::Stalled,
         };
         Err(refusal.into())
     }
@@ -86,6 +92,7 @@ impl Payouts {
             stalls: Stalls::clone(&self.client().stalls()),
             purpose: Purpose::Upkeep,
             errands: Errands::default(),
+            conditions: Conditions::default(),
         }
     }
 

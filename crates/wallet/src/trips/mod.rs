@@ -2,20 +2,25 @@
 //!
 //! Nothing of it is sent before the log has it, so it is one more intent, and any desk can finish it.
 
+mod admission;
 mod errands;
 
 use std::rc::Rc;
 
-use thistle_books::log::{Intent, Record, Signatures, Signed};
-use thistle_books::payout::Batch;
-use thistle_books::{Built, Fate, IdState, Life, Order, Plan, SubmitError, Tree, WalletError};
+use thistle_books::log::{Intent, Signatures, Signed};
+use thistle_books::payout::is_batch;
+use thistle_books::{
+    Built, Conditions, Fate, IdState, Life, Plan, Remark, SubmitError, Tree, WalletError,
+};
 use thistle_client::yield_now;
 use thistle_crypto::Signature;
+use thistle_log::Outcome;
 use thistle_money::{self as money, Coin, Input, TxId};
 
-use crate::context::{Interest, Result, part};
+use crate::context::{Draft, Interest, Result, part};
 use crate::dispatcher::Dispatcher;
-use crate::old::Old;
+use crate::orders::Orders;
+use crate::payout::Payouts;
 use crate::receiving::Receiving;
 use crate::transfers::Transfers;
 use crate::watching::Watching;
@@ -25,22 +30,25 @@ use crate::watching::Watching;
 pub struct Submitted {
     /// In the order of their plans.
     pub transactions: Vec<TxId>,
-    /// The log had them before this call.
+    /// Some other call has logged them.
     pub is_repeat: bool,
 }
 
 part! {
     pub(crate) struct Trips(
-        context, transfers: Transfers, old: Old, receiving: Receiving, dispatcher: Dispatcher, watching: Watching
+        context, transfers: Transfers, receiving: Receiving, dispatcher: Dispatcher, orders: Orders,
+        watching: Watching, payouts: Payouts
     ) {}
 }
 
 /// Signed transactions that fit together.
+#[derive(Default)]
 struct Trip {
     built: Vec<Rc<Built>>,
     signatures: Vec<Signatures>,
     /// The inputs that are not change of its own.
     roots: Vec<Input>,
+    conditions: Conditions,
 }
 
 impl Trip {
@@ -61,6 +69,7 @@ impl Trips {
     pub async fn submit(
         &self,
         signed: Vec<(Plan, Vec<Signature>)>,
+        conditions: &Conditions,
     ) -> Result<Submitted, SubmitError> {
         self.keys.logging()?;
         self.check_unrescued()?;
@@ -68,16 +77,16 @@ impl Trips {
         if !self.takes_desks()? {
             return Err(WalletError::Unmoved.into());
         }
-        let mut trip = self.check_trip(signed).await?;
+        let mut trip = Trip { conditions: conditions.clone(), ..self.check_trip(signed).await? };
         let transactions = Vec::from_iter(trip.built.iter().map(|it| it.id()));
         let mut is_repeat = true;
-        // A record that does not count was overtaken, and the next round finds by what.
+        // If a record is withdrawn or does not count, the next round finds out why.
         while !self.is_logged(&trip)? {
             let drafted = self.draft(&mut trip).await;
             if !self.is_logged(&trip)? {
                 self.books.borrow_mut().expect_signed(&trip.built);
-                self.record(&drafted?).await?;
-                is_repeat = false;
+                let outcome = self.record_by_gate(drafted?).await?;
+                is_repeat = outcome == Outcome::Withdrawn || !self.is_logged(&trip)?;
             }
         }
         self.durable().await?;
@@ -114,8 +123,7 @@ impl Trips {
     /// All that can be said of the file by itself.
     async fn check_trip(&self, signed: Vec<(Plan, Vec<Signature>)>) -> Result<Trip, SubmitError> {
         let (network, secret) = (self.keys.network, self.keys.logging()?);
-        let mut trip = Trip { built: Vec::new(), signatures: Vec::new(), roots: Vec::new() };
-        let mut tree = Tree::default();
+        let (mut trip, mut tree) = (Trip::default(), Tree::default());
         for (plan, signatures) in signed {
             let built = match self.consult(|books| tree.build(books, plan)) {
                 Ok(built) if Intent::can_hold(&built.plan) => built,
@@ -144,23 +152,29 @@ impl Trips {
     }
 
     /// The record of a trip that would count now. It has the present date, since the plan's month may be closed.
-    async fn draft(&self, trip: &mut Trip) -> Result<Record, SubmitError> {
+    async fn draft(&self, trip: &mut Trip) -> Result<Draft, SubmitError> {
         let knows = |it: &Input| self.read(|books| books.knows_coin(&it.key)) == Ok(true);
         if !trip.roots.iter().all(knows) || self.read(|books| Ok(books.doubted_coins > 0))? {
             self.persist(async |_| self.watching.refresh().await).await?;
         }
         for id in trip.built.iter().flat_map(|it| it.plan.ids()) {
-            self.persist(async |_| self.old.consult_old_id(id).await).await?;
+            self.orders.ask_earlier_releases(id).await?;
         }
-        self.heed_stalls()?;
         // Once it is logged, one coin that cannot be spent would tie up all the others.
-        self.lives_of(trip)?;
+        self.admit(trip).await?;
         self.dispatcher.ask_after_all(&self.roots_of(trip)?).await?;
         self.lead().await?;
-        let lives = self.lives_of(trip)?;
+        self.admit(trip).await?;
         trip.date(self.unix_ms());
-        let intents = trip.built.iter().zip(lives).map(|(built, lives)| Intent::new(built, lives));
-        Ok(Record::Signed(Signed(intents.zip(trip.signatures.iter().cloned()).collect())))
+        let (spending, is_all) = (self.spending_of(trip)?, trip.conditions.is_all);
+        let intent = |(built, lives): &(Rc<Built>, Vec<Life>)| {
+            let remark = |id| (!is_batch(id)).then_some(Remark { is_all });
+            let remarks = Vec::from_iter(built.plan.ids().map(remark));
+            Intent::new(built, lives.clone()).with_remarks(&remarks)
+        };
+        let intents = spending.transactions.iter().map(intent);
+        let record = Signed(intents.zip(trip.signatures.iter().cloned()).collect());
+        Ok(Draft::Signed(record, spending))
     }
 
     fn roots_of(&self, trip: &Trip) -> Result<Vec<Coin>, SubmitError> {
@@ -176,42 +190,5 @@ impl Trips {
             }
         };
         trip.roots.iter().map(root).collect()
-    }
-
-    /// For each transaction, the present lives of its ids. A submission is its user's word to pay now, like a `send`.
-    fn lives_of(&self, trip: &Trip) -> Result<Vec<Vec<Life>>, SubmitError> {
-        let mut plans = Vec::new();
-        for plan in trip.built.iter().map(|it| &it.plan) {
-            let lives = plan.orders.iter().filter_map(|it| self.life_of(it).transpose());
-            plans.push((plan.clone(), lives.collect::<Result<Vec<_>, _>>()?));
-        }
-        self.roots_of(trip)?;
-        if !self.read(|books| books.admits_all(&plans))? {
-            return Err(SubmitError::Invalid("it uses a coin, an id or a row twice"));
-        }
-        Ok(plans.into_iter().map(|(_, lives)| lives).collect())
-    }
-
-    /// `None` if the order has no id.
-    fn life_of(&self, order: &Order) -> Result<Option<Life>, SubmitError> {
-        let void = || SubmitError::Void(order.id.clone().unwrap_or_default());
-        if self.read(|books| books.pays_reserved(order))? {
-            return Err(void());
-        }
-        let Some(id) = &order.id else { return Ok(None) };
-        let IdState::Open(life) = self.read(|books| books.id_state(id))? else {
-            return Err(void());
-        };
-        if !self.read(|books| books.admits_order(id, life))? || self.is_being_cancelled(id)? {
-            return Err(void());
-        }
-        // The record names a batch's rows, and every copy builds the transaction from those.
-        if let Some(batch) = Batch::of(id) {
-            let lines = self.read(|books| books.lines_of(&batch))?;
-            if (Order { id: None, lines }).digest() != order.digest() {
-                return Err(SubmitError::Invalid("its rows are not those of the payout"));
-            }
-        }
-        Ok(Some(life))
     }
 }

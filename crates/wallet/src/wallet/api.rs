@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use thistle_books::old::OldLine;
 use thistle_books::{
-    Entry, Errands, Payment, Plan, Receipt, Recipient, SendError, SignedErrands, StopsHeard,
-    SubmitError, WalletError,
+    Conditions, Entry, Errands, Payment, Plan, Receipt, Recipient, SendError, SignedErrands,
+    StopsHeard, SubmitError, WalletError,
 };
 use thistle_client::Client;
 use thistle_crypto::Signature;
@@ -564,11 +564,11 @@ forward! {
     trips:
 
     /// Logs transactions that were signed elsewhere, all or none, and begins to send them. Each plan comes with the
-    /// signatures of its inputs, and after the plans whose change it spends.
+    /// signatures of its inputs, and after the plans whose change it spends. A single payment must meet the `conditions`.
     ///
     /// It may be repeated at any copy, and waits for as long as the network is unavailable. Dropping the future may
     /// leave them logged.
-    pub async fn submit(&self, signed: Vec<(Plan, Vec<Signature>)>) -> Result<Submitted, SubmitError>;
+    pub async fn submit(&self, signed: Vec<(Plan, Vec<Signature>)>, conditions: &Conditions) -> Result<Submitted, SubmitError>;
 
     /// Finishes these transactions of the log, and returns once all have ended. False if any is burnt.
     pub async fn await_transactions(&self, transactions: &[TxId]) -> Result<bool, WalletError>;

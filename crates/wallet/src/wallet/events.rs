@@ -4,15 +4,14 @@ use std::rc::Rc;
 
 use futures_util::future::LocalBoxFuture;
 use thistle_books::log::Record;
-use thistle_books::payout::is_batch;
-use thistle_books::{Event, WalletError};
+use thistle_books::{Conditions, Event, Order, WalletError};
 use thistle_client::Client;
 use thistle_client::sync::Notify;
 use thistle_crypto::PublicKey;
 use thistle_log::{Cursor, Halted};
 
 use super::Parts;
-use crate::context::{Above, News, Notice, Result};
+use crate::context::{Above, Bar, News, Notice, Result};
 
 /// A restore derives the keys of up to so many entries while it folds those before.
 const MAX_FORESEEN: usize = 8;
@@ -96,10 +95,7 @@ impl Above for Parts {
                     let own = open.is_of_this_run().then(|| News::Decided(open.built.id()));
                     self.watching.moments().hear(own.unwrap_or(News::Spent));
                 }
-                if !open.is_of_this_run() || open.built.plan.ids().any(is_batch) {
-                    self.orders.give_way_to(&open.built.plan.orders)?;
-                    self.orders.give_way_to_twins(&open.built.plan.orders)?;
-                }
+                self.show_to_lookouts(&open.built.plan);
                 self.transfers.on_decided(open);
             }
             Event::Saved(id) => {
@@ -128,6 +124,14 @@ impl Above for Parts {
             Notice::Proposed => self.watching.count_turn(),
             Notice::Heard(news) => self.watching.moments().hear(news),
         }
+    }
+
+    fn conditions_of(&self, id: &str) -> Result<Conditions> {
+        self.orders.conditions_of(id)
+    }
+
+    fn rival_of(&self, order: &Order, conditions: &Conditions) -> Result<Option<Bar>> {
+        self.orders.rival_of(order, conditions)
     }
 
     fn import_old(&self) -> LocalBoxFuture<'_, Result<(), WalletError>> {

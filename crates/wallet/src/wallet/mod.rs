@@ -74,7 +74,8 @@ impl Parts {
         let watching = Watching::new(&context, &transfers, &old, &receiving, &dispatcher, &orders);
         let payouts = Payouts::new(&context, &transfers, &old, &dispatcher, &orders, &watching);
         let sweeps = Sweeps::new(&context, &dispatcher, &orders, &payouts);
-        let trips = Trips::new(&context, &transfers, &old, &receiving, &dispatcher, &watching);
+        let trips =
+            Trips::new(&context, &transfers, &receiving, &dispatcher, &orders, &watching, &payouts);
         let rescue = Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching);
         let (observer, stop_observer, awaited_names) = Default::default();
         Self {

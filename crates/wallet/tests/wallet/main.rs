@@ -19,6 +19,7 @@ mod finality;
 mod floods;
 mod freshness;
 mod full_batches;
+mod gate;
 mod handovers;
 mod head_starts;
 mod hints;

@@ -17,10 +17,10 @@ use thistle_payout_rules::{Mark, Name, Place, Request};
 use thistle_store::{StoreError, StoreExt};
 
 use super::batch::Batch;
-use super::items::{Standing, State, Terms};
+use super::items::{Standing, State, Terms, key_of};
 use super::record::{Cancel, Change, Record};
 use crate::books::{Books, missing, requests_for, requests_met};
-use crate::fold::tables::{CANCELS_DONE, HEAD, REQUESTS_SENT, SINGLES};
+use crate::fold::tables::{CANCELS_DONE, HEAD, REQUESTS_SENT, SINGLES, UNOPENED};
 use crate::order::{Life, Stop};
 use crate::payment::{Destination, Line, Order};
 
@@ -148,9 +148,20 @@ impl Books {
     }
 
     pub(super) fn hold(&mut self, payout: &mut Standing, now: Place) -> Result<(), StoreError> {
+        if self.is_unopened(payout)? {
+            self.store.save(UNOPENED, &key_of(&payout.name), &(payout.version + 1));
+        }
         payout.version += 1;
         (payout.held_since, payout.heard) = (payout.held_since.or(Some(now)), self.hear_stop()?);
         Ok(())
+    }
+
+    /// Whether it is certain that the payout has never been open. Release 0.7.0 made no note of that, so of those
+    /// that it has folded, only one that has not changed since it was created is known.
+    pub fn is_unopened(&self, payout: &Standing) -> Result<bool, StoreError> {
+        let Some(born) = payout.born else { return Ok(true) };
+        let noted = self.store.load(UNOPENED, &key_of(&payout.name))?.unwrap_or(1);
+        Ok(born >= AFTER_FENCE && payout.held_since.is_some() && payout.version == noted)
     }
 
     /// Whether an intent could take the batch's items now.

@@ -98,7 +98,7 @@ fn submit_but_for_one(town: &mut Town, desk: &Holder, file: &File, coin: &Coin) 
         _ => Verdict::Pass,
     });
     let file = file.clone();
-    town.ask(desk, async move |wallet| wallet.submit(file).await).unwrap();
+    town.ask(desk, async move |wallet| wallet.submit(file, &Default::default()).await).unwrap();
     town.world.run_for(Duration::from_secs(5));
 }
 

@@ -157,7 +157,7 @@ fn start(
 ) -> Task<Result<(Submitted, bool), SubmitError>> {
     let (wallet, file) = (desk.wallet.clone(), file.clone());
     town.world.spawn(desk.id, async move {
-        let submitted = wallet.submit(file).await?;
+        let submitted = wallet.submit(file, &Default::default()).await?;
         let is_paid = wallet.await_transactions(&submitted.transactions).await?;
         wallet.archive().await?;
         Ok((submitted, is_paid))

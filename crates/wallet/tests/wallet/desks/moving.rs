@@ -24,7 +24,8 @@ fn a_used_log_takes_no_desk_until_its_owner_asks_and_then_keeps_its_past() {
         town.send(&hot, named("gas", &shop, 20)).unwrap();
         let (other, watcher) = (town.restore(name), watch_only(&mut town, name));
         assert_eq!(other.wallet.takes_desks(), Ok(false));
-        let refusal = town.ask(&other, async |wallet| wallet.submit(Vec::new()).await);
+        let refusal =
+            town.ask(&other, async |wallet| wallet.submit(Vec::new(), &Default::default()).await);
         assert_eq!(refusal, Err(WalletError::Unmoved.into()));
 
         (0..2).for_each(|_| admit(&mut town, &hot));

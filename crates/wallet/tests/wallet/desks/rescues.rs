@@ -393,7 +393,8 @@ fn the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen()
     let mut scene = Scene::with(true);
     let (desk, file) = (&scene.desk, scene.file.clone());
     let first = silence(&mut scene.town, desk, scene.homes[..1].to_vec());
-    let trip = scene.town.ask(desk, async move |it| it.submit(file).await).unwrap();
+    let trip =
+        scene.town.ask(desk, async move |it| it.submit(file, &Default::default()).await).unwrap();
     scene.town.world.lift(first);
     silence(&mut scene.town, desk, scene.homes[2..].to_vec());
     let paid =

@@ -55,7 +55,7 @@ impl Office {
 
     async fn submit(&self, desk: &Wallet, signed: &Signed) -> Option<()> {
         let file = signed.open(self.genesis.id(), self.keys.view()).unwrap();
-        let submitted = desk.submit(file).await;
+        let submitted = desk.submit(file, &signed.plan().conditions).await;
         assert!(!matches!(submitted, Err(SubmitError::Invalid(_))), "{submitted:?}");
         let submitted = submitted.ok()?;
         assert!(desk.await_transactions(&submitted.transactions).await.ok()?, "it is burnt");

@@ -54,7 +54,7 @@ fn any_desk_lists_and_finishes_a_payout_and_none_pays_its_unsigned_rows() {
     let file = sign_payout(&mut town, &desk, &coins, &rows);
     let second = new_desk(&mut town, COLD);
     assert_eq!(pay(&mut town, &second, &[], MARCH).unwrap().1, Some(Failure::Unsigned));
-    town.ask(&desk, async move |wallet| wallet.submit(file).await).unwrap();
+    town.ask(&desk, async move |wallet| wallet.submit(file, &Default::default()).await).unwrap();
     town.crash(&desk);
     let (results, failure) = pay(&mut town, &second, &[], MARCH).unwrap();
     assert_eq!((statuses(&results), failure), (vec![Status::AlreadyPaid; 1001], None));
