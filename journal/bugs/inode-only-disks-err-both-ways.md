@@ -1,7 +1,5 @@
 # Where files have only an inode, the test for copies errs both ways
 
-**Open.** No new node is made on such a file system, and `status` tells the operator to move.
-
 **Found by** the author of [the test](../old-disks.md#what-names-a-file), and run by an independent tester (a model).
 
 **How it shows.** On mergerfs, bindfs and fuse-overlayfs a new `synced.N` can get the old one's inode. Only its time of change then shows a restore.
@@ -14,7 +12,7 @@
 | `chown` on a stopped node | A false alarm. It sets the same time as a restore, and leaves the same inode and bytes. |
 | Going back to 0.6.0 after a new mount | A false alarm, by [that release's own bug](remount-makes-honest-stores-copies.md). |
 
-**Why no fix.** In the second and fourth cases an honest store and a restored one answer every question alike.
+**Why no test can tell.** In the second and fourth cases an honest store and a restored one answer every question alike.
 
 | Option | Why not |
 |---|---|
@@ -22,5 +20,8 @@
 | Go by the handle | Each mount deals new ones. |
 | Leave the handle out, for 0.6.0's sake | That release would then pass restores that it now notices. |
 
-**Tests.** In `crates/store/src/disk/trace.rs`, `one_that_0_6_0_left_shows_by_the_old_times_of_the_other_files` has the fix.
-`also_if_a_tool_writes_those_with_no_times` and `a_chore_does_not_pass_for_a_restore` are expected to fail. The case of 2 s has no test, as that would depend on the machine's speed.
+**Fix.** A node serves from no such file system, and `node moving` vouches for no store there. That deleted the test by times, with both its errors. Only a devnet, whose money is for play, runs on any.
+
+**Test.** `a_store_on_a_file_system_that_would_hide_a_restore_neither_serves_nor_vouches_for_a_move`, on ramfs. The four unit tests of the deleted mechanism went with it.
+
+**Cost.** A node on such a disk stops at the upgrade. Once it is moved it counts as a copy, and gets its records from its neighbours.

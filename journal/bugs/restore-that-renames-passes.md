@@ -20,3 +20,7 @@ With `rclone`, 7 of 7 real nodes are held back.
 
 **A second way.** An independent tester (a model) added `--track-renames-strategy size`, and 4 of 7 real stores passed, since the file kept its length. Now the length changes, in place of the number.
 `or_by_one_that_tracks_them_by_size_alone` failed before. With that option, one backup in 4,096 still has the live file's length.
+
+**The rest.** The file's bytes and length together give the number of its last sync, whatever it is called. A store that has had fewer syncs than that is a copy.
+`a_trace_that_a_tool_gave_its_old_name_back_shows_whatever_its_length` shows it. It costs one `stat` at the start.
+A tool that first renames the live file, and then writes the backup's bytes over it in place, has made [a snapshot](short-rollback-unseen.md): all that the store can read is as it was, but for a time that `chown` sets too.

@@ -45,7 +45,7 @@ pub enum DaemonError {
     /// On this file system a backup could pass for the store.
     #[error(
         "the file system of {0} is {1}, which cannot tell a file from a later one, so a backup \
-         could pass for a node's store there; choose one such as ext4 or XFS"
+         could pass for a node's store there; put the node on one such as ext4 or XFS"
     )]
     HidesBackups(PathBuf, String),
     /// The directory's node gave up its seat.

@@ -27,9 +27,15 @@ impl NodeDirectory {
         origin::is_marked_by_0_5_0(&path.join(STORE_FOLDER)).unwrap_or(false)
     }
 
+    /// Fails if the store's file system would not show a restored backup.
+    pub fn check_disk(&self) -> Result<(), DaemonError> {
+        check_disk(self.path())
+    }
+
     /// Voids the store, so that a copy that is made afterwards can take over. Returns false if it is itself
     /// a copy whose original may be in use. The node must be stopped.
     pub fn release_store(&self) -> Result<bool, DaemonError> {
+        self.check_disk()?;
         let (store, open) = (self.store_path(), self.lock_store()?);
         if self.is_copy(&open)? {
             return origin::is_released(&store).map_err(DaemonError::file(&store));
@@ -101,6 +107,14 @@ impl NodeDirectory {
         }
         self.open_store()
     }
+}
+
+/// For the node in `directory`, which may have no store yet.
+pub(crate) fn check_disk(directory: &Path) -> Result<(), DaemonError> {
+    let store = directory.join(STORE_FOLDER);
+    let disk = if files::exists(&store)? { &store } else { directory };
+    let unfit = origin::unfit_file_system(disk).map_err(DaemonError::file(disk))?;
+    unfit.map_or(Ok(()), |kind| Err(DaemonError::HidesBackups(disk.into(), kind)))
 }
 
 fn moves(directory: &Path) -> Result<u64, DaemonError> {

@@ -431,3 +431,18 @@ fn or_by_one_that_tracks_them_by_size_alone() {
     site.shell("cp -a backup/. store");
     assert_eq!(site.origin(), Origin::Copy, "it passes");
 }
+
+#[test]
+fn a_trace_that_a_tool_gave_its_old_name_back_shows_whatever_its_length() {
+    // After 4,096 syncs it has the backup's length again.
+    for later_syncs in [1, 4096] {
+        let site = Site(tempfile::tempdir_in("/dev/shm").unwrap());
+        let mut open = site.start();
+        sync(&mut open, 2);
+        site.shell("cp -a store backup");
+        (0..later_syncs).for_each(|_| sync(&mut open, 1));
+        drop(open);
+        site.shell("mv store/synced.* store/synced.2; rm backup/synced.2; cp -a backup/. store");
+        assert_eq!(site.origin(), Origin::Copy, "it passes");
+    }
+}

@@ -14,6 +14,8 @@ use thistle_protocol::GatewayUrl;
 use crate::genesis::{self, Terms};
 use crate::ports::{self, Claim};
 
+/// Set for these nodes, which so run on any file system.
+pub const PLAY_MONEY: &str = "THISTLE_PLAY_MONEY";
 const NODES_FOLDER: &str = "nodes";
 const LOG_FILE: &str = "node.log";
 const POLL: Duration = Duration::from_millis(20);
@@ -170,7 +172,7 @@ fn node_path(folder: &Path, index: usize) -> PathBuf {
 fn spawn(node: &Path) -> Result<Child> {
     let log = File::options().create(true).append(true).open(node.join(LOG_FILE))?;
     let mut command = supervised()?;
-    command.args(["node", "run", "--dir"]).arg(node);
+    command.args(["node", "run", "--dir"]).arg(node).env(PLAY_MONEY, "1");
     Ok(command.stdout(Stdio::null()).stderr(log).spawn()?)
 }
 

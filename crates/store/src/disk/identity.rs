@@ -50,11 +50,6 @@ impl FullIdentity {
             || proof.has_handles() && self.handle.is_some()
     }
 
-    /// Whether it has nothing else that lasts, on the file system of `file`.
-    pub fn is_only_an_inode(&self, file: &File) -> io::Result<bool> {
-        Ok(self.identity.born_ns.is_none() && !self.is_unique(FileSystem::of(file)?.proof()))
-    }
-
     /// Whether `file` is the one that it was taken of.
     pub fn names(&self, file: &File) -> io::Result<bool> {
         Ok(self.is_same_file(&Self::of(file)?, FileSystem::of(file)?.proof()))

@@ -51,12 +51,13 @@ pub fn name_itself(store: &Path, file: &File) -> io::Result<()> {
     Trace::name_itself(store, file, numbers(store)?.into_iter().max().unwrap_or(0))
 }
 
-/// Whether the one with this `number` is the file that the store last wrote. Nothing may be syncing.
-fn is_own(store: &Path, number: u64) -> io::Result<bool> {
+/// Whether the one with this `number` is the file that the store last wrote, and has seen no sync after number
+/// `synced`. Nothing may be syncing.
+fn is_own(store: &Path, number: u64, synced: u64) -> io::Result<bool> {
     let file = File::open(path(store, number))?;
     let Some(trace) = Trace::read(store, &file)? else { return Ok(false) };
     trace.keep_spare(store);
-    Ok(trace.names(&file)? && !trace.has_changed_since(store, &file, number)?)
+    Ok(trace.names(&file)? && trace.number(&file)? <= Some(synced))
 }
 
 /// The only such file of a store in use, and whether it names itself. `None` also if it is just being renamed.
@@ -73,7 +74,7 @@ pub fn inspect(store: &Path) -> io::Result<Option<(File, bool)>> {
 /// Whether `store` has such a file of its own for sync number `synced`, or a later one.
 pub fn has_reached(store: &Path, synced: u64) -> io::Result<bool> {
     let [number] = numbers(store)?[..] else { return Ok(false) };
-    Ok(number >= synced && is_own(store, number)?)
+    Ok(number >= synced && is_own(store, number, u64::MAX)?)
 }
 
 /// Whether such a file shows that no sync after number `synced` has completed.
@@ -84,7 +85,7 @@ pub fn ends_by(store: &Path, synced: u64) -> io::Result<bool> {
 /// Makes good a rename that a failure cut off, which would later look like a sync that was not followed.
 pub fn catch_up(store: &Path, synced: u64) -> io::Result<()> {
     match numbers(store)?[..] {
-        [number] if number < synced && is_own(store, number)? => {
+        [number] if number < synced && is_own(store, number, synced)? => {
             Progress::at(store, Some(number)).advance(synced).make()
         }
         _ => Ok(()),
@@ -133,7 +134,7 @@ impl Progress {
         let numbers = numbers(store)?;
         let is_sound = match numbers[..] {
             [] => !has_had_file,
-            [number] => number <= synced && is_own(store, number)?,
+            [number] => number <= synced && is_own(store, number, synced)?,
             _ => false,
         };
         Ok(is_sound.then(|| Self::at(store, numbers.first().copied())))

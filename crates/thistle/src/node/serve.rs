@@ -9,6 +9,8 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
+use crate::cluster::PLAY_MONEY;
+
 #[derive(clap::Args)]
 pub struct Logs {
     /// The least important events to log: error, warn, info, debug or trace
@@ -45,6 +47,9 @@ pub fn run(directory: &Path, logs: &Logs, format: Format) -> Result<()> {
         Err(left @ DaemonError::Left(_)) => tracing::info!("{left}"),
         node => {
             let node = node?;
+            if std::env::var_os(PLAY_MONEY).is_none() {
+                node.check_disk()?;
+            }
             let tenant = node.clone();
             std::thread::Builder::new().spawn(move || {
                 if let Err(error) = super::seats::report_start(&tenant) {

@@ -1,6 +1,7 @@
 //! Backups that are put back in a node's directory, in ways that leave its mark as it was.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -86,4 +87,29 @@ fn no_payment_is_acknowledged_before_the_stores_name_for_it_is_durable() {
         folder.read("synced").lines().any(|it| it == store.to_string()),
         "a power cut undoes it"
     );
+}
+
+#[test]
+fn a_store_on_a_file_system_that_would_hide_a_restore_neither_serves_nor_vouches_for_a_move() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    start(&folder, "n0").wait_for_line("started");
+    fs::create_dir(folder.path("ram")).unwrap();
+    for action in ["run", "moving"] {
+        // There a file has neither a birth time nor a handle.
+        let script = r#"mount -t ramfs none ram && cp -a n0 ram && exec timeout 60 "$0" node "$1" --dir ram/n0"#;
+        let mut command = Command::new("unshare");
+        command.args([
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            script,
+            env!("CARGO_BIN_EXE_thistle"),
+            action,
+        ]);
+        let output = command.current_dir(folder.path("")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("is ramfs"), "{action}: {said}");
+    }
 }
