@@ -4,7 +4,17 @@
 
 **Test.** `a_correction_of_an_unbooked_payout_keeps_its_id_so_the_old_file_is_refused_and_next_month_paid` and `a_payout_that_is_ended_for_good_matches_no_file_and_blocks_no_month` in `crates/wallet/tests/wallet/amendments.rs`.
 
-**Cost.** If the correction gets a new id all the same, only addresses tie it to the cancelled one. The old file is then refused if it shares one.
+## After 0.7.0
+
+If the correction got a new id all the same, only addresses tied it to the cancelled one. With none in common, the old job's retry paid too.
+
+**Fix.** The log never had the cancelled rows, so anything may have replaced them. Their first booking needs `--again` once a single payment was made since the cancel, or a payout gained rows that is no earlier month.
+
+**Considered.** Closing the id, as a single payment's cancel does, would refuse the plain rerun that the manual promises. A command cannot name a refusal.
+
+**Cost.** In a busy wallet such a payout nearly always needs `--again`. The guard's own objections come first, so its user has seen those.
+
+**Test.** `an_old_job_does_not_pay_a_cancelled_id_whose_correction_shares_no_address` in `crates/payout-rules/tests/rules/repeats.rs`.
 
 ## Up to 0.6.0
 

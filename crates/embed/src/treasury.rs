@@ -53,7 +53,7 @@ pub async fn list_payouts(
 
 /// See [`Handle::end_payout`]. It waits for as long as the network is unavailable.
 pub async fn end_payout(wallet: &Wallet, client: &Client, id: &str) -> Result<Ended, Error> {
-    let name = Name::new(id).map_err(PayoutError::from)?;
+    Name::new(id).map_err(PayoutError::from)?;
     // The cancel's own answer waits for the committed rows, which a stalled cell may hold up for ever.
     let cancelled = async { wallet.cancel_by_name(id).await.map(drop) };
     let logged = async {
@@ -64,7 +64,7 @@ pub async fn end_payout(wallet: &Wallet, client: &Client, id: &str) -> Result<En
     };
     select(pin!(cancelled), pin!(logged)).await.factor_first().0?;
     if wallet.is_id_taken(id)? && wallet.payout(id)?.is_none() {
-        return Err(PayoutError::from(Objection::Unknown(name)).into());
+        return Err(PayoutError::from(Objection::SinglePayment(id.to_owned())).into());
     }
     let ended = wallet.end_payout(id).await?;
     let missed = wallet.missed_by_end(id).await?;

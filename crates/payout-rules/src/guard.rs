@@ -4,9 +4,10 @@
 //! 2. was paid by another payout, with this amount or memo, or at all if this one was given no id;
 //! 3. was paid by a payout whose user may not know that;
 //! 4. was paid in any way while this id was held;
-//! 5. gains a row by an amendment, unless the payout never had it.
+//! 5. gains a row by an amendment, unless the payout never had it;
+//! 6. is in a committed item with this memo, or with this amount if the row has no memo.
 //!
-//! `--again` lifts all but the first. Rules 2 to 4 ignore the payouts that this one
+//! `--again` lifts all but the first and the last. Rules 2 to 4 and 6 ignore the payouts that this one
 //! [follows](crate::calendar::Calendar::followed).
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -102,12 +103,39 @@ impl<'a, P: Past> Guard<'a, P> {
             }
         }
         refuse(self.past, owed, |rows| Objection::Owed { rows })?;
+        self.check_committed(due, items)?;
         if self.again {
             return Ok(());
         }
         let is_begun = self.own.born.is_some();
         refuse(self.past, repeats, |rows| Objection::Repeats { rows, is_begun })?;
         file.map_or(Ok(()), |file| requests::check(self, due, file, &singles))
+    }
+
+    /// Rule 6. Its user sees such an item unpaid, perhaps for months, and it may be paid at any time.
+    fn check_committed(&self, due: &[Due], items: &[Item]) -> Result<(), Refusal<P::Error>> {
+        let added = Vec::from_iter(due.iter().filter(|it| it.novelty == Novelty::Added));
+        let (mut by_amount, mut by_memo) = (HashMap::new(), HashMap::new());
+        let mut note = |payout: &'a Summary, items: &[Item]| {
+            for Item { mark, .. } in items.iter().filter(|it| it.state == State::Committed) {
+                by_amount.insert((mark.payee, mark.units), payout);
+                by_memo.insert((mark.payee, mark.memo), payout);
+            }
+        };
+        note(self.own, items);
+        for other in self.others.values().filter(|it| !it.is_reported && !added.is_empty()) {
+            if !self.followed.contains(&other.number) {
+                note(other, &self.past.items(other.number).map_err(Refusal::Past)?);
+            }
+        }
+        let problems = added.into_iter().filter_map(|it| {
+            let other = match it.mark.has_memo() {
+                true => by_memo.get(&(it.mark.payee, it.mark.memo)),
+                false => by_amount.get(&(it.mark.payee, it.mark.units)),
+            };
+            Some((it.subject(), format!("a like row is committed in {}", other?.name)))
+        });
+        refuse(self.past, problems, |rows| Objection::Committed { rows })
     }
 
     /// A row is dropped so that its request can be sent. If it comes back bare, it is still that request.

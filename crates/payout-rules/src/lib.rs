@@ -32,4 +32,4 @@ pub use names::{Digest, MAX_NAME_BYTES, Name};
 pub use objection::{Objection, Problems, Refusal};
 pub use past::{Dealing, Item, Past, Place, Single, State, Summary};
 pub use plan::{Ask, Plan, amend, compare, run};
-pub use rows::{Contents, File, Mark, Payee, Request, Row};
+pub use rows::{Contents, File, Mark, Payee, Request, Row, Wording};

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 
 use crate::past::{Item, State};
-use crate::rows::{File, Mark, Row};
+use crate::rows::{File, Mark, Row, Wording};
 
 /// Equal rows can only be counted, so those that a file has are first of all the paid ones.
 pub struct Matching<'a> {
@@ -19,8 +19,11 @@ pub struct Matching<'a> {
 impl<'a> Matching<'a> {
     pub fn of(file: &File<'a>, items: &[Item]) -> Self {
         let rows = file.rows();
-        let mut exact = Shelves::of(rows.iter().map(|(mark, row)| (*mark, row.request)));
-        let mut alike = Shelves::of(rows.iter().map(|(mark, _)| *mark));
+        let wordings = Vec::from_iter(rows.iter().map(|(_, row)| Wording::of(row.contents())));
+        let mut exact =
+            Shelves::of(wordings.iter().zip(rows).map(|(it, row)| (*it, row.1.request)));
+        let mut worded = Shelves::of(wordings.iter().copied());
+        let mut marked = Shelves::of(rows.iter().map(|(mark, _)| *mark));
         let mut is_taken = vec![false; rows.len()];
         let (mut kept, mut missing) = (Vec::new(), Vec::new());
         let undropped = (0..).zip(items.iter().copied()).filter(|it| it.1.state != State::Dropped);
@@ -31,12 +34,22 @@ impl<'a> Matching<'a> {
                 at.is_some()
             };
             left.retain(|(number, it)| {
-                !keep(*number, exact.take(&(it.mark, it.request), &mut is_taken))
+                !keep(
+                    *number,
+                    it.wording.and_then(|own| exact.take(&(own, it.request), &mut is_taken)),
+                )
             });
             // A bare row keeps an item's request. Another request would have to replace it.
-            left.retain(|(number, it)| match it.state == State::Unpaid && it.has_terms {
-                true => !keep(*number, exact.take(&(it.mark, None), &mut is_taken)),
-                false => !keep(*number, alike.take(&it.mark, &mut is_taken)),
+            left.retain(|(number, it)| {
+                let at = match (it.wording, it.state) {
+                    (Some(own), State::Unpaid) => exact.take(&(own, None), &mut is_taken),
+                    (Some(own), _) => worded.take(&own, &mut is_taken),
+                    (None, _) => None,
+                };
+                !keep(*number, at)
+            });
+            left.retain(|(number, it)| {
+                it.wording.is_some() || !keep(*number, marked.take(&it.mark, &mut is_taken))
             });
             missing.append(&mut left);
         }

@@ -154,6 +154,28 @@ pub enum Objection {
     )]
     Owed { rows: Problems },
     #[error(
+        "{} of its rows are like payments that are not final, but can no longer be stopped:\n{rows}\nThose are \
+         paid once their nodes answer, so `sync`, or leave these rows out. Only if a row is for another debt, \
+         give it a memo of its own",
+        .rows.len()
+    )]
+    Committed { rows: Problems },
+    #[error(
+        "{0} was cancelled before it had stored its rows, and the wallet has paid others since, perhaps \
+         in their place. Only if these rows are still owed, add --again"
+    )]
+    MayBeReplaced(Name),
+    #[error(
+        "release 0.2.0 may have paid only a part of a file, and did not record its id. This may be that file, \
+         corrected. Finish that one first, with its own file and --id. Only if these rows are new, add --again, \
+         or pass --waive-old-records once"
+    )]
+    HalfPaidFile,
+    #[error(
+        "the id {0:?} is a single payment's, which has paid or can no longer be stopped; see `history`"
+    )]
+    SinglePayment(String),
+    #[error(
         "{} of its rows would be paid a second time:\n{rows}\n{}",
         .rows.len(),
         if *.is_begun {

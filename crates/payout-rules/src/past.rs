@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::WalletAddress;
 
 use crate::names::Name;
-use crate::rows::{Mark, Payee, Request};
+use crate::rows::{Mark, Payee, Request, Wording};
 
 /// A reading of one clock, which orders births, holds and payments.
 pub type Place = u64;
@@ -58,8 +58,8 @@ pub struct Item {
     pub state: State,
     /// `None` if it is bare, or lacks its terms.
     pub request: Option<Request>,
-    /// False if an earlier release booked it, and no file has said since what its mark stands for.
-    pub has_terms: bool,
+    /// `None` if an earlier release booked it, and no file has said since what its mark stands for.
+    pub wording: Option<Wording>,
 }
 
 /// An undropped item of any payout.
@@ -100,6 +100,12 @@ pub trait Past {
 
     /// The single payments to these addresses. A check asks at most once.
     fn singles(&self, payees: &HashSet<Payee>) -> Result<Vec<Single>, Self::Error>;
+
+    /// The latest place of any single payment, or 0. It may read the whole history.
+    fn last_single(&self) -> Result<Place, Self::Error>;
+
+    /// When a payout last gained rows, or 0.
+    fn last_rows(&self) -> Result<Place, Self::Error>;
 
     /// The address, if it is known, with which a message can name an item.
     fn address(&self, _: &Payee) -> Result<Option<WalletAddress>, Self::Error> {

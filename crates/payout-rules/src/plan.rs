@@ -10,7 +10,7 @@ use crate::matching::Matching;
 use crate::names::Name;
 use crate::objection::{Objection, Refusal, Subject, refuse};
 use crate::past::{Item, Past, State, Summary};
-use crate::rows::{File, Row};
+use crate::rows::{File, Row, Wording};
 
 /// What a command is about.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +95,7 @@ pub fn compare<'a, P: Past>(
 }
 
 fn lacks_terms(item: &Item) -> bool {
-    item.state == State::Unpaid && !item.has_terms
+    item.state == State::Unpaid && item.wording.is_none()
 }
 
 /// The payout in hand, among the others.
@@ -137,8 +137,8 @@ impl<'a, P: Past> Case<'a, P> {
         let mut due = Vec::from_iter(plan.adds.iter().map(|row| Due::of(row, Novelty::Added)));
         due.extend(plan.supplies.iter().map(|(_, row)| Due::of(row, Novelty::Supplied)));
         let rows = HashMap::<_, _>::from_iter(plan.kept.iter().copied());
-        for (number, Item { mark, state, request, has_terms }) in (0..).zip(&self.items) {
-            if opens && *state == State::Unpaid && *has_terms {
+        for (number, Item { mark, state, request, wording }) in (0..).zip(&self.items) {
+            if opens && *state == State::Unpaid && wording.is_some() {
                 let row = rows.get(&number).copied();
                 due.push(Due { mark: *mark, request: *request, row, novelty: Novelty::Held });
             }
@@ -150,7 +150,32 @@ impl<'a, P: Past> Case<'a, P> {
         let is_begun = self.own.born.is_some();
         refuse(self.past, expired, |rows| Objection::Expired { rows, is_begun })?;
         Guard::new(self.past, ask, &self.own, &self.payouts).check(&due, &self.items, file)?;
-        if plan.adds.is_empty() { Ok(()) } else { self.ensure_nothing_is_hidden() }
+        if plan.adds.is_empty() {
+            return Ok(());
+        }
+        self.ensure_nothing_is_hidden()?;
+        if ask.again { Ok(()) } else { self.ensure_not_replaced() }
+    }
+
+    /// The log never had the rows of an id that was cancelled first, so anything since may have taken their place.
+    fn ensure_not_replaced(&self) -> Result<(), Refusal<P::Error>> {
+        let Some(cancelled) = self.own.held_since.filter(|_| self.own.born.is_none()) else {
+            return Ok(());
+        };
+        let followed = Calendar::new(&self.own.name, &self.payouts).followed();
+        let (earlier_months, others): (Vec<_>, Vec<_>) = self
+            .payouts
+            .iter()
+            .filter(|it| it.items > 0)
+            .partition(|it| followed.contains(&it.number));
+        let last_rows = self.past.last_rows().map_err(Refusal::Past)?;
+        if others.iter().any(|it| it.born > Some(cancelled))
+            || last_rows > cancelled && earlier_months.iter().all(|it| it.born != Some(last_rows))
+            || self.past.last_single().map_err(Refusal::Past)? > cancelled
+        {
+            return Err(Objection::MayBeReplaced(self.own.name.clone()).into());
+        }
+        Ok(())
     }
 
     fn ensure_born(&self) -> Result<(), Objection> {
@@ -219,7 +244,9 @@ fn changed_rows(matching: &Matching, missing: &mut Vec<Item>) -> Vec<(u64, Strin
             return true;
         };
         let (has, was) = (if item.state == State::Unpaid { "owes" } else { "has paid" }, item.mark);
-        let what = match (mark.units == was.units, mark.memo == was.memo) {
+        let has_memo =
+            item.wording.map_or(mark.memo == was.memo, |it| it == Wording::of(row.contents()));
+        let what = match (mark.units == was.units, has_memo) {
             (false, _) => format!("{} tokens", Amount(was.units)),
             (true, false) => "this amount with another memo".to_owned(),
             (true, true) => "this amount without this request".to_owned(),

@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::hash;
+use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, PaymentUri, WalletAddress};
 
 use crate::names::{Digest, Name, start_of};
@@ -87,6 +87,17 @@ impl Row {
     /// The id under which a single payment pays its request, if that has an amount.
     pub fn request_id(&self) -> Option<String> {
         self.uri().payment_id()
+    }
+}
+
+/// Tells any two rows apart that differ in address, amount or memo. Two of those can be made to share a [`Mark`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Wording(Hash);
+
+impl Wording {
+    /// That of a row.
+    pub fn of(contents: Contents) -> Wording {
+        Wording(hash("thistle/payout-wording", &contents))
     }
 }
 

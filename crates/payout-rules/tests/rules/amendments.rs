@@ -1,5 +1,7 @@
 //! Making a payout match a corrected file.
 
+use thistle_payout_rules::State;
+
 use crate::books::{APR, Books, FEB, MAR, join, refused, row, staff};
 
 #[test]
@@ -79,4 +81,20 @@ fn a_month_that_was_ended_by_mistake_is_filled_by_an_amendment() {
     assert_eq!(books.amend(APR, &staff(10)), Ok((0, 4)));
     books.finish(APR).unwrap();
     books.pay("2027-05", &staff(10)).unwrap();
+}
+
+#[test]
+fn two_memos_with_one_mark_are_two_rows() {
+    let both = [row(1, 10, "100530"), row(1, 10, "134363")];
+    assert_eq!(both[0].mark(), both[1].mark());
+    for (kept, other) in [(0, 1), (1, 0)] {
+        let mut books = Books::default();
+        books.begin(MAR, Some(&both), 0).unwrap();
+        assert_eq!(books.amend(MAR, &both[kept..=kept]), Ok((1, 0)));
+        assert_eq!(books.payout(MAR).1[other].0.state, State::Dropped, "the wrong row stays");
+        let told = refused!(books.pay(MAR, &both[other..=other]), Differs);
+        assert!(told.contains("with another memo"), "{told}");
+        books.finish(MAR).unwrap();
+        refused!(books.compare(MAR, &both[other..=other]), Differs);
+    }
 }

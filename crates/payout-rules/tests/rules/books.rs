@@ -8,7 +8,7 @@ use thistle_crypto::Hash;
 use thistle_money::{Amount, NetworkId, WalletAddress, WalletKeys};
 use thistle_payout_rules::{
     self as rules, Ask, Dealing, File, Item, Name, Objection, Past, Payee, Place, Plan, Refusal,
-    Request, Row, Single, State, Summary,
+    Request, Row, Single, State, Summary, Wording,
 };
 
 pub const FEB: &str = "2027-02";
@@ -70,6 +70,7 @@ pub struct Books {
     by_payee: HashMap<Payee, Vec<(u32, usize)>>,
     singles: Vec<Single>,
     place: Place,
+    last_rows: Place,
     pub again: bool,
     pub now: u64,
     pub hidden_payouts: usize,
@@ -114,6 +115,14 @@ impl Past for Books {
         Ok(self.singles.iter().filter(|it| payees.contains(&it.mark.payee)).cloned().collect())
     }
 
+    fn last_single(&self) -> Result<Place, Infallible> {
+        Ok(self.singles.last().map_or(0, |it| it.at))
+    }
+
+    fn last_rows(&self) -> Result<Place, Infallible> {
+        Ok(self.last_rows)
+    }
+
     fn has_request_paid(&self, id: &str) -> Result<bool, Infallible> {
         Ok(self.paid_requests.iter().any(|it| it == id))
     }
@@ -149,6 +158,7 @@ impl Books {
 
     fn change(&mut self, id: &str, plan: &Plan) {
         let place = self.tick();
+        self.last_rows = if plan.adds.is_empty() { self.last_rows } else { place };
         let (summary, items) = self.payout(id);
         summary.born.get_or_insert(place);
         summary.was_stopped |= !plan.drops.is_empty();
@@ -156,12 +166,13 @@ impl Books {
         plan.drops.iter().for_each(|it| items[*it as usize].0.state = State::Dropped);
         for (number, row) in &plan.supplies {
             let item = &mut items[*number as usize].0;
-            (item.has_terms, item.request) = (true, row.request);
+            (item.wording, item.request) = (Some(Wording::of(row.contents())), row.request);
         }
         let (number, first) = (summary.number, items.len());
         for (at, row) in (first..).zip(&plan.adds) {
             let (mark, request) = (row.mark(), row.request);
-            let item = Item { mark, state: State::Unpaid, request, has_terms: true };
+            let wording = Some(Wording::of(row.contents()));
+            let item = Item { mark, state: State::Unpaid, request, wording };
             self.payouts[number as usize].1.push((item, 0));
             self.by_payee.entry(mark.payee).or_default().push((number, at));
         }
@@ -261,7 +272,7 @@ impl Books {
         let place = self.tick();
         let (summary, items) = self.payout(id);
         for (number, (item, at)) in items.iter_mut().enumerate() {
-            (item.has_terms, item.request) = (false, None);
+            (item.wording, item.request) = (None, None);
             if number < paid {
                 (item.state, *at) = (State::Paid, place);
             }

@@ -35,13 +35,11 @@ fn rows_that_equal_paid_ones_do_not_pass_for_the_whole_payout() {
 }
 
 #[test]
-fn a_month_that_was_cancelled_unbooked_is_paid_after_others_and_after_last_month() {
-    for (other, person) in [("2027-03-late", 2), (FEB, 1)] {
-        let mut books = Books::default();
-        books.cancel(MAR);
-        books.pay(other, &[row(person, 55, "")]).unwrap();
-        assert_eq!(books.pay(MAR, &[row(1, 50, "")]), Ok(()), "after {other}");
-    }
+fn a_month_that_was_cancelled_unbooked_is_paid_after_last_month() {
+    let mut books = Books::default();
+    books.cancel(MAR);
+    books.pay(FEB, &[row(1, 55, "")]).unwrap();
+    books.pay(MAR, &[row(1, 50, "")]).unwrap();
 }
 
 /// Numbers below a bound, which the seed fixes.

@@ -181,3 +181,36 @@ fn a_payout_is_not_created_while_earlier_releases_may_hide_its_rows() {
     refused!(books.amend(MAR, &join(&[&staff(10), &[row(9, 1, "")]])), UnreadPages);
     books.finish(MAR).unwrap();
 }
+
+#[test]
+fn an_old_job_does_not_pay_a_cancelled_id_whose_correction_shares_no_address() {
+    let corrections: [fn(&mut Books); 3] = [
+        |books| books.pay("2027-03-fix", &[row(9, 10, "")]).unwrap(),
+        |books| books.send(&row(9, 10, "")),
+        |books| _ = books.amend("grant", &[row(8, 1, ""), row(9, 10, "")]).unwrap(),
+    ];
+    for correct in corrections {
+        let mut books = Books::default();
+        books.pay("grant", &[row(8, 1, "")]).unwrap();
+        books.cancel(MAR);
+        correct(&mut books);
+        refused!(books.pay(MAR, &staff(10)), MayBeReplaced);
+        books.with_again(|it| it.pay(MAR, &staff(10))).unwrap();
+    }
+}
+
+#[test]
+fn not_even_again_pays_the_like_of_a_committed_row() {
+    let mut books = Books::default();
+    let stuck = [row(1, 10, ""), row(2, 10, "wages")];
+    books.begin(MAR, Some(&stuck), 2).unwrap();
+    books.payout(MAR).1.iter_mut().for_each(|it| it.0.state = State::Committed);
+    books.again = true;
+    for like in [row(1, 10, ""), row(2, 10, "wages"), row(2, 11, "wages"), row(2, 10, "")] {
+        let told = refused!(books.pay("retry", std::slice::from_ref(&like)), Committed);
+        assert!(told.contains(MAR), "{told}");
+        refused!(books.amend(MAR, &join(&[&stuck, &[like]])), Committed);
+    }
+    books.pay("bonus", &with_memo(&stuck, "bonus")).unwrap();
+    books.pay(APR, &stuck).unwrap();
+}

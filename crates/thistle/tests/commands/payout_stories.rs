@@ -263,7 +263,7 @@ fn a_payout_with_no_id_is_finished_by_the_one_that_the_list_gives_it() {
 fn a_single_payment_that_has_paid_is_not_called_ended() {
     let firm = Firm::new();
     firm.run(&format!("send {} 2 --id rent", firm.staff[0]));
-    firm.refuses("cancel rent --for-good", "does not exist");
+    firm.refuses("cancel rent --for-good", "which has paid");
     assert_eq!(firm.run("payouts")["payouts"], json!([]));
 }
 

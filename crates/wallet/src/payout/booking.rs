@@ -1,6 +1,6 @@
 //! All that comes before a run's first payment.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -257,22 +257,18 @@ impl<'a> Payout<'a> {
         if would_sign && self.payouts.takes_desks()? && !self.owes_only_rows_of(&plan)? {
             return Err(Objection::Unchecked(self.name.clone()).into());
         }
-        // The guard goes by addresses, and it may be those that this file corrects.
-        if past.has_namesake() && !self.again && !plan.adds.is_empty() {
-            let problem = "an earlier release has paid another file under this id";
-            let rows = rules::Problems::of(plan.adds.iter().map(|it| (it.line, problem.into())));
-            return Err(Objection::Repeats { rows, is_begun: aim == Aim::Amend }.into());
+        if !self.again {
+            past.check_old_files(&plan.adds, aim)?;
         }
         Ok(plan)
     }
 
-    /// Whether the file has each unpaid item word for word. It is matched by marks, which are easy to forge for a memo.
+    /// Whether the file has each unpaid item.
     fn owes_only_rows_of(&self, plan: &Plan<'a>) -> Result<bool> {
-        let rows = HashMap::<_, _>::from_iter(plan.kept.iter().copied());
-        let mut unpaid = (0..).zip(self.items()?).filter(|(_, it)| it.state == State::Unpaid);
-        Ok(unpaid.all(|(number, item)| {
-            rows.get(&number).is_some_and(|row| item.terms.is_none_or(|it| it.memo == row.memo))
-        }))
+        let kept = HashSet::<_>::from_iter(plan.kept.iter().map(|(number, _)| *number));
+        Ok((0..)
+            .zip(self.items()?)
+            .all(|(number, it)| it.state != State::Unpaid || kept.contains(&number)))
     }
 
     /// What must count in the log, and its rows. It belongs in the same turn as the plan's check.

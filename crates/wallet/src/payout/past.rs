@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use thistle_books::payout::{AFTER_FENCE, Item, Standing, State, is_batch};
 use thistle_books::{Books, Cause, Destination, Order, Posting, WalletError};
-use thistle_money::{PaymentUri, PublicKeys, WalletAddress};
+use thistle_money::{Amount, PaymentUri, PublicKeys, WalletAddress};
 use thistle_payout_rules::{
-    self as rules, Dealing, Mark, Name, Past, Payee, Place, Single, Summary,
+    self as rules, Dealing, Mark, Name, Objection, Past, Payee, Place, Problems, Row, Single,
+    Summary, Wording,
 };
 
 use super::Payouts;
@@ -23,9 +24,60 @@ impl<'a> Known<'a> {
         Ok(Self(payouts, payouts.unadopted(name, aim)?))
     }
 
-    /// Whether release 0.2.0 has paid a file under that name, which no run has booked.
-    pub fn has_namesake(&self) -> bool {
-        self.1.has_namesake
+    /// Refuses rows that may correct a file of release 0.2.0. The guard goes by addresses, and it may be those that differ.
+    pub fn check_old_files(&self, adds: &[&Row], aim: Aim) -> Result<(), Objection> {
+        if self.1.has_namesake && !adds.is_empty() {
+            let problem = "an earlier release has paid another file under this id";
+            let rows = Problems::of(adds.iter().map(|it| (it.line, problem.into())));
+            return Err(Objection::Repeats { rows, is_begun: aim == Aim::Amend });
+        }
+        if self.1.half_paid.is_empty() || adds.is_empty() {
+            Ok(())
+        } else {
+            Err(Objection::HalfPaidFile)
+        }
+    }
+
+    /// Visits each line of each single payment that is made, decided or ordered here.
+    fn visit_singles(
+        &self,
+        mut add: impl FnMut(&Option<String>, PublicKeys, Amount, &str, Place),
+    ) -> Result<()> {
+        self.0.read(|books| {
+            let is_single = |id: &Option<String>| !id.as_deref().is_some_and(is_batch);
+            for after in (0..books.totals.last_sequence).step_by(Books::POSTINGS_PER_READ) {
+                for (sequence, posting) in books.postings(after, Books::POSTINGS_PER_READ)? {
+                    let Posting { output, memo, cause, .. } = posting;
+                    if let Cause::Sent { transaction, to: Some((to, _)), id } = cause
+                        && is_single(&id)
+                    {
+                        let at = books.place_of_singles(&transaction)?.unwrap_or(sequence);
+                        add(&id, to, output.amount, &memo, at);
+                    }
+                }
+            }
+            let mut waiting = Vec::new();
+            for transfer in self.0.transfers.unsaved() {
+                let at = books.place_of_singles(&transfer.built.id())?.unwrap_or(Place::MAX);
+                waiting.extend(transfer.built.plan.orders.iter().map(|it| (it.clone(), at)));
+            }
+            for placed in books.placed_orders()? {
+                // Another copy may have cancelled it.
+                if books
+                    .admits_order(placed.order.id.as_deref().unwrap_or_default(), placed.life)?
+                {
+                    waiting.push((placed.order, Place::MAX));
+                }
+            }
+            for (Order { id, lines }, at) in waiting.iter().filter(|it| is_single(&it.0.id)) {
+                for line in lines {
+                    if let Destination::Wallet(to) = line.to {
+                        add(id, to, line.amount, &line.memo, *at);
+                    }
+                }
+            }
+            Ok(())
+        })
     }
 }
 
@@ -85,8 +137,10 @@ impl Past for Known<'_> {
                 State::Taken { .. } => rules::State::Paid,
                 State::Dropped => rules::State::Dropped,
             };
-            let has_terms = terms.is_some();
-            Ok(rules::Item { mark, state, request: terms.and_then(|it| it.request), has_terms })
+            let network = self.0.keys.network;
+            let wording =
+                terms.as_ref().map(|it| Wording::of((it.to.address(network), it.amount, &it.memo)));
+            Ok(rules::Item { mark, state, request: terms.and_then(|it| it.request), wording })
         };
         self.0.read_items(|books| books.items(payout))?.into_iter().map(item).collect()
     }
@@ -104,49 +158,24 @@ impl Past for Known<'_> {
 
     fn singles(&self, payees: &HashSet<Payee>) -> Result<Vec<Single>> {
         let mut singles = Vec::new();
-        self.0.read(|books| {
-            let mut add = |id: &Option<String>, to: PublicKeys, amount, memo: &str, at| {
-                let mark = Mark::of((to.address(books.network), amount, memo));
-                if payees.contains(&mark.payee) {
-                    let request = id.clone().filter(|id| PaymentUri::is_payment_id(id));
-                    singles.push(Single { mark, at, request });
-                }
-            };
-            let is_single = |id: &Option<String>| !id.as_deref().is_some_and(is_batch);
-            for after in (0..books.totals.last_sequence).step_by(Books::POSTINGS_PER_READ) {
-                for (sequence, posting) in books.postings(after, Books::POSTINGS_PER_READ)? {
-                    let Posting { output, memo, cause, .. } = posting;
-                    if let Cause::Sent { transaction, to: Some((to, _)), id } = cause
-                        && is_single(&id)
-                    {
-                        let at = books.place_of_singles(&transaction)?.unwrap_or(sequence);
-                        add(&id, to, output.amount, &memo, at);
-                    }
-                }
+        self.visit_singles(|id, to, amount, memo, at| {
+            let mark = Mark::of((to.address(self.0.keys.network), amount, memo));
+            if payees.contains(&mark.payee) {
+                let request = id.clone().filter(|id| PaymentUri::is_payment_id(id));
+                singles.push(Single { mark, at, request });
             }
-            let mut waiting = Vec::new();
-            for transfer in self.0.transfers.unsaved() {
-                let at = books.place_of_singles(&transfer.built.id())?.unwrap_or(Place::MAX);
-                waiting.extend(transfer.built.plan.orders.iter().map(|it| (it.clone(), at)));
-            }
-            for placed in books.placed_orders()? {
-                // Another copy may have cancelled it.
-                if books
-                    .admits_order(placed.order.id.as_deref().unwrap_or_default(), placed.life)?
-                {
-                    waiting.push((placed.order, Place::MAX));
-                }
-            }
-            for (Order { id, lines }, at) in waiting.iter().filter(|it| is_single(&it.0.id)) {
-                for line in lines {
-                    if let Destination::Wallet(to) = line.to {
-                        add(id, to, line.amount, &line.memo, *at);
-                    }
-                }
-            }
-            Ok(())
         })?;
         Ok(singles)
+    }
+
+    fn last_single(&self) -> Result<Place> {
+        let mut last = 0;
+        self.visit_singles(|_, _, _, _, at| last = last.max(at))?;
+        Ok(last)
+    }
+
+    fn last_rows(&self) -> Result<Place> {
+        self.0.read(Books::place_of_last_rows)
     }
 
     fn has_request_paid(&self, id: &str) -> Result<bool> {

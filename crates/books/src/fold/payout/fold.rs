@@ -288,6 +288,11 @@ impl Books {
         Ok(self.clock()?.now)
     }
 
+    /// When a payout last gained rows.
+    pub fn place_of_last_rows(&self) -> Result<Place, StoreError> {
+        Ok(self.clock()?.last_rows)
+    }
+
     fn clock(&self) -> Result<Clock, StoreError> {
         Ok(self.store.load(HEAD, CLOCK)?.unwrap_or(Clock { now: AFTER_FENCE, last_rows: 0 }))
     }

@@ -45,7 +45,8 @@ impl<'a> Payout<'a> {
     /// before it books.
     pub async fn waive_old_doubts(&mut self) -> Result<(), WalletError> {
         self.old.waives = true;
-        self.payouts.old.waive_old_doubts().await
+        self.payouts.old.waive_old_doubts().await?;
+        self.payouts.waive_half_paid(&self.name).await
     }
 
     /// A file that an earlier release has booked belongs to that booking's payout, whatever its name.

@@ -4,11 +4,13 @@
 
 use std::collections::HashMap;
 
+use thistle_books::log::Record;
 use thistle_books::payout::old;
 use thistle_books::payout::old::{Knowledge, OldFile, birth};
 use thistle_books::{Books, Order, Payment};
-use thistle_payout_rules::{Dealing, Name, Payee, Place, Summary, names_near};
+use thistle_payout_rules::{Dealing, Digest, Name, Payee, Place, Summary, names_near};
 use thistle_store::StoreError;
+use thistle_store::short::{List, Text};
 
 use crate::context::Result;
 use crate::orders::OpenOrder;
@@ -21,6 +23,8 @@ pub(crate) struct Unadopted {
     pub dealings: HashMap<Payee, Vec<Dealing>>,
     /// One of them has paid under the id in hand.
     pub has_namesake: bool,
+    /// Those that may have any id, and that their user has not waived.
+    pub half_paid: Vec<Digest>,
 }
 
 impl Payouts {
@@ -44,6 +48,19 @@ impl Payouts {
         })?;
         Ok(all)
     }
+
+    /// Logs that no payout to come corrects a file that may be half paid.
+    pub(in crate::payout) async fn waive_half_paid(&self, name: &Name) -> Result<()> {
+        for file in self.unadopted(name, Aim::Pay)?.half_paid {
+            self.record(&Record::Attached { name: Text(waiver_of(file)), value: List(Vec::new()) })
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+fn waiver_of(file: Digest) -> String {
+    format!("waived:{}", file.batch_id(0))
 }
 
 impl Unadopted {
@@ -81,6 +98,12 @@ impl Unadopted {
                 let dealing = Dealing { payout: payout.number, mark, committed };
                 self.dealings.entry(mark.payee).or_default().push(dealing);
             }
+        }
+        if file.is_nameless()
+            && payout.items > 0
+            && !books.is_attachment_logged(&waiver_of(file.digest))?
+        {
+            self.half_paid.push(file.digest);
         }
         self.has_namesake |= is_namesake && payout.items > 0;
         self.payouts.extend((payout.items > 0 && payout.name != *asked).then_some(payout));

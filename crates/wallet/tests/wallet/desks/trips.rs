@@ -156,7 +156,7 @@ fn a_copy_with_the_seed_pays_no_memo_that_only_has_the_mark_of_the_file_s() {
     let ([owed, forged], hot) = ((0..).find_map(twin).unwrap(), town.restore(COLD));
     book(&mut town, &desk, &forged, MARCH, Aim::Pay).unwrap();
     let refusal = pay(&mut town, &hot, &owed, MARCH).unwrap_err();
-    assert!(matches!(refusal, PayoutError::Refused(Objection::Unchecked(_))));
+    assert!(matches!(refusal, PayoutError::Refused(Objection::Differs { .. })));
     assert_eq!(takings(&mut town, &shop), [""; 0]);
 }
 

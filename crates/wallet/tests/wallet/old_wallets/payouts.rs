@@ -301,6 +301,30 @@ fn a_file_that_0_2_0_half_paid_is_listed_and_finished_at_any_copy() {
     assert_eq!(copy.wallet.payouts(), town.restore(ALICE).wallet.payouts());
 }
 
+#[test]
+fn a_file_that_0_2_0_half_paid_is_not_paid_again_with_corrected_addresses() {
+    let (mut town, ..) = half_of_march(None);
+    let town = &mut town;
+    let copy = town.restore(ALICE);
+    let mut files = Vec::from_iter(
+        (4..6).map(|it| rows([(town.create(it).wallet.address(), 1, String::new())])),
+    );
+    let mut pay_next = |town: &mut Town, copy: &Holder, id, again| {
+        let paid = pay(town, copy, &files[0], id, again);
+        paid.inspect(|_| drop(files.remove(0)))
+    };
+    assert_eq!(pay_next(town, &copy, "march", false), Err(Objection::HalfPaidFile));
+    assert_eq!(pay_next(town, &copy, "grant", true), Ok(vec![Status::Paid]));
+    assert_eq!(pay_next(town, &copy, "march", false), Err(Objection::HalfPaidFile));
+    let began = heard(&copy);
+    town.ask(&copy, async move |it| {
+        Payout::new(&it, None, Some("prize"), began).unwrap().waive_old_doubts().await
+    })
+    .unwrap();
+    let other = town.restore(ALICE);
+    assert_eq!(pay_next(town, &other, "prize", false), Ok(vec![Status::Paid]));
+}
+
 fn missed_by_end(town: &mut Town, copy: &Holder, id: &'static str) -> Option<Cancelled> {
     town.ask(copy, async move |wallet| wallet.missed_by_end(id).await).unwrap()
 }
@@ -376,8 +400,8 @@ fn a_row_whose_old_slot_is_silent_is_neither_paid_nor_dropped_until_it_answers()
         assert_eq!(pay(town, &copy, &wages(&bob), NAME, true), Ok(vec![Status::Unknown]));
         let refusal = command(town, &copy, &corrected, NAME, (Aim::Amend, true));
         assert!(matches!(refusal, Err(Objection::TooLate { .. })), "{refusal:?}");
-        let refusal = pay(town, &copy, &corrected, "fix", false);
-        assert!(matches!(refusal, Err(Objection::Repeats { .. })), "{refusal:?}");
+        let refusal = pay(town, &copy, &corrected, "fix", true);
+        assert!(matches!(refusal, Err(Objection::Committed { .. })), "{refusal:?}");
         town.reopen(&lost);
         assert_eq!(pay(town, &copy, &wages(&bob), NAME, false), Ok(vec![status]));
         assert_eq!(takings(town, &bob), ["wages"]);
