@@ -156,22 +156,29 @@ impl Handle {
 
     fn rehearse(&self, payout: Payout, aim: Aim) -> Reply<Report> {
         let patience = self.patience;
-        self.call(async move |wallet, client| {
-            let rows = payout.rows();
-            let mut run = payout.start(&wallet, rows.as_deref())?;
-            if !wallet.is_imported()? || wallet.is_restoring() {
-                client.timeout(patience, run.learn()).await.ok_or(Error::Unavailable)??;
-            }
-            let (rehearsal, spendable) = (run.rehearse(aim)?, wallet.balance().spendable);
-            let report = Report::of(rows.as_deref(), &rehearsal.results, spendable, true);
-            run.note_reported(&rehearsal.results)?;
-            match rehearsal.obstacle.or(rehearsal.lack).map(Box::new) {
-                None => Ok(report.with_changes(aim, &rehearsal.edits)),
-                Some(objection) if rehearsal.results.has_spent() => {
-                    Err(Error::PayoutBlocked { objection, report: report.into() })
+        let rehearse =
+            async move |wallet: Wallet, client: Client, is_awaited: &dyn Fn() -> bool| {
+                let rows = payout.rows();
+                let mut run = payout.start(&wallet, rows.as_deref())?;
+                if !wallet.is_imported()? || wallet.is_restoring() {
+                    client.timeout(patience, run.learn()).await.ok_or(Error::Unavailable)??;
                 }
-                Some(objection) => Err(Error::PayoutRefused { objection, refusal: None }),
-            }
+                let (rehearsal, spendable) = (run.rehearse(aim)?, wallet.balance().spendable);
+                let report = Report::of(rows.as_deref(), &rehearsal.results, spendable, true);
+                if is_awaited() {
+                    run.note_reported(&rehearsal.results)?;
+                }
+                match rehearsal.obstacle.or(rehearsal.lack).map(Box::new) {
+                    None => Ok(report.with_changes(aim, &rehearsal.edits)),
+                    Some(objection) if rehearsal.results.has_spent() => {
+                        Err(Error::PayoutBlocked { objection, report: report.into() })
+                    }
+                    Some(objection) => Err(Error::PayoutRefused { objection, refusal: None }),
+                }
+            };
+        self.start(async move |wallet, client, reply| {
+            let result = rehearse(wallet, client, &|| !reply.is_closed()).await;
+            drop(reply.send(result));
         })
     }
 

@@ -454,6 +454,10 @@ fn begin(
     if let Some(id) = &id {
         refuse_other_terms(session, id, request)?;
     }
+    // The folder may be a signer's, where an order would lie in wait until it first goes online.
+    if session.wallet.entries_made() == 0 && session.wallet.orders()?.is_empty() {
+        session.refresh(patience.for_sync()).context("no new payment was begun")?;
+    }
     let amount = match request.amount {
         Some(amount) => amount,
         None => whole_balance(session, id.as_deref(), patience)?,

@@ -19,6 +19,7 @@ use thistle_sheets::inert;
 use crate::passphrase::{ask_passphrase, choose_passphrase};
 use crate::receive::read_notes;
 use crate::setup::read_secret;
+use crate::untold::Untold;
 use crate::upgrade::confirm;
 
 /// Stands for a network that is not made yet, in the addresses that its genesis pays.
@@ -118,6 +119,7 @@ pub fn run(directory: &Directory, args: &Args, format: Format) -> Result<()> {
     };
     let proposal = signer.propose(plan).context("nothing was signed")?;
     let review = proposal.review();
+    refuse_untold_twin(directory, &review).context("nothing was signed")?;
     if let Some(rows) = rows {
         write_rows(&review, &rows)
             .context("nothing was signed, since the rows cannot be written")?;
@@ -143,6 +145,20 @@ pub fn run(directory: &Directory, args: &Args, format: Format) -> Result<()> {
     let shown = if args.yes { format!("{review}\n\n") } else { String::new() };
     let text = format_args!("{shown}Signed. Take {} to the desk, and `submit` it.", path.display());
     format.print_after("the plan is signed", &review, text)
+}
+
+/// Such a send goes on once this folder is online, and would pay beside the plan.
+fn refuse_untold_twin(directory: &Directory, review: &Review) -> Result<()> {
+    for Untold { id, address, amount, .. } in Untold::in_folder(directory.path())? {
+        let is_twin = review.payments.iter().any(|it| (it.address, it.amount) == (address, amount));
+        ensure!(
+            !is_twin || review.repeated || id == review.summary.id,
+            "a `send` of {amount} tokens to {address} was begun in this folder, and may be paid too. \
+             Plan that payment with --id {id:?}, so that it pays once. Or take this folder online, and \
+             repeat that `send` or `cancel` its id"
+        );
+    }
+    Ok(())
 }
 
 fn write_rows(review: &Review, to: &Destination) -> Result<()> {

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -40,10 +40,10 @@ pub(crate) struct Untold {
 }
 
 impl Untold {
-    /// Every untold send of the folder, and the other orders under way that pay one address.
-    pub fn list(session: &Session) -> Result<Vec<Untold>> {
-        let mut found = Vec::<Untold>::new();
-        for entry in fs::read_dir(session.directory.path())? {
+    /// Every untold send of the folder. It opens no store.
+    pub fn in_folder(folder: &Path) -> Result<Vec<Untold>> {
+        let mut found = Vec::new();
+        for entry in fs::read_dir(folder)? {
             let entry = entry?;
             if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
                 let path = entry.path();
@@ -62,6 +62,12 @@ impl Untold {
                 })?);
             }
         }
+        Ok(found)
+    }
+
+    /// Those, and the other orders under way that pay one address.
+    pub fn list(session: &Session) -> Result<Vec<Untold>> {
+        let mut found = Self::in_folder(session.directory.path())?;
         for order in session.wallet.orders()? {
             if let Some((address, Recipient { amount, memo, .. })) = sole_recipient(&order)
                 && found.iter().all(|untold| untold.id != order.id)

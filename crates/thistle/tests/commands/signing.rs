@@ -16,7 +16,7 @@ use thistle_signing::{Purpose, Row};
 
 use crate::grants::run_on;
 use crate::holder::Scene;
-use crate::support::{Folder, TOKEN, free_address};
+use crate::support::{Folder, TOKEN, free_address, wait_until};
 
 const NETWORK: &str = "net/network.toml";
 const FUNDS: u64 = 1000 * TOKEN;
@@ -500,6 +500,18 @@ fn a_served_desk_plans_and_submits_what_the_hold_token_has_proposed() {
         assert_eq!(submit("plan.signed").1["repeated"], true);
         assert_eq!(json_of(plan(&terms)).1["code"], "conflict");
     }
+    assert_eq!(ask(&full, "/v1/payments/2027-03/cancel", b"{}").0, 409);
+    treasury.write_rows("more.csv", 502);
+    let amend = "/v1/payouts/file?id=2027-03&mode=amend";
+    assert_eq!(ask(&hold, amend, &treasury.bytes("more.csv")).0, 403);
+
+    run_on(folder, &format!("wallet --dir hot restore --network {NETWORK}"), "words");
+    folder.refuses(&format!("wallet --dir hot send {bob} 5000 --id dear"), "5000");
+    let mut cheap = json!({ "payment": { "id": "dear", "to": bob, "amount": 5 } });
+    let (status, refused) = json_of(plan(&cheap));
+    assert_eq!((status, &refused["code"]), (422, &json!("insufficient_funds")), "{refused}");
+    cheap["payment"]["after_refusal"] = refused["refusal"].clone();
+    assert_eq!(plan(&cheap).0, 200);
     drop(server);
     treasury.restore_signer();
     assert!(treasury.at_signer("journal --restore desk/journal").contains("Signed plans: 2"));
@@ -532,6 +544,47 @@ fn the_library_makes_a_trip_at_both_ends() {
     desk.close().wait().unwrap();
     drop(signer);
     treasury.assert_paid(total + 5);
+}
+
+#[test]
+fn a_submit_that_nobody_awaits_leaves_its_payout_in_doubt() {
+    let treasury = Treasury::new(1);
+    let (folder, bob) = (treasury.folder(), &treasury.0.bob);
+    let desk = Handle::open(folder.path("desk"), "").wait().unwrap();
+    let plan = |id, tokens| {
+        let file = format!("address,amount\n{bob},{tokens}\n");
+        let sheet = Sheet::read(file.as_bytes(), desk.network(), None).unwrap();
+        desk.plan_payout(Payout::new(id, sheet)).wait()
+    };
+    let mut signer = Signer::open(folder.path("signer"), "").unwrap();
+    let signed = signer.propose(plan("bonus", 100).unwrap()).unwrap().sign().unwrap();
+    drop(desk.submit(signed.clone()));
+    wait_until("Bob is paid", || folder.synced_balance("bob") == 100 * TOKEN);
+    let doubt = plan("corrected", 110).unwrap_err().to_string();
+    assert!(doubt.contains("no run has shown to be finished"), "{doubt}");
+    assert!(desk.submit(signed).wait().unwrap().repeated);
+    plan("corrected", 110).unwrap();
+}
+
+#[test]
+fn a_send_at_a_signer_with_no_network_is_not_paid_beside_a_trip() {
+    let treasury = Treasury::new(2);
+    let (folder, bob) = (treasury.folder(), &treasury.0.bob);
+    let slip = |tokens: u64| {
+        let mut send = offline(folder, &format!("--dir signer send {bob} {tokens} --timeout 1"));
+        assert!(!send.env_remove("LD_PRELOAD").output().unwrap().status.success());
+    };
+    slip(5);
+    treasury.at_desk(&format!("send {bob} 5 --unsigned plan"));
+    treasury.sign("plan");
+    treasury.at_desk("submit plan.signed");
+    folder.run("wallet --dir signer sync");
+    assert_eq!(folder.synced_balance("bob"), 5 * TOKEN);
+
+    // A folder that has been online keeps the order.
+    slip(6);
+    treasury.at_desk(&format!("send {bob} 6 --unsigned plan"));
+    treasury.signer_refuses("sign plan --yes", "was begun in this folder");
 }
 
 #[test]

@@ -181,7 +181,11 @@ impl Context {
                 if self.has_rival_ahead(case, spending)? {
                     return Ok(Verdict::Wait);
                 }
-                self.admits(spending)?
+                let mut passes = self.admits(spending)?;
+                for id in spending.plans().flat_map(Plan::ids) {
+                    passes &= !self.above()?.is_sweep_outgrown(id, 0)?;
+                }
+                passes
             }
             Case::Signed(spending) => {
                 if self.gate.has_ahead(case, |_| true) {

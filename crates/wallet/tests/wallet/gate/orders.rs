@@ -53,6 +53,27 @@ fn an_order_from_an_outage_takes_no_coin_that_has_frozen_meanwhile() {
     }
 }
 
+#[test]
+fn a_sweep_from_an_outage_leaves_the_money_of_a_payout_that_was_opened_meanwhile() {
+    let mut firm = Firm::new(1, 7);
+    firm.town.serve(&firm.till);
+    firm.town.send(&firm.till, bill(firm.payee(1), "first")).unwrap();
+    firm.town.world.run_for(10 * SECOND);
+    firm.town.world.isolate(firm.till.id);
+    let (wallet, kept) = (firm.till.wallet.clone(), 2_000_000);
+    let most = wallet.balance().spendable.0 - kept;
+    let sweep =
+        Payment { id: Some("sweep:1".into()), ..Payment::to(firm.payee(1), Amount(most - 1000)) };
+    let asking = Asking { is_all: true, ..Asking::default() };
+    let sweeping =
+        firm.town.world.spawn(firm.till.id, async move { wallet.send_chosen(sweep, asking).await });
+    let wages = crate::payouts::rows([(firm.payee(2), kept + 2000, "wages".to_owned())]);
+    firm.town.world.run_for(SECOND);
+    firm.plan_payout("2027-03", &wages);
+    firm.town.world.reconnect(firm.till.id);
+    assert!(firm.town.world.finish(sweeping).is_err(), "a payout's money is swept");
+}
+
 /// The rival is proposed first, and is undecided as the log comes to the order.
 #[test]
 fn an_order_waits_for_a_rival_of_its_own_copy_that_has_overtaken_it() {
