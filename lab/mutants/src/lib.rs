@@ -124,7 +124,8 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
     );
     let root = std::path::absolute(source.join("target/mutants"))?;
     copy::write(&root, &copy::mutated(source, mutants)?)?;
-    let mut programs = cargo(&root, "build --example sim --test log --test rules --test signing")?;
+    let mut programs =
+        cargo(&root, "build --example sim --test log --test rules --test signing --test wallet")?;
     programs.extend(cargo(&root, "test --no-run --lib")?);
     Ok(Programs(programs))
 }
