@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use thistle_books::payout::{Batch, Change, Part, Standing, State, Terms, key_of};
 use thistle_books::{InvalidPayment, Payee, Recipient, StopsHeard, WalletError};
+use thistle_log::Outcome;
 use thistle_money::Amount;
 use thistle_payout_rules::{self as rules, Ask, File, Name, Objection, Plan, Refusal, Row};
 
@@ -58,6 +59,8 @@ pub struct Payout<'a> {
     pub(super) old: Looks,
     again: bool,
     is_proposal: bool,
+    /// Its last change was decided, so an opening that it finds has come after that.
+    has_passed_gate: bool,
     began: StopsHeard,
     followed: Option<String>,
 }
@@ -122,6 +125,7 @@ impl<'a> Payout<'a> {
             old,
             again: false,
             is_proposal: false,
+            has_passed_gate: false,
             began,
             followed: None,
         };
@@ -232,7 +236,8 @@ impl<'a> Payout<'a> {
                 payouts.log_rows(&lacking, &patience, is_moot).await?;
             } else {
                 let recording = payouts.record_by_gate(Draft::Change(change, proviso));
-                payouts.in_time(patience(), recording).await??;
+                self.has_passed_gate =
+                    payouts.in_time(patience(), recording).await?? == Outcome::Decided;
                 edits = Some(planned).filter(|it| *it != Edits::default()).unwrap_or(edits);
             }
         }
@@ -241,7 +246,8 @@ impl<'a> Payout<'a> {
     /// What the file means for the payout as it stands now.
     pub(super) fn check(&self, aim: Aim) -> Result<Plan<'a>, PayoutError> {
         let payout = self.payouts.standing(&self.name)?;
-        if self.is_proposal && !self.payouts.read(|books| books.is_unopened(&payout))? {
+        let is_unopened = || self.payouts.read(|books| books.is_unopened(&payout));
+        if self.is_proposal && !self.has_passed_gate && !is_unopened()? {
             return Err(PayoutError::Opened);
         }
         let (past, now) =

@@ -20,7 +20,7 @@ fn an_order_from_an_outage_pays_into_no_cell_that_was_listed_meanwhile() {
     for comes_last in [false, true] {
         let mut firm = serving(1);
         let mut wide = bill(firm.payee(1), "wide");
-        wide.recipients = vec![wide.recipients[0].clone(); 60];
+        wide.recipients = vec![wide.recipients[0].clone(); 30];
         firm.town.world.isolate(firm.till.id);
         let early = (!comes_last).then(|| firm.town.start(&firm.till, wide.clone()));
         let small = firm.till.wallet.coins().unwrap().into_iter().map(|it| it.key.address());

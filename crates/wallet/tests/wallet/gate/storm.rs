@@ -5,10 +5,12 @@
 //! otherwise never. The town checks that no key signs twice.
 
 use thistle_crypto::hash;
+use thistle_protocol::Request;
 use thistle_wallet::payout;
 use thistle_world::Links;
 
 use super::*;
+use crate::freshness::drop_requests;
 use crate::town::seeds;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -200,14 +202,23 @@ impl Episode {
     }
 
     /// Returns whether the model has forbidden the payment.
-    fn play(&self, firm: &mut Firm, [delay, outage, turn, ..]: [u8; 32], name: &str) -> bool {
+    fn play(&self, firm: &mut Firm, [delay, outage, turn, cut, ..]: [u8; 32], name: &str) -> bool {
         let (signed, payer) = (self.prepare(firm), self.payer(firm).id);
         if turn % 2 == 0 {
             let copy = if signed.is_some() { &firm.desk } else { &firm.till };
             firm.town.attach(copy, &self.memo, 1);
         }
         self.start(firm, signed.as_ref());
-        firm.town.world.run_for(millis(u64::from(delay) * if self.is_payout() { 2 } else { 1 }));
+        let most = if self.is_payout() { 500 } else { 250 };
+        firm.town.world.run_for(millis(most * u64::from(delay).pow(2) / 255 / 255));
+        // As a rule it gets as far as its next head, which is lost.
+        if cut % 4 > 0 {
+            let copy = if signed.is_some() { &firm.desk } else { &firm.till };
+            let lost =
+                drop_requests(&mut firm.town, copy, |it| matches!(it, Request::Accept { .. }));
+            firm.town.world.run_for(millis(500));
+            firm.town.world.lift(lost);
+        }
         firm.town.world.isolate(payer);
         firm.town.world.run_for(millis(100));
         firm.take_turn();
