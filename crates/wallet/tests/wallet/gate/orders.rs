@@ -25,10 +25,11 @@ fn an_order_from_an_outage_pays_into_no_cell_that_was_listed_meanwhile() {
         let early = (!comes_last).then(|| firm.town.start(&firm.till, wide.clone()));
         let small = firm.till.wallet.coins().unwrap().into_iter().map(|it| it.key.address());
         let stalls = firm.stall_one_of(small).unwrap();
-        let paying = early.unwrap_or_else(|| firm.town.start(&firm.till, wide));
+        let mut paying = early.unwrap_or_else(|| firm.town.start(&firm.till, wide));
         firm.town.world.run_for(millis(300));
         firm.town.world.reconnect(firm.till.id);
-        let outputs = firm.town.world.finish(paying).unwrap().outputs;
+        firm.town.world.run_for(60 * SECOND);
+        let outputs = paying.try_take().expect("a frozen coin is taken").unwrap().outputs;
         assert!(
             !outputs.iter().any(|it| stalls.contains(&it.key.address())),
             "a stall is paid into"
