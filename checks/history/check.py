@@ -12,6 +12,7 @@ RULES = [
     quorums.rosters,
     quorums.closest,
     outages.no_guessing,
+    outages.unread_cells,
     quorums.wiped_nodes,
     ids.commitments,
     spends.durability,

@@ -10,6 +10,8 @@ from verdict import Violation, Violations
 
 DOWN = {"kill": "restart", "pause": "resume", "leave": None}
 UNDONE_BY = DOWN | dict.fromkeys(("partition", "mute", "deafen"), "heal")
+LASTING = ("wipe", "rollback", "lie")
+POSITION_BITS = 64
 
 
 @dataclass(frozen=True)
@@ -97,3 +99,35 @@ def sides(history: History) -> Violations:
             yield Violation(
                 "side", f"{read['key']} read {read['result']} at {read['end_us']} without a quorum"
             )
+
+
+def _can_stall(bits: str, nodes: list[tuple[int, bool]], lost: int, sound: int, depth: int = 0) -> bool:
+    """Whether an address with these first bits meets so many lost nodes before so many sound ones."""
+    all_lost = sum(is_lost for _, is_lost in nodes)
+    if all_lost < lost or len(nodes) - all_lost < sound or depth == POSITION_BITS:
+        return all_lost >= lost
+    zeros, ones = ([it for it in nodes if it[0] >> POSITION_BITS - 1 - depth & 1 == bit] for bit in (0, 1))
+    if not (zeros and ones):
+        return _can_stall(bits, nodes, lost, sound, depth + 1)
+    for other, near, far in ("1", zeros, ones), ("0", ones, zeros):
+        near_lost = sum(is_lost for _, is_lost in near)
+        near_sound = len(near) - near_lost
+        rest = (far, lost - near_lost, sound - near_sound) if near_sound < sound else (near, lost, sound)
+        if bits[depth : depth + 1] != other and (rest[1] <= 0 or _can_stall(bits, *rest, depth + 1)):
+            return True
+    return False
+
+
+def unread_cells(history: History) -> Violations:
+    """An audit may miss only a cell that the faults which were never undone can have stalled."""
+    cells = [cell for audit in history.audits for cell, _ in audit.get("unverified", [])]
+    if not cells:
+        return
+    lost = {outage.node for outage in _outages(history) if outage.until_us == math.inf}
+    lost |= {node for fault in history.faults if fault["kind"] in LASTING for node in fault["nodes"]}
+    changed = {seat["node"] for seat in history.seats if seat["stage"] != FOUNDING_STAGE} - lost
+    positions = {seat["node"]: seat["position"] for seat in history.seats if seat["node"] not in changed}
+    nodes = [(position, node in lost) for node, position in positions.items()]
+    for cell in cells:
+        if not _can_stall(cell.removesuffix("*"), nodes, history.f + 1, 2 * history.f + 1):
+            yield Violation("supply", f"no fault explains the audit's unread cell {cell}")

@@ -122,10 +122,24 @@ def add_incomplete_audit(story: Story, cells: list[tuple[str, bool]]) -> None:
     story.add("audit", done=True, sound=False, spends=2, spends_known=2, unverified=cells)
 
 
-def test_an_audit_may_leave_out_cells_that_are_beyond_the_premise() -> None:
+@pytest.mark.parametrize(
+    ("killed", "restarted", "rules"),
+    [
+        ([4, 5, 6], [], set()),
+        ([], [], {"supply"}),
+        ([0, 1], [], {"supply"}),
+        ([5, 6, 7], [], {"supply"}),
+        ([0, 1, 2], [2], {"supply"}),
+    ],
+)
+def test_an_audit_may_leave_out_only_a_cell_that_the_recorded_faults_have_stalled(
+    killed: list[int], restarted: list[int], rules: set[str]
+) -> None:
     story = Story()
-    add_incomplete_audit(story, [("00*", True), ("11*", True)])
-    assert story.rules() == set()
+    story.fault("kill", 2000, [nearest(OTHER)[place] for place in killed])
+    story.fault("restart", 3000, [nearest(OTHER)[place] for place in restarted])
+    add_incomplete_audit(story, [(f"{formats.position(OTHER) >> 40:024b}*", True)])
+    assert story.rules() == rules
 
 
 BREAKS: list[tuple[str, Callable[[Story], object]]] = [

@@ -287,6 +287,7 @@ def check(record: list[Entry], must_see: tuple[str, ...] = ()) -> Verdict:
         "paid_invoices": len(
             {it["answer"]["memo"] for it in facts.answered("invoice") if it["answer"]["status"] == "paid"}
         ),
+        "refused_slips": sum(entry["code"] in (1, 409) for entry in facts.entries("slip")),
         "over_limit": sum(entry["code"] == 403 for entry in record),
         "complete_balances": sum(it["answer"].get("complete", 0) for it in facts.answered("balance", "sync")),
         "proofs": len(facts.answered("proof")),

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 from town.facts import INVOICE, Line, has_verdict
 from user.fleet import NETWORK
@@ -16,6 +17,7 @@ from user.program import PATIENCE_S, Entry, wait_for
 from user.till import Till
 
 TIMEOUT = "--timeout=8"
+REPEATS = "would be paid a second time"
 STEP = 10**6
 """An amount is a multiple of this, plus its line's serial number."""
 STAKE_COINS, COIN_STEPS = 24, 4000
@@ -97,20 +99,27 @@ class Firm:
     def pay_out(
         self, order: Order, till: Till | None = None, mode: str = "pay", may_die: bool = False
     ) -> Entry:
-        kind, owners = "payout" if mode == "pay" else "rows", self._directory.owners
-        # A cancel makes the guard doubt every later row to the same payees. No id here is ever wrong.
-        again = mode == "pay" and not self.desk.program.is_released
+        """A cancel puts later rows to the same payees in doubt. Only a refusal for that is overruled."""
+        about = {"kind": "payout" if mode == "pay" else "rows", "id": order.name, "lines": order.lines}
+        run = self._run(order, till, mode, may_die, about)
+        if mode == "pay" and REPEATS in run["error"] and not self.desk.program.is_released:
+            return self._run(order, till, "again", may_die, about)
+        return run
+
+    def slip(self, order: Order, till: Till | None) -> None:
+        """Gives a paid payout's rows under another id. No rule expects those, so they must not be paid."""
+        self._run(Order(f"slip-of-{order.name}", order.lines), till, "pay", False, {"kind": "slip"})
+
+    def _run(self, order: Order, till: Till | None, mode: str, may_die: bool, about: dict[str, Any]) -> Entry:
+        owners = self._directory.owners
         if till:
             rows = [{"to": owners[to].address, "amount": n, "memo": memo} for to, n, memo in order.lines]
-            body = {"id": order.name, "rows": rows, "mode": mode, "again": again}
-            return till.request(kind, "payouts", body, id=order.name, lines=order.lines)
-        words = [f"{order.name}.csv", f"--id={order.name}", TIMEOUT, *["--status"] * (mode == "status")]
-        words += ["--again"] * again
+            how = {"mode": "pay", "again": True} if mode == "again" else {"mode": mode}
+            return till.request(path="payouts", body={"id": order.name, "rows": rows, **how}, **about)
+        words = [f"{order.name}.csv", f"--id={order.name}", TIMEOUT, *[f"--{mode}"] * (mode != "pay")]
         with self._at_desk:
             self.desk.save(order.name, [(memo, owners[to], n) for to, n, memo in order.lines], ",")
-            return self.command(
-                "payout", *words, may_die=may_die, kind=kind, id=order.name, lines=order.lines
-            )
+            return self.command("payout", *words, may_die=may_die, **about)
 
     def clerk(self, stop: threading.Event) -> None:
         """Asks the two servers at once for things that exclude each other."""
@@ -145,6 +154,8 @@ class Firm:
                 run = thread.submit(self.pay_out, order, here, may_die=self._draw.random() < 0.4)
                 self._draw.choice([self.pay_out, self.pay_out, self.cancel])(order, there)
                 is_done = run.result()["code"] == 0
+            if is_done and not self.desk.program.is_released:
+                self.slip(order, there)
             if NEEDS_UPGRADE in run.result()["error"]:
                 self.command("upgrade", "--yes", TIMEOUT, may_die=self._draw.random() < 0.4)
             self.pay_out(self._draw.choice([order, *self.payouts[-3:]]), there, "status")

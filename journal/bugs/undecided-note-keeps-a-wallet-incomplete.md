@@ -15,9 +15,7 @@ An owner could dismiss such a note by hand. That would be a new command, and was
 
 **The simulator** lets a copy be incomplete only if its sync leaves nothing open but unknown notes, and no more than are undecidable. Such a note was posted, and its payer's key is burnt. Its settle has honest marks that need not spread, of which a copy or a word is left,
 and which are `f+1` with their group's liars, lost disks and members that went without retiring. Amounts must be exact.
-A removed copy that has taken a new incarnation counts as a lost disk. A settle with no honest mark is excused only if a member holds a liar's word for it, and its group's speakers, silent liars and lost disks are `f+1`.
-There, lost disks add up only until the network is whole, and its members have either ruled or had 4 s without a fault. So members that rule too late, or that forget a ruling, still fail the check. So does a wallet that stays in doubt once they have ruled, or must mark the settle.
-A first version stopped adding as soon as the network was whole. That came 0.3 s after the first loss of seed 48, and members ask only after a second.
+0.7.0 also excused a liar's bare word beside lost disks, and counted a removed copy as a lost disk. Those two excuses are taken back, since the nodes had not changed: a seed that shows either now fails.
 
 **Seed 61002066 failed at 71622af5,** and plays another storm now. Of 2,524 small storms, it was the only one. It is this bug with no honest mark. With `f = 1`, only a liar claims the settle. One member is down or cut off for 9 s, so the ruling waits. Another loses its disk 0.4 s after that, and the liar later falls silent.
 Those two were in one group, so all others abstain. They must: had the two been honest markers, and a denier the liar, the settle would be saved.

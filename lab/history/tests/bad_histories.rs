@@ -6,7 +6,7 @@ use thistle_history::{
     SettleResult, VERSION, Verdict, Write, WriteResult, check_lines,
 };
 use thistle_money::{Address, Lock, NetworkId, OneTimeKey, Signed, TxId};
-use thistle_overlay::{Group, Position, Quorum, Roster, Seat, Stage};
+use thistle_overlay::{Cell, Group, Position, Quorum, Roster, Seat, Stage};
 use thistle_protocol::{Statement, position_of};
 
 const NETWORK: NetworkId = NetworkId(Hash([7; 32]));
@@ -535,10 +535,29 @@ fn incomplete_audit(cells: &[(&str, bool)]) -> Event {
 }
 
 #[test]
-fn an_audit_may_leave_out_cells_that_are_beyond_the_premise() {
-    let mut history = History::good();
-    history.0.push(incomplete_audit(&[("00*", true), ("11*", true)]));
-    assert!(history.verdict().examples.is_empty());
+fn an_audit_may_leave_out_only_a_cell_that_the_recorded_faults_have_stalled() {
+    let cell = Cell::new(u64::MAX << 40, position_of(&Address::of(&key("far"))).0).to_string();
+    let around = Vec::from_iter(nearest("far", 12).iter().map(|seat| seat.key));
+    for (killed, restarted, is_stalled) in [
+        (4..7, 0..0, true),
+        (0..0, 0..0, false),
+        (0..2, 0..0, false),
+        (5..8, 0..0, false),
+        (0..3, 2..3, false),
+    ] {
+        let mut history = History::good();
+        for (second, kind, nodes) in
+            [(8, FaultKind::Kill, killed), (9, FaultKind::Restart, restarted)]
+        {
+            history.0.push(Event::Fault {
+                at_us: second * SECOND,
+                kind,
+                nodes: around[nodes].to_vec(),
+            });
+        }
+        history.0.push(incomplete_audit(&[(&cell, true)]));
+        assert_eq!(history.verdict().examples.is_empty(), is_stalled);
+    }
 }
 
 #[test]

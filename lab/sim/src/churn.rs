@@ -19,8 +19,6 @@ pub struct Churn {
     pub gone: BTreeSet<Id>,
     /// How many incarnations each node had had when it left unannounced.
     left_after: BTreeMap<Id, u32>,
-    /// The same for each node when it was copied.
-    pub copied_after: BTreeMap<Id, u32>,
 }
 
 impl Trial {
@@ -183,7 +181,7 @@ impl Trial {
 
     pub fn replace_disk(&mut self, id: Id, disk: MemoryStore) {
         self.premise.add_loss(id);
-        self.lose_disk(id);
+        self.oracle.absolve(id);
         if thistle_membership::has_run(&disk) == Ok(false)
             && let Some(seat) = self.world.roster().get(&self.world.peer(id).key)
         {
@@ -254,7 +252,7 @@ impl Trial {
 
     pub fn vanish(&mut self, id: Id) {
         self.churn.gone.insert(id);
-        self.lose_disk(id);
+        self.oracle.absolve(id);
         self.world.crash(id);
     }
 

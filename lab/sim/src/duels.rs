@@ -42,13 +42,6 @@ struct Half {
     payee: Option<usize>,
 }
 
-impl Half {
-    /// That of the shared key.
-    fn settle(&self) -> (Address, TxId) {
-        (Lock { key: self.spends[0].key, tx: self.tx }.address(), self.tx)
-    }
-}
-
 pub struct Duel {
     pub key: OneTimeKey,
     halves: [Half; 2],
@@ -135,24 +128,17 @@ impl Trial {
             self.world.is_lying(id) || !self.world.is_running(id) && !self.world.has_retired(id)
         };
         let is_undecidable = |half: &&Half| {
-            let settle @ (address, tx) = half.settle();
-            let is_word_held = |speaker| self.is_word_held(address, tx, speaker);
-            self.oracle.marks.is_undecidable(settle, quorum, is_unheard, is_word_held)
-                || self.has_undecidable_word(settle)
+            let address = Lock { key: half.spends[0].key, tx: half.tx }.address();
+            let is_word_held = |speaker| self.is_word_held(address, half.tx, speaker);
+            self.oracle.marks.is_undecidable((address, half.tx), quorum, is_unheard, is_word_held)
         };
         let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
         let is_posted = |half: &&Half| half.payee == Some(owner) && half.note.is_none();
         duels.flat_map(|duel| &duel.halves).filter(is_posted).filter(is_undecidable).count() as u64
     }
 
-    /// The settles of the cheats' payments to wallets.
-    pub fn settles_of_baits(&self) -> Vec<(Address, TxId)> {
-        let halves = self.duels.open.iter().flat_map(|duel| &duel.halves);
-        halves.filter(|half| half.payee.is_some()).map(Half::settle).collect()
-    }
-
     /// Whether a member at `address` holds the word of `speaker` for a mark of `tx`.
-    pub fn is_word_held(&self, address: Address, tx: TxId, speaker: Id) -> bool {
+    fn is_word_held(&self, address: Address, tx: TxId, speaker: Id) -> bool {
         let word = Word { tx: ShortId::of(tx), speaker: self.world.peer(speaker).key };
         let mut members =
             self.world.group(address).into_iter().filter_map(|id| self.world.node(id));

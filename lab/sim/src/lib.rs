@@ -6,7 +6,6 @@
 
 mod age_scripts;
 mod aside;
-mod bare_words;
 mod bridge_scripts;
 mod burst_scripts;
 mod churn;

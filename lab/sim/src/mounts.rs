@@ -78,7 +78,7 @@ impl Trial {
         if own.is_some_and(|seat| seat.stage.incarnations() > *before) {
             let count = self.incarnations(id);
             self.mounts.away.entry(id).and_modify(|(_, seen)| *seen = count);
-            self.lose_disk(id);
+            self.oracle.absolve(id);
             if self.premise.was_short() || !self.world.group(address).contains(&id) {
                 self.premise.add_loss(id);
             }

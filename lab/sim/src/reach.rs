@@ -45,7 +45,6 @@ impl Trial {
         self.premise.add_liar(id);
         self.premise.add_loss(id);
         self.oracle.absolve(id);
-        self.churn.copied_after.insert(id, self.incarnations(id));
         self.copies.push((id, self.world.start_copy(id, self.random.random())));
         Some(())
     }
@@ -73,10 +72,6 @@ impl Trial {
             require!("copy", self.has_kept_one(pair), "{pair:?} both stopped");
         }
         for (original, copy) in pairs {
-            let before = self.churn.copied_after.remove(&original);
-            if self.world.is_running(copy) && before < Some(self.incarnations(original)) {
-                self.oracle.marks.note_lost_incarnation(original);
-            }
             self.world.crash(copy);
             if self.fleet().contains(&original) {
                 self.revive_node(original);

@@ -130,7 +130,6 @@ impl Trial {
                 let pause = self.moment(longest);
                 self.run_for(pause)?;
                 self.forgive_if_whole();
-                self.close_losses();
             }
         }
         Ok(())

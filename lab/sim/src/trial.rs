@@ -12,7 +12,6 @@ use thistle_overlay::Prefix;
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Plan, Purse, World};
 
-use crate::bare_words::BareWords;
 use crate::churn::Churn;
 use crate::duels::{Duels, PURSES_PER_DUEL};
 use crate::failure::{Checked, Stop, require};
@@ -38,7 +37,6 @@ pub struct Trial {
     pub premise: Premise,
     pub oracle: Oracle,
     pub journal: Journal,
-    pub bare_words: BareWords,
     pub churn: Churn,
     pub mounts: Mounts,
     /// Nodes that were copied, each with its copy.
@@ -118,7 +116,6 @@ impl Trial {
         Self {
             premise: Premise::new(&world),
             oracle: Oracle::new(&mut world, owners.public_keys(), shape.checks_successors),
-            bare_words: BareWords::default(),
             churn: Churn::default(),
             mounts: Mounts::default(),
             copies: Vec::new(),

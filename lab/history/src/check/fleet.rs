@@ -1,15 +1,15 @@
 //! Who could have answered: certificates come from the closest nodes, and only from running ones.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
-use thistle_overlay::{Group, GroupId, Position, Quorum, Roster, Seat, Stage};
+use thistle_overlay::{Cell, Group, GroupId, Position, Quorum, Roster, Seat, Stage};
 
 use super::{
     Verdict,
     keys::{Keys, NEVER},
-    lasted, require,
+    lasted, require, stalls,
 };
 use crate::{Certificate, FaultKind, Read, ReadResult, Settle, SettleResult};
 
@@ -146,6 +146,25 @@ impl Fleet {
         }
         let undoings = self.faults.iter().filter(|(_, kind, _)| kind.is_undoing());
         undoings.map(|(at_us, ..)| *at_us).max().unwrap_or_default()
+    }
+
+    /// Whether the faults that were never undone can have stalled some part of `cell`.
+    pub fn can_stall(&mut self, cell: Cell) -> bool {
+        self.faults.sort_by_key(|(at_us, ..)| *at_us);
+        let mut standing = HashSet::new();
+        for (_, kind, nodes) in &self.faults {
+            if kind.is_undoing() {
+                standing.retain(|(node, by)| *by != Some(*kind) || !nodes.contains(node));
+            } else if !matches!(kind, FaultKind::Loss | FaultKind::Join | FaultKind::Retire) {
+                standing.extend(nodes.iter().map(|node| (*node, kind.undone_by())));
+            }
+        }
+        let lost = HashSet::<_>::from_iter(standing.into_iter().map(|(node, _)| node));
+        let nodes = self.seats.iter().filter_map(|(key, &(position, stage))| {
+            let is_lost = lost.contains(key);
+            (is_lost || stage == Stage::FOUNDER).then_some(stalls::Node { position, is_lost })
+        });
+        stalls::can_stall(cell, &Vec::from_iter(nodes), self.quorum)
     }
 
     fn outages(&mut self) -> Outages {

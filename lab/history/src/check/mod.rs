@@ -8,6 +8,7 @@ mod ids;
 mod keys;
 mod settles;
 mod signatures;
+mod stalls;
 mod value;
 mod verdict;
 
@@ -35,6 +36,8 @@ pub struct Checker {
     has_settles: bool,
     /// The start, address, transaction and certificate of each awaited settle whose key is not known yet.
     awaited: Vec<(u64, Hash, Hash, Certificate)>,
+    /// The cells that an audit could not read.
+    unread_cells: Vec<String>,
     value: value::Value,
     fleet: fleet::Fleet,
     signatures: signatures::Signatures,
@@ -51,6 +54,7 @@ impl Checker {
             settles: settles::Settles::default(),
             has_settles: true,
             awaited: Vec::new(),
+            unread_cells: Vec::new(),
             value: value::Value::new(supply),
             fleet: fleet::Fleet::new(quorum),
             signatures: signatures::Signatures::new(network),
@@ -126,6 +130,7 @@ impl Checker {
             Event::Unreadable { key, .. } => verdict
                 .breach(Rule::Progress, format_args!("key {key} could not be read in the end")),
             Event::Audit { done, sound, spends, spends_known, unverified } => {
+                self.unread_cells.extend(unverified.iter().map(|(cell, _)| cell.clone()));
                 check_audit(verdict, (done, sound), [spends, spends_known], unverified)
             }
             Event::Intruder { node, .. } => verdict
@@ -192,6 +197,15 @@ impl Checker {
         let verdict = &mut self.verdict;
         for (_, address, ..) in &self.awaited {
             verdict.breach(Rule::Parents, format_args!("nobody sent the settle at {address}"));
+        }
+        for cell in &self.unread_cells {
+            let can_stall = cell.parse().is_ok_and(|cell| self.fleet.can_stall(cell));
+            require!(
+                verdict,
+                Supply,
+                can_stall,
+                "no fault explains the audit's unread cell {cell}"
+            );
         }
         self.signatures.verify(verdict);
         self.fleet.check(&self.keys, verdict);

@@ -65,13 +65,8 @@ impl Marks {
     /// The node's disk is lost.
     pub fn absolve(&mut self, id: Id) {
         self.emptied.remove(&id);
-        self.marks.values_mut().for_each(|mark| _ = mark.markers.remove(&id));
-        self.note_lost_incarnation(id);
-    }
-
-    /// No disk is left that can speak for one of the node's incarnations.
-    pub fn note_lost_incarnation(&mut self, id: Id) {
         for mark in self.marks.values_mut() {
+            mark.markers.remove(&id);
             mark.forgetful.extend(mark.groups.iter().flatten().find(|member| **member == id));
         }
     }
@@ -137,14 +132,13 @@ mod tests {
     enum Step {
         Shows(usize),
         LosesDisk(usize),
-        LosesCopy(usize),
         StartsEmpty(usize),
         Reenters(usize),
         HasHeir(usize),
         Lies(usize),
         Whole,
     }
-    use Step::{HasHeir, Lies, LosesCopy, LosesDisk, Reenters, Shows, StartsEmpty, Whole};
+    use Step::{HasHeir, Lies, LosesDisk, Reenters, Shows, StartsEmpty, Whole};
 
     /// The marks after `steps`, which name places in a group of 4.
     fn play(steps: &[Step]) -> (Marks, World) {
@@ -159,7 +153,6 @@ mod tests {
             match *step {
                 Shows(place) => marks.hear(sight, group[place], spend, &seats),
                 LosesDisk(place) => marks.absolve(group[place]),
-                LosesCopy(place) => marks.note_lost_incarnation(group[place]),
                 StartsEmpty(place) => marks.note_empty_disk(group[place], seats[place].1),
                 Reenters(place) => seats[place].1 = seats[place].1.next(0).unwrap(),
                 HasHeir(place) => marks.note_heir(group[place]),
@@ -202,13 +195,6 @@ mod tests {
         assert!(!is_undecidable(&[LosesDisk(1), Whole, Shows(0)], &[]));
         assert!(is_undecidable(&[LosesDisk(1), StartsEmpty(1), Shows(0)], &[]));
         assert!(!is_undecidable(&[LosesDisk(1), StartsEmpty(1), Reenters(1), Shows(0)], &[]));
-    }
-
-    #[test]
-    fn a_removed_copy_could_second_a_mark_and_takes_none_away() {
-        assert!(is_undecidable(&[Shows(0), LosesCopy(1)], &[]));
-        assert!(!is_undecidable(&[Shows(0), LosesCopy(0)], &[]));
-        assert!(is_due_after(&[Shows(0), Shows(1), LosesCopy(1)]));
     }
 
     #[test]

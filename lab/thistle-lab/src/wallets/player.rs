@@ -6,7 +6,7 @@ use std::{
     ops::ControlFlow,
     panic::{AssertUnwindSafe, catch_unwind},
     rc::Rc,
-    sync::{Arc, mpsc::Sender},
+    sync::{Arc, Mutex, MutexGuard, mpsc::Sender},
     time::Duration,
 };
 
@@ -59,7 +59,7 @@ pub struct Player {
     wallets: RefCell<BTreeMap<u32, Rc<Holder>>>,
     phones: Rc<Phones>,
     /// From the intermission on: the spends to read back, with those saved since.
-    saved_late: Rc<RefCell<Option<Vec<OneTimeKey>>>>,
+    saved_late: SavedLate,
     /// From the start of each transaction's first write to the end of its last, until that is told.
     writes: Rc<RefCell<BTreeMap<TxId, (Time, Time)>>>,
 }
@@ -98,29 +98,46 @@ pub fn unless_it_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
         .unwrap_or_else(|_| Err(anyhow!("a thread of wallets panicked")))
 }
 
+/// The keys that a player has yet to read back. It collects none until it is given a list.
+#[derive(Clone, Default)]
+struct SavedLate(Arc<Mutex<Option<Vec<OneTimeKey>>>>);
+
+impl SavedLate {
+    fn keys(&self) -> MutexGuard<'_, Option<Vec<OneTimeKey>>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    fn watch(&self, host: &Host) {
+        let this = self.clone();
+        host.observe(move |report| {
+            if let Operation::Write { result: Ok(_), .. }
+            | Operation::Settle { result: Ok(Settled::Saved(_)), .. } = report.operation
+                && let Some(keys) = &mut *this.keys()
+            {
+                keys.push(report.key);
+            }
+        });
+    }
+}
+
 impl Setting {
     /// A player for the calling thread, with a new socket and a new transport key.
     pub fn player(&self) -> Result<(Driver, Host, Rc<Player>)> {
-        let (driver, host) = (self.connect)()?;
-        let (connect, sent) = (Arc::clone(&self.connect), Sent::here());
+        let (connect, saved_late) = (Arc::clone(&self.connect), SavedLate::default());
+        let (keys, sent) = (saved_late.clone(), Sent::here());
+        // What a deputy saves is in the history too, so it must be read back.
+        let connect = move || connect().inspect(|(_, host)| keys.watch(host));
+        let (driver, host) = connect()?;
         driver.allow_deputies(&host, move || {
             sent.include_this_thread();
             connect()
         });
         let client = host.client().with_label(self.label);
-        let saved_late = Rc::new(RefCell::new(None::<Vec<_>>));
-        let keys = Rc::clone(&saved_late);
         let writes = Rc::new(RefCell::new(BTreeMap::new()));
         let spans = Rc::clone(&writes);
         host.observe(move |report| {
             if let Operation::Write { tx, .. } = report.operation {
                 spans.borrow_mut().entry(tx).or_insert((report.start, report.end)).1 = report.end;
-            }
-            if let Operation::Write { result: Ok(_), .. }
-            | Operation::Settle { result: Ok(Settled::Saved(_)), .. } = report.operation
-                && let Some(keys) = &mut *keys.borrow_mut()
-            {
-                keys.push(report.key);
             }
         });
         let player = Rc::new(Player {
@@ -225,13 +242,11 @@ impl Player {
                     self.tell(Tidings::PutAway);
                 }
                 Cue::Measure => return Ok(ControlFlow::Continue(())),
-                Cue::Intermission => _ = self.saved_late.replace(Some(Vec::new())),
-                Cue::ReadBack(keys) => {
-                    self.saved_late.borrow_mut().get_or_insert_default().extend(keys)
-                }
+                Cue::Intermission => *self.saved_late.keys() = Some(Vec::new()),
+                Cue::ReadBack(keys) => self.saved_late.keys().get_or_insert_default().extend(keys),
                 Cue::Finish { limit, budget } => {
                     let wallets_synced = self.check_balances(&Checks::begin(limit, budget)).await;
-                    let saved = self.saved_late.take().unwrap_or_default();
+                    let saved = self.saved_late.keys().take().unwrap_or_default();
                     let spends_reread = self.read_back(saved, &Checks::begin(limit, budget)).await;
                     self.tell(Tidings::Checked { wallets_synced, spends_reread });
                     return Ok(ControlFlow::Break(()));
