@@ -175,7 +175,8 @@ class Holder:
 
     def _copy(self, source: str, target: str) -> None:
         shutil.rmtree(self.program.folder / target, ignore_errors=True)
-        shutil.copytree(self.program.folder / source, self.program.folder / target)
+        sockets = shutil.ignore_patterns("*.sock")
+        shutil.copytree(self.program.folder / source, self.program.folder / target, ignore=sockets)
         self.program.note("copy", {"owner": self.owner.name, "folder": target, "from": source})
 
     def _name(self) -> str:
