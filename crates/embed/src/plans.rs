@@ -50,12 +50,12 @@ pub async fn with_errands(wallet: &Wallet, plan: Unsigned) -> Unsigned {
 }
 
 impl Handle {
-    /// A plan that pays nobody. Like every plan, it clears the inboxes and collects old coins.
+    /// A plan that pays nobody, and frees the coins that a stalled cell has paid. Like every plan, it clears the inboxes and collects old coins.
     pub fn plan_upkeep(&self) -> Reply<Unsigned> {
         let patience = self.patience;
         self.call(async move |wallet, client| {
             prepare(&wallet, &client, patience).await?;
-            Ok(Unsigned { errands: wallet.errands().await?, ..wallet.plan_upkeep() })
+            Ok(Unsigned { errands: wallet.errands().await?, ..wallet.plan_upkeep().await? })
         })
     }
 

@@ -13,7 +13,8 @@ pub const MAX_FILE_BYTES: usize = 64 << 20;
 const UNSIGNED: &[u8] = b"thistle plan ";
 const SIGNED: &[u8] = b"thistle signed plan ";
 const FIRST_VERSION: &[u8] = b"1\n";
-/// It adds [`Unsigned::conditions`]. A signer of release 0.7.0 cannot read it, so it is written only if one is set.
+/// It adds [`Unsigned::conditions`], and coins in an upkeep. A signer of release 0.7.0 cannot read it, so it is written
+/// only if it is needed.
 const SECOND_VERSION: &[u8] = b"2\n";
 
 /// Why a file cannot be read.
@@ -64,7 +65,10 @@ fn frame(kind: &[u8], contents: &impl BorshSerialize, plan: &Unsigned) -> Vec<u8
     [kind, version, &length, &contents, &checksum(&contents).0].concat()
 }
 
-fn unframe<T: BorshDeserialize>(rest: &[u8]) -> Result<(T, Conditions), FileError> {
+fn unframe<T: BorshDeserialize>(
+    rest: &[u8],
+    plan_of: fn(&mut T) -> &mut Unsigned,
+) -> Result<T, FileError> {
     let versions = [FIRST_VERSION, SECOND_VERSION];
     let Some(version) = versions.into_iter().find(|it| rest.starts_with(it)) else {
         let is_cut = versions.iter().any(|it| it.starts_with(rest));
@@ -78,9 +82,13 @@ fn unframe<T: BorshDeserialize>(rest: &[u8]) -> Result<(T, Conditions), FileErro
         _ if version == FIRST_VERSION => {
             borsh::from_slice(contents).ok().map(|it| (it, Conditions::default()))
         }
-        _ => borsh::from_slice(contents).ok().filter(|(_, it)| *it != Conditions::default()),
+        _ => borsh::from_slice(contents).ok(),
     };
-    decoded.ok_or(FileError::Damaged)
+    let (mut contents, conditions) = decoded.ok_or(FileError::Damaged)?;
+    let plan = plan_of(&mut contents);
+    plan.conditions = conditions;
+    let has_its_version = plan.later_fields().is_some() == (version == SECOND_VERSION);
+    has_its_version.then_some(contents).ok_or(FileError::Damaged)
 }
 
 impl File {
@@ -89,12 +97,9 @@ impl File {
         if bytes.len() > MAX_FILE_BYTES {
             Err(FileError::TooLong)
         } else if let Some(rest) = bytes.strip_prefix(UNSIGNED) {
-            let (plan, conditions) = unframe(rest)?;
-            Ok(File::Unsigned(Box::new(Unsigned { conditions, ..plan })))
+            Ok(File::Unsigned(Box::new(unframe(rest, |plan| plan)?)))
         } else if let Some(rest) = bytes.strip_prefix(SIGNED) {
-            let (mut signed, conditions) = unframe::<Box<Signed>>(rest)?;
-            signed.plan.conditions = conditions;
-            Ok(File::Signed(signed))
+            Ok(File::Signed(Box::new(unframe(rest, |signed: &mut Signed| &mut signed.plan)?)))
         } else if UNSIGNED.starts_with(bytes) || SIGNED.starts_with(bytes) {
             Err(FileError::Cut)
         } else {

@@ -62,7 +62,7 @@ pub enum Purpose {
         /// Each after its number in the payout, in ascending order.
         items: Vec<(u32, Row)>,
     },
-    /// Nothing. The plan has no coins, and only its errands.
+    /// Nothing. Each of its coins, which a stalled cell has paid, is freed by paying it alone to the wallet.
     Upkeep,
 }
 
@@ -206,18 +206,20 @@ impl Unsigned {
 
     /// Its conditions, if a file of version 1 cannot say as much.
     pub(crate) fn later_fields(&self) -> Option<&Conditions> {
-        Some(&self.conditions).filter(|it| **it != Conditions::default())
+        let frees_coins = self.purpose == Purpose::Upkeep && !self.coins.is_empty();
+        Some(&self.conditions).filter(|it| frees_coins || **it != Conditions::default())
     }
 
     /// What its rows leave of its coins, if it is well formed.
     pub fn change(&self) -> Result<Amount, PlanError> {
         let (needed, mut keys) = (self.purpose.total()?, HashSet::new());
-        if self.coins.is_empty() != (self.purpose == Purpose::Upkeep)
-            || self.coins.len() > MAX_COINS
+        if self.coins.is_empty() && self.purpose != Purpose::Upkeep || self.coins.len() > MAX_COINS
         {
             return Err(PlanError::Coins);
         }
-        if self.later_fields().is_some() && !matches!(self.purpose, Purpose::Payment { .. }) {
+        if self.conditions != Conditions::default()
+            && !matches!(self.purpose, Purpose::Payment { .. })
+        {
             return Err(PlanError::Malformed("only a single payment has conditions"));
         }
         if !self.coins.iter().all(|coin| keys.insert(coin.input.key)) {

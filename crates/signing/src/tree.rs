@@ -42,13 +42,17 @@ struct Tree<'a> {
 pub(crate) fn steps(of: &Unsigned, view: &ViewKeys) -> Result<Vec<Step>, PlanError> {
     let mut tree = Tree { of, view, steps: Vec::new() };
     let change = of.change()?;
-    if of.purpose == Purpose::Upkeep {
-        return Ok(Vec::new());
-    }
-    let change = tree.cut(change, of.purpose.total()?);
     let mut coins = of.coins.clone();
     // No id depends on a trail, and nothing has checked these.
     coins.iter_mut().for_each(|coin| coin.origin.trail = Trail::default());
+    if of.purpose == Purpose::Upkeep {
+        for coin in coins {
+            let amount = coin.input.amount;
+            tree.add(vec![coin], Vec::new(), vec![amount])?;
+        }
+        return tree.finish();
+    }
+    let change = tree.cut(change, of.purpose.total()?);
     match <[Order; 1]>::try_from(of.purpose.orders()) {
         Ok([order]) => {
             let most = if order.lines.len() > MAX_ROWS_OF_MANY_INPUTS { 1 } else { MAX_INPUTS };
@@ -63,15 +67,20 @@ pub(crate) fn steps(of: &Unsigned, view: &ViewKeys) -> Result<Vec<Step>, PlanErr
             }
         }
     }
-    // A desk can work out the key of a merge's output, and list that among the coins.
-    let (mut inputs, mut keys) = (tree.steps.iter().flat_map(|it| &it.plan.inputs), HashSet::new());
-    if !inputs.all(|input| keys.insert(input.key)) {
-        return Err(PlanError::Malformed("it spends a coin twice"));
-    }
-    Ok(tree.steps)
+    tree.finish()
 }
 
 impl Tree<'_> {
+    /// A desk can work out the key of a merge's output, and list that among the coins.
+    fn finish(self) -> Result<Vec<Step>, PlanError> {
+        let (mut inputs, mut keys) =
+            (self.steps.iter().flat_map(|it| &it.plan.inputs), HashSet::new());
+        if !inputs.all(|input| keys.insert(input.key)) {
+            return Err(PlanError::Malformed("it spends a coin twice"));
+        }
+        Ok(self.steps)
+    }
+
     /// Sizes vary, since equal outputs would show which are change.
     fn cut(&self, Amount(change): Amount, Amount(total): Amount) -> Vec<Amount> {
         let count = if change / CUT_FROM > total { CUT_COINS } else { 1 };

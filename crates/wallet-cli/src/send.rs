@@ -180,6 +180,7 @@ fn plan(
         Err(paid @ Error::Planning(PlanningError::Paid)) => {
             Err(anyhow!(paid).context("to pay the same a second time, give a new --id"))
         }
+        Err(Error::Send(refusal)) => Err(with_stalled_records(&session, refusal)),
         plan => output.write(&plan?),
     }
 }
@@ -260,14 +261,17 @@ fn pay(
             return Ok(());
         }
         Err(SendError::IdReused) if !has_own_id => already_paid(naming, None),
-        Err(short @ (SendError::Insufficient { .. } | SendError::Frozen { .. }))
-            if session.wallet.balance().has_stalled_records =>
-        {
-            because(Code::InsufficientFunds, format!("{short}. But {STALLED_RECORDS}"))
-        }
-        Err(refusal) => refusal.into(),
+        Err(refusal) => with_stalled_records(session, refusal),
     };
     Err(this.fail(session, &failure))
+}
+
+fn with_stalled_records(session: &Session, refusal: SendError) -> anyhow::Error {
+    let is_short = matches!(refusal, SendError::Insufficient { .. } | SendError::Frozen { .. });
+    match is_short && session.wallet.balance().has_stalled_records {
+        true => because(Code::InsufficientFunds, format!("{refusal}. But {STALLED_RECORDS}")),
+        false => refusal.into(),
+    }
 }
 
 /// The untold send that this command repeats, if there is one.

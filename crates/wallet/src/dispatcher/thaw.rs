@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use thistle_books::WalletError;
-use thistle_money::{Amount, Lock, TxId};
+use thistle_money::{Amount, Coin, Lock, TxId};
 use thistle_overlay::Cell;
 use thistle_protocol::position_of;
 
@@ -98,20 +98,42 @@ impl Dispatcher {
 
     async fn thaw_cell(&self, broods: &[Brood]) -> Result<()> {
         for broods in broods.chunks(ASKED_AT_ONCE) {
-            let verdicts = join_all(broods.iter().map(|it| self.would_pass(&it.parents))).await;
-            let passing = broods.iter().zip(verdicts).filter(|(_, would_pass)| *would_pass);
-            let coins = Vec::from_iter(passing.flat_map(|(brood, _)| &brood.coins));
+            let coins = self.passing_coins(broods).await;
             if coins.is_empty() {
                 break;
             }
             for coins in coins.chunks(MAX_MERGES) {
-                if !try_join_all(coins.iter().map(|it| self.move_coin(**it))).await?.contains(&true)
+                if !try_join_all(coins.iter().map(|it| self.move_coin(*it))).await?.contains(&true)
                 {
                     return Ok(());
                 }
             }
         }
         Ok(())
+    }
+
+    /// The frozen coins that a desk's signer can free, up to `limit`. The most valuable of each cell come first.
+    pub async fn coins_to_thaw(&self, limit: usize) -> Result<Vec<Coin>> {
+        self.heed_stalls()?;
+        let mut found = Vec::new();
+        for broods in self.broods()?.values() {
+            for broods in broods.chunks(ASKED_AT_ONCE) {
+                let passing = self.passing_coins(broods).await;
+                if passing.is_empty() {
+                    break;
+                }
+                for (_, key) in passing.iter().take(limit - found.len()) {
+                    found.extend(self.read(|books| books.movable(key))?);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    async fn passing_coins(&self, broods: &[Brood]) -> Vec<Candidate> {
+        let verdicts = join_all(broods.iter().map(|it| self.would_pass(&it.parents))).await;
+        let passing = broods.iter().zip(verdicts).filter(|(_, would_pass)| *would_pass);
+        passing.flat_map(|(brood, _)| &brood.coins).copied().collect()
     }
 
     /// Whether members would find these parents good, as far as their groups tell a wallet.

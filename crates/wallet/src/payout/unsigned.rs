@@ -83,7 +83,12 @@ impl Payouts {
         Err(refusal.into())
     }
 
-    pub fn plan_upkeep(&self) -> Unsigned {
+    pub async fn plan_upkeep(&self) -> Result<Unsigned, WalletError> {
+        let coins = self.dispatcher.coins_to_thaw(MAX_COINS).await?;
+        Ok(Unsigned { coins, ..self.empty_plan() })
+    }
+
+    fn empty_plan(&self) -> Unsigned {
         Unsigned {
             network: self.keys.network,
             wallet: self.keys.view.public(),
@@ -97,7 +102,7 @@ impl Payouts {
     }
 
     fn plan(&self, purpose: Purpose) -> Result<Unsigned, PlanningError> {
-        Ok(Unsigned { coins: self.coins_for(purpose.total()?)?, purpose, ..self.plan_upkeep() })
+        Ok(Unsigned { coins: self.coins_for(purpose.total()?)?, purpose, ..self.empty_plan() })
     }
 
     /// The smallest coin that suffices, or else the largest.
@@ -116,6 +121,7 @@ impl Payouts {
                     .collect()
             })?),
             _ if chosen.len() == MAX_COINS => Err(PlanningError::Scattered(available)),
+            _ if !self.watching.has_found_all() => Err(WalletError::Unavailable.into()),
             Amount::ZERO => Err(SendError::Insufficient { needed, available }.into()),
             frozen => Err(SendError::Frozen { needed, available, frozen }.into()),
         }

@@ -183,7 +183,7 @@ impl Trips {
             let coin = coin.filter(|it| it.input == *input).ok_or(SubmitError::CoinUsed)?;
             if self.read(|books| books.is_coin_used(key))? {
                 Err(SubmitError::CoinUsed)
-            } else if self.read(|books| Ok(books.is_frozen(key) || books.is_doubted(key)?))? {
+            } else if self.read(|books| books.is_doubted(key))? {
                 Err(SubmitError::Frozen)
             } else {
                 Ok(coin)

@@ -513,8 +513,8 @@ forward! {
     /// A plan for a signer, as of this desk's last sync. The payment must have an id.
     pub fn plan_payment(&self, payment: &Payment, asking: &Asking) -> Result<Unsigned, PlanningError>;
 
-    /// A plan that pays nobody. Like any other, it has yet to be given its [errands](Wallet::errands).
-    pub fn plan_upkeep(&self) -> Unsigned;
+    /// A plan that pays nobody, and frees the coins that a stalled cell has paid. Like any other, it has yet to be given its [errands](Wallet::errands).
+    pub async fn plan_upkeep(&self) -> Result<Unsigned, WalletError>;
 
     /// All payouts, oldest first.
     pub fn payouts(&self) -> Result<Vec<Overview>, WalletError>;

@@ -150,12 +150,17 @@ impl Watching {
     }
 
     pub fn was_up_to_date(&self) -> bool {
-        self.knows(&Scope::Coins, self.freshness.knows_the_past()) && !self.is_hidden(&Scope::Coins)
+        self.has_found_all() && !self.is_hidden(&Scope::Coins)
+    }
+
+    /// Whether the last search has found all that any could. A stalled cell and a cheat's note may hide more for good.
+    pub fn has_found_all(&self) -> bool {
+        self.knows(&Scope::Coins, self.freshness.knows_the_past())
     }
 
     pub fn lacks_only_undecided_notes(&self) -> bool {
         self.receiving.has_undecided(None)
-            && self.knows(&Scope::Coins, self.freshness.knows_the_past())
+            && self.has_found_all()
             && !self.receiving.hides_records()
     }
 

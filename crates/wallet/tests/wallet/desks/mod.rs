@@ -3,6 +3,7 @@
 mod faults;
 mod moving;
 mod rescues;
+mod stalls;
 mod storm;
 mod thieves;
 mod trips;
