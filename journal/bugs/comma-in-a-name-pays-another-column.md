@@ -12,4 +12,6 @@
 
 **Cost.** In such a file, some rows cannot leave out their empty last cells.
 
-**What is left.** If every row has a stray separator and leaves out its last cell, the file is whole CSV with one reading.
+**What is left.** A row that also leaves out its last cell has the usual width, and is refused [by what its cells hold](one-stray-comma-pays-another-column.md).
+No sign remains if all rows are like `ADDRESS,Acme,Inc,99.5,12`: no space follows the separator, and the true amount is whole. That is also a good row, with a second name and a deposit tag, so no reader can pay both rightly.
+`nor_is_one_read_that_looks_just_like_a_good_file` is expected to fail.

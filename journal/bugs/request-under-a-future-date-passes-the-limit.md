@@ -1,6 +1,6 @@
 # request-under-a-future-date-passes-the-limit
 
-**Fixed,** for a server that starts with a wrong date too, once its network is at level 2.
+**Fixed,** unless a reboot comes with two wrong dates. [One clock](../the-clock-of-daily-limits.md) has since replaced the fix and the tests below.
 
 **Found by** reading, during the fix of [wrong-date-erases-daily-tally](wrong-date-erases-daily-tally.md). An independent tester (a model) of the API then showed it with a date that was behind, and was put right.
 
@@ -34,4 +34,5 @@ A row from that time gets a date in the far future. The rule for such dates then
 `a_server_that_starts_under_a_future_date_counts_what_it_paid_a_minute_ago` in `served.rs` restarts a real server, and `two_liars_do_not_move_the_date` is in `crates/node/tests/node/levels.rs`.
 The last step of the script of wrong-date-locks-limited-token moves only the server's date and expects a fresh limit. That is now refused, as it must be. With the nodes' dates moved too, it pays.
 
-**What is left.** At level 1 the hole is open. And rows that were dated by a clock that was behind look that much older to the first run that has the nodes' date. One machine that runs both the server and most nodes has only one clock.
+**What is left.** A reboot passes for a day's rest if the machine's date and the nodes' are both ahead after it, or were both behind before it. One machine that runs the server and most nodes has only one date.
+The disk and all clocks are then as after a real night. `nor_do_two_wrong_dates` in `crates/serve/src/allowance/tests.rs` is expected to fail.

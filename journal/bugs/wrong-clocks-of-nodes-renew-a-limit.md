@@ -22,3 +22,5 @@ A row that is dated far ahead counts from the nodes' date, not from the earliest
 `a_machine_whose_date_is_ahead_and_then_behind_frees_nothing` is in `crates/serve/src/allowance/tests.rs`.
 
 **Cost.** If the two dates differ, a payment counts for that much longer across a restart, but never once servers have run for a day. So a till that is off at night needs a right clock to get its whole limit.
+
+[One clock](../the-clock-of-daily-limits.md) has since replaced this fix and its tests.

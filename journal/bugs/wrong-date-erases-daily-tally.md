@@ -13,3 +13,5 @@
 **Cost.** A write a minute while a token has rows, and a sum over them for each request.
 
 **What remains.** A request that is made while the date is over a day ahead is judged by that date. A server cannot tell it from one after a day of rest.
+
+[One clock](../the-clock-of-daily-limits.md) has since replaced this fix and its tests.

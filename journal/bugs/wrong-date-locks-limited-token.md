@@ -13,3 +13,5 @@
 **Cost.** Up to 17 bytes a row.
 
 **Considered.** Moving such a row to the present erases the tally after one start in 1970. Hiding it lets the token pay again as soon as the date is corrected.
+
+[One clock](../the-clock-of-daily-limits.md) has since replaced this fix and its tests.

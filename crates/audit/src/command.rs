@@ -2,7 +2,6 @@
 
 use std::{
     cell::Cell,
-    fs,
     io::{self, IsTerminal, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -21,6 +20,9 @@ use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 
 use crate::{Audit, AuditVerdict, Error, Fault, Progress, Round, Verification, Walker};
+
+/// Room for the most outputs that a genesis can have.
+const MAX_GENESIS_MIB: u64 = 256;
 
 /// Check every spend back to genesis, and add up the money
 #[derive(clap::Args)]
@@ -156,7 +158,7 @@ fn open(
         )
     };
     let genesis = GenesisTree::from_bytes(
-        &fs::read(genesis_file).with_context(unusable)?,
+        &thistle_program::files::read(genesis_file, MAX_GENESIS_MIB).with_context(unusable)?,
         client.network().genesis(),
     )
     .with_context(unusable)?;

@@ -66,6 +66,12 @@ impl Feeds {
         }
     }
 
+    /// Some of what the member has told is forgotten, so in this round it vouches for no zone.
+    pub fn note_loss(&mut self, member: &PublicKey) {
+        let round = self.round();
+        self.members.get_mut(member).into_iter().for_each(|feed| feed.since = round);
+    }
+
     pub fn behind(&self, census: &Census) -> Behind {
         let mut behind = Behind { to_sweep: Vec::new(), out_of_reach: census.unknown.clone() };
         for parts in census.parts.chunk_by(|one, other| one.zone == other.zone) {

@@ -195,6 +195,9 @@ impl Follower<'_> {
                     self.fetches.add(std::mem::take(&mut agreed));
                 }
             }
+            for member in self.sightings.borrow_mut().make_room() {
+                self.feeds.borrow_mut().note_loss(&member);
+            }
             (pages, took) = (pages + 1, took + (client.now() - start));
             if !page.has_more || pages == MAX_PAGES || took >= LONGEST_TURN {
                 let sealed = if page.has_more { Vec::new() } else { page.sealed };

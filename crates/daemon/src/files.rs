@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use thistle_program::files::{Readers, replace};
+use thistle_program::files::{MAX_SMALL_FILE_MIB, Readers, read, read_text, replace};
 
 use crate::DaemonError;
 
@@ -22,7 +22,7 @@ pub fn write_toml(
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, DaemonError> {
-    let text = fs::read_to_string(path).map_err(DaemonError::file(path))?;
+    let text = read_text(path).map_err(DaemonError::file(path))?;
     toml::from_str(&text).map_err(DaemonError::malformed(path))
 }
 
@@ -31,7 +31,7 @@ pub fn read_secret<T: DeserializeOwned>(
     path: &Path,
     is_intact: fn(&T) -> bool,
 ) -> Result<T, DaemonError> {
-    let text = fs::read(path).map_err(DaemonError::file(path))?;
+    let text = read(path, MAX_SMALL_FILE_MIB).map_err(DaemonError::file(path))?;
     let value = toml::from_slice(&text).ok().filter(is_intact);
     value.ok_or("it is damaged; restore it from a backup").map_err(DaemonError::malformed(path))
 }

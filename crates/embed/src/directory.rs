@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use thistle_client::Client;
 use thistle_program::files::{
-    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, exists, make_folder, read_network, replace,
+    GENESIS_FILE, MAX_SMALL_FILE_MIB, NETWORK_FILE, NODE_KEY_FILE, Readers, exists, make_folder,
+    read, read_network, replace,
 };
 use thistle_program::home;
 use thistle_protocol::Network;
@@ -236,7 +237,8 @@ impl Directory {
     pub fn unlock(&self, passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Secret> {
         self.ensure_wallet()?;
         let name = self.keys().display().to_string();
-        let file = fs::read(self.keys()).with_context(|| format!("cannot read {name}"))?;
+        let file = read(&self.keys(), MAX_SMALL_FILE_MIB)
+            .with_context(|| format!("cannot read {name}"))?;
         Secret::from_key_file(&name, &file, passphrase)
     }
 

@@ -31,6 +31,7 @@ mod payment;
 mod receiver;
 mod sealer;
 mod spend;
+pub mod text;
 mod trail;
 mod transaction;
 mod tree;

@@ -1,7 +1,7 @@
 //! A file that a user has named for a command's output.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use crate::files::{MAX_LINKS, Readers, folder_of, follow, put};
+use crate::output::CsvScreen;
 
 /// Where output goes. Only a file that is named for itself is replaced.
 pub struct Destination(Kind);
@@ -67,6 +68,16 @@ impl Destination {
             Kind::Named(path) => put(path, bytes, readers, None)?,
         }
         Ok(())
+    }
+
+    /// The same for CSV, which may be shown on a terminal.
+    pub fn write_csv(&self, csv: &[u8], readers: Readers) -> Result<()> {
+        let show = |file: &File| CsvScreen::new(file, file.is_terminal()).write_all(csv);
+        match &self.0 {
+            Kind::Inherited(file) => Ok(show(file)?),
+            Kind::Stream(path) => Ok(show(&File::create(path)?)?),
+            Kind::Named(_) => self.write(csv, readers),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The small files that several commands read or write.
 
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -13,6 +13,9 @@ pub const NETWORK_FILE: &str = "network.toml";
 pub const GENESIS_FILE: &str = "genesis.bin";
 /// What makes a folder a node's.
 pub const NODE_KEY_FILE: &str = "node.key";
+
+/// For a network file, a key or settings. Parsing one may take a hundred times its size.
+pub const MAX_SMALL_FILE_MIB: u64 = 4;
 
 /// As many as Linux follows.
 pub(crate) const MAX_LINKS: usize = 40;
@@ -173,9 +176,27 @@ fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
+/// The contents of a file or a pipe, unless they are over `max_mib`.
+pub fn read(path: &Path, max_mib: u64) -> io::Result<Vec<u8>> {
+    let (file, most, mut bytes) = (File::open(path)?, max_mib << 20, Vec::new());
+    let stated = file.metadata()?.len();
+    if stated <= most {
+        bytes.reserve_exact(stated as usize);
+        if file.take(most + 1).read_to_end(&mut bytes)? as u64 <= most {
+            return Ok(bytes);
+        }
+    }
+    Err(io::Error::new(ErrorKind::FileTooLarge, format!("it is over {max_mib} MiB")))
+}
+
+/// The text of a small file.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    io::read_to_string(&read(path, MAX_SMALL_FILE_MIB)?[..])
+}
+
 /// Reads a network file.
 pub fn read_network(path: &Path) -> Result<Network, FileError> {
-    let text = fs::read_to_string(path).map_err(|cause| FileError::new("read", path, cause))?;
+    let text = read_text(path).map_err(|cause| FileError::new("read", path, cause))?;
     Network::from_toml(&text).map_err(|cause| FileError::new("use", path, cause))
 }
 

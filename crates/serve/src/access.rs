@@ -14,7 +14,7 @@ use axum::http::request::Parts;
 use subtle::ConstantTimeEq;
 use thistle_embed::Handle;
 use thistle_money::Amount;
-use thistle_program::files::{Readers, replace};
+use thistle_program::files::{Readers, read_text, replace};
 use thistle_wallet::payout::is_batch;
 
 use crate::allowance::Allowance;
@@ -30,7 +30,7 @@ const SWEEP_PREFIX: &str = "sweep:";
 /// The secret in the file `name`, which is made from `fresh` if it is missing.
 pub(crate) fn secret(folder: &Path, name: &str, fresh: &str) -> Result<String> {
     let path = folder.join(name);
-    let text = match std::fs::read_to_string(&path) {
+    let text = match read_text(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             replace(&path, format!("{fresh}\n").as_bytes(), Readers::Owner)?;
             fresh.to_owned()
@@ -133,8 +133,8 @@ pub(crate) struct Access {
 }
 
 impl Access {
-    pub fn new(kind: Kind, allowance: Option<Allowance>) -> Self {
-        Self { kind, allowance, share: Share::of(kind) }
+    pub fn new(kind: Kind, allowance: Option<Allowance>) -> Result<Self> {
+        Ok(Self { kind, allowance, share: Share::of(kind)? })
     }
 
     pub fn sees_only_income(&self) -> bool {
@@ -189,7 +189,8 @@ impl Tokens {
             Kind::Limited => limited.iter().map(|it| Access::new(kind, Some(it.clone()))).collect(),
             _ => vec![Access::new(kind, None)],
         };
-        let load = |access: Access| {
+        let load = |access: Result<Access>| {
+            let access = access?;
             let name = access.allowance.as_ref().map_or(access.kind.name(), Allowance::name);
             Ok((secret(folder, &format!("{name}.token"), &fresh())?, access))
         };

@@ -1,14 +1,18 @@
 //! The router, and the handlers that describe the wallet as a whole.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use axum::body::HttpBody;
+use axum::body::{HttpBody, to_bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{DefaultBodyLimit, Query, Request, State};
 use axum::http::StatusCode;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
+use thistle_money::text::harmless;
 use thistle_teller::BalanceQuery;
 use thistle_wallet::Wallet;
 
@@ -41,6 +45,7 @@ pub(crate) fn router(shop: Shop, tokens: &Arc<Tokens>) -> Router {
                 Code::NoSuchPath.because("this path takes another method; see /openapi.json");
             (StatusCode::METHOD_NOT_ALLOWED, failure)
         })
+        .layer(middleware::map_response(escape_codes))
         .layer(middleware::map_response(page::harden))
         .layer(middleware::map_response_with_state(shop.clone(), monitoring::count))
         .with_state(shop)
@@ -67,6 +72,24 @@ async fn admit(
     }
     request.extensions_mut().insert(access);
     Ok(request)
+}
+
+/// People read answers at terminals too. A history that comes in parts is harmless already.
+async fn escape_codes(response: Response) -> Response {
+    let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/json");
+    if !is_json || response.body().size_hint().exact().is_none() {
+        return response;
+    }
+    let (mut head, body) = response.into_parts();
+    let json = to_bytes(body, usize::MAX).await.expect("it is in memory");
+    let body = match harmless(str::from_utf8(&json).expect("it is JSON")) {
+        Cow::Borrowed(_) => json.into(),
+        Cow::Owned(safe) => {
+            head.headers.remove(CONTENT_LENGTH);
+            safe.into()
+        }
+    };
+    Response::from_parts(head, body)
 }
 
 pub(crate) async fn status(

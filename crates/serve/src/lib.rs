@@ -7,6 +7,7 @@
 mod access;
 mod allowance;
 mod api;
+mod bodies;
 mod books;
 mod clerk;
 mod contacts;

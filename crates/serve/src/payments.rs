@@ -1,9 +1,8 @@
 //! The routes that send. The teller has their rules.
 
 use axum::Json;
-use axum::body::HttpBody;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{FromRequest, FromRequestParts, Query, Request, State};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Deserialize;
@@ -12,15 +11,19 @@ use thistle_embed::{Handle, Line, Pay, PayAll};
 pub(crate) use thistle_teller::limits::PATIENCE;
 use thistle_teller::payments::{self, NewPayment, TwinsQuery, check_id};
 use thistle_wallet::{OrderState, Wallet, WalletError};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::access::Access;
+use crate::bodies;
 use crate::failure::{Code, Failure};
 use crate::names::{Name, Subject, ambiguous, other_reading};
 use crate::shop::{NETWORK_PATIENCE, Shop};
 
 /// A kilobyte for each recipient.
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
+/// No body holds so many true ones. The wallet refuses far fewer, in better words.
+const MAX_BATCH_ROWS: usize = 10_000;
 
 /// The payment's id in a request's path or query.
 pub(crate) struct Id(Name);
@@ -74,9 +77,10 @@ pub(crate) async fn send_batch(
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Json<Value>, Failure> {
-    let bytes = request.body().size_hint().upper().unwrap_or(MAX_BATCH_BYTES as u64);
+    let bytes = bodies::length_of(&request, MAX_BATCH_BYTES);
     let _room = access.share.batch(bytes as u32, Instant::now() + PATIENCE).await?;
-    let Json(NewBatch { id, recipients, after_refusal }) = Json::from_request(request, &()).await?;
+    let NewBatch { id, recipients, after_refusal } =
+        bodies::json(request, MAX_BATCH_ROWS).await?()?;
     let wallet = payer(&access, &shop, &id)?;
     let _name = shop.doubles.hold(&id);
     let pay = recipients.into_iter().fold(None, |pay: Option<Pay>, Line { to, amount, memo }| {
@@ -85,8 +89,9 @@ pub(crate) async fn send_batch(
     });
     let pay = pay.ok_or_else(|| Code::Invalid.because("`recipients` is empty"))?;
     // Checking 1,000 addresses takes a tenth of a second.
-    let start = || wallet.with_patience(PATIENCE).pay(pay.after_refusal(after_refusal));
-    payments::answer(&wallet, id, tokio::task::block_in_place(start)).await.map(Json)
+    let patient = wallet.with_patience(PATIENCE);
+    let reply = spawn_blocking(move || patient.pay(pay.after_refusal(after_refusal))).await;
+    payments::answer(&wallet, id, reply.map_err(|_| Failure::busy())?).await.map(Json)
 }
 
 async fn has_payout(shop: &Shop, id: &str) -> Result<bool, Failure> {

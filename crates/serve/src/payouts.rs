@@ -3,9 +3,8 @@
 use std::borrow::Borrow;
 
 use axum::Json;
-use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{FromRequest, Query, Request, State};
+use axum::extract::{Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -17,6 +16,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::{Access, Kind, Right};
+use crate::bodies;
 use crate::failure::{Code, Failure};
 use crate::names::Held;
 use crate::payments::{PATIENCE, check_id_in_query};
@@ -76,10 +76,11 @@ pub(crate) async fn of_rows(
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Response, Failure> {
-    let place = Place::take(&access).await?;
-    let Json(terms) = Json::<Terms>::from_request(request, &()).await?;
+    let place = Place::take(&access, MAX_BODY_BYTES).await?;
+    let mut terms: Terms = access.share.parse(bodies::json(request, MAX_LINES).await?).await?;
     terms.check_rights(&access)?;
-    let sheet = block_in_place(|| terms.rows.as_ref().map(|it| Sheet::of(it, shop.network)));
+    let (rows, network) = (terms.rows.take(), shop.network);
+    let sheet = access.share.parse(move || rows.map(|it| Sheet::of(&it, network))).await;
     place.run(access, shop, terms, sheet).await
 }
 
@@ -92,13 +93,14 @@ pub(crate) async fn of_file(
     let Query(terms) = query?;
     terms.check_rights(&access)?;
     check_id_in_query(&shop, request.uri()).await?;
-    let place = Place::take(&access).await?;
+    let place = Place::take(&access, MAX_BODY_BYTES).await?;
     let kind = request.headers().get("content-type");
     if kind.is_some_and(|it| it.as_bytes().starts_with(b"multipart/")) {
         return Err(Code::Invalid.because("send the file itself as the body, and not in a form"));
     }
-    let file = Bytes::from_request(request, &()).await?;
-    let sheet = block_in_place(|| read(&file, shop.network, terms.decimal));
+    let file = bodies::bytes(request).await?;
+    let (network, mark) = (shop.network, terms.decimal);
+    let sheet = access.share.parse(move || read(&file, network, mark)).await;
     place.run(access, shop, terms, Some(sheet)).await
 }
 
@@ -133,7 +135,7 @@ fn read(file: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> anyhow::R
     anyhow::ensure!(lines <= MAX_LINES, "it has over {MAX_LINES} lines; split it");
     anyhow::ensure!(!file.is_empty(), "it has no body");
     anyhow::ensure!(lines > 0, "it has no line break; with curl, use --data-binary");
-    Sheet::read(file, network, mark)
+    Sheet::read_payments(file, network, mark)
 }
 
 /// Room for one request's rows, and when its answer is due.
@@ -156,9 +158,13 @@ impl Borrow<Sheet> for Lodged {
 }
 
 impl Place {
-    pub async fn take(access: &Access) -> Result<Self, Failure> {
+    /// For a body of so many `bytes`. A long plan takes the room of several payouts.
+    pub async fn take(access: &Access, bytes: usize) -> Result<Self, Failure> {
         let end = Instant::now() + PATIENCE;
-        Ok(Self { room: access.share.payout(end).await?, end })
+        Ok(Self {
+            room: access.share.payouts(bytes.div_ceil(MAX_BODY_BYTES).max(1) as u32, end).await?,
+            end,
+        })
     }
 
     async fn run(

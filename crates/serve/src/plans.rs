@@ -1,18 +1,18 @@
 //! A desk's plans, and their return from its signer. Both travel as the files that the commands use.
 
 use axum::Json;
-use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use thistle_embed::{Amount, Error, Pay, Payout, Signed, Submission};
+use thistle_embed::{Amount, Error, MAX_PLAN_BYTES, Pay, Payout, Signed, Submission};
 use thistle_teller::payments::failure_of_order;
 use tokio::task::block_in_place;
 use tokio::time::{timeout, timeout_at};
 
 use crate::access::Access;
+use crate::bodies;
 use crate::failure::{Code, Failure};
 use crate::payments::PATIENCE;
 use crate::payouts::{self, Place};
@@ -67,10 +67,11 @@ pub(crate) async fn submit(
     State(shop): State<Shop>,
     request: Request,
 ) -> Result<Json<Submission>, Failure> {
-    let (place, wallet) = (Place::take(&access).await?, &shop.wallet);
-    let file = Bytes::from_request(request, &()).await?;
+    let (place, wallet) =
+        (Place::take(&access, bodies::length_of(&request, MAX_PLAN_BYTES)).await?, &shop.wallet);
+    let file = bodies::bytes(request).await?;
     let unusable = |cause| Code::Invalid.because(format!("the body paid nothing, since {cause}"));
-    let signed = block_in_place(|| Signed::from_bytes(&file)).map_err(unusable)?;
+    let signed = access.share.parse(move || Signed::from_bytes(&file)).await.map_err(unusable)?;
     let view = wallet.ask(|wallet| wallet.view_keys().clone()).await?;
     block_in_place(|| {
         signed.verify(shop.network, &view).map_err(Error::from)?;

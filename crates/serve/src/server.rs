@@ -40,6 +40,8 @@ const BOOKS_FOLDER: &str = "books";
 const LOG_ORDER_FOLDER: &str = "log-order";
 /// One answers about 5,000 requests a second. Between these bounds, there is one for each two cores.
 const HTTP_THREADS: (usize, usize) = (2, 4);
+/// Each keeps some memory.
+const BLOCKING_THREADS: usize = 16;
 const OWNER_ONLY: u32 = 0o700;
 
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
@@ -97,6 +99,7 @@ impl Server {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads((cores / 2).clamp(HTTP_THREADS.0, HTTP_THREADS.1))
+            .max_blocking_threads(BLOCKING_THREADS)
             .enable_all()
             .build()?;
         // The handler outlives this. A service manager would take death by SIGHUP for a clean exit.
@@ -132,7 +135,7 @@ impl Server {
         let router = api::router(shop, &tokens);
         let socket_file = match runtime.block_on(async { socket::listen(&folder) }) {
             Ok((commands, file)) => {
-                let router = router.clone().layer(Extension(Access::new(Kind::Read, None)));
+                let router = router.clone().layer(Extension(Access::new(Kind::Read, None)?));
                 runtime.spawn(listener::serve_commands(commands, socket::CONNECTIONS, router));
                 Some(file)
             }

@@ -8,9 +8,11 @@ mod headings;
 pub mod history;
 mod memos;
 mod numbers;
+mod record;
 mod results;
 mod search;
 mod sheet;
+mod shifts;
 mod widths;
 
 pub use cells::inert;

@@ -2,8 +2,7 @@
 
 use std::collections::HashMap;
 
-use csv::StringRecord;
-
+use crate::record::Record;
 use crate::widths::Columns;
 
 /// Excel may give each block of so many rows a width of its own.
@@ -18,25 +17,24 @@ pub struct Memos {
 }
 
 impl Memos {
-    /// `records` begin with the header, and none is blank.
-    pub fn of(records: &[(u64, StringRecord)], columns: Columns, delimiter: char) -> Self {
+    /// None of the `rows` is blank.
+    pub fn of(header: &Record, rows: &[Record], columns: Columns, delimiter: char) -> Self {
         let (mut blocks, mut breaks) = (HashMap::new(), 0);
-        let has_even_blocks = records.iter().all(|(line, record)| {
-            let block = (line - 1 - breaks) / ROWS_PER_BLOCK;
-            breaks += record.as_slice().matches('\n').count() as u64;
+        let has_even_blocks = [header].into_iter().chain(rows).all(|record| {
+            let block = (record.line - 1 - breaks) / ROWS_PER_BLOCK;
+            breaks += record.count_breaks() as u64;
             *blocks.entry(block).or_insert(record.len()) == record.len()
         });
-        let widths = || records.iter().skip(1).map(|(_, record)| record.len());
+        let widths = || rows.iter().map(Record::len);
         // Some programs end every row but the header with a separator.
-        let are_closed = records.len() > 2 && widths().all(|it| it == columns.count + 1);
+        let are_closed = rows.len() > 1 && widths().all(|it| it == columns.count + 1);
         let is_typed = !has_even_blocks && !are_closed;
         // Once a typist leaves out cells, no width says anything.
         let plain_width = if widths().any(|it| it < columns.count) { 0 } else { columns.count };
         Self { columns, delimiter, plain_width: is_typed.then_some(plain_width) }
     }
 
-    /// `source` begins with the record's text.
-    pub fn check(&self, record: &StringRecord, source: &str) -> Result<(), String> {
+    pub fn check(&self, record: &Record) -> Result<(), String> {
         let Columns { address, amount, memo, count } = self.columns;
         let column = memo.filter(|it| *it > address.max(amount) && it + 1 < count);
         let Some((memo, next)) = column.and_then(|it| record.get(it).zip(record.get(it + 1)))
@@ -49,8 +47,7 @@ impl Memos {
             return Ok(());
         }
         let joined = format!("{memo}{}{next}", self.delimiter);
-        let mut lines = source.lines().take(record.as_slice().matches('\n').count() + 1);
-        if lines.any(|line| line.contains(&joined)) {
+        if record.source.lines().any(|line| line.contains(&joined)) {
             return Err(format!(
                 "the memo may be {:?} or {:?}; put it in quotation marks",
                 memo.trim(),

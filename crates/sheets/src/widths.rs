@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use csv::StringRecord;
+use crate::record::Record;
 
 /// Where the header has what is paid.
 #[derive(Clone, Copy)]
@@ -22,17 +22,19 @@ pub struct OddWidths(BTreeMap<usize, String>);
 impl OddWidths {
     /// None is odd unless some row has a second reading. Nothing shows which width is right, so each but
     /// the commonest is refused, and names a row to compare with.
-    pub fn of(records: &[(u64, StringRecord)], columns: Columns) -> Self {
+    pub fn of(records: &[Record], columns: Columns) -> Self {
         let mut lines = BTreeMap::<_, Vec<_>>::new();
-        records.iter().for_each(|(line, it)| lines.entry(it.len()).or_default().push(*line));
+        records.iter().for_each(|it| lines.entry(it.len()).or_default().push(it.line));
         let (Some(&least), Some(&most)) = (lines.keys().next(), lines.keys().next_back()) else {
             return Self::default();
         };
-        if !records.iter().any(|(_, it)| columns.may_have_moved(it, least, most)) {
+        if !records.iter().any(|it| columns.may_have_moved(it, least, most)) {
             return Self::default();
         }
+        let mut commonest = Vec::from_iter(&lines);
+        commonest.sort_by_key(|it| it.1.len());
         let problem = |(&width, own): (&usize, &Vec<u64>)| {
-            let other = match lines.iter().filter(|it| *it.0 != width).max_by_key(|it| it.1.len()) {
+            let other = match commonest.iter().rfind(|it| *it.0 != width) {
                 Some((_, theirs)) if theirs.len() < own.len() && width <= columns.count => {
                     return None;
                 }
@@ -48,19 +50,19 @@ impl OddWidths {
         Self(lines.iter().filter_map(problem).collect())
     }
 
-    pub fn check(&self, record: &StringRecord) -> Result<(), String> {
+    pub fn check(&self, record: &Record) -> Result<(), String> {
         self.0.get(&record.len()).cloned().map_or(Ok(()), Err)
     }
 }
 
 impl Columns {
     /// The file's rows have from `least` to `most` cells.
-    fn may_have_moved(self, record: &StringRecord, least: usize, most: usize) -> bool {
+    fn may_have_moved(self, record: &Record, least: usize, most: usize) -> bool {
         let Self { count, address, amount, memo } = self;
         let surplus = record.len() - least.min(count);
         let lack = most.min(count).saturating_sub(record.len());
         let sticks_out = record.len() > least.max(count);
-        let cells = |columns: Range<usize>| columns.filter_map(|it| record.get(it)).map(str::trim);
+        let cells = |columns: Range<usize>| columns.map_while(|it| record.get(it)).map(str::trim);
         let follows_text = |column: usize| column > address + 1 && column != amount + 1;
 
         let near = amount.saturating_sub(lack).max(address + 1)..amount + 1 + surplus;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use thistle_books::payout::Batch;
+use thistle_money::text::Quoted;
 use thistle_money::{Amount, OneTimeKey, PublicKeys, TxId};
 
 use crate::plan::{Purpose, Unsigned};
@@ -51,7 +52,7 @@ impl fmt::Display for Conflict {
                 Clash::Rows => "pays some of these rows",
                 Clash::Coins => "spends some of these coins",
             };
-            writeln!(formatter, "  the plan {name}, with the id {id:?}, {what}")?;
+            writeln!(formatter, "  the plan {name}, with the id {}, {what}", Quoted(id))?;
         }
         formatter.write_str(
             "Submit that, and then make this plan anew if it is still owed. Only if that plan is void or \

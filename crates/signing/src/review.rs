@@ -6,6 +6,7 @@ use std::fmt;
 
 use serde::Serialize;
 use thistle_crypto::Hash;
+use thistle_money::text::Quoted;
 use thistle_money::{Amount, NetworkId, WalletAddress};
 
 use crate::journal::Journal;
@@ -137,13 +138,13 @@ impl Journal {
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, version, rows, total, .. } = self;
-        let noun = if *rows == 1 { "row" } else { "rows" };
+        let (id, noun) = (Quoted(id), if *rows == 1 { "row" } else { "rows" });
         match version {
             None if *rows == 0 => formatter.write_str("upkeep alone"),
-            None => write!(formatter, "the payment {id:?}, of {total} tokens"),
+            None => write!(formatter, "the payment {id}, of {total} tokens"),
             Some(version) => write!(
                 formatter,
-                "the payout {id:?} at version {version}, with {rows} {noun} of {total} tokens in all"
+                "the payout {id} at version {version}, with {rows} {noun} of {total} tokens in all"
             ),
         }
     }
@@ -153,11 +154,11 @@ impl fmt::Display for ShownRow {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { address, amount, memo, is_new } = self;
         let mark = if *is_new { "NEW" } else { "" };
-        write!(formatter, "{amount:>20}  {mark:3}  {address}  {memo:?}")
+        write!(formatter, "{amount:>20}  {mark:3}  {address}  {}", Quoted(memo))
     }
 }
 
-/// The figures come last, so that no list can push them off the screen.
+/// The figures come last, after the largest rows, so that no others can push those off the screen.
 impl fmt::Display for Review {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { plan, network, wallet, summary, coins, change, .. } = self;
@@ -167,7 +168,7 @@ impl fmt::Display for Review {
             let new = rows.split_off(LISTED_ROWS / 2).into_iter().filter(|row| row.is_new);
             rows.extend(new.take(LISTED_ROWS / 2));
         }
-        rows.iter().try_for_each(|row| writeln!(formatter, "{row}"))?;
+        rows.iter().rev().try_for_each(|row| writeln!(formatter, "{row}"))?;
         if rows.len() < summary.rows {
             let rest = Amount(summary.total.0 - rows.iter().map(|row| row.amount.0).sum::<u64>());
             let count = summary.rows - rows.len();

@@ -251,8 +251,22 @@ fn a_review_accounts_for_every_row_and_quotes_a_desk_s_text() {
     let text = review.to_string();
     assert!(text.chars().all(|it| it == '\n' || (' '..='~').contains(&it)), "{text}");
     assert_eq!(text.lines().filter(|it| it.starts_with("Pays")).count(), 1);
-    assert!(text.lines().next().unwrap().contains(&payee(4).address(network).to_string()));
+    assert!(text.lines().nth(39).unwrap().contains(&payee(4).address(network).to_string()));
     assert!(text.contains("in 59 rows that are NOT LISTED"), "{text}");
+}
+
+#[test]
+fn no_id_memo_or_small_row_pushes_the_largest_row_off_a_console() {
+    let treasury = Treasury::new(1, 1000);
+    let mut plan = treasury.plan(0..1, payout(&format!("{:>1000}", "March"), 1, 0..30));
+    let Purpose::Payout { items, .. } = &mut plan.purpose else { unreachable!() };
+    items[0].1 = Row { memo: "\u{1b}".repeat(80), ..row(4, 900) };
+    let thief = payee(4).address(plan.network).to_string();
+    let checked = plan.check(&treasury.tree.genesis(), &treasury.keys).unwrap();
+    let text = Journal::default().review(&checked).to_string();
+    let from_there = text.lines().skip_while(|it| !it.contains(&thief));
+    let height: usize = from_there.map(|it| it.len().div_ceil(80).max(1)).sum();
+    assert!((1..=20).contains(&height), "{text}");
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! `thistle network`: a network file whose seeds are members now.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -9,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use thistle_client::Client;
 use thistle_embed::local::Directory;
-use thistle_program::files::{NETWORK_FILE, Readers, nobody_answers, read_network, replace};
+use thistle_program::files::{
+    NETWORK_FILE, Readers, nobody_answers, read_network, read_text, replace,
+};
 use thistle_program::home;
 use thistle_program::output::{Format, notice};
 use thistle_protocol::{GatewayUrl, NamedSeed, Network};
@@ -114,7 +115,7 @@ fn kept<T: Clone>(
 
 fn read_names(path: &Path, network: &Network) -> Result<Vec<NamedSeed>> {
     // The parser's whole complaint would quote the line, and a wrong file may hold secrets.
-    let Names { seeds } = toml::from_str(&fs::read_to_string(path)?).map_err(|error| {
+    let Names { seeds } = toml::from_str(&read_text(path)?).map_err(|error| {
         anyhow!("it is not what `thistle node seed` prints: {}", error.message())
     })?;
     let most = network.quorum().size();

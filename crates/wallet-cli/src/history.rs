@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use thistle_embed::local::Directory;
 use thistle_money::WalletAddress;
-use thistle_program::output::{Format, notice, results};
+use thistle_program::output::{Format, notice, parts};
 use thistle_sheets::history::{Day, Form, Query, Reader};
 
 use crate::Session;
@@ -89,7 +89,7 @@ fn from_folder(session: &mut Session, query: Query, form: Form) -> Result<String
             order.id
         );
     }
-    let mut out = BufWriter::new(results());
+    let mut out = BufWriter::new(parts(form == Form::Csv));
     while let Some(part) = reader.read(&wallet)? {
         out.write_all(part.as_bytes())?;
     }
@@ -111,6 +111,6 @@ fn from_server(server: &Server, query: &Query, form: Form) -> Result<String> {
     if header("thistle-complete") != "true" {
         notice!("{NOT_UP_TO_DATE}");
     }
-    io::copy(&mut body, &mut results())?;
+    io::copy(&mut body, &mut parts(form == Form::Csv))?;
     Ok(header("thistle-next").to_owned())
 }

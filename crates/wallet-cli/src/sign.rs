@@ -11,6 +11,7 @@ use thistle_embed::local::{
 };
 use thistle_embed::{PlanFile, PlanName, Review, Signed, Signer};
 use thistle_money::NetworkId;
+use thistle_money::text::harmless;
 use thistle_program::destination::Destination;
 use thistle_program::files::Readers;
 use thistle_program::output::{Format, notice};
@@ -166,9 +167,7 @@ fn write_rows(review: &Review, to: &Destination) -> Result<()> {
     writer.write_record(["address", "amount", "memo", "new"])?;
     for row in &review.payments {
         // This file too is read at a terminal.
-        let visible =
-            |it: char| if it.is_control() { it.escape_debug().collect() } else { it.to_string() };
-        let memo = inert(&row.memo.chars().map(visible).collect::<String>());
+        let memo = inert(&harmless(&row.memo).replace('\n', "\\n").replace('\t', "\\t"));
         writer.write_record([
             row.address.to_string(),
             row.amount.to_string(),

@@ -3,8 +3,9 @@
 //! Tallies change only on the wallet's thread, so no order begins or ends between a look at the wallet
 //! and what follows from it. They have a store of their own, since the others are rebuilt when lost.
 
-mod age;
 mod calendar;
+mod clock;
+mod record;
 mod scribe;
 mod tally;
 #[cfg(test)]
@@ -25,8 +26,7 @@ use thistle_money::Amount;
 use thistle_wallet::{OrderState, SendError, Wallet, WalletError};
 use tokio::sync::oneshot;
 
-use self::age::{Minute, Moment};
-use self::calendar::{Calendar, machines_date, running_time};
+use self::calendar::Calendar;
 use self::scribe::{Scribe, ScribeThread};
 use self::tally::{Asked, Fate, Tally};
 use crate::DailyLimit;
@@ -59,12 +59,9 @@ impl Allowances {
         }
         let (thread, mut found) = ScribeThread::start(&folder).with_context(|| advice(&folder))?;
         let load = |limit: &DailyLimit| {
-            let mut tally = Tally::default();
-            found.extract_if(.., |it| it.0 == limit.name).for_each(|(_, it)| tally.load(it));
-            let started = (running_time(), tally.run);
+            let tally = Tally::of(found.extract_if(.., |it| it.0 == limit.name).map(|it| it.1));
             Allowance(Arc::new(Account {
                 limit: limit.clone(),
-                started,
                 calendar: calendar.clone(),
                 tally: tally.into(),
                 scribe: thread.scribe(),
@@ -120,8 +117,6 @@ pub(crate) struct Allowance(Arc<Account>);
 
 struct Account {
     limit: DailyLimit,
-    /// When this run began, and the tally's running time then.
-    started: (Duration, Minute),
     calendar: Calendar,
     tally: Mutex<Tally>,
     scribe: Scribe,
@@ -142,23 +137,18 @@ impl Allowance {
     pub fn left(&self, wallet: &Wallet) -> Result<Amount, WalletError> {
         let ids = self.tally().charged_ids();
         self.settle(wallet, &ids)?;
-        let (mut tally, now) = self.tally_now();
-        Ok(Amount(tally.left_of(self.limit().0, now)))
+        Ok(Amount(self.tally().left_of(self.limit().0)))
     }
 
     /// Whether the token is charged so many `units` for this id.
     pub fn covers(&self, id: &str, units: u64) -> bool {
-        let (tally, now) = self.tally_now();
-        tally.cost_of(id, units, now) == 0
+        self.tally().cost_of(id, units) == 0
     }
 
-    /// The tally goes by the earliest and the latest date that it has seen, so one right clock is enough.
-    fn tally_now(&self) -> (MutexGuard<'_, Tally>, Moment) {
-        let (mut tally, (start, run)) = (self.tally(), self.0.started);
-        let run = run + (running_time() - start).as_secs() / 60;
-        let Some(date) = self.0.calendar.date() else { return (tally, Moment::undated(run)) };
-        tally.note_time(Moment { date: machines_date(), run });
-        (tally, Moment { date, run })
+    fn tally_now(&self) -> MutexGuard<'_, Tally> {
+        let mut tally = self.tally();
+        tally.advance(self.0.calendar.read());
+        tally
     }
 
     fn tally(&self) -> MutexGuard<'_, Tally> {
@@ -166,22 +156,23 @@ impl Allowance {
     }
 
     fn settle(&self, wallet: &Wallet, ids: &[String]) -> Result<(), WalletError> {
-        let (mut tally, now) = self.tally_now();
+        let mut tally = self.tally_now();
         let has_read_log = self.0.has_read_log.load(Ordering::Relaxed);
         ids.iter()
-            .try_for_each(|id| tally.settle(id, now, |it| fate_of(wallet, id, it, has_read_log)))?;
-        if !tally.unsaved.is_empty() {
+            .try_for_each(|id| tally.settle(id, |it| fate_of(wallet, id, it, has_read_log)))?;
+        let records = tally.take_unsaved();
+        if !records.is_empty() {
             // If a crash loses these, the next run settles them again.
-            drop(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)));
+            drop(self.0.scribe.save(self.name(), records));
         }
         Ok(())
     }
 
     /// Charges all of `dues` or none, and gives word of when that is durable.
     fn charge(&self, dues: &[Due]) -> Result<oneshot::Receiver<()>, Error> {
-        let ((mut tally, now), limit) = (self.tally_now(), self.limit());
-        let left = Amount(tally.left_of(limit.0, now));
-        let costs = dues.iter().map(|it| tally.cost_of(&it.id, it.amount.0, now));
+        let (mut tally, limit) = (self.tally_now(), self.limit());
+        let left = Amount(tally.left_of(limit.0));
+        let costs = dues.iter().map(|it| tally.cost_of(&it.id, it.amount.0));
         let cost = Amount(costs.fold(0, u64::saturating_add));
         if cost > left {
             return Err(Error::Barred(format!(
@@ -191,8 +182,8 @@ impl Allowance {
         } else if cost > Amount::ZERO && tally.count_charges() >= MAX_CHARGES {
             return Err(Error::Busy);
         }
-        dues.iter().for_each(|it| tally.charge(&it.id, it.amount.0, now, it.request));
-        Ok(self.0.scribe.save(self.name(), std::mem::take(&mut tally.unsaved)))
+        dues.iter().for_each(|it| tally.charge(&it.id, it.amount.0, it.request));
+        Ok(self.0.scribe.save(self.name(), tally.take_unsaved()))
     }
 }
 

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use thistle_store::{DiskStore, Store, StoreError, StoreExt, Table};
 use tokio::sync::{mpsc, oneshot};
 
-use super::tally::Record;
+use super::record::Record;
 
 /// A token's name and a [place](Record::place), to that name and the [`Record`].
 const RECORDS: Table = Table(0);

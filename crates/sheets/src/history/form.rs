@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 
 use thistle_money::Amount;
+use thistle_money::text::harmless;
 
 use super::row::time_of;
 use super::{Query, Row};
@@ -102,7 +103,7 @@ impl Layout {
             Form::Json => {
                 let comma = (!are_first && !rows.is_empty()).then(String::new);
                 let rows = rows.iter().map(|it| serde_json::to_string(it).expect("a row is plain"));
-                Vec::from_iter(comma.into_iter().chain(rows)).join(",")
+                harmless(&Vec::from_iter(comma.into_iter().chain(rows)).join(",")).into_owned()
             }
         }
     }

@@ -35,6 +35,7 @@ mod links;
 #[cfg(target_os = "linux")]
 mod machines;
 mod many;
+mod memory;
 mod old_files;
 mod old_payouts;
 mod old_shops;

@@ -55,6 +55,36 @@ fn a_command_asks_its_own_server_in_a_folder_of_any_depth_and_nobody_at_a_port()
 }
 
 #[test]
+fn a_memos_codes_reach_no_terminal_and_stay_in_data() {
+    const MEMO: &str = "\x1b[2K\u{9b}\u{202e}x";
+    let scene = Scene::new();
+    let (folder, at) = (&scene.folder, free_address());
+    folder.run(&format!("wallet --dir alice send {} 1 --memo {MEMO}", scene.bob));
+    let check = || {
+        let json = folder.run("wallet --dir alice history --json");
+        assert!(json.is_ascii() && json.contains(r"\u001b[2K\u009b\u202ex"), "{json:?}");
+        assert!(folder.run("wallet --dir alice history --csv").contains(MEMO));
+        let program = env!("CARGO_BIN_EXE_thistle");
+        let mut terminal = Command::new("python3");
+        terminal.args(["-c", "import pty, sys; pty.spawn(sys.argv[1:])", program]);
+        terminal.args("wallet --dir alice history --csv".split(' ')).current_dir(folder.path(""));
+        let shown = terminal.env("THISTLE_PASSPHRASE", "test").output().unwrap().stdout;
+        let shown = String::from_utf8(shown).unwrap();
+        assert!(shown.contains(r"\u001b[2K\u009b\u202ex"), "{shown:?}");
+    };
+    check();
+    let mut server = folder.start(&format!("wallet --dir alice serve --listen {at}"), "serve.log");
+    server.wait_for_line("Tokens:");
+    check();
+    let (mut link, token) = (TcpStream::connect(at).unwrap(), folder.read("alice/shop/read.token"));
+    let head =
+        format!("GET /v1/history HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim());
+    link.write_all(head.as_bytes()).unwrap();
+    let answer = std::io::read_to_string(link).unwrap();
+    assert!(answer.is_ascii() && answer.contains(r"\u009b\u202ex"), "{answer:?}");
+}
+
+#[test]
 fn a_webhook_trusts_the_systems_certificates_and_no_others() {
     let scene = Scene::new();
     let (folder, address) = (&scene.folder, free_address());
@@ -248,7 +278,7 @@ fn a_server_that_starts_under_a_future_date_counts_what_it_paid_a_minute_ago() {
 }
 
 #[test]
-fn a_limit_is_renewed_between_runs_only_if_a_day_has_passed_for_both_the_server_and_the_nodes() {
+fn dates_renew_a_limit_only_across_a_reboot_and_if_the_server_and_the_nodes_agree() {
     let folder = &Folder::new();
     found(folder, 7);
     let nodes = start_all(folder, 7);
@@ -256,15 +286,25 @@ fn a_limit_is_renewed_between_runs_only_if_a_day_has_passed_for_both_the_server_
     folder.run(&format!("wallet --dir launch/treasury send {alice} 10"));
     assert_eq!(folder.synced_balance("alice"), 10 * TOKEN);
     drop(nodes);
-    let shim = folder.shim(include_str!("jumping_clock.c"));
+    let shim = folder.shim(concat!(include_str!("jumping_clock.c"), include_str!("other_boot.c")));
     folder.write("jump", "");
     let start = |line: &str, log: String, is_ahead: bool| {
         let mut command = folder.command(line);
         command.envs(is_ahead.then_some(("LD_PRELOAD", &shim)));
         Process::start(command, folder.path(log))
     };
-    let runs = [(false, false, "200 OK"), (true, false, "over_limit"), (true, true, "200 OK")];
-    for (id, (are_nodes_ahead, is_server_ahead, expected)) in runs.into_iter().enumerate() {
+    // Whether the nodes are ahead, whether the server is, and its boot unless that is the true one.
+    let runs = [
+        (false, false, None, "200 OK"),
+        (false, true, Some("second"), "over_limit"),
+        (false, false, None, "over_limit"),
+        (true, true, Some("third"), "200 OK"),
+        (false, false, None, "over_limit"),
+        (true, true, None, "over_limit"),
+    ];
+    for (id, (are_nodes_ahead, is_server_ahead, boot, expected)) in runs.into_iter().enumerate() {
+        _ = fs::remove_file(folder.path("boot"));
+        boot.into_iter().for_each(|name| folder.write("boot", name));
         let node = |n| start(&format!("node run --dir n{n}"), format!("n{n}.log"), are_nodes_ahead);
         let _nodes = Vec::from_iter((0..7).map(node));
         (0..7).for_each(|n| folder.wait_until_sealed(&format!("n{n}")));

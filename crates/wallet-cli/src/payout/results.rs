@@ -191,7 +191,7 @@ impl<'s> Printer<'s> {
             let others = others.chain(std::iter::repeat(String::new())).take(self.columns.len());
             writer.write_record(ours.into_iter().chain(others))?;
         }
-        path.write(&writer.into_inner()?, Readers::Owner)
+        path.write_csv(&writer.into_inner()?, Readers::Owner)
     }
 }
 

@@ -1,0 +1,82 @@
+//! A row with a stray separator that also leaves out its last cell is as wide as a good one. Only what its
+//! cells hold can show that they have moved.
+
+use crate::record::Record;
+use crate::widths::Columns;
+
+/// What the rows of one file are like.
+pub struct Shifts {
+    columns: Columns,
+    delimiter: char,
+    /// For each column, whether at least half of the rows have a number there.
+    has_numbers: Vec<bool>,
+    /// Some row spells out that its last cell is empty, as a spreadsheet does.
+    keeps_empty_cells: bool,
+}
+
+impl Shifts {
+    pub fn of(rows: &[Record], columns: Columns, delimiter: char) -> Self {
+        let mut numbers = vec![0; columns.count];
+        for row in rows {
+            numbers.iter_mut().zip(row.iter()).for_each(|(n, it)| *n += usize::from(is_number(it)));
+        }
+        let has_numbers = numbers.into_iter().map(|count| 2 * count >= rows.len()).collect();
+        let keeps_empty_cells = rows.iter().any(|it| it.get(columns.count - 1) == Some(""));
+        Self { columns, delimiter, has_numbers, keeps_empty_cells }
+    }
+
+    pub fn check(&self, row: &Record) -> Result<(), String> {
+        let Columns { address, amount, memo, .. } = self.columns;
+        let advice = "put any text that has a separator in quotation marks, or else";
+        if let Some(other) = self.other_amount(row) {
+            return Err(format!(
+                "the amount may be {} or {other}; {advice} the amount, or move its column beside the \
+                 address",
+                row.cell(amount)
+            ));
+        }
+        let texts = address.max(amount) + 1;
+        match memo {
+            Some(memo)
+                if reads_on(row, texts, memo) && row.runs_on(texts, memo, self.delimiter) =>
+            {
+                Err(format!("the memo {:?} may be another cell; {advice} the memo", row.cell(memo)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A later number, if there is a sign that some text before the amount has pushed the true one there.
+    fn other_amount<'a>(&self, row: &'a Record) -> Option<&'a str> {
+        let Columns { address, amount, memo, .. } = self.columns;
+        let (texts, next) = (address + 1, amount + 1);
+        let other = (next..row.len()).map(|column| row.cell(column)).find(|it| is_number(it))?;
+        if amount <= texts || !row.runs_on(texts, amount, self.delimiter) {
+            return None;
+        }
+        let has_numbers = |column: usize| self.has_numbers.get(column) == Some(&true);
+        let has_text = |column: usize| !row.cell(column).is_empty() && !is_number(row.cell(column));
+        let has_text_among_numbers = (texts + 1..amount).any(|it| has_text(it) && has_numbers(it));
+        let is_fraction = row.cell(next).contains(['.', ',']);
+        let has_odd_number = is_number(row.cell(next))
+            && match has_numbers(next) {
+                false => is_fraction || !self.keeps_empty_cells,
+                // All rows may have moved alike, and an order's number has no decimals.
+                true => {
+                    is_fraction && memo == Some(next) && amount > texts + 1 && has_text(amount - 1)
+                }
+            };
+        (reads_on(row, texts, amount) || has_text_among_numbers || has_odd_number).then_some(other)
+    }
+}
+
+/// Whether a cell after `first` and up to `last` begins with a space, as the rest of `Acme, Inc` does.
+fn reads_on(row: &Record, first: usize, last: usize) -> bool {
+    let is_spaced = |column| row.get(column).is_some_and(|it| it.starts_with(' '));
+    (first + 1..=last).any(|it| is_spaced(it) && !is_spaced(it - 1) && !row.cell(it).is_empty())
+}
+
+fn is_number(cell: &str) -> bool {
+    cell.contains(|it: char| it.is_ascii_digit())
+        && cell.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || ".,'’".contains(it))
+}
