@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use thistle_crypto::PublicKey;
 use thistle_membership::Listing;
-use thistle_node::Node;
+use thistle_node::{Node, Notes, Spread};
 
 use crate::files::Version;
 use crate::listener::{Listener, PATIENCE, read_request};
@@ -47,6 +48,7 @@ enum Command {
     Probe,
     GiveUpStore,
     Metrics,
+    EditBoard { spread: Option<Spread>, forget: Option<PublicKey> },
 }
 
 /// How the node in `directory` is doing.
@@ -74,6 +76,16 @@ pub fn leave(directory: &Path) -> Result<Status, DaemonError> {
 /// Tells a node on an empty or old store that the one before it will not come back.
 pub fn give_up_store(directory: &Path) -> Result<(), DaemonError> {
     ask(directory, Command::GiveUpStore)
+}
+
+/// Tells all nodes of this one's machine whether to `spread`, and has them `forget` a node's claim to a
+/// place. Returns `false`, and changes nothing, if the node has no seat yet or the board stays locked.
+pub fn edit_board(
+    directory: &Path,
+    spread: Option<Spread>,
+    forget: Option<PublicKey>,
+) -> Result<bool, DaemonError> {
+    ask(directory, Command::EditBoard { spread, forget })
 }
 
 /// The node's metrics, which any release can read.
@@ -145,6 +157,21 @@ fn answer(socket: &UnixStream, reporter: &Reporter) -> io::Result<()> {
             send(socket, &())
         }
         Command::Members => send(socket, &reporter.remote.call(|node, _| node.listing())?),
+        Command::EditBoard { spread, forget } => {
+            let edit = move |notes: &mut Notes| {
+                spread.into_iter().for_each(|spread| notes.set_spread(spread));
+                forget.iter().for_each(|key| notes.forget(key));
+            };
+            let end = Instant::now() + LONGEST_PROBE;
+            while !reporter.remote.call(move |node, _| node.edit_board(edit))? {
+                if Instant::now() >= end {
+                    return send(socket, &false);
+                }
+                sleep(PROBE_POLL);
+            }
+            reporter.board.keep_copy();
+            send(socket, &true)
+        }
         Command::GiveUpStore => {
             send(socket, &reporter.remote.call(|node, _| node.give_up_old_disk())?)
         }

@@ -13,6 +13,7 @@
 //! | `keyring.toml` | the keyring that has the seat |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
+//! | `board` | a copy of what the machine's nodes share |
 //! | `seats-*` | when it first saw each seat, and the running time by which it counts |
 //! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
 //! | `left` | the same, once it has handed over and left its seat to the keyring |

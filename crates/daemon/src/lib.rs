@@ -4,6 +4,7 @@
 //! [`control`] talks to it while it runs. A [`Keyring`] lets its seat outlive it.
 
 mod ages;
+mod board;
 mod boot;
 mod config;
 pub mod control;
@@ -29,6 +30,7 @@ mod upkeep;
 use std::io;
 
 pub use ages::SeatAges;
+pub use board::{BOARDS_VARIABLE, BoardStatus};
 pub use config::Config;
 pub use directory::NodeDirectory;
 pub use doorbell::test_address;

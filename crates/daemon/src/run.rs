@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
-use thistle_node::{Node, Setup};
+use thistle_node::{Board, Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
 use thistle_store::{DiskStore, Store, StoreError};
 
+use crate::board::BoardFile;
 use crate::gateway::NodeGateway;
 use crate::listener::Remote;
 use crate::marker::Marker;
@@ -118,6 +119,31 @@ pub fn run(directory: &NodeDirectory, mut hooks: impl Hooks) -> Result<Exit, Dae
     Ok(if directory.has_retired()? { Exit::Retired } else { Exit::Left })
 }
 
+/// What the node's directory and its machine say of it.
+fn setup(
+    directory: &NodeDirectory,
+    network: &Network,
+    store: &DiskStore,
+) -> Result<Setup, DaemonError> {
+    let settings = directory.config();
+    let mut setup = Setup {
+        network: network.clone(),
+        secret: directory.secret().clone(),
+        address: directory.peer().address,
+        admission: directory.sound_admission(network)?,
+        is_copy: directory.is_copy(store)?,
+        payout: settings.payout_address.clone(),
+        config: thistle_node::Config::default(),
+        seed: random_seed()?.into_iter().fold(0, |seed, byte| seed << 8 | u64::from(byte)),
+    };
+    setup.config.membership.providers = settings.read_providers()?;
+    setup.config.membership.own_provider = settings.own_provider;
+    setup.config.machine_secret = boot::machine_secret();
+    setup.config.boot = setup.config.machine_secret.map(boot::of);
+    setup.config.handed_over = directory.handed_over()?;
+    Ok(setup)
+}
+
 fn serve<H: Hooks>(
     directory: &NodeDirectory,
     network: &Network,
@@ -131,24 +157,12 @@ fn serve<H: Hooks>(
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
     let mut driver = Driver::bind(socket, directory.secret().clone(), network.id())?;
-    let mut setup = Setup {
-        network: network.clone(),
-        secret: directory.secret().clone(),
-        address: peer.address,
-        admission: directory.sound_admission(network)?,
-        is_copy: directory.is_copy(&store)?,
-        payout: config.payout_address.clone(),
-        config: thistle_node::Config::default(),
-        seed: random_seed()?.into_iter().fold(0, |seed, byte| seed << 8 | u64::from(byte)),
-    };
+    let mut setup = setup(directory, network, &store)?;
     let mut upkeep = Upkeep::new(directory);
+    let board = Arc::new(BoardFile::new(directory.path(), network.id()));
     setup.config.membership.contacts = upkeep.contacts().to_vec();
     setup.config.membership.departed = Some(scrubs.departed.clone());
-    setup.config.membership.providers = config.read_providers()?;
-    setup.config.membership.own_provider = config.own_provider;
-    setup.config.machine_secret = boot::machine_secret();
-    setup.config.boot = setup.config.machine_secret.map(boot::of);
-    setup.config.handed_over = directory.handed_over()?;
+    setup.config.board = Board(board.clone());
     hooks.configure(&mut setup.config);
     let node = Node::open(setup, hooks.wrap_store(store)?, driver.now())?;
     if node.is_on_copy() {
@@ -162,8 +176,14 @@ fn serve<H: Hooks>(
     let mut gateway = NodeGateway::start(config, network)?;
     let gauge = gateway.as_ref().map(NodeGateway::gauge);
     let (remote, jobs) = Remote::new(driver.waker());
-    let reporter =
-        Reporter { remote, directory: directory.clone(), network: network.id(), started, gauge };
+    let reporter = Reporter {
+        remote,
+        directory: directory.clone(),
+        network: network.id(),
+        started,
+        gauge,
+        board: board.clone(),
+    };
     let _control = control::listen(directory.path(), reporter.clone())?;
     let _metrics = config.metrics.map(|address| metrics::of_node(address, reporter)).transpose()?;
     // Moved, to be dropped before the listeners: none then waits for a job that will never run.
@@ -200,6 +220,7 @@ fn serve<H: Hooks>(
             scrubs.check()?;
             marker.check()?;
             upkeep.advance(node);
+            board.keep_copy();
             seeds.advance(node);
             gateway.iter_mut().for_each(|it| it.follow_file(directory.path()));
         }

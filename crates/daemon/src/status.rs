@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use thistle_node::{Phase, Reach};
 use thistle_protocol::Time;
 use thistle_runtime::Driver;
 
+use crate::board::{BoardFile, BoardStatus};
 use crate::listener::Remote;
 use crate::{NodeDirectory, files};
 
@@ -47,6 +49,9 @@ pub struct Status {
     /// On the store's file system, a backup could pass for it.
     #[serde(default)]
     pub disk_hides_backups: bool,
+    /// What it shares with the other nodes of its machine.
+    #[serde(default)]
+    pub board: Option<BoardStatus>,
 }
 
 impl Status {
@@ -140,6 +145,7 @@ pub struct Reporter {
     pub network: NetworkId,
     pub started: Instant,
     pub gauge: Option<Gauge>,
+    pub board: Arc<BoardFile>,
 }
 
 impl Reporter {
@@ -159,6 +165,7 @@ impl Reporter {
             gateway: self.gauge.as_ref().map(Gauge::read),
             store_bytes: files::size_bytes(&store),
             free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
+            board: Some(self.board.status()),
             damaged_stores: self.directory.damaged_stores(),
             disk_hides_backups: thistle_store::origin::unfit_file_system(&store)
                 .is_ok_and(|it| it.is_some()),

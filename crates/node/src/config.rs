@@ -9,6 +9,8 @@ use thistle_overlay::Stage;
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
 
+use crate::Board;
+
 /// Pace, budgets and what the node is told of its surroundings. No vote depends on them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -37,6 +39,8 @@ pub struct Config {
     pub lone_entries: usize,
     /// What all nodes on this machine know, and no others. Without it the node never stands aside.
     pub machine_secret: Option<Hash>,
+    /// What it shares with those nodes. If it has one to itself, they can come in at the same moment.
+    pub board: Board,
     /// Without it, the node cannot tell how long ago anything in an earlier run was.
     pub boot: Option<Boot>,
     /// The stage at which an earlier node on this seat finished leaving. While the seat is still
@@ -58,6 +62,7 @@ impl Default for Config {
             lone_allowance: 512,
             lone_entries: 16 * 1024,
             machine_secret: None,
+            board: Board::default(),
             boot: None,
             handed_over: None,
         }

@@ -81,6 +81,16 @@ impl Duties {
         self.siblings.preferred()
     }
 
+    pub fn spread(&self) -> Option<crate::Spread> {
+        self.siblings.spread()
+    }
+
+    /// Notes that the operator has changed the machine's board.
+    pub fn reread_board(&mut self) {
+        self.siblings.outdate();
+        self.wake();
+    }
+
     pub fn room_at_provider(&self) -> Option<thistle_membership::Room> {
         self.siblings.room()
     }
@@ -401,7 +411,8 @@ impl Duties {
         }
         (self.steps_out_at, self.comes_in_at) = (None, None);
         let awaiting_since = self.awaiting_since.take();
-        self.siblings.review(shared, is_live);
+        let is_entering = self.has_announced || shared.membership.is_entering();
+        self.siblings.review(shared, is_live, is_entering);
         // A jury may refuse a departure for good, so a new disk first takes its seat over or steps out.
         let is_idle_member =
             !is_live && shared.roster().get(&shared.key).is_some_and(|it| it.stage.is_live());
@@ -442,7 +453,8 @@ impl Duties {
                 self.courtesy.cancel();
             } else if !self.has_announced {
                 self.replicator.expect_hearing(shared.now);
-                self.has_announced = self.courtesy.is_my_turn(shared);
+                self.has_announced =
+                    self.courtesy.is_my_turn(shared) && self.siblings.take_place(shared);
             }
             if self.has_announced {
                 shared.membership.announce(shared.now);

@@ -12,9 +12,10 @@
 //! | `records` | What is on the disk, and the log of changes to it |
 //! | `replication` | Copying from neighbours, and dropping what was released |
 //! | `duties`, `courtesy` | Joins the roster, the handover and the copying |
-//! | `siblings` | Stands aside where its machine would crowd a group |
+//! | `siblings`, `board` | Stands aside where its machine would crowd a group |
 
 mod backlog;
+mod board;
 mod company;
 mod config;
 mod counters;
@@ -53,6 +54,7 @@ mod strain;
 mod toll;
 mod tombstones;
 
+pub use board::{Board, Keeper, Notes, Spread};
 pub use config::{Boot, Config, Setup};
 pub use counters::Counters;
 pub use holdings::STANDBY_SLACK;

@@ -265,6 +265,14 @@ impl Node {
         self.duties.has_given_up_old_disk = true;
     }
 
+    /// Changes the notes of its machine for the operator. Returns `false` if that must be tried again,
+    /// since the node has no seat yet or another is at the board.
+    pub fn edit_board(&mut self, mut edit: impl FnMut(&mut crate::Notes)) -> bool {
+        self.duties.reread_board();
+        let own = self.shared.roster().get(&self.shared.key);
+        own.is_some_and(|own| self.shared.config.board.change(own.machine(), &mut edit))
+    }
+
     /// Whether its store is a copy on which it has promised nothing. A start without
     /// [`Setup::is_copy`] would go on where the original stopped. Once this has ended and that is
     /// committed, the store is the node's own.

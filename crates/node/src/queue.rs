@@ -1,4 +1,4 @@
-//! Has the outsiders of one machine or provider come in one at a time.
+//! Has outsiders that would be lost together come in one at a time, even if they share no [board](crate::Board).
 //!
 //! Each of them sees the same free place. So each waits for those that lie before it, and starts
 //! to wait again when one has come in. By then it has looked again, and may have no room. Nothing is sent:
@@ -26,14 +26,14 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// Counts the outsiders before `own` that share its fate, and that `go_first`.
+    /// Counts the outsiders before `own` that share its fate, and for which the fleet `has_room`.
     pub fn line_up(
         &mut self,
         shared: &Shared,
         own: &Seat,
         groups: &[(Cell, Vec<Seat>)],
         shares_fate: impl Fn(&Seat) -> bool,
-        go_first: impl Fn(&Seat) -> bool,
+        has_room: impl Fn(&Seat) -> bool,
     ) {
         let near = || groups.iter().flat_map(|(_, members)| members);
         let inside = BTreeSet::from_iter(near().filter(|it| shares_fate(it)).map(|it| it.position));
@@ -49,7 +49,7 @@ impl Queue {
         }
         let outsiders = shared.membership.outsiders(first, own.position);
         let ahead = outsiders.filter(|it| it.key != own.key && shares_fate(it));
-        let place = ahead.filter(|it| go_first(it)).count() as u32;
+        let place = ahead.filter(|it| has_room(it)).count() as u32;
         self.wait = shared.config.courtesy * LONGEST_WAIT * place / (place + MIDDLE_PLACE);
     }
 

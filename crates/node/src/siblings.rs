@@ -4,32 +4,26 @@
 //! The roster says which seats have this node's IP address, but strangers can share an address. So a
 //! seat counts only once it has shown that it knows the machine's secret. Only such a seat pushes this
 //! node off its machine, and nobody else is asked to believe anything: the node leaves and returns like any other.
+//!
+//! An outsider displaces nobody, and takes a free place on the machine's [board](crate::Board) before it asks for it.
+//! To take one of a machine's nodes away never raises the most that it has in a group. So whichever of the
+//! claims come through, and in whatever order, they crowd none.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_membership::{FEWEST_MEMBERS, Room};
-use thistle_overlay::{Cell, MachineShare, Peer, Seat, stands_without};
+use thistle_overlay::{Cell, MachineShare, Peer, Seat, has_machines_to_spread, stands_without};
 use thistle_protocol::{Message, Notice, Time};
 
 use crate::queue::Queue;
 use crate::shared::Shared;
+use crate::{Notes, Spread};
 
 /// A machine's nodes start together. For this part of the grace period, one that is outside stays
 /// out on the roster's word, while the others have yet to answer.
 const START_DIVISOR: u32 = 4;
-
-/// A crowd that has not shrunk for this long is here to stay, and counts towards its machine's share.
-const CROWD_SHRINKS_WITHIN: Duration = Duration::from_secs(300);
-
-/// The size of the machine when this node was new, or gave way on it. Those that have come in since do not
-/// count towards its share, or a rush of them would be its own excuse.
-struct SpreadSize {
-    members: usize,
-    /// While that makes a difference: the fewest members that the machine has had, and since when.
-    crowd: Option<(usize, Time)>,
-}
 
 #[derive(Default)]
 pub(crate) struct Siblings {
@@ -41,7 +35,8 @@ pub(crate) struct Siblings {
     /// The roster had too many others of its machine in one of its groups.
     is_crowding: bool,
     is_aside_for_machine: bool,
-    spread_size: Option<SpreadSize>,
+    /// As of the last review, unless the node knows of no machine.
+    spread: Option<Spread>,
     queue: Queue,
     room: Option<Room>,
     is_current: bool,
@@ -64,6 +59,10 @@ impl Siblings {
 
     pub fn room(&self) -> Option<Room> {
         self.room
+    }
+
+    pub fn spread(&self) -> Option<Spread> {
+        self.spread
     }
 
     /// See [`Queue::turn`].
@@ -100,29 +99,28 @@ impl Siblings {
         }
     }
 
-    /// Decides whether the node stands aside. `is_live` is whether this life is a member.
-    pub fn review(&mut self, shared: &mut Shared, is_live: bool) {
+    /// Decides whether the node stands aside. `is_live` is whether this life is a member, and `is_entering`
+    /// whether it has asked to be.
+    pub fn review(&mut self, shared: &mut Shared, is_live: bool, is_entering: bool) {
         if std::mem::replace(&mut self.is_current, true) {
             return;
         }
-        let is_new = self.first_review.is_none() && !shared.has_run_before && !is_live;
         let since = *self.first_review.get_or_insert(shared.now);
         let is_starting = shared.now - since < shared.config.membership.grace / START_DIVISOR;
         let was_aside = !std::mem::take(&mut self.preferred).is_empty();
         let room_before = self.room.take();
         let (roster, quorum) = (shared.membership.roster(), shared.network.quorum());
         self.proven.retain(|key| roster.get_resident(key).is_some());
+        let own = roster.get(&shared.key).copied();
+        let notes = own.and_then(|own| {
+            consult(shared, &own, own.stage.is_live() || is_entering, is_live && !is_starting)
+        });
+        self.spread = notes.as_ref().map(Notes::spread);
         // The seat of a lost disk is in its groups anyway, and must be taken up or given up first.
-        let own = roster.get(&shared.key).filter(|own| own.stage.is_live() == is_live);
-        let Some(own) = own.copied() else {
+        let Some(own) = own.filter(|own| own.stage.is_live() == is_live) else {
             self.queue = Queue::default();
             return;
         };
-        if is_new {
-            let share = MachineShare::with(&own, roster.live());
-            let size = SpreadSize { members: share.here, crowd: None };
-            self.spread_size = share.is_modest(quorum, false).then_some(size);
-        }
         let groups = own.groups_around(roster.live(), quorum);
         // A restart forgets why the node was out.
         let was_for_provider = room_before.map_or(!is_live, |room| room == Room::GivesWay);
@@ -131,11 +129,15 @@ impl Siblings {
         self.room = Some(room);
         let was_for_machine = std::mem::take(&mut self.is_aside_for_machine)
             || shared.has_run_before && room_before.is_none() && !is_live;
-        let siblings =
-            self.judge_machine(shared, (&own, was_for_machine), &groups, is_starting && !is_live);
-        self.is_aside_for_machine = !siblings.is_empty();
-        preferred.extend(siblings);
+        if let Some(notes) = notes {
+            let trusts_roster = is_starting && !is_live;
+            let siblings =
+                self.judge_machine(shared, &notes, (&own, was_for_machine), &groups, trusts_roster);
+            self.is_aside_for_machine = !siblings.is_empty();
+            preferred.extend(siblings);
+        }
         self.preferred = BTreeSet::from_iter(preferred).iter().map(Seat::peer).collect();
+        self.preferred.dedup();
         if !was_aside && !self.preferred.is_empty() {
             tracing::info!(to = ?self.preferred, "standing aside for nodes on the same machine or provider");
         }
@@ -146,97 +148,138 @@ impl Siblings {
         }
     }
 
+    /// Looks for room once more while no sibling can, and claims it. Returns whether the node may ask to come in.
+    pub fn take_place(&mut self, shared: &mut Shared) -> bool {
+        let own = shared.roster().get(&shared.key).filter(|own| !own.stage.is_live());
+        let Some(own) = own.copied().filter(|_| shared.config.machine_secret.is_some()) else {
+            return true;
+        };
+        let groups = own.groups_around(shared.roster().live(), shared.network.quorum());
+        let mut has_room = false;
+        let is_noted = shared.config.board.clone().change(own.machine(), &mut |notes| {
+            notes.post(shared.roster(), &own, false);
+            has_room = self.judge_machine(shared, notes, (&own, false), &groups, false).is_empty();
+            notes.post(shared.roster(), &own, has_room);
+        });
+        // A sibling has been quicker. If it is still at the board, the next tick tries again.
+        self.is_current &= has_room || !is_noted;
+        is_noted && has_room
+    }
+
     /// Finds its place among the outsiders of its machine and provider, if those are kept spread.
     fn line_up(&mut self, shared: &Shared, own: &Seat, groups: &[(Cell, Vec<Seat>)]) {
         let (live, quorum) = (shared.roster().live(), shared.network.quorum());
-        let share = MachineShare::with(own, live);
-        let by_machine = shared.config.machine_secret.is_some()
-            && (self.spread_size.is_some() || is_modest(shared, own, share, false));
+        let by_machine = self.spread.is_some_and(|it| is_spread(shared, it, own, live, false));
         let by_provider = live.len() >= FEWEST_MEMBERS / 2 && self.room != Some(Room::CannotSpread);
-        let most = share.most_in_group(quorum, false);
+        let most = MachineShare::with(own, live).most_in_group(quorum, false);
         let on_machine = |seat: &Seat| by_machine && seat.machine() == own.machine();
         let at_provider = |seat: &Seat| by_provider && shared.membership.shares_provider(seat);
+        // Those that stay out take no place, or the rest would stand too close together in line.
         let has_room = |seat: &Seat| {
             let groups = seat.groups_around(live, quorum);
             seat.crowds_with(&groups, most, on_machine).is_empty()
                 && seat.crowds_with(&groups, quorum.faults(), at_provider).is_empty()
         };
-        let may_displace = |seat: &Seat| {
-            let groups = seat.groups_around(live, quorum);
-            seat.gives_way_to(&groups, most, on_machine).is_empty()
-                && seat.gives_way_to(&groups, quorum.faults(), at_provider).is_empty()
-        };
-        // Those that stay out take no place, or the rest would stand too close together in line.
-        let crowds = !has_room(own);
-        let goes_first = |it: &Seat| if crowds { may_displace(it) } else { has_room(it) };
-        self.queue.line_up(shared, own, groups, |it| on_machine(it) || at_provider(it), goes_first);
+        self.queue.line_up(shared, own, groups, |it| on_machine(it) || at_provider(it), has_room);
     }
 
-    /// Whether the machine's `share` is modest without the crowd that came after this node gave way.
-    fn was_modest(&mut self, shared: &Shared, share: MachineShare, is_aside: bool) -> bool {
-        let Some(size) = &mut self.spread_size else { return false };
-        let before = MachineShare { here: share.here.min(size.members), ..share };
-        let crowd = size.crowd.take().filter(|(members, _)| *members <= share.here);
-        if !before.is_modest(shared.network.quorum(), is_aside) {
-            return false;
-        }
-        let (_, since) = *size.crowd.insert(crowd.unwrap_or((share.here, shared.now)));
-        self.spread_size.take_if(|_| shared.now - since >= CROWD_SHRINKS_WITHIN).is_none()
-    }
-
-    /// The members on its machine that `own` gives way to. With `trusts_roster` they need show no proof.
+    /// The nodes on its machine that `own` gives way to. With `trusts_roster` they need show no proof.
     fn judge_machine(
         &mut self,
         shared: &mut Shared,
+        notes: &Notes,
         (own, was_aside): (&Seat, bool),
         groups: &[(Cell, Vec<Seat>)],
         trusts_roster: bool,
     ) -> Vec<Seat> {
+        let (roster, quorum) = (shared.roster(), shared.network.quorum());
+        let is_outside = !own.stage.is_live();
+        // A fleet that is short of a group cannot wait for a node that has only asked.
+        let live = match is_outside && roster.live().len() >= quorum.size() {
+            true => notes.with_members_of(roster, own),
+            false => Cow::from(roster.live()),
+        };
+        let crowd = |most, shares_fate: &dyn Fn(&Seat) -> bool| match &live {
+            Cow::Owned(live) => own.could_crowd_with(live, quorum, most, shares_fate),
+            Cow::Borrowed(_) => own.crowds_with(groups, most, shares_fate).concat(),
+        };
+        let is_there = |seat: &Seat| seat.machine() == own.machine();
         // Counting the machine's members takes a pass over the whole roster.
-        self.is_crowding =
-            shared.config.machine_secret.is_some() && !own.crowds(groups, 1).is_empty();
+        self.is_crowding = !crowd(1, &is_there).is_empty();
         if !self.is_crowding {
             return Vec::new();
         }
-        let (share, quorum) =
-            (MachineShare::with(own, shared.roster().live()), shared.network.quorum());
+        let share = MachineShare::with(own, &live);
         let most = share.most_in_group(quorum, was_aside);
-        let claimed = BTreeSet::from_iter(own.crowds(groups, most).concat());
+        let claimed = BTreeSet::from_iter(crowd(most, &is_there));
         self.is_crowding = !claimed.is_empty();
-        if claimed.is_empty() || !share.can_spare_one(quorum) {
+        if claimed.is_empty()
+            || !share.can_spare_one(quorum)
+            || !is_spread(shared, notes.spread(), own, &live, was_aside)
+        {
             return Vec::new();
         }
-        let do_members_go = is_modest(shared, own, share, false);
-        if do_members_go || was_aside && is_modest(shared, own, share, true) {
-            self.spread_size.iter_mut().for_each(|size| size.crowd = None);
-        } else if !self.was_modest(shared, share, was_aside) {
-            return Vec::new();
-        }
-        for seat in claimed.iter().filter(|seat| !self.proven.contains(&seat.key)) {
+        // A member leaves only for siblings that run. An outsider stays out for those that are down too.
+        let is_proven = |seat: &Seat| {
+            self.proven.contains(&seat.key) || is_outside && notes.has_place(&seat.key)
+        };
+        let is_sibling = |seat: &Seat| is_there(seat) && (trusts_roster || is_proven(seat));
+        let preferred = match is_outside {
+            true => crowd(most, &is_sibling),
+            false => own.gives_way_to(groups, most, is_sibling),
+        };
+        for seat in claimed.iter().filter(|seat| !is_proven(seat)) {
             show_proof(shared, seat.peer(), true);
-        }
-        let is_sibling = |seat: &Seat| {
-            seat.machine() == own.machine() && (trusts_roster || self.proven.contains(&seat.key))
-        };
-        // It can displace only a member that will make way, and only once the last that was displaced has gone.
-        let is_early = !own.stage.is_live()
-            && !own.crowds_with(groups, quorum.faults() + 1, is_sibling).is_empty();
-        let preferred = match do_members_go && !is_early {
-            true => own.gives_way_to(groups, most, is_sibling),
-            false => own.crowds_with(groups, most, is_sibling).concat(),
-        };
-        if !preferred.is_empty() {
-            let members = share.here;
-            let size = self.spread_size.get_or_insert(SpreadSize { members, crowd: None });
-            size.members = size.members.min(members);
         }
         preferred
     }
 }
 
-/// Whether the machine of `own` is one that the fleet keeps spread.
-fn is_modest(shared: &Shared, own: &Seat, share: MachineShare, is_aside: bool) -> bool {
-    let (live, quorum) = (shared.roster().live(), shared.network.quorum());
-    share.is_modest(quorum, is_aside)
+/// Reads the board, and brings it up to date. Only a node with a `fresh` roster may find that its fleet has shrunk.
+fn consult(shared: &Shared, own: &Seat, has_place: bool, fresh: bool) -> Option<Notes> {
+    shared.config.machine_secret?;
+    let live = shared.roster().live();
+    let mut update = |notes: &mut Notes| {
+        notes.post(shared.roster(), own, has_place);
+        let has_machines = || has_machines_to_spread(own, live, shared.network.quorum());
+        match notes.spread() {
+            Spread::Undecided if has_machines() && is_modest(shared, own, live, false) => {
+                notes.set_spread(Spread::Kept)
+            }
+            Spread::Kept if fresh && !has_machines() => notes.set_spread(Spread::Undecided),
+            _ => {}
+        }
+    };
+    let before = shared.config.board.read(own.machine());
+    let mut notes = before.clone();
+    update(&mut notes);
+    if notes != before {
+        // If a sibling is at the board, the next review does it.
+        shared.config.board.change(own.machine(), &mut update);
+    }
+    Some(notes)
+}
+
+/// Whether the machine of `own` keeps to its limit in each group, if the fleet can spare a member.
+pub(crate) fn is_spread(
+    shared: &Shared,
+    spread: Spread,
+    own: &Seat,
+    live: &[Seat],
+    is_aside: bool,
+) -> bool {
+    match spread {
+        Spread::Off => false,
+        Spread::Kept | Spread::On if has_machines_to_spread(own, live, shared.network.quorum()) => {
+            true
+        }
+        _ => is_modest(shared, own, live, is_aside),
+    }
+}
+
+/// Whether the fleet can afford that by its present members.
+fn is_modest(shared: &Shared, own: &Seat, live: &[Seat], is_aside: bool) -> bool {
+    let quorum = shared.network.quorum();
+    MachineShare::with(own, live).is_modest(quorum, is_aside)
         || stands_without(own.machine(), live, &shared.network.seeds, quorum, is_aside)
 }

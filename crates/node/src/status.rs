@@ -6,12 +6,14 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
 use thistle_membership::{LevelStatus, Provider, Room, Whereabouts};
-use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines, stands_without};
+use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
 use thistle_protocol::stalls::Stalls;
 
+use crate::Spread;
 use crate::counters::Counters;
 use crate::duties::Duties;
 use crate::shared::Shared;
+use crate::siblings::is_spread;
 
 /// Where a node is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +60,7 @@ pub struct Crowding {
 }
 
 impl Crowding {
-    fn of(shared: &Shared, cells: &[CellStatus]) -> Vec<Self> {
+    fn of(shared: &Shared, spread: Option<Spread>, cells: &[CellStatus]) -> Vec<Self> {
         let (roster, quorum) = (shared.roster(), shared.network.quorum());
         let mut crowded = BTreeMap::<IpAddr, Vec<String>>::new();
         for cell in cells.iter().filter(|cell| cell.state != CellState::Releasing) {
@@ -68,9 +70,12 @@ impl Crowding {
         }
         let describe = |(machine, cells)| {
             let share = MachineShare::of(machine, roster.live());
-            let can_be_spread = share.can_be_spread(quorum, false)
-                || share.can_spare_one(quorum)
-                    && stands_without(machine, roster.live(), &shared.network.seeds, quorum, false);
+            // Another machine's board is out of sight.
+            let is_own = roster.get(&shared.key).is_some_and(|own| own.machine() == machine);
+            let spread = spread.filter(|_| is_own).unwrap_or_default();
+            let member = roster.live().iter().find(|seat| seat.machine() == machine);
+            let can_be_spread = share.can_spare_one(quorum)
+                && member.is_some_and(|it| is_spread(shared, spread, it, roster.live(), false));
             Self { machine, cells, members: share.here, can_be_spread }
         };
         crowded.into_iter().map(describe).collect()
@@ -114,6 +119,9 @@ pub struct Status {
     /// The machines whose loss would stall some of its cells.
     #[serde(default)]
     pub crowded: Vec<Crowding>,
+    /// Whether the nodes of its own machine stand aside for each other.
+    #[serde(default)]
+    pub spread: Option<Spread>,
     /// Whose its address is.
     pub provider: Option<Provider>,
     /// Whether its groups have room for another member there.
@@ -121,6 +129,9 @@ pub struct Status {
     /// The members on its machine or provider for which it stands aside, or is about to.
     #[serde(default)]
     pub gives_way_to: Vec<Peer>,
+    /// Those of them that are no members yet, but have asked to be.
+    #[serde(default)]
+    pub claimants: Vec<Peer>,
     /// It wants to go, but that could bring too many of these idle or silent members into one group.
     #[serde(default)]
     pub held_by: Vec<Peer>,
@@ -170,6 +181,9 @@ impl Status {
             && (is_short || !stalled.is_empty() || duties.has_awaited_long(shared));
         // Room on its machine would not bring it back.
         let gives_way_to = if awaits_old_disk { &[] } else { duties.gives_way_to() };
+        let is_outside = |peer: &&Peer| {
+            shared.roster().get_resident(&peer.key).is_none_or(|seat| !seat.stage.is_live())
+        };
         let stall =
             |cell: &CellStatus| Stall { cell: cell.name.clone(), silent: cell.unheard.clone() };
         let count = |state| cells.iter().filter(|cell| cell.state == state).count();
@@ -197,10 +211,12 @@ impl Status {
             awaits_old_disk,
             is_on_copy: shared.membership.is_provisional(),
             unreleased: count(CellState::Releasing),
-            crowded: Crowding::of(shared, &cells),
+            crowded: Crowding::of(shared, duties.spread(), &cells),
+            spread: duties.spread(),
             provider: shared.membership.provider(),
             room_at_provider: duties.room_at_provider(),
             gives_way_to: gives_way_to.to_vec(),
+            claimants: gives_way_to.iter().filter(is_outside).copied().collect(),
             held_by: duties.held_by(shared),
             banned_s: shared.membership.ban().map(|left| left.as_secs()),
             repair_backlog: duties.repair_backlog(),

@@ -5,7 +5,8 @@ mod scene;
 
 use std::time::Duration;
 
-use thistle_node::{Config, Providers};
+use thistle_membership::wire;
+use thistle_node::{Config, Phase, Providers, Spread};
 use thistle_overlay::{Cell, Peer, cells};
 use thistle_protocol::{Message, Notice};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
@@ -68,7 +69,6 @@ fn lose(scene: &mut Scene, nodes: &[Id]) {
     scene.write(&spend).unwrap();
 }
 
-/// The peak is 3 if a newcomer displaces a member.
 fn comes_in_turns(each: usize, count: usize, upset: fn(&mut World, &[Id])) {
     comes_in_turns_with(plan(each), count, upset);
 }
@@ -77,9 +77,9 @@ fn comes_in_turns_with(plan: Plan, count: usize, upset: fn(&mut World, &[Id])) {
     let mut scene = Scene::of(plan);
     let large = add(&mut scene, std::iter::repeat_n(LARGE, count));
     let world = &mut scene.world;
-    assert!(watch(world, &large, 60) <= 3, "the joiners rushed");
+    assert!(watch(world, &large, 60) <= 2, "the joiners rushed");
     upset(world, &large);
-    assert!(watch(world, &large, 90) <= 3, "those that stood aside rushed");
+    assert!(watch(world, &large, 90) <= 2, "those that stood aside rushed");
     assert_eq!(crowd(world, &large), 2);
     lose(&mut scene, &large);
 }
@@ -99,7 +99,6 @@ fn one_crash_among_machines_of_four_crowds_no_group() {
 }
 
 #[test]
-#[should_panic(expected = "those that stood aside rushed")] // Known bug: two-outsiders-displace-at-once
 fn nor_does_it_in_another_such_fleet() {
     comes_in_turns_with(Plan { seed: 37, ..plan(4) }, 50, crash_one);
 }
@@ -109,7 +108,7 @@ fn a_pause_of_all_its_members_brings_in_no_crowd() {
     comes_in_turns(1, 30, |world, large| {
         let paused = members(world, large);
         paused.iter().for_each(|node| world.pause(*node));
-        assert!(watch(world, large, 70) <= 3);
+        assert!(watch(world, large, 70) <= 2);
         paused.iter().for_each(|node| world.resume(*node));
     });
 }
@@ -141,6 +140,7 @@ fn the_last_in_line_comes_in_although_all_before_it_are_down() {
 #[test]
 fn a_crowd_that_is_already_in_stands_aside() {
     let mut scene = Scene::of(plan(1));
+    scene.world.shares_boards = false;
     let loss = scene.world.filter(|envelope| match envelope.message {
         Message::Notice(Notice::SameMachine { .. }) => Verdict::Drop,
         _ => Verdict::Pass,
@@ -158,6 +158,7 @@ fn a_crowd_that_is_already_in_stands_aside() {
 
 /// Lets `count` nodes in on each of `machines`, as if they knew of no siblings, and then restarts them.
 fn restart_a_crowd(scene: &mut Scene, machines: u16, count: u16) -> Vec<Id> {
+    scene.world.shares_boards = false;
     let loss = scene.world.filter(|envelope| match envelope.message {
         Message::Notice(Notice::SameMachine { .. }) => Verdict::Drop,
         _ => Verdict::Pass,
@@ -172,7 +173,6 @@ fn restart_a_crowd(scene: &mut Scene, machines: u16, count: u16) -> Vec<Id> {
 }
 
 #[test]
-#[should_panic(expected = "the crowd stays")] // Known bug: crowd-stays-in
 fn a_crowd_that_is_already_in_on_two_machines_stands_aside() {
     let mut scene = Scene::of(plan(1));
     let large = restart_a_crowd(&mut scene, 2, 12);
@@ -180,7 +180,6 @@ fn a_crowd_that_is_already_in_on_two_machines_stands_aside() {
 }
 
 #[test]
-#[should_panic(expected = "the crowd stays")] // Known bug: crowd-stays-in
 fn a_crowd_whose_file_names_only_four_other_members_stands_aside() {
     let mut scene = Scene::of(plan(1));
     let seeds = scene.world.nodes();
@@ -200,6 +199,94 @@ fn a_crowd_stands_aside_once_its_file_is_renewed() {
     assert_eq!(crowd(&scene.world, &large), 2);
 }
 
+/// As after an upgrade from a release that kept no board.
+#[test]
+fn a_crowd_with_an_empty_board_goes_and_returns_on_its_operators_word() {
+    let mut scene = Scene::of(plan(1));
+    let large = restart_a_crowd(&mut scene, 2, 12);
+    let world = &mut scene.world;
+    let tell = |world: &mut World, spread| {
+        large.chunks(12).for_each(|it| world.edit_board(it[0], |notes| notes.set_spread(spread)));
+        world.run_for(18 * SOON);
+    };
+    world.shares_boards = true;
+    large.iter().for_each(|node| world.restart(*node));
+    for (spread, is_spread) in
+        [(Spread::Off, false), (Spread::Undecided, false), (Spread::On, true)]
+    {
+        tell(world, spread);
+        assert_eq!(members(world, &large) != large, is_spread, "{spread:?}");
+    }
+    assert!(large.chunks(12).all(|it| crowd(world, it) <= 2), "the crowd stays");
+}
+
+/// Nothing but the board puts them in order, and their rosters lag.
+#[test]
+fn a_machine_that_returns_without_pauses_over_a_lossy_link_brings_in_no_third() {
+    for seed in 0..4 {
+        let config = Config { courtesy: Duration::ZERO, ..Config::default() };
+        let mut scene = Scene::of(Plan { seed, config, ..plan(2) });
+        let large = add(&mut scene, std::iter::repeat_n(LARGE, 20));
+        let world = &mut scene.world;
+        assert_eq!(watch(world, &large, 30), 2, "the joiners rushed: seed {seed}");
+        large.iter().for_each(|node| world.crash(*node));
+        world.run_for(12 * SOON);
+        assert_eq!(members(world, &large), []);
+        world.set_links(Links { loss: 0.2, ..world.links() });
+        large.iter().for_each(|node| world.restart(*node));
+        assert_eq!(watch(world, &large, 60), 2, "they rushed back: seed {seed}");
+    }
+}
+
+#[test]
+fn a_large_machine_stays_spread_while_its_seeds_retire_and_it_restarts() {
+    let mut scene = Scene::of(Plan { nodes: 20, machines: 20, ..plan(1) });
+    let small = scene.world.nodes();
+    scene.world.set_seeds(&small[..7]);
+    let large = add(&mut scene, std::iter::repeat_n(LARGE, 30));
+    let world = &mut scene.world;
+    world.run_for(6 * SOON);
+    for leaver in &small[3..13] {
+        world.retire(*leaver);
+        assert!(world.run_until(12 * SOON, |world| world.has_retired(*leaver)));
+        large.iter().for_each(|node| world.restart(*node));
+        world.run_for(3 * SOON);
+        assert!(crowd(world, &large) <= 2, "the crowd stays");
+    }
+    lose(&mut scene, &large);
+}
+
+#[test]
+fn a_place_that_a_dead_node_asked_for_stays_free_until_its_operator_forgets_it() {
+    let mut scene = Scene::of(plan(1));
+    let large = add(&mut scene, std::iter::repeat_n(LARGE, 4));
+    let world = &mut scene.world;
+    world.run_for(3 * SOON);
+    let (inside, status) =
+        (members(world, &large), |world: &World, id| world.node(id).unwrap().status());
+    let outside = Vec::from_iter(large.iter().copied().filter(|it| !inside.contains(it)));
+    let askers = outside.clone();
+    let loss = world.filter(move |envelope| match &envelope.message {
+        Message::Membership(bytes) if askers.contains(&envelope.from) => {
+            let is_petition =
+                matches!(wire::Message::decode(bytes), Some(wire::Message::Petition { .. }));
+            if is_petition { Verdict::Drop } else { Verdict::Pass }
+        }
+        _ => Verdict::Pass,
+    });
+    world.retire(inside[0]);
+    world.run_for(3 * SOON);
+    let waiter = *outside.iter().find(|it| status(world, **it).phase == Phase::Aside).unwrap();
+    let [claimant] = status(world, waiter).claimants[..] else { panic!("nobody has asked") };
+    world.crash(world.id_of(&claimant.key).unwrap());
+    world.lift(loss);
+    world.restart(waiter);
+    world.run_for(60 * SOON);
+    assert_eq!(members(world, &large), inside[1..]);
+    world.edit_board(waiter, |notes| notes.forget(&claimant.key));
+    assert!(world.run_until(3 * SOON, |world| members(world, &large).contains(&waiter)));
+}
+
 #[test]
 fn strangers_beside_a_fleet_of_one_machine_push_nobody_out() {
     let mut scene = Scene::of(Plan { nodes: 20, machines: 1, ..plan(1) });
@@ -216,11 +303,12 @@ fn nor_do_they_when_that_machine_grows() {
     assert_eq!(scene.world.roster().live().len(), 35);
 }
 
-/// Without a pause there are no turns, and with one seed nothing is known of the other machines.
+/// Without a pause or a common board there are no turns, and with one seed nothing is known of the other machines.
 #[test]
 fn a_rush_does_not_count_towards_its_machines_share() {
     let config = Config { courtesy: Duration::ZERO, ..Config::default() };
     let mut scene = Scene::of(Plan { config, ..plan(1) });
+    scene.world.shares_boards = false;
     let seeds = scene.world.nodes();
     scene.world.set_seeds(&seeds[..4]);
     let (world, mut large) = (&mut scene.world, Vec::new());
@@ -238,7 +326,6 @@ fn a_rush_does_not_count_towards_its_machines_share() {
     assert_eq!(crowd(world, &large), 2);
 }
 
-/// Some have yet to give way when a displacement takes the machine over its share.
 #[test]
 fn thirty_that_start_at_once_with_four_seeds_crowd_no_group() {
     for seed in 0..3 {
@@ -287,7 +374,6 @@ fn a_fleet_that_has_shrunk_to_little_more_than_one_machine_is_at_rest_within_ten
 }
 
 #[test]
-#[should_panic(expected = "it stays aside")] // Known bug: shrunken-fleet-waits-twice-for-a-crowd
 fn so_is_another_such_fleet() {
     shrinks_and_rests(&[762, 908]);
 }

@@ -18,7 +18,7 @@ mod view;
 mod zone;
 
 pub use group::{Group, GroupId, cells};
-pub use machines::{MachineShare, crowding_machines, stands_without};
+pub use machines::{MachineShare, crowding_machines, has_machines_to_spread, stands_without};
 pub use names::{MAX_LEFT_OUT, Mandate};
 pub use quorum::{InvalidQuorum, Quorum, STANDBYS};
 pub use roster::Roster;

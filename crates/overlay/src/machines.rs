@@ -33,9 +33,18 @@ impl Seat {
     /// The groups near this seat, with it as a member beside `live`, which is in order of position.
     /// They are all the groups of each node in them.
     pub fn groups_around(&self, live: &[Seat], quorum: Quorum) -> Vec<(Cell, Vec<Seat>)> {
-        // No group reaches across a split whose halves can each fill one.
+        self.groups_within_reach(live, quorum, |half| half.len() >= quorum.size())
+    }
+
+    /// No group reaches across a split whose halves are each `enough` to fill one.
+    fn groups_within_reach(
+        &self,
+        live: &[Seat],
+        quorum: Quorum,
+        enough: impl Fn(&[Seat]) -> bool,
+    ) -> Vec<(Cell, Vec<Seat>)> {
         let mut scope = Prefix::ROOT;
-        while scope.halves().iter().all(|half| under(live, *half).len() >= quorum.size()) {
+        while scope.halves().iter().all(|half| enough(under(live, *half))) {
             scope = Prefix::of(self.position, scope.depth() + 1);
         }
         let mut around = under(live, scope).to_vec();
@@ -72,11 +81,42 @@ impl Seat {
         siblings.filter(|siblings: &Vec<Seat>| siblings.len() >= most).collect()
     }
 
+    /// The seats of `live` that it could find `most` of in one group with it, if any others that would be
+    /// lost together with it have in truth gone, or never came.
+    pub fn could_crowd_with(
+        &self,
+        live: &[Seat],
+        quorum: Quorum,
+        most: usize,
+        shares_fate: impl Fn(&Seat) -> bool,
+    ) -> Vec<Seat> {
+        let is_sibling = |seat: &&Seat| seat.key != self.key && shares_fate(seat);
+        let is_full = |half: &[Seat]| {
+            half.iter().filter(|it| !is_sibling(it)).nth(quorum.size() - 1).is_some()
+        };
+        let groups = self.groups_within_reach(live, quorum, is_full);
+        let seats = groups.iter().flat_map(|(_, members)| members);
+        let rest = BTreeSet::from_iter(seats.filter(|it| !is_sibling(it)).map(|it| it.position));
+        let mut found = BTreeSet::new();
+        for (cell, members) in &groups {
+            let siblings = Vec::from_iter(members.iter().filter(is_sibling).copied());
+            let is_drawn_in = || {
+                let mut fewer = rest.clone();
+                fewer.extend(siblings[..most].iter().map(|seat| seat.position));
+                let groups = cells(&Vec::from_iter(fewer), quorum.size(), *cell);
+                groups.iter().any(|(_, members)| members.contains(&self.position))
+            };
+            if siblings.len() >= most && (members.contains(self) || is_drawn_in()) {
+                found.extend(siblings);
+            }
+        }
+        Vec::from_iter(found)
+    }
+
     /// The seats that it should leave its `groups` to, if any, of those that would be lost together with it.
     ///
-    /// Of members, the `most` that serve most addresses stay. An outsider displaces a member only if it
-    /// would serve over twice as many. Without that, a part of the space that has lost its members
-    /// could never fill again, since whoever came would be in all groups of the next part too.
+    /// Of members, the `most` that serve most addresses stay. An outsider displaces nobody, since the
+    /// group would be crowded until that member had gone.
     pub fn gives_way_to(
         &self,
         groups: &[(Cell, Vec<Seat>)],
@@ -87,9 +127,8 @@ impl Seat {
             let own = groups.iter().filter(|(_, members)| members.contains(seat));
             own.map(|(cell, _)| 1 << (64 - cell.fixed_bits())).sum()
         };
-        let goes_first = |other: &Seat| match self.stage.is_live() {
-            true => (served(other), self.position) > (served(self), other.position),
-            false => 2 * served(other) >= served(self),
+        let goes_first = |other: &Seat| {
+            !self.stage.is_live() || (served(other), self.position) > (served(self), other.position)
         };
         let mut found = Vec::new();
         for mut siblings in self.crowds_with(groups, most, shares_fate) {
@@ -109,6 +148,14 @@ pub fn crowding_machines(members: impl IntoIterator<Item = Peer>, quorum: Quorum
     let mut counts = BTreeMap::<IpAddr, usize>::new();
     members.into_iter().for_each(|peer| *counts.entry(peer.machine()).or_default() += 1);
     counts.into_iter().filter(|(_, count)| *count > quorum.faults()).map(|it| it.0).collect()
+}
+
+/// Whether `own` and `live` are on enough machines to fill a group with `f` from each. A machine's last
+/// member never stands aside, so that cannot change the answer.
+pub fn has_machines_to_spread(own: &Seat, live: &[Seat], quorum: Quorum) -> bool {
+    let mut seen = BTreeSet::new();
+    let mut machines = [own].into_iter().chain(live).filter(|seat| seen.insert(seat.machine()));
+    machines.nth(quorum.size().div_ceil(quorum.faults().max(1)) - 1).is_some()
 }
 
 /// How much of a fleet one machine runs.
@@ -191,4 +238,38 @@ pub fn stands_without(
     trusted >= quorum.majority()
         && rest + quorum.faults() > quorum.size()
         && MachineShare { here, elsewhere: rest - here }.is_modest(quorum, is_aside)
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::{PublicKey, hash};
+
+    use super::*;
+    use crate::Stage;
+
+    #[test]
+    fn a_seat_could_crowd_just_if_it_would_beside_some_of_its_siblings() {
+        let (quorum, mut hidden) = (Quorum::default(), 0);
+        for seed in 0..1500_u32 {
+            let seat = |number: u8| {
+                let key = hash("test", &(seed, number));
+                let address = ([10, 0, 0, number.saturating_sub(4)], 1).into();
+                let stage = Stage::FOUNDER;
+                Seat { position: Position::of(&key), key: PublicKey(key.0), stage, address }
+            };
+            // The first five share a machine.
+            let (own, last) = (seat(0), 12 + (seed % 24) as u8);
+            let with = |subset: u8| {
+                let present = (1..last).filter(|it| *it > 4 || subset >> (it - 1) & 1 == 1);
+                Vec::from_iter(BTreeSet::from_iter(present.map(seat)))
+            };
+            let crowds =
+                |subset| !own.crowds(&own.groups_around(&with(subset), quorum), 2).is_empty();
+            let found =
+                own.could_crowd_with(&with(15), quorum, 2, |it| it.machine() == own.machine());
+            assert_eq!(!found.is_empty(), (0..16).any(crowds), "seed {seed}");
+            hidden += usize::from(!found.is_empty() && !crowds(15));
+        }
+        assert!(hidden >= 10, "{hidden} cases show too little");
+    }
 }

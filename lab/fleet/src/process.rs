@@ -70,6 +70,8 @@ impl Process {
             .arg(directory)
             .arg(dial.path())
             .arg(given.path())
+            // Runs with one seed have one network id.
+            .env(thistle_daemon::BOARDS_VARIABLE, directory.with_file_name("boards"))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(File::options().create(true).append(true).open(&log)?)

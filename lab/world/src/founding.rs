@@ -135,6 +135,8 @@ impl World {
             longest_fsync: plan.longest_fsync,
             shelves: plan.shelves,
             machines: plan.machines,
+            boards: Default::default(),
+            shares_boards: true,
             reboots: plan.seed % 2 == 1,
             message_times: Default::default(),
             random,

@@ -67,6 +67,10 @@ pub struct World {
     longest_fsync: Duration,
     shelves: bool,
     machines: usize,
+    /// The common one, and those that nodes have to themselves.
+    boards: BTreeMap<Option<Id>, thistle_node::Board>,
+    /// If not, each node that starts from now on has a board to itself, as in a container of its own.
+    pub shares_boards: bool,
     reboots: bool,
     /// What each message costs the nodes whose work takes time.
     message_times: BTreeMap<Id, Duration>,

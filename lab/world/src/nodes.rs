@@ -5,8 +5,8 @@ use thistle_client::Task;
 use thistle_crypto::{SecretKey, hash};
 use thistle_liar::{Liar, Plot};
 use thistle_money::Address;
-use thistle_node::{Node, Setup};
-use thistle_overlay::{MachineShare, Prefix, Roster, Seat, stands_without};
+use thistle_node::{Node, Setup, Spread};
+use thistle_overlay::{MachineShare, Prefix, Roster, Seat, has_machines_to_spread, stands_without};
 use thistle_protocol::{Machine, Peer, position_of, reach};
 use thistle_store::{MemoryStore, Store};
 use thistle_ticket::Admission;
@@ -66,7 +66,7 @@ impl World {
     }
 
     /// Whether a running node serves, or stands aside from a group in which its machine or provider has `f`
-    /// members, in a fleet that can do without it.
+    /// members, in a fleet that can do without it or on a machine that is kept spread.
     pub fn is_at_rest(&self, id: Id) -> bool {
         let Some(node) = self.node(id) else { return false };
         let (status, roster) = (node.status(), node.roster());
@@ -76,6 +76,8 @@ impl World {
             seat.would_crowd(live, quorum)
                 && share.can_spare_one(quorum)
                 && (share.is_modest(quorum, true)
+                    || matches!(status.spread, Some(Spread::Kept | Spread::On))
+                        && has_machines_to_spread(seat, live, quorum)
                     || stands_without(seat.machine(), live, &self.network.seeds, quorum, true))
                 || self.config.membership.providers.would_crowd(seat, live, quorum)
         };
@@ -193,6 +195,7 @@ impl World {
         config.membership.departed = self.shelves.then(|| crate::shelf::on(disk.clone()));
         let machine = process.peer.machine().to_string();
         config.machine_secret = (self.machines > 0).then(|| hash("world/machine", &machine));
+        config.board = self.boards.entry((!self.shares_boards).then_some(id)).or_default().clone();
         config.boot = Some(process.clock.boot(id.0));
         let setup = Setup {
             network: self.network.clone(),
@@ -254,6 +257,12 @@ impl World {
         let directory = self.directory_mut(id);
         (directory.disk, directory.has_copied_files) = (disk, is_copied);
         self.restart(id);
+    }
+
+    /// Changes the board of a node's machine, as its operator can. The nodes see that at their next review.
+    pub fn edit_board(&mut self, id: Id, mut edit: impl FnMut(&mut thistle_node::Notes)) {
+        let board = self.boards.entry((!self.shares_boards).then_some(id)).or_default().clone();
+        board.change(self.peer(id).machine(), &mut edit);
     }
 
     /// Puts a node that has yet to start on the machine with this number.

@@ -174,7 +174,6 @@ impl Hosting {
             live.len() >= FEWEST_MEMBERS >> u8::from(is_aside)
                 && self.count.get_or_insert_with(count).0 <= MOST_PERCENT[usize::from(is_aside)]
         };
-        let do_members_go = can_spread(false);
         if !can_spread(is_aside) {
             return (Room::CannotSpread, Vec::new());
         }
@@ -182,8 +181,7 @@ impl Hosting {
             is_there(seat) && self.movers.get(&seat.key).is_none_or(|until| *until <= now)
         };
         // The others do not count a mover, or a node that their table lacks, so it must be the one to go.
-        // So must one that is aside where members no longer make way.
-        let preferred = match counts(own) && do_members_go {
+        let preferred = match counts(own) {
             true => own.gives_way_to(groups, most, counts),
             false => own.crowds_with(groups, most, counts).concat(),
         };

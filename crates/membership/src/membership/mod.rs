@@ -457,6 +457,11 @@ impl Membership {
         }
     }
 
+    /// Whether it has asked for an incarnation, in this run or before, and has yet to get it.
+    pub fn is_entering(&self) -> bool {
+        self.life.is_entering()
+    }
+
     /// Ends the seat's live incarnation as an eviction would, once the fleet can spare it. A return
     /// that is waiting its turn is called off.
     pub fn step_out(&mut self, now: Time) {

@@ -159,6 +159,11 @@ impl Life {
         is_news
     }
 
+    /// Whether it is asking for an incarnation, or has asked for one that may still come through.
+    pub fn is_entering(&self) -> bool {
+        self.wants_incarnation || self.record.claim.is_some()
+    }
+
     /// Asks that the seat's live incarnation end, whichever disk had it. Returns whether that is news.
     pub fn step_out(&mut self, context: &Context, motive: Motive) -> bool {
         self.motive = motive;

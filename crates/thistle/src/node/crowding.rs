@@ -1,6 +1,7 @@
 //! What `thistle node status` says about nodes that share a machine or a provider.
 
-use thistle_node::{Crowding, Phase, Room, Status};
+use thistle_daemon::{BOARDS_VARIABLE, BoardStatus};
+use thistle_node::{Crowding, Phase, Room, Spread, Status};
 use thistle_overlay::Quorum;
 
 pub fn summary(node: &Status) -> String {
@@ -28,6 +29,13 @@ pub fn advice(node: &Status, quorum: Quorum) -> Vec<String> {
             others.join(", ")
         ));
     }
+    for claimant in &node.claimants {
+        advice.push(format!(
+            "The node at {} has asked for a place, and is not in yet. If it was deleted, run \
+             `thistle node spread --forget {}`.",
+            claimant.address, claimant.key
+        ));
+    }
     if let (Some(provider), Some(Room::CannotSpread), []) =
         (node.provider, node.room_at_provider, &node.crowded[..])
     {
@@ -42,14 +50,21 @@ pub fn advice(node: &Status, quorum: Quorum) -> Vec<String> {
     for Crowding { machine, members, can_be_spread, .. } in
         node.crowded.iter().filter(|it| !is_devnet(it))
     {
+        let is_own = *machine == node.whereabouts.address.ip().to_canonical();
         let remedy = match can_be_spread {
+            false if is_own && node.spread == Some(Spread::Off) => {
+                "Its nodes were told not to stand aside. See `thistle node spread --help`."
+                    .to_owned()
+            }
             true => "Its extra nodes stand aside by themselves. If this lasts, they are down or \
                      cannot reach each other, or are separate systems behind one address."
                 .to_owned(),
             false => format!(
                 "It runs {members} of the network's {} members, too many to spread. Move nodes to \
-                 other machines, or add machines.",
-                node.members
+                 other machines, or add machines. Among {} machines or more, `thistle node spread on` \
+                 at one of its nodes has the extra ones stand aside all the same.",
+                node.members,
+                quorum.size().div_ceil(quorum.faults().max(1))
             ),
         };
         advice.push(format!(
@@ -59,4 +74,12 @@ pub fn advice(node: &Status, quorum: Quorum) -> Vec<String> {
         ));
     }
     advice
+}
+
+pub fn board_advice(BoardStatus { folder, error }: &BoardStatus) -> Option<String> {
+    let error = error.as_ref()?;
+    Some(format!(
+        "The node cannot use {folder}: {error}. If this machine has other nodes, they could crowd a \
+         group together. Mend that folder, or give them all another in {BOARDS_VARIABLE}."
+    ))
 }

@@ -15,6 +15,7 @@ mod seed;
 mod serve;
 mod service;
 mod setup;
+mod spread;
 mod status;
 
 use std::path::PathBuf;
@@ -79,6 +80,10 @@ enum Command {
     /// stalled cell needs its real one. Run this before you start it, and it goes on where it stopped.
     /// The original must have been voided with `moving`, or still be at its path on this machine.
     Moved(moved::Args),
+    /// Say whether the nodes of this one's machine stand aside, to keep few of them in each group
+    ///
+    /// It holds for all nodes at the machine's address, and outlasts restarts. This one must be running.
+    Spread(spread::Args),
     /// List the network's members as a file for `thistle wallet payout`
     Members(members::Args),
     /// Make this node a named seed, and print its entry for `thistle network`
@@ -103,6 +108,7 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::GiveUpStore(args) => give_up::run(&dir, &args, format),
         Command::Moving => moved::prepare(&dir, format),
         Command::Moved(args) => moved::run(&dir, &args, format),
+        Command::Spread(args) => spread::run(&dir, &args, format),
         Command::Members(args) => members::run(&dir, &args, format),
         Command::Seed(args) => seed::run(&dir, &args, format),
         Command::Service(args) => service::run(&dir, &args, format),

@@ -112,6 +112,7 @@ pub fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     }
     advice.extend(super::depart::hold(&status.node));
     advice.extend(super::crowding::advice(&status.node, quorum));
+    advice.extend(status.board.as_ref().and_then(super::crowding::board_advice));
     for stall in &status.node.stalled {
         let silent: Vec<_> = stall.silent.iter().map(|peer| peer.address.to_string()).collect();
         // A node outside the group does not ask the members of earlier ones.

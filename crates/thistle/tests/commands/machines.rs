@@ -72,6 +72,38 @@ fn the_third_node_of_a_machine_stands_aside_and_says_why_and_payments_outlive_th
 }
 
 #[test]
+fn one_word_of_the_operator_reaches_all_nodes_of_a_machine_and_outlasts_a_reboot() {
+    let folder = Folder::new();
+    let mut nodes = launch(&folder, &[61, 61, 61, 62, 63, 64, 65, 66, 67]);
+    let third = await_aside(&folder);
+    let (aside, other) = (format!("n{third}"), format!("n{}", (third + 1) % 3));
+    let status = |name: &str| folder.json(&format!("node status --dir {name}"));
+    assert_eq!(status(&aside)["spread"], "kept");
+    assert!(status(&aside)["board"]["error"].is_null());
+    let key = &status(&other)["key"];
+    let refusal =
+        folder.output(&format!("node spread --dir {aside} --forget {}", key.as_str().unwrap()));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("is not waiting for"), "{refusal:?}");
+
+    assert_eq!(folder.json(&format!("node spread off --dir {other}"))["spread"], "off");
+    folder.wait_until_sealed(&aside);
+    nodes[..3].iter_mut().for_each(Process::kill);
+    for board in fs::read_dir(folder.path("boards")).unwrap().map(|it| it.unwrap().path()) {
+        if board.to_string_lossy().ends_with(".61") {
+            fs::remove_dir_all(board).unwrap();
+        }
+    }
+    (0..3).for_each(|index| nodes[index] = start(&folder, &format!("n{index}")));
+    wait_until("all are in, and say why", || {
+        (0..3).map(|index| format!("n{index}")).all(|name| {
+            folder.is_sealed(&name) && status(&name)["advice"].to_string().contains("told not to")
+        })
+    });
+    folder.run(&format!("node spread auto --dir {aside}"));
+    await_aside(&folder);
+}
+
+#[test]
 fn a_node_that_stands_aside_renews_its_network_file() {
     let folder = Folder::new();
     let mut nodes = launch(&folder, &[21, 21, 21, 22, 23, 24, 25, 26, 27]);

@@ -58,6 +58,7 @@ impl Folder {
         let mut command = Command::new(env!("CARGO_BIN_EXE_thistle"));
         command.args(line.split(' ')).current_dir(&self.0).stdin(Stdio::null());
         command.env("THISTLE_PASSPHRASE", "test").env("TMPDIR", self.0.path());
+        command.env(thistle_daemon::BOARDS_VARIABLE, self.0.path().join("boards"));
         command
     }
 
