@@ -9,7 +9,6 @@
 //! To take one of a machine's nodes away never raises the most that it has in a group. So whichever of the
 //! claims come through, and in whatever order, they crowd none.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use thistle_crypto::{Hash, PublicKey, hash};
@@ -130,9 +129,11 @@ impl Siblings {
         let was_for_machine = std::mem::take(&mut self.is_aside_for_machine)
             || shared.has_run_before && room_before.is_none() && !is_live;
         if let Some(notes) = notes {
-            let trusts_roster = is_starting && !is_live;
-            let siblings =
-                self.judge_machine(shared, &notes, (&own, was_for_machine), &groups, trusts_roster);
+            let own = (&own, was_for_machine);
+            let siblings = match is_live {
+                true => self.judge_member(shared, notes.spread(), own, &groups),
+                false => self.judge_outsider(shared, &notes, own, is_starting),
+            };
             self.is_aside_for_machine = !siblings.is_empty();
             preferred.extend(siblings);
         }
@@ -154,11 +155,10 @@ impl Siblings {
         let Some(own) = own.copied().filter(|_| shared.config.machine_secret.is_some()) else {
             return true;
         };
-        let groups = own.groups_around(shared.roster().live(), shared.network.quorum());
         let mut has_room = false;
         let is_noted = shared.config.board.clone().change(own.machine(), &mut |notes| {
             notes.post(shared.roster(), &own, false);
-            has_room = self.judge_machine(shared, notes, (&own, false), &groups, false).is_empty();
+            has_room = self.judge_outsider(shared, notes, (&own, false), false).is_empty();
             notes.post(shared.roster(), &own, has_room);
         });
         // A sibling has been quicker. If it is still at the board, the next tick tries again.
@@ -183,54 +183,70 @@ impl Siblings {
         self.queue.line_up(shared, own, groups, |it| on_machine(it) || at_provider(it), has_room);
     }
 
-    /// The nodes on its machine that `own` gives way to. With `trusts_roster` they need show no proof.
-    fn judge_machine(
+    /// The members on its machine that the member `own` gives way to. It leaves only for those that run.
+    fn judge_member(
+        &mut self,
+        shared: &mut Shared,
+        spread: Spread,
+        (own, was_aside): (&Seat, bool),
+        groups: &[(Cell, Vec<Seat>)],
+    ) -> Vec<Seat> {
+        // Counting the machine's members takes a pass over the whole roster.
+        self.is_crowding = !own.crowds(groups, 1).is_empty();
+        if !self.is_crowding {
+            return Vec::new();
+        }
+        let (live, quorum) = (shared.roster().live(), shared.network.quorum());
+        let share = MachineShare::with(own, live);
+        let most = share.most_in_group(quorum, was_aside);
+        let claimed = BTreeSet::from_iter(own.crowds(groups, most).concat());
+        self.is_crowding = !claimed.is_empty();
+        if claimed.is_empty()
+            || !share.can_spare_one(quorum)
+            || !is_spread(shared, spread, own, live, was_aside)
+        {
+            return Vec::new();
+        }
+        for seat in claimed.iter().filter(|seat| !self.proven.contains(&seat.key)) {
+            show_proof(shared, seat.peer(), true);
+        }
+        own.gives_way_to(groups, most, |it| claimed.contains(it) && self.proven.contains(&it.key))
+    }
+
+    /// The nodes on its machine that keep the outsider `own` out. With `trusts_roster` they need be
+    /// neither on the board nor proven.
+    fn judge_outsider(
         &mut self,
         shared: &mut Shared,
         notes: &Notes,
         (own, was_aside): (&Seat, bool),
-        groups: &[(Cell, Vec<Seat>)],
         trusts_roster: bool,
     ) -> Vec<Seat> {
         let (roster, quorum) = (shared.roster(), shared.network.quorum());
-        let is_outside = !own.stage.is_live();
-        // A fleet that is short of a group cannot wait for a node that has only asked.
-        let live = match is_outside && roster.live().len() >= quorum.size() {
-            true => notes.with_members_of(roster, own),
-            false => Cow::from(roster.live()),
-        };
-        let crowd = |most, shares_fate: &dyn Fn(&Seat) -> bool| match &live {
-            Cow::Owned(live) => own.could_crowd_with(live, quorum, most, shares_fate),
-            Cow::Borrowed(_) => own.crowds_with(groups, most, shares_fate).concat(),
-        };
-        let is_there = |seat: &Seat| seat.machine() == own.machine();
-        // Counting the machine's members takes a pass over the whole roster.
-        self.is_crowding = !crowd(1, &is_there).is_empty();
-        if !self.is_crowding {
-            return Vec::new();
-        }
+        let live = notes.with_members_of(roster, own);
         let share = MachineShare::with(own, &live);
-        let most = share.most_in_group(quorum, was_aside);
-        let claimed = BTreeSet::from_iter(crowd(most, &is_there));
-        self.is_crowding = !claimed.is_empty();
-        if claimed.is_empty()
+        self.is_crowding = false;
+        // A fleet that is short of a group cannot wait for a node that has only asked.
+        if roster.live().len() < quorum.size()
             || !share.can_spare_one(quorum)
             || !is_spread(shared, notes.spread(), own, &live, was_aside)
         {
             return Vec::new();
         }
-        // A member leaves only for siblings that run. An outsider stays out for those that are down too.
-        let is_proven = |seat: &Seat| {
-            self.proven.contains(&seat.key) || is_outside && notes.has_place(&seat.key)
+        let most = share.most_in_group(quorum, was_aside);
+        let is_there = |seat: &Seat| seat.machine() == own.machine();
+        let claimed = own.could_crowd_with(&live, quorum, most, is_there);
+        self.is_crowding = !claimed.is_empty();
+        let is_proven = |seat: &Seat| notes.has_place(&seat.key) || self.proven.contains(&seat.key);
+        let unproven = Vec::from_iter(claimed.iter().copied().filter(|seat| !is_proven(seat)));
+        let preferred = if trusts_roster || unproven.is_empty() {
+            claimed
+        } else {
+            // Such a seat may be a stranger's, or a sibling's that has left since. It fills no place in a group.
+            let rest = live.iter().filter(|seat| !is_there(seat) || is_proven(seat));
+            own.could_crowd_with(&Vec::from_iter(rest.copied()), quorum, most, is_there)
         };
-        let is_sibling = |seat: &Seat| is_there(seat) && (trusts_roster || is_proven(seat));
-        let preferred = match is_outside {
-            true => crowd(most, &is_sibling),
-            false => own.gives_way_to(groups, most, is_sibling),
-        };
-        for seat in claimed.iter().filter(|seat| !is_proven(seat)) {
-            show_proof(shared, seat.peer(), true);
-        }
+        unproven.iter().for_each(|seat| show_proof(shared, seat.peer(), true));
         preferred
     }
 }
