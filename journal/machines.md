@@ -110,6 +110,8 @@ That machine was too busy for its waits to mean anything, so **the gain in p99 i
 
 ## Rushes
 
+This is how 0.7.0 did it. [The board](the-board.md) has since replaced the remembered sizes and all displacing, and the figures above still include that.
+
 [One crash brought 28 nodes in](bugs/one-crash-brings-all-aside-nodes-in.md), and their number was then their excuse. The models above had missed it, since they move one node at a time.
 
 The bound on a share makes two states stable: 2 members beside 7, and 30 beside 7. In the roster, the second looks just like a fleet of one machine beside a stranger with 7 tickets, which must not shrink.

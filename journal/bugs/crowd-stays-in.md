@@ -1,4 +1,4 @@
-# A crowd that is already in can stay in (partly open)
+# A crowd that is already in stayed in
 
 **Found by** the developer (a model) who [made outsiders queue](one-crash-brings-all-aside-nodes-in.md), and an independent tester (a model) of that change.
 
@@ -32,6 +32,10 @@ None of the three moved a crowd that had restarted with 4 seeds. A newcomer that
 **Also tried.** [Rushes](../machines.md#rushes) has the other options. Spreading every machine where the founders' own are small would cost 7 founders and 4 × 100 most of their members.
 The rule of the seeds now follows a renewed file, which helps if that is renewed before the crowd is in.
 
-**Way out.** `status` names the crowded groups. Move nodes to other machines. In the second case, restart the nodes with a file that names 5 members elsewhere.
+## The rest (fixed)
 
-**Tests.** In `crates/node/tests/rushes.rs`, `thirty_that_start_at_once_with_four_seeds_crowd_no_group` has the fix, and `nor_do_they_when_that_machine_grows` fails the unsafe rule. The two that name this bug are expected to fail.
+The proof above holds only for a node that remembers nothing. [The machine's board](../the-board.md) now remembers that it was spread, and has replaced the remembered sizes.
+A crowd that an earlier release left has no such note, and goes on `thistle node spread on`.
+
+**Tests.** In `crates/node/tests/rushes.rs`: `a_crowd_that_is_already_in_on_two_machines_stands_aside`, `a_crowd_whose_file_names_only_four_other_members_stands_aside` and `a_crowd_with_an_empty_board_goes_and_returns_on_its_operators_word`.
+`nor_do_they_when_that_machine_grows` fails the unsafe rule.

@@ -1,4 +1,4 @@
-# A shrunken fleet waits twice for a crowd to go (open)
+# A shrunken fleet waited twice for a crowd to go
 
 **Found by** the simulator: seed 7011422 at 36e0724f, check `stuck`. It has been shown only on the virtual network, with `f = 1`.
 
@@ -10,6 +10,6 @@ So the outsiders come in after 300 s. Members that still remember take that for 
 
 Of about 220 worlds that shrank from 25 nodes to 8, two took over 10 minutes: 618 and 664 s.
 
-**Not built.** The clock could run from when the machine stops being modest, at members too. That is the rule which undoes a real rush, and it was too late to measure those again.
+**Fix.** The memory and its clock are deleted. [The machine's board](../the-board.md) says for all its nodes whether it is spread, and a fleet of under 4 machines ends that at once.
 
-**Test.** `so_is_another_such_fleet`, in `crates/node/tests/rushes.rs`, is expected to fail. The two worlds that first showed it pass since [a change of the queue](two-outsiders-displace-at-once.md), and are a test beside it. After that change 4 of 1,101 worlds failed.
+**Test.** `so_is_another_such_fleet`, in `crates/node/tests/rushes.rs`.

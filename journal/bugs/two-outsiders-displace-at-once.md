@@ -1,4 +1,4 @@
-# Two outsiders of one machine can displace its members at once (open)
+# Two outsiders of one machine came in at once
 
 **Found by** `one_crash_among_machines_of_four_crowds_no_group`, which failed after [a change of handover](cell-bound-by-its-neighbour.md) had shifted its timing.
 
@@ -14,6 +14,10 @@
 | **The queue also counts only those that would come in** | 3 of the same 30, and neither of those 2 |
 | The same, with no priority for those that have room | The same 3, of 20 |
 
-Both changes are kept, and the test passes unchanged. **They are no cure:** other fleets fail instead, and the counts show no gain. We have not traced those, nor shown that the change of handover is blameless. No second tester has tried either change.
+Those two changes were no cure: other fleets failed instead.
 
-**Test.** `nor_does_it_in_another_such_fleet`, in `crates/node/tests/rushes.rs`, is expected to fail.
+**The real cause,** traced later, was the outsiders' stale rosters. Neither displaced anyone. Each saw room, since it had not heard of a sibling's entry 2 s before. The change of handover was blameless.
+
+**Fix.** Outsiders claim their places on [the machine's board](../the-board.md), and displace nobody.
+
+**Tests.** `nor_does_it_in_another_such_fleet` and `a_machine_that_returns_without_pauses_over_a_lossy_link_brings_in_no_third`, in `crates/node/tests/rushes.rs`. The bound for machines there fell from 3 to 2.

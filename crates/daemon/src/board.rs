@@ -79,7 +79,11 @@ fn load(path: &Path) -> io::Result<Option<(IpAddr, Notes)>> {
 
 fn save(path: &Path, machine: IpAddr, notes: &Notes) -> io::Result<()> {
     let bytes = [MAGIC, &borsh::to_vec(&(machine, notes))?].concat();
-    replace(path, &bytes, Readers::Anyone).map_err(io::Error::other)
+    replace(path, &bytes, Readers::Owner).map_err(io::Error::other)
+}
+
+fn make_private(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
 impl BoardFile {
@@ -129,7 +133,7 @@ impl BoardFile {
     fn folder_of(&self, machine: IpAddr) -> io::Result<PathBuf> {
         if self.is_exposed {
             let found = fs::symlink_metadata(&self.folder).or_else(|_| {
-                DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+                make_private(&self.folder)?;
                 fs::symlink_metadata(&self.folder)
             })?;
             if !found.is_dir() || found.uid() != geteuid().as_raw() || found.mode() & 0o022 != 0 {
@@ -146,7 +150,7 @@ impl BoardFile {
         edit: &mut dyn FnMut(&mut Notes),
     ) -> io::Result<bool> {
         let folder = self.folder_of(machine)?;
-        fs::create_dir_all(&folder)?;
+        make_private(&folder)?;
         let lock = File::open(&folder)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => return Ok(false),
