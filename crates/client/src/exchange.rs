@@ -89,6 +89,8 @@ pub(crate) struct Exchange {
     /// How often they have been, and when the request last left.
     comebacks: (u32, Time),
     started: Time,
+    /// In a listed cell it ends a [`PROBE`] after this.
+    probed_since: Option<Time>,
     deadline: Time,
     alarm: Option<Time>,
     /// When to ask those again who have answered, since another member names a different group.
@@ -120,9 +122,12 @@ impl Exchange {
         Self::start_with(client, request, 1).await
     }
 
-    /// The same, for what members answer even in a stalled cell. There too it ends after a [`PROBE`].
+    /// The same, for what members answer even in a stalled cell. There its [`PROBE`] begins only once an honest
+    /// member has answered, however slow the link is.
     pub async fn start_despite_stall(client: &Client, request: Request) -> Result<Self, Error> {
-        Self::start_unless(false, client, request, usize::MAX).await
+        let mut exchange = Self::start_unless(false, client, request, usize::MAX).await?;
+        exchange.probed_since = None;
+        Ok(exchange)
     }
 
     async fn start_with(client: &Client, request: Request, first: usize) -> Result<Self, Error> {
@@ -175,6 +180,7 @@ impl Exchange {
             comeback: None,
             comebacks: (0, now),
             started: now,
+            probed_since: Some(now),
             deadline: now + patience,
             alarm: None,
             doubts_at: None,
@@ -364,8 +370,11 @@ impl Exchange {
         {
             self.members.iter().for_each(|member| self.client.links().copy(now, member.call.id));
         }
+        if self.probed_since.is_none() && self.answered() >= self.client.quorum().witnesses() {
+            self.probed_since = Some(now);
+        }
         let is_in_vain = self.is_short()
-            && now - self.started >= PROBE
+            && self.probed_since.is_some_and(|time| now - time >= PROBE)
             && self.client.stalls().contains(&self.address);
         // Its patience begins when its request has got through. Liars alone cannot put that off.
         let witnesses = self.client.quorum().witnesses();

@@ -149,7 +149,8 @@ impl Dispatcher {
     /// A cell is listed a little before its lost members are evicted, and their successors make the majority. So
     /// a command that has just heard of the stall waits for that, if an honest member has the mark.
     async fn is_repeated(&self, lock: Lock) -> bool {
-        let (client, quorum) = (self.client(), self.client().network().quorum());
+        let (client, quorum) =
+            (self.client().with_patience(PATIENCE), self.client().network().quorum());
         loop {
             let count = client.count_repeaters(lock).await;
             let listed_at = self.books.borrow().frost.listed_at;

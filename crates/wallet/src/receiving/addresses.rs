@@ -2,6 +2,7 @@
 
 use thistle_books::log::Record;
 use thistle_books::{Books, MAX_ADDRESSES, WalletError};
+use thistle_client::Stalls;
 use thistle_money::WalletAddress;
 
 use super::Receiving;
@@ -33,7 +34,10 @@ impl Receiving {
             let offer = async {
                 self.lead().await?;
                 let counted = self.address_numbers()?.rfind(|number| *number < MAX_ADDRESSES);
-                let (number, nonce) = (counted.unwrap_or(0) + 1, self.client().random_bytes());
+                let (stalls, nonce) = (self.client().stalls(), self.client().random_bytes());
+                let mut numbers = counted.unwrap_or(0) + 1..MAX_ADDRESSES;
+                let number =
+                    numbers.find(|it| !self.has_inbox_in(&stalls, *it)).unwrap_or(MAX_ADDRESSES);
                 if number.max(self.read(Books::address_numbers)?.len() as u32) >= MAX_ADDRESSES {
                     return Err(WalletError::TooManyAddresses);
                 }
@@ -60,10 +64,23 @@ impl Receiving {
     pub fn may_hide_payments(&self, memo: Option<&str>) -> bool {
         let books = self.books.borrow();
         let stalls = &books.frost.stalls;
-        let is_hidden = |number| self.inboxes(number).places.iter().any(|it| stalls.contains(it));
+        let is_hidden =
+            |number| self.has_inbox_in(stalls, number) && !self.is_skipped(&books, number);
         // A store that fails here stops the wallet at its next use.
         let hides_inbox =
             || books.possible_addresses().ok().is_none_or(|it| it.into_iter().any(is_hidden));
         self.has_gaps() || (!stalls.is_empty() && (hides_inbox() || self.may_be_final(memo)))
+    }
+
+    fn has_inbox_in(&self, stalls: &Stalls, number: u32) -> bool {
+        !stalls.is_empty() && self.inboxes(number).places.iter().any(|it| stalls.contains(it))
+    }
+
+    /// Whether the log has gone past this address, so that nobody has it. An old seed gave out addresses without the log.
+    fn is_skipped(&self, books: &Books, number: u32) -> bool {
+        self.keys.is_new_seed
+            && number > 0
+            && books.giver_of_address(number) == Ok(None)
+            && books.has_address(number + 1) == Ok(true)
     }
 }

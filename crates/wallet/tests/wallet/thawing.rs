@@ -92,6 +92,19 @@ fn a_sync_just_after_the_listing_waits_for_the_lost_members_to_be_replaced() {
 }
 
 #[test]
+fn a_sync_over_a_slow_link_frees_them_too() {
+    let Scene { mut town, shop, parent, .. } = scene();
+    town.make_stall(parent);
+    let shop = town.run_again(&shop);
+    let id = shop.id;
+    town.world.filter(move |it| match it.from == id {
+        true => Verdict::Delay(Duration::from_millis(1200)),
+        false => Verdict::Pass,
+    });
+    assert_eq!(town.sync(&shop).balance, settled(1200));
+}
+
+#[test]
 fn two_online_copies_free_them_unasked_and_the_history_shows_nothing() {
     let Scene { mut town, shop, parent, .. } = scene();
     let (copy, history) = (town.restore(2), shop.history());
