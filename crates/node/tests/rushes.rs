@@ -240,19 +240,20 @@ fn a_machine_that_returns_without_pauses_over_a_lossy_link_brings_in_no_third() 
 
 #[test]
 fn a_large_machine_stays_spread_while_its_seeds_retire_and_it_restarts() {
-    let mut scene = Scene::of(Plan { nodes: 20, machines: 20, ..plan(1) });
+    let mut scene = Scene::of(Plan { nodes: 44, machines: 44, ..plan(1) });
     let small = scene.world.nodes();
     scene.world.set_seeds(&small[..7]);
     let large = add(&mut scene, std::iter::repeat_n(LARGE, 30));
     let world = &mut scene.world;
     world.run_for(6 * SOON);
-    for leaver in &small[3..13] {
+    for leaver in &small[3..25] {
         world.retire(*leaver);
         assert!(world.run_until(12 * SOON, |world| world.has_retired(*leaver)));
-        large.iter().for_each(|node| world.restart(*node));
-        world.run_for(3 * SOON);
+        world.run_for(SOON);
         assert!(crowd(world, &large) <= 2, "the crowd stays");
     }
+    large.iter().for_each(|node| world.restart(*node));
+    assert!(watch(world, &large, 60) <= 2, "the restart brings in a crowd");
     lose(&mut scene, &large);
 }
 
