@@ -151,7 +151,7 @@ pub enum SendError {
     IdStalled,
     /// The wait ended while the request stood behind another order or a cancel of its id.
     #[error(
-        "this request was not stored, and nothing goes on with it: its id is in use by an earlier \
+        "this request was not stored, and nothing goes on with it: its id may be in use by an earlier \
          payment or a cancel, which has not ended. Such a payment may or may not go through. Cancel \
          the id to stop it, or repeat this request"
     )]

@@ -4,37 +4,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::select;
-use thistle_client::Client;
 use thistle_money::{OneTimeKey, WalletAddress};
-use thistle_wallet::{
-    Entry, IdPeek, OrderState, PaymentProof, Receipt, SendError, Waiting, Wallet, WalletError,
-};
+use thistle_wallet::{Entry, Outcome, PaymentProof, Receipt, SendError, WalletError};
 
 use crate::{Error, Handle, Reply};
 
 /// A payer's word can outrun its note, which comes by itself. Listing the inboxes costs far more.
 const NOTE_PATIENCE: Duration = Duration::from_secs(1);
-
-/// What has become of one of this wallet's payments.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// Some copy of the wallet has paid it.
-    Paid(Receipt),
-    /// This copy goes on with it.
-    UnderWay(Waiting),
-    /// Another copy has begun to pay it.
-    BegunElsewhere,
-    /// It is stopped, but its cancel has yet to stop any payout of that name.
-    BeingCancelled,
-    /// It has not paid, and never can.
-    Never(SendError),
-    /// No copy has paid it so far. Another may have an order for it, so only a
-    /// [cancel](Handle::cancel) makes sure.
-    NotYet {
-        /// Why its last request was refused, if it had one.
-        refusal: Option<SendError>,
-    },
-}
 
 /// The key that a payment to one recipient has paid.
 pub fn sole_key(receipt: &Receipt) -> anyhow::Result<OneTimeKey> {
@@ -51,7 +27,7 @@ impl Handle {
     pub fn outcome(&self, id: impl Into<String>) -> Reply<Outcome> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
-            let outcome = look_up(&wallet, &client, &id, patience).await?;
+            let outcome = wallet.outcome(&id, patience).await?;
             if let (Outcome::Never(_), (paid @ 1.., batches)) =
                 (&outcome, wallet.paid_batches(&id)?)
             {
@@ -130,49 +106,4 @@ impl Handle {
             Ok(checked.ok_or(Error::Unavailable)??)
         })
     }
-}
-
-/// This copy's word on an id is certain only if it is paid or under way here. The rest is for the log.
-async fn look_up(
-    wallet: &Wallet,
-    client: &Client,
-    id: &str,
-    patience: Duration,
-) -> Result<Outcome, WalletError> {
-    let mut logged = match wallet.order(id)? {
-        OrderState::Paid(_)
-        | OrderState::UnderWay(_)
-        | OrderState::Refused(SendError::IdClosed) => None,
-        _ => client.timeout(patience, wallet.peek_id(id)).await.and_then(Result::ok),
-    };
-    if logged == Some(IdPeek::MayBePaid) {
-        client.timeout(patience, wallet.finish_payment(id)).await.transpose()?;
-        if wallet.receipt(id)?.is_none()
-            && let Some(Ok(Some(receipt))) = client.timeout(patience, wallet.find_receipt(id)).await
-        {
-            return Ok(Outcome::Paid(receipt));
-        }
-    }
-    // Only another copy can end what a watch-only one has seen under way.
-    if wallet.is_watch_only() && matches!(wallet.order(id)?, OrderState::UnderWay(_)) {
-        logged = client.timeout(patience, wallet.peek_id(id)).await.and_then(Result::ok).or(logged);
-    }
-    Ok(match (wallet.order(id)?, logged) {
-        (OrderState::Paid(receipt), _) => Outcome::Paid(receipt),
-        (OrderState::UnderWay(order), _) => Outcome::UnderWay(order.waiting),
-        (OrderState::Refused(SendError::IdClosed), _) | (_, Some(IdPeek::Closed)) => {
-            match wallet.is_cancelling_name(id)? {
-                true => Outcome::BeingCancelled,
-                false => Outcome::Never(SendError::IdClosed),
-            }
-        }
-        (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Outcome::Never(error),
-        (_, Some(IdPeek::MayBePaid)) => Outcome::BegunElsewhere,
-        // It may have been asked for again since, and an order on another copy's disk leaves no trace.
-        (OrderState::Refused(error), Some(IdPeek::Unpaid)) => {
-            Outcome::NotYet { refusal: Some(error) }
-        }
-        (OrderState::Unknown, Some(IdPeek::Unpaid)) => Outcome::NotYet { refusal: None },
-        (_, None) => return Err(WalletError::Unavailable),
-    })
 }

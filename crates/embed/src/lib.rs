@@ -76,7 +76,6 @@ pub use contacts::ContactList;
 pub use error::Error;
 pub use export::Export;
 pub use handle::Handle;
-pub use inquiries::Outcome;
 #[cfg(unix)]
 pub use opening::SeedWords;
 pub use pay::Pay;
@@ -101,9 +100,9 @@ pub use thistle_wallet::payout::{
     Failure as PayoutFailure, Objection, PlanningError, Status as RowStatus,
 };
 pub use thistle_wallet::{
-    Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentProof,
-    PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError, SubmitError,
-    SyncReport, Waiting, Wallet, WalletError,
+    Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Outcome, Payee, Payment,
+    PaymentProof, PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError,
+    SubmitError, SyncReport, Waiting, Wallet, WalletError,
 };
 pub use treasury::{Ended, Payouts};
 

@@ -8,8 +8,8 @@ use thistle_client::Client;
 use thistle_money::{Amount, WalletAddress};
 use thistle_protocol::Time;
 use thistle_wallet::{
-    Asking, Balance, IdUse, Leaving, OrderState, Payee, Payment, Receipt, Recipient, SendError,
-    Sweep, Wallet, WalletError,
+    Asking, Balance, Leaving, OrderState, Payee, Payment, Receipt, Recipient, SendError, Sweep,
+    Wallet, WalletError,
 };
 
 use crate::calls::sync;
@@ -54,10 +54,7 @@ pub async fn amount_under(wallet: &Wallet, id: &str) -> Result<Option<Amount>, W
     if let OrderState::UnderWay(order) = wallet.order(id)? {
         return Ok(Some(order.recipients[0].amount));
     }
-    Ok(match wallet.id_use(id).await? {
-        IdUse::Paid(amount) => Some(amount),
-        IdUse::Proposed(_) | IdUse::Unpaid | IdUse::Closed => None,
-    })
+    Ok(wallet.look_at_id(id).await?.paid())
 }
 
 /// Whether a look has found all that any could. A stalled cell and a cheat's note may last for good.

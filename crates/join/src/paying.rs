@@ -10,7 +10,7 @@ use thistle_client::{Client, Decision, Peeked};
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, OneTimeKey};
 use thistle_protocol::{Reply, Request};
-use thistle_wallet::{IdUse, Payee, Payment, Recipient, SendError, Wallet};
+use thistle_wallet::{Payee, Payment, Recipient, SendError, Wallet};
 
 use crate::stalls::{avoids_stalls, while_clear};
 use crate::{JoinError, error::unless_final, orders::Orders, progress::Funds};
@@ -90,8 +90,8 @@ async fn has_payer(
             None => {}
             Some(Peeked::Value { .. } | Peeked::Spent(_)) => return Ok(true),
             Some(Peeked::Empty { .. }) => {
-                let used = wallet.id_use(&id(secret)).await.map_err(SendError::from)?;
-                return Ok(matches!(used, IdUse::Proposed(_) | IdUse::Paid(_)));
+                let look = wallet.look_at_id(&id(secret)).await.map_err(SendError::from)?;
+                return Ok(look.may_have_paid());
             }
         }
     }

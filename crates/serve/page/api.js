@@ -20,7 +20,7 @@
  *   address: { address: string, uri: string, qr_svg: string },
  *   request: PaymentRequest,
  *   payments: { orders: Order[], count: number, refused: RefusedOrder[] },
- *   twins: { waiting: string[], sent: string[] },
+ *   twins: { waiting: string[], sent: string[], complete: boolean },
  *   events: unknown,
  *   history: { events: WalletEvent[], next: number | null },
  * }} Answers

@@ -8,7 +8,7 @@ import { get, host } from "./api.js";
 
 /**
  * @typedef {Pick<import("./api.js").Transfer, "to" | "amount" | "memo">} Terms
- * @typedef {{ since?: string, besideIds?: string[] }} Past What a form's author knew: the events up to the one with the key `since`, and these payments.
+ * @typedef {{ since?: string, besideIds?: string[] }} Past What a form's author knew: the payments up to the one with the key `since`, and these payments.
  */
 
 const MOST_WAITED = 1000;
@@ -49,15 +49,14 @@ let waiting = [];
 export const areTwins = (one, other) => (one.to ?? other.to) === other.to && one.amount === other.amount && one.memo === other.memo;
 
 /**
- * Notes the newest payment that was sent, or else an event long past. All copies of a wallet list those
- * payments in one order, but each has its own dates, and its own places for receipts.
+ * Notes the newest payment that was sent. Only those have a place that all copies of a wallet share.
  * @param {{ run: string, last_event: number }} status
  */
 export async function followHistory({ run, last_event }) {
   if (!storageKey || (seen?.run === run && seen.last_event === last_event)) return;
   const [after, key] = seen?.run === run ? [seen.last_event, seen.key] : [0, undefined];
-  const { events, next } = await get("history", { after, limit: 1000 });
-  const event = events.find(({ type }) => type === "sent") ?? (next === null ? undefined : events.at(-1));
+  const { events } = await get("history", { after, limit: 1000 });
+  const event = events.find(({ type }) => type === "sent");
   seen = { key: event?.key ?? key, run, last_event };
 }
 
@@ -110,12 +109,12 @@ export function recallPast(address) {
 export async function findTwins(terms) {
   const { since, besideIds = [] } = pastOfForm();
   // These look for other copies' payments.
-  const isComplete = (await get("balance")).complete && (await get("status")).complete;
-  const twins = await get("twins", since ? { ...terms, since } : terms);
+  const isUpToDate = async () => (await get("balance")).complete && (await get("status")).complete;
+  const [isComplete, twins] = await Promise.all([isUpToDate(), get("twins", since ? { ...terms, since } : terms)]);
   twins.sent.filter((id) => besideIds.includes(id)).forEach(noteTold);
   const lists = await get("payments", { limit: 1000 });
   followWaiting(lists);
   const waitedIds = [...waited].filter(([, it]) => areTwins(it, terms)).map(([id]) => id);
   const ids = [...new Set([...waitedIds, ...twins.waiting, ...twins.sent])].filter((id) => !besideIds.includes(id));
-  return { ids, sentIds: twins.sent, isComplete, lists };
+  return { ids, sentIds: twins.sent, isComplete: isComplete && twins.complete, lists };
 }

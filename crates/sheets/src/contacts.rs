@@ -95,9 +95,14 @@ impl Contacts {
             && !name.to_lowercase().starts_with("thistle")
     }
 
+    /// What all spellings of one name share.
+    pub fn key_of(name: &str) -> String {
+        tidy(name).to_lowercase()
+    }
+
     /// The contact with this name, in any case.
     pub fn find(&self, name: &str) -> Option<&Contact> {
-        self.all.get(&tidy(name).to_lowercase())
+        self.all.get(&Self::key_of(name))
     }
 
     /// In the order of their names.

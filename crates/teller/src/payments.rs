@@ -166,12 +166,17 @@ pub async fn send_all(wallet: &Handle, pay: PayAll) -> Result<Value, Failure> {
     answer(wallet, pay.id.clone(), wallet.with_patience(PATIENCE).pay_all(pay)).await
 }
 
-/// The equal payments that wait, or were sent `since`, as far as this copy knows.
+/// The equal payments that wait, or were sent `since`. They are `complete` if the log could be read.
 pub async fn twins(wallet: &Handle, query: TwinsQuery) -> Result<Value, Failure> {
     let TwinsQuery { to, amount, memo, since } = query;
     let recipient = Recipient { payee: Payee::Address(to), amount, memo };
-    let Twins { waiting, sent } = wallet.ask(move |it| it.twins(&recipient, since)).await??;
-    Ok(json!({ "waiting": waiting, "sent": sent }))
+    let found = wallet.run(async move |wallet, client| {
+        let complete =
+            client.timeout(NETWORK_PATIENCE, wallet.learn_of_twins()).await == Some(Ok(()));
+        let Twins { waiting, sent } = wallet.twins(&recipient, since)?;
+        Ok(json!({ "waiting": waiting, "sent": sent, "complete": complete }))
+    });
+    found.await?
 }
 
 /// Waits for the payment with this id, and words its outcome.

@@ -55,13 +55,22 @@ pub(crate) fn unless_coded(code: Code) -> impl Fn(Error) -> Error {
     move |error| if code_of(&error).is_some() { error } else { with_code(code, error) }
 }
 
-/// The failure of a command that pays or cancels. Any that is not known for a refusal leaves the outcome open.
+/// The failure of a command that pays or cancels. A script takes any code but three for the end of all earlier
+/// runs too, so only what the log has decided keeps such a code.
 pub(crate) fn of_payment(error: Error) -> Error {
+    use Code::*;
     match code_of(&error) {
-        None | Some(Code::Unavailable) => with_code(Code::OutcomeUnknown, error),
+        None | Some(Unavailable) => with_code(OutcomeUnknown, error),
         // An earlier run of the command may be what holds the wallet.
-        Some(Code::Busy) => beside_open_payments(error),
-        Some(_) => error,
+        Some(Busy) => beside_open_payments(error),
+        Some(OutcomeUnknown | Invalid | Unauthorized | Conflict) => error,
+        Some(InsufficientFunds | Burnt | Expired | Cancelled | Stalled | Twin) => error,
+        Some(PayoutStopped | PayoutUnfunded) => error,
+        Some(NotFound | Forbidden) if error.is::<Objection>() || error.is::<PayoutFailure>() => {
+            error
+        }
+        // The folder is missing, or cannot pay. It has asked nobody.
+        Some(NotFound | Forbidden | NoSuchPath | OverLimit) => with_code(Invalid, error),
     }
 }
 

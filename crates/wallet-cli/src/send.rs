@@ -12,14 +12,14 @@ use thistle_program::output::{Format, notice};
 use thistle_sheets::Contacts;
 use thistle_teller::failure::Code;
 use thistle_wallet::{
-    Asking, Counted, IdUse, InvalidPayment, Leaving, MAX_ID_BYTES, OrderState, Payee, Payment,
+    Asking, Counted, InvalidPayment, Leaving, Look, MAX_ID_BYTES, OrderState, Payee, Payment,
     PaymentUri, Receipt, Recipient, SendError, StopsHeard, Waiting, Wallet, WalletError,
 };
 
 use crate::Session;
 use crate::contacts::address_of;
 use crate::desk::PlanOutput;
-use crate::failure::{because, tell, unless_coded};
+use crate::failure::{because, of_payment, tell, unless_coded};
 use crate::meanwhile::Meanwhile;
 use crate::patience::Patience;
 use crate::report::STALLED_RECORDS;
@@ -62,12 +62,15 @@ struct Asked {
     request: PaymentUri,
     naming: Naming,
     counted: Counted,
+    /// The contact that was named in place of an address.
+    contact: Option<String>,
 }
 
 impl Asked {
     fn is_alike(&self, untold: &Untold) -> bool {
         let has_amount = self.request.amount.map_or(untold.is_all, |it| it == untold.amount);
-        untold.address == self.request.address && has_amount
+        let has_name = self.contact.is_some() && self.contact == untold.contact;
+        (untold.address == self.request.address || has_name) && has_amount
     }
 
     fn has_id(&self, id: &str) -> bool {
@@ -112,7 +115,7 @@ fn asked(args: &Args, to: &str, network: NetworkId) -> Result<Asked> {
         request.memo.clone_from(memo);
     }
     let counted = Counted::in_request(to);
-    Ok(Asked { given, request: PaymentUri { amount, ..request }, naming, counted })
+    Ok(Asked { given, request: PaymentUri { amount, ..request }, naming, counted, contact: None })
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
@@ -124,7 +127,8 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     };
     let given = (!Contacts::may_be_name(&args.address)).then(|| ask(&args.address)).transpose()?;
     let to_contact = |session: &mut Session| {
-        ask(&address_of(session, &args.address, &args.patience)?.to_string())
+        let asked = ask(&address_of(session, &args.address, &args.patience)?.to_string())?;
+        anyhow::Ok(Asked { contact: Some(Contacts::key_of(&args.address)), ..asked })
     };
     if let Some(path) = &args.unsigned {
         let output = PlanOutput::check(path, None, &directory, format)?;
@@ -220,7 +224,9 @@ fn pay(
     let was_untold = repeat.is_some();
     let this = match repeat {
         Some(repeat) => repeat,
-        None => begin(session, request, naming, patience)?,
+        None => {
+            Untold { contact: asked.contact.clone(), ..begin(session, request, naming, patience)? }
+        }
     };
     earlier.retain(|untold| untold.id != this.id);
     let was_under_way = matches!(session.wallet.order(&this.id)?, OrderState::UnderWay(_));
@@ -251,7 +257,7 @@ fn pay(
             already_paid(naming, Some(&receipt))
         }
         Ok(receipt) => {
-            print(request, &this.id, &receipt, was_under_way, format)?;
+            print(&this, &receipt, was_under_way, format)?;
             session.try_to_archive()?;
             // This payment is made, so nothing that follows may fail the command.
             match pass_on() {
@@ -263,7 +269,7 @@ fn pay(
         Err(SendError::IdReused) if !has_own_id => already_paid(naming, None),
         Err(refusal) => with_stalled_records(session, refusal),
     };
-    Err(this.fail(session, &failure))
+    Err(this.fail(session, &of_payment(failure)))
 }
 
 fn with_stalled_records(session: &Session, refusal: SendError) -> anyhow::Error {
@@ -334,7 +340,7 @@ fn is_stuck(session: &mut Session, twin: &Untold, patience: &Patience) -> Result
         return Ok(false);
     }
     // The answers bring the list of stalled cells.
-    id_use(session, &twin.id, patience)?;
+    look_at(session, &twin.id, patience)?;
     let state = session.wallet.order(&twin.id)?;
     Ok(matches!(state, OrderState::UnderWay(it) if it.waiting == Waiting::Stalled && !it.is_sent))
 }
@@ -408,10 +414,10 @@ fn refuse_twin(
 ) -> Result<()> {
     let receipt = match state {
         OrderState::Paid(receipt) => Some(receipt),
-        OrderState::Unknown => match id_use(session, &twin.id, patience)? {
-            IdUse::Paid(_) => None,
-            IdUse::Closed => return Ok(()),
-            IdUse::Unpaid | IdUse::Proposed(_) => bail!(under_way(twin)),
+        OrderState::Unknown => match look_at(session, &twin.id, patience)? {
+            look if look.paid().is_some() => None,
+            look if look.is_closed() => return Ok(()),
+            _ => bail!(under_way(twin)),
         },
         _ => bail!(under_way(twin)),
     };
@@ -437,6 +443,7 @@ fn untold(request: &PaymentUri, id: String, amount: Amount, is_minted: bool) -> 
         is_all: request.amount.is_none(),
         memo,
         successor: None,
+        contact: None,
     }
 }
 
@@ -531,14 +538,12 @@ fn already_paid(naming: &Naming, receipt: Option<&Receipt>) -> anyhow::Error {
 }
 
 fn print(
-    request: &PaymentUri,
-    id: &str,
+    Untold { id, address, .. }: &Untold,
     receipt: &Receipt,
     was_under_way: bool,
     format: Format,
 ) -> Result<()> {
-    let (address, amount, key) =
-        (request.address, receipt.outputs[0].amount, receipt.outputs[0].key);
+    let (amount, key) = (receipt.outputs[0].amount, receipt.outputs[0].key);
     let verb = match (was_under_way, receipt.repeated) {
         (true, _) => "Finished the earlier payment of",
         (false, true) => "This id has already paid",
@@ -584,15 +589,20 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
             "{promised} tokens stay for the payments that wait, and for open payouts: see `history` and `payouts`."
         );
     }
-    ensure!(
-        free > Amount::ZERO,
-        because(Code::InsufficientFunds, "the wallet has nothing to send")
-    );
-    Ok(free)
+    if free > Amount::ZERO {
+        return Ok(free);
+    }
+    // An earlier run's order may wait at another copy, and only a refusal in the log stops it.
+    if let Some(id) = id {
+        let is_paid =
+            ask_after(session, id, patience, async |it, id| it.is_paid(id.to_owned()).await)?;
+        ensure!(!is_paid, "another copy has just paid the id {id:?}; run this again to see what");
+    }
+    Err(because(Code::InsufficientFunds, "the wallet has nothing to send"))
 }
 
-fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse> {
-    ask_after(session, id, patience, Wallet::id_use)
+fn look_at(session: &mut Session, id: &str, patience: &Patience) -> Result<Look> {
+    ask_after(session, id, patience, Wallet::look_at_id)
 }
 
 fn ask_after<T>(

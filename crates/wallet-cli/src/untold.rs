@@ -37,6 +37,9 @@ pub(crate) struct Untold {
     /// The id of an equal send whose user has been told that this one is stuck.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub successor: Option<String>,
+    /// The contact that its user named. That may have another address by the time of a repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
 }
 
 impl Untold {
@@ -74,8 +77,16 @@ impl Untold {
             {
                 let (amount, memo) = (*amount, memo.clone());
                 let (id, is_minted, is_all) = (order.id, false, false);
-                let mut untold =
-                    Untold { id, is_minted, address, amount, is_all, memo, successor: None };
+                let mut untold = Untold {
+                    id,
+                    is_minted,
+                    address,
+                    amount,
+                    is_all,
+                    memo,
+                    successor: None,
+                    contact: None,
+                };
                 untold.is_minted = untold.is_minted_in_store(session)?;
                 found.push(untold);
             }
@@ -109,6 +120,7 @@ impl Untold {
                         is_all: false,
                         memo,
                         successor: None,
+                        contact: None,
                     })?;
                 }
             }

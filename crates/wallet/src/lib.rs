@@ -38,7 +38,7 @@ mod watching;
 pub use context::{Clock, Config, Finality, finality};
 pub use dispatcher::{Balance, HeadStart, LastBalance, Started};
 pub use orders::{
-    Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Seen, Twins,
+    Asking, Fingerprint, Look, OpenOrder, OrderState, Outcome, RefusedOrder, Seen, Twins,
 };
 pub use payout::Cancelled;
 pub use receiving::treasury_delivery;

@@ -15,6 +15,11 @@ pub struct NameCancel {
 }
 
 impl Books {
+    /// Whether this copy has a cancel of the name that the log has yet to take.
+    pub fn is_cancelling_name(&self, name: &str) -> Result<bool, StoreError> {
+        self.name_cancel(name)?.map_or(Ok(false), |stored| Ok(!self.has_counted(&stored.nonce)?))
+    }
+
     /// Release 0.4.0 kept more after these fields.
     fn name_cancels_from(&self, name: &str, limit: usize) -> Result<Vec<NameCancel>, StoreError> {
         let mut found = Vec::new();

@@ -140,6 +140,9 @@ impl Books {
             self.events.push(Event::Bound(input.key));
         }
         self.keep_open(&built, author == Author::EarlierRelease);
+        if author != Author::EarlierRelease && !built.plan.orders.is_empty() {
+            self.begin_span(&built.id())?;
+        }
         self.track(built, author)
     }
 

@@ -50,6 +50,7 @@ impl Books {
                     self.log_burn(&transaction);
                 }
                 self.log_end(&transaction)?;
+                self.end_span(&transaction)?;
                 self.fold_end(&transaction, is_burnt)?;
                 self.fold_end_of_child(&transaction)?;
                 self.close_transfer(&transaction, is_burnt)?;

@@ -80,6 +80,8 @@ pub(crate) const OWN_INTENTS: Table = Table(116);
 pub(crate) const SWEEPS: Table = Table(170);
 /// The hash of a sent payment's terms, and its sequence, as far as the history is indexed.
 pub(crate) const SENT_BY_TERMS: Table = Table(178);
+/// A transaction to the `Span` of the log in which it was under way.
+pub(crate) const SPANS: Table = Table(183);
 /// A transaction to how a rescue has `Met` it.
 pub(crate) const SALVAGED: Table = Table(179);
 /// A request's id to what its last order here named as counted.

@@ -1,8 +1,11 @@
 //! What a program learns from a command that fails: its exit code, and the API's `code`.
 
+use std::fs::File;
+
 use serde_json::Value;
 
 use crate::support::Folder;
+use crate::untold::outage;
 
 /// All of standard output must be one object.
 pub fn failure(folder: &Folder, line: &str) -> (i32, Value) {
@@ -40,7 +43,9 @@ fn a_refusal_exits_1_and_a_payment_that_may_yet_be_made_exits_3() {
         ("ann payout missing.csv".to_owned(), 1, "invalid"),
         ("ann payout dear.csv".to_owned(), 1, "payout_unfunded"),
         ("ann payout --id unheard".to_owned(), 1, "not_found"),
-        (format!("nobody send {bob} 1"), 1, "not_found"),
+        (format!("nobody send {bob} 1"), 1, "invalid"),
+        ("nobody cancel paid".to_owned(), 1, "invalid"),
+        ("nobody payout cheap.csv".to_owned(), 1, "invalid"),
     ] {
         check(&folder, &format!("wallet --dir {line}"), exit, code);
     }
@@ -58,6 +63,36 @@ fn a_refusal_exits_1_and_a_payment_that_may_yet_be_made_exits_3() {
     let _devnet = folder.devnet("net");
     folder.run("wallet --dir ann sync");
     assert_eq!(folder.synced_balance("bob"), 3_000_000, "the late one was made");
+}
+
+#[test]
+fn a_code_that_ends_earlier_runs_is_given_only_by_the_log() {
+    let (folder, alice, bob) = outage();
+    let send = |copy: &str, more: &str| format!("wallet --dir {copy} send {bob} {more} --id march");
+    check(&folder, &send("alice", "100 --timeout 1"), 3, "outcome_unknown");
+    let _devnet = folder.devnet("net");
+    for (how, name, secret) in
+        [("restore", "phone", "seed-words"), ("watch", "watcher", "view-key")]
+    {
+        folder.write("secret", &folder.run(&format!("wallet --dir alice {secret}")));
+        let mut command =
+            folder.command(&format!("wallet --dir {name} {how} --network net/network.toml"));
+        assert!(
+            command
+                .stdin(File::open(folder.path("secret")).unwrap())
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+    check(&folder, &send("watcher", "100"), 1, "invalid");
+    let eve = folder.create_wallet("eve", "net/network.toml");
+    folder.run(&format!("wallet --dir phone send {eve} all"));
+    check(&folder, &send("phone", "all"), 1, "insufficient_funds");
+    folder.run(&format!("wallet --dir net/treasury send {alice} 100"));
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 0, "the first run has paid");
 }
 
 #[test]

@@ -55,6 +55,21 @@ fn a_repeat_of_send_all_means_the_first_amount() {
 }
 
 #[test]
+fn a_repeat_by_name_pays_nothing_although_the_name_has_another_address() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let moved = folder.create_wallet("moved", NETWORK);
+    folder.run(&format!("wallet --dir alice contact add Bob {bob}"));
+    unheard(folder, "wallet --dir alice send bob 5");
+    folder.run("wallet --dir alice contact remove Bob");
+    folder.run(&format!("wallet --dir alice contact add Bob {moved}"));
+    folder.refuses("wallet --dir alice send BOB 5", "has already been paid");
+    assert_eq!(["bob", "moved"].map(|it| folder.synced_balance(it)), [5 * TOKEN, 0]);
+    folder.run("wallet --dir alice send bob 5");
+    assert_eq!(folder.synced_balance("moved"), 5 * TOKEN);
+}
+
+#[test]
 fn a_repeat_pays_nothing_although_the_store_was_lost_and_its_memo_is_new() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;

@@ -10,7 +10,8 @@
 //! twins      equal payments under other ids
 //! remarks    whether an order was for the whole balance
 //! funds      the money that orders wait for
-//! used       what an id has paid, by looks that change nothing
+//! outcome    what has become of an id, at any copy
+//! used       telling one request for an id from the others
 //! state      what callers are told about an order
 //! ```
 
@@ -19,6 +20,7 @@ mod again;
 mod cancel;
 mod funds;
 mod machine;
+mod outcome;
 mod remarks;
 mod requests;
 mod state;
@@ -39,11 +41,12 @@ use thistle_books::{
 use thistle_crypto::Hash;
 use thistle_money::OneTimeKey;
 
+pub use outcome::{Look, Outcome};
 pub(crate) use remarks::sweep_id;
 pub use state::{Asking, OpenOrder, OrderState, RefusedOrder};
 pub use thistle_books::Seen;
 pub use twins::Twins;
-pub use used::{Fingerprint, IdPeek, IdUse};
+pub use used::Fingerprint;
 
 use crate::context::{Interest, Result, part};
 use crate::dispatcher::Dispatcher;
@@ -176,7 +179,7 @@ impl Orders {
         asking: &Asking,
     ) -> Result<Receipt, SendError> {
         self.transfers.wake();
-        let mut is_late = asking.has_expired;
+        let (mut is_late, mut has_looked) = (asking.has_expired, false);
         let answer = loop {
             let Some(id) = &order.id else {
                 if is_late {
@@ -192,6 +195,12 @@ impl Orders {
             let ended = match self.find(id) {
                 None if std::mem::take(&mut is_late) => {
                     Box::pin(self.refuse_expired(id, &order, &asking.counted)).await?;
+                    continue;
+                }
+                // Another copy may have paid this very id, and then it has no twins.
+                None if !has_looked && self.check_twins(&order, asking).is_err() => {
+                    Box::pin(self.learn_of_id(id)).await?;
+                    has_looked = true;
                     continue;
                 }
                 None => break self.place(order, life, asking)?.ask(false, asking),
@@ -346,7 +355,7 @@ impl Orders {
         if self.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
             return Err(SendError::Busy);
         }
-        asking.unless_twin.iter().try_for_each(|seen| self.check_twins(&order, seen))?;
+        self.check_twins(&order, asking)?;
         let placed = Placed { order, unix_ms: self.unix_ms(), life };
         if let Some(id) = &placed.order.id {
             let remark = Remark { is_all: asking.is_all };

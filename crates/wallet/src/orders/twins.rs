@@ -6,11 +6,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use thistle_books::{Direction, Entry, Kind, Order, Recipient, Seen, SendError};
+use thistle_books::{Entry, Kind, Line, Order, Recipient, Seen, SendError};
 use thistle_money::OneTimeKey;
 
-use super::Orders;
-use crate::context::Result;
+use super::{Asking, Orders};
+use crate::context::{Interest, Result};
 
 /// A refusal is logged, so it names no more twins than this. The next request is told of the rest.
 const MAX_NAMED: usize = 16;
@@ -21,7 +21,7 @@ pub(super) type Conditions = RefCell<BTreeMap<String, Seen>>;
 /// The ids of a payment's twins. The key that was paid stands for a missing id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Twins {
-    /// Among the [orders](crate::Wallet::orders).
+    /// Among the [orders](crate::Wallet::orders), or decided and not yet final.
     pub waiting: Vec<String>,
     /// In the history.
     pub sent: Vec<String>,
@@ -44,28 +44,50 @@ fn unseen(mut ids: Vec<String>, seen: &Seen) -> Vec<String> {
 impl Orders {
     pub fn twins(&self, recipient: &Recipient, since: Option<OneTimeKey>) -> Result<Twins> {
         let waiting = self.orders()?.into_iter().filter(|it| it.recipients.contains(recipient));
-        let waiting = waiting.map(|it| it.id).collect();
+        let mut waiting = Vec::from_iter(waiting.map(|it| it.id));
+        for id in self.unsaved_twins(|it| it.recipient(self.keys.network) == *recipient) {
+            if !waiting.contains(&id) {
+                waiting.push(id);
+            }
+        }
         Ok(Twins { waiting, sent: self.sent_twins(recipient, since)? })
     }
 
+    pub async fn learn_of_twins(&self) -> Result<()> {
+        self.catch_up(Interest::Money).await?;
+        self.check_archive()
+    }
+
     fn sent_twins(&self, recipient: &Recipient, since: Option<OneTimeKey>) -> Result<Vec<String>> {
-        let first = self.read(|books| {
-            let Some(key) = since else { return Ok(None) };
-            Ok(books.sequence_of(Direction::Out, &key)?.or(books.sequence_of(Direction::In, &key)?))
-        })?;
         // Also the entries that are not on disk yet, whose orders no longer wait.
-        let sent = self.write(|books| books.sent_to(recipient, first.unwrap_or(0)))?;
+        let sent = self.write(|books| books.sent_to(recipient, since))?;
         Ok(sent.into_iter().map(name_of).collect())
     }
 
-    /// Fails if the order has a twin that its author had not seen. One that is under way is past asking.
-    pub(super) fn check_twins(&self, order: &Order, seen: &Seen) -> Result<(), SendError> {
+    fn unsaved_twins(&self, is_twin: impl Fn(&Line) -> bool) -> Vec<String> {
+        let mut ids = Vec::new();
+        for transfer in self.transfers.unsaved() {
+            for (position, other) in transfer.built.plan.orders.iter().enumerate() {
+                if let Some(line) = other.lines.iter().position(&is_twin) {
+                    let key = || transfer.built.receipt(position).outputs[line].key.to_string();
+                    ids.push(other.id.clone().unwrap_or_else(key));
+                }
+            }
+        }
+        ids
+    }
+
+    /// Fails if the order has a twin that its author had not seen. One that is under way or paid is past asking.
+    pub(super) fn check_twins(&self, order: &Order, asking: &Asking) -> Result<(), SendError> {
+        let Some(seen) = &asking.unless_twin else { return Ok(()) };
         let mut ids = Vec::new();
         for line in &order.lines {
             let twins = self.twins(&line.recipient(self.keys.network), seen.since)?;
             ids.extend(twins.waiting.into_iter().chain(twins.sent));
         }
-        if order.id.as_ref().is_some_and(|id| ids.contains(id)) {
+        if let Some(id) = &order.id
+            && (ids.contains(id) || self.is_id_taken(id)?)
+        {
             return Ok(());
         }
         let ids = unseen(ids, seen);
@@ -112,14 +134,7 @@ impl Orders {
         for line in &order.lines {
             ids.extend(self.sent_twins(&line.recipient(self.keys.network), seen.since)?);
         }
-        for transfer in self.transfers.unsaved() {
-            for (position, other) in transfer.built.plan.orders.iter().enumerate() {
-                if let Some(line) = other.lines.iter().position(|it| order.lines.contains(it)) {
-                    let key = || transfer.built.receipt(position).outputs[line].key.to_string();
-                    ids.push(other.id.clone().unwrap_or_else(key));
-                }
-            }
-        }
+        ids.extend(self.unsaved_twins(|it| order.lines.contains(it)));
         ids.retain(|it| it != id);
         let mut ids = unseen(ids, seen);
         ids.truncate(MAX_NAMED);

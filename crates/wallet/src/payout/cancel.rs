@@ -67,10 +67,7 @@ impl Payouts {
     }
 
     pub fn is_cancelling_name(&self, name: &str) -> Result<bool> {
-        self.read(|books| match books.name_cancel(name)? {
-            Some(stored) => Ok(!books.has_counted(&stored.nonce)?),
-            None => Ok(false),
-        })
+        self.read(|books| books.is_cancelling_name(name))
     }
 
     pub fn committed_batches(&self, name: &str) -> Result<Vec<OpenOrder>> {

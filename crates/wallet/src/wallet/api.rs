@@ -18,7 +18,7 @@ use super::Wallet;
 use crate::context::Result;
 use crate::dispatcher::{Balance, HeadStart, LastBalance, Started};
 use crate::orders::{
-    Asking, Fingerprint, IdPeek, IdUse, OpenOrder, OrderState, RefusedOrder, Twins,
+    Asking, Fingerprint, Look, OpenOrder, OrderState, Outcome, RefusedOrder, Twins,
 };
 use crate::payout::{Cancelled, Ended, Overview, Payout, PayoutError, PlanningError};
 use crate::rescue::{RescueError, RescueReport};
@@ -388,12 +388,15 @@ forward! {
     /// been given: the history cannot tell what a sweep saw.
     pub fn was_whole_balance(&self, id: &str, amount: Amount) -> Result<bool, WalletError>;
 
-    /// The twins that wait at this copy, and those that were sent after the entry with the key [`since`](Seen::since).
+    /// The twins that this copy knows to wait, and the sent ones that [`since`](Seen::since) does not cover.
     pub fn twins(
         &self,
         recipient: &Recipient,
         since: Option<OneTimeKey>,
     ) -> Result<Twins, WalletError>;
+
+    /// Reads the log, so that [`Wallet::twins`] has what other copies had decided by the call.
+    pub async fn learn_of_twins(&self) -> Result<(), WalletError>;
 
     /// That of the request which [`Wallet::send_after`] would make.
     pub fn fingerprint(
@@ -409,16 +412,13 @@ forward! {
     /// Whether the log has the id paid by a transaction that this store does not know to be its own.
     pub fn is_taken_elsewhere(&self, id: &str) -> Result<bool, WalletError>;
 
-    /// One look at the log, which a watch-only wallet can take too. Unlike [`Wallet::is_paid`], it
-    /// does not keep a copy from paying the id later. [`Wallet::order`] then knows what it has found.
-    pub async fn peek_id(&self, id: &str) -> Result<IdPeek, WalletError>;
+    /// What has become of the id. It fails with [`WalletError::Unavailable`] if only the log could say, and does
+    /// not within `patience`.
+    pub async fn outcome(&self, id: &str, patience: Duration) -> Result<Outcome, WalletError>;
 
-    /// False means that no copy had paid the id when the call began.
-    pub async fn may_be_paid(&self, id: &str) -> Result<bool, WalletError>;
-
-    /// What the id has paid, from any copy. It stops nothing and wakes nothing, and waits for as long
-    /// as the network is unavailable.
-    pub async fn id_use(&self, id: &str) -> Result<IdUse, WalletError>;
+    /// Reads the log, as a watch-only wallet can too, and waits for as long as the network is unavailable. Unlike
+    /// [`Wallet::is_paid`], it stops nothing and wakes nothing. [`Wallet::order`] then knows what it has found.
+    pub async fn look_at_id(&self, id: &str) -> Result<Look, WalletError>;
 
     /// Spends now the round trip that a payment with this id might begin with. It pays, promises and
     /// refuses nothing, and may be dropped at any time.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_protocol::Request;
-use thistle_wallet::{IdUse, InvalidPayment, MAX_REFUSED_ORDERS, SendError};
+use thistle_wallet::{InvalidPayment, Look, MAX_REFUSED_ORDERS, SendError};
 use thistle_world::Verdict;
 
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, is_paid, scene, scene_of};
@@ -168,9 +168,13 @@ fn cancel(town: &mut Town, holder: &Holder, id: &str) -> bool {
     town.world.block_on(holder.id, async move { wallet.cancel(id).await }).unwrap()
 }
 
-fn id_use(town: &mut Town, holder: &Holder, id: &str) -> IdUse {
+fn is_open(look: Look) -> bool {
+    !look.may_have_paid() && !look.is_closed()
+}
+
+fn look_at(town: &mut Town, holder: &Holder, id: &str) -> Look {
     let (wallet, id) = (holder.wallet.clone(), id.to_owned());
-    town.world.block_on(holder.id, async move { wallet.id_use(&id).await }).unwrap()
+    town.world.block_on(holder.id, async move { wallet.look_at_id(&id).await }).unwrap()
 }
 
 #[test]
@@ -180,7 +184,7 @@ fn a_cancelled_id_never_pays_unless_its_user_cannot_take_another() {
     let refusal = first.wallet.last_refusal("rent").unwrap();
     assert!(!cancel(&mut town, &first, "rent"));
     assert_eq!(first.wallet.last_refusal("rent"), Ok(None));
-    assert_eq!(id_use(&mut town, &second, "rent"), IdUse::Closed);
+    assert!(look_at(&mut town, &second, "rent").is_closed());
     for copy in [&first, &second, &second] {
         let rent = named("rent", &shop, 30);
         assert_eq!(town.send_after(copy, rent.clone(), refusal.clone()), Err(SendError::IdClosed));
@@ -224,10 +228,10 @@ fn a_look_tells_what_an_id_paid_after_a_lost_disk_and_stops_nothing() {
     town.world.isolate(payer.id);
     ask_and_give_up(&mut town, &payer, named("gas", &shop, 5));
     let (payer, restored) = (restart(&mut town, payer), town.seed_only(1));
-    assert_eq!(id_use(&mut town, &restored, "rent"), IdUse::Paid(Amount(30)));
-    assert_eq!(id_use(&mut town, &payer, "gas"), IdUse::Unpaid);
+    assert_eq!(look_at(&mut town, &restored, "rent").paid(), Some(Amount(30)));
+    assert!(is_open(look_at(&mut town, &payer, "gas")));
     town.world.run_for(30 * SECOND);
-    assert_eq!(id_use(&mut town, &restored, "gas"), IdUse::Unpaid);
+    assert!(is_open(look_at(&mut town, &restored, "gas")));
     assert_shop_has(&mut town, &[&payer], &shop, 35);
 }
 

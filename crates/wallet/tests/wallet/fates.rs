@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use thistle_crypto::hash;
 use thistle_protocol::Request;
 use thistle_wallet::payout::{Aim, Objection, PayoutError};
-use thistle_wallet::{IdPeek, OrderState, SendError};
+use thistle_wallet::{OrderState, Outcome, SendError};
 
 use crate::freshness::drop_requests;
 use crate::orders::{SECOND, is_paid, scene, scene_of};
@@ -62,10 +62,10 @@ fn a_look_does_not_pass_over_a_cancel_that_a_bid_has_left_open() {
     town.world.spawn(bidder.id, async move { wallet.prepare_id("other").await });
     town.world.run_for(5 * SECOND);
     town.crash(&bidder);
-    let [watched, seen] =
-        [&watcher, &second].map(|copy| town.ask(copy, async |it| it.peek_id("rent").await));
-    assert_ne!(watched, Ok(IdPeek::Unpaid), "the cancel is passed over");
-    assert_eq!(seen, Ok(IdPeek::Closed));
+    let [watched, seen] = [&watcher, &second]
+        .map(|copy| town.ask(copy, async |it| it.outcome("rent", thistle_world::PATIENCE).await));
+    assert!(!matches!(watched, Ok(Outcome::NotYet { .. })), "the cancel is passed over");
+    assert_eq!(seen, Ok(Outcome::Never(SendError::IdClosed)));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount};
 use thistle_protocol::Request;
-use thistle_wallet::{IdUse, Payment, SendError, WalletError};
+use thistle_wallet::{Look, Payment, SendError, WalletError};
 use thistle_world::{Filter, Verdict};
 
 use crate::completeness::{inboxes, look};
@@ -174,7 +174,10 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
             assert!(!look(&mut town, copy).complete && town.try_sync(copy).is_err());
             let client = town.world.client(copy.id);
             let answers = town.ask(copy, async move |it| {
-                let used = client.timeout(12 * SECOND, it.id_use("other")).await;
+                let used = client
+                    .timeout(12 * SECOND, it.look_at_id("other"))
+                    .await
+                    .map(|it| it.map(drop));
                 let cancelled = client.timeout(12 * SECOND, it.cancel("other".into())).await;
                 (used, cancelled, it.fresh_address().await, it.read_archive().await)
             });
@@ -185,7 +188,10 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
         town.reopen(&lost);
         for copy in &copies {
             town.sync(copy);
-            assert_eq!(town.ask(copy, async |it| it.id_use("other").await), Ok(IdUse::Closed));
+            assert_eq!(
+                town.ask(copy, async |it| it.look_at_id("other").await).map(Look::is_closed),
+                Ok(true)
+            );
             assert_eq!(copy.balance(), settled(UNITS - 20));
         }
         town.sync(&bank);

@@ -5,9 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::Task;
+use thistle_money::OneTimeKey;
 use thistle_store::{MemoryStore, Store, StoreError, Table, Visitor};
-use thistle_wallet::{Asking, Config, OrderState, Payment, Receipt, Seen, SendError, Wallet};
-use thistle_world::PATIENCE;
+use thistle_wallet::{Asking, Config, Kind, OrderState, Payment, Receipt, Seen, SendError, Wallet};
+use thistle_world::{PATIENCE, Verdict};
 
 use crate::town::{Holder, Town, plain, recipient, seed, seeds, silence};
 
@@ -90,7 +91,11 @@ fn a_payment_is_a_twin_at_every_moment_of_its_life() {
 type Paying = Task<Result<Receipt, SendError>>;
 
 fn start(town: &mut Town, copy: &Holder, payment: Payment, beside: &[&str]) -> Paying {
-    let seen = Seen { since: None, beside: beside.iter().map(|it| it.to_string()).collect() };
+    let beside = beside.iter().map(|it| it.to_string()).collect();
+    start_after(town, copy, payment, Seen { since: None, beside })
+}
+
+fn start_after(town: &mut Town, copy: &Holder, payment: Payment, seen: Seen) -> Paying {
     let refusal = copy.wallet.last_refusal(payment.id.as_ref().unwrap()).unwrap();
     let asking = Asking { refusal, unless_twin: Some(seen), ..Asking::default() };
     let wallet = copy.wallet.clone();
@@ -167,4 +172,91 @@ fn an_order_is_paid_beside_a_later_twin_that_was_wanted_beside_it() {
     let payer = town.run_again(&payer);
     town.sync(&payer);
     assert!(matches!(payer.wallet.order("a"), Ok(OrderState::Paid(_))));
+}
+
+fn pay_since(
+    town: &mut Town,
+    copy: &Holder,
+    payment: Payment,
+    since: OneTimeKey,
+) -> Result<(), SendError> {
+    let paying = start_after(town, copy, payment, Seen { since: Some(since), beside: Vec::new() });
+    town.world.finish(paying).map(drop)
+}
+
+#[test]
+fn the_key_of_income_vouches_for_no_payment_and_that_of_a_later_payment_does() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (3, 10)]);
+    let (payer, shop, friend) = (town.create(1), town.create(2), town.create(3));
+    town.send(&payer, rent("a", &shop, 5)).unwrap();
+    let income = town.send(&friend, plain(&payer, 1)).unwrap().outputs[0].key;
+    town.sync(&payer);
+    let answer = pay_since(&mut town, &payer, rent("b", &shop, 5), income);
+    assert_eq!(answer, Err(twin_of("a")), "a twin is paid");
+    let later = town.send(&payer, plain(&shop, 1)).unwrap().outputs[0].key;
+    let other = town.restore(1);
+    assert_eq!(pay_since(&mut town, &other, rent("b", &shop, 5), later), Ok(()));
+}
+
+/// The first copy is cut off once it has listed its payment, so the second finds that unfinished.
+#[test]
+fn a_key_from_one_copy_covers_nothing_at_another_that_the_first_lists_later() {
+    let mut disagreements = 0;
+    for world_seed in 0..24 {
+        let mut town = Town::new(world_seed, 7, &[(1, 1000), (1, 900), (1, 800)]);
+        let (copies, shop) = ([town.create(1), town.restore(1)], town.create(2));
+        let first = town.start(&copies[0], rent("5", &shop, 5));
+        let listed = copies[0].wallet.last_sequence();
+        assert!(town.world.run_until(PATIENCE, |_| copies[0].wallet.last_sequence() > listed));
+        let id = copies[0].id;
+        let cut =
+            town.world.filter(move |it| if it.from == id { Verdict::Drop } else { Verdict::Pass });
+        town.send(&copies[1], rent("6", &shop, 6)).unwrap();
+        town.world.lift(cut);
+        town.world.finish(first).unwrap();
+        copies.iter().for_each(|it| _ = town.sync(it));
+        let lists = copies.each_ref().map(|copy| {
+            let mut entries = copy.wallet.history(0, 10).unwrap();
+            entries.retain(|it| matches!(it.kind, Kind::Sent { .. }));
+            entries
+        });
+        disagreements += usize::from(lists[0][0].key != lists[1][0].key);
+        for (list, asked) in lists.iter().zip(copies.iter().rev()) {
+            let (since, unseen) = (list[0].key, list[1].amount.0);
+            let answer = pay_since(&mut town, asked, rent("again", &shop, unseen), since);
+            assert_eq!(
+                answer,
+                Err(twin_of(&unseen.to_string())),
+                "a twin is paid: seed {world_seed}"
+            );
+        }
+    }
+    assert!(disagreements > 0, "the copies always list them alike");
+}
+
+#[test]
+fn an_id_that_another_copy_has_paid_is_no_twin_of_an_order_that_waits_here() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (1, 900)]);
+    let (home, phone, shop) = (town.create(1), town.restore(1), town.create(2));
+    let homes = town.homes(1).to_vec();
+    let cut = silence(&mut town, &phone, homes);
+    let paid = town.send(&home, rent("a", &shop, 5)).unwrap();
+    let _waiting = town.start(&phone, rent("b", &shop, 5));
+    town.world.run_for(Duration::from_secs(1));
+    let repeat = start(&mut town, &phone, rent("a", &shop, 5), &[]);
+    town.world.run_for(Duration::from_secs(30));
+    assert!(!repeat.is_finished(), "it is answered without the log");
+    town.world.lift(cut);
+    assert_eq!(town.world.finish(repeat).unwrap().transaction, paid.transaction);
+}
+
+#[test]
+fn a_look_for_twins_finds_what_another_copy_has_just_paid() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (home, phone, shop) = (town.create(1), town.restore(1), town.create(2));
+    let payment = rent("a", &shop, 5);
+    town.send(&home, payment.clone()).unwrap();
+    town.ask(&phone, async |it| it.learn_of_twins().await).unwrap();
+    let twins = phone.wallet.twins(&payment.recipients[0], None).unwrap();
+    assert_eq!([twins.waiting, twins.sent].concat(), ["a"]);
 }

@@ -42,7 +42,10 @@ fn of_equal_payments_that_meet_one_is_taken_and_the_others_keep_their_ids() {
     let since = first["keys"][0].as_str().unwrap();
     assert_eq!(pay("third", "", json!({ "since": since })).1["twins"], json!([second]));
     let query = format!("/v1/twins?to={}&amount=2000000&since={since}", to.as_str().unwrap());
-    assert_eq!(till.get(&query).unwrap()["sent"], json!([second]));
+    assert_eq!(
+        till.get(&query).unwrap(),
+        json!({ "waiting": [], "sent": [second], "complete": true })
+    );
     assert_eq!(pay("third", "", json!({ "since": receipt["keys"][0] })).0, 200);
     assert_eq!(pay("fourth", "", json!({ "since": "no key" })).0, 400);
 

@@ -90,7 +90,10 @@ fn a_transaction_that_is_saved_in_part_is_finished_from_the_words() {
         alice.post(&mut town, &rent);
         alice.sign(&mut town, &rent, saved);
         let find = async |it: thistle_wallet::Wallet| {
-            assert_eq!(it.may_be_paid("rent").await, Ok(true));
+            assert_eq!(
+                it.look_at_id("rent").await.map(thistle_wallet::Look::may_have_paid),
+                Ok(true)
+            );
             it.find_receipt("rent").await.unwrap()
         };
         let watcher = watch_only(&mut town, ALICE);
@@ -243,7 +246,13 @@ fn a_batch_that_one_copy_has_found_unpaid_is_not_finished_by_one_that_sees_more(
         let copies = [town.seed_only(ALICE), town.seed_only(ALICE)];
         deafen(&mut town, &copies[0], coins[0].input.key, 0..2);
         deafen(&mut town, &copies[1], coins[0].input.key, 5..7);
-        assert_eq!(town.ask(&copies[0], async move |it| it.may_be_paid(&id).await), Ok(false));
+        assert_eq!(
+            town.ask(&copies[0], async move |it| it
+                .look_at_id(&id)
+                .await
+                .map(thistle_wallet::Look::may_have_paid)),
+            Ok(false)
+        );
         town.world.run_for(ROUND_TRIP * 4);
         town.sync(&copies[1]);
         assert_eq!(takings(&mut town, &bob).len(), usize::from(is_paid));

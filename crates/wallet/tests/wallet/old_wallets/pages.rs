@@ -105,7 +105,13 @@ fn a_watcher_follows_an_old_wallet_before_any_copy_with_the_seed_has_run() {
     let watcher = watch_only(&mut town, ALICE);
     town.sync(&watcher);
     assert_eq!((watcher.balance(), value(&watcher, "a")), (settled(970), Some(1)));
-    assert_eq!(town.ask(&watcher, async |it| it.may_be_paid("rent").await), Ok(true));
+    assert_eq!(
+        town.ask(&watcher, async |it| it
+            .look_at_id("rent")
+            .await
+            .map(thistle_wallet::Look::may_have_paid)),
+        Ok(true)
+    );
 
     let copy = town.restore(ALICE);
     town.send(&copy, named("tea", &bob, 700)).unwrap();
