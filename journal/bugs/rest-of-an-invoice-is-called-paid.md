@@ -21,5 +21,8 @@ The field is outside the id and the checksum, and earlier releases ignore it. No
 
 **Cost.** A row at the shop for each invoice with two payments or more. A payer that meets such a request reads its whole history once.
 
-**What is left.** A program that takes the request apart, and sends only its address, amount and memo, is still refused. So is a payout's row, and a payer of 0.6.0.
+**What is left.** A program that takes the request apart, and sends only its address, amount and memo, is still refused, since its bytes are a repeat's. So is a payer of 0.6.0.
 The shop names equal parts among an invoice's last 16 payments. The page asks before it pays, as for any equal payment.
+
+**After 0.7.0.** A payout's row was refused too. A file's rows now carry `x-counted` to the guard, which skips those single payments. No record changes.
+The test is `the_rest_of_an_invoice_is_paid_after_an_equal_part_that_it_names` in `crates/payout-rules/tests/rules/requests.rs`. A first half that was itself a payout's row still needs `--again`, as any like row does.

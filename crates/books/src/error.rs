@@ -165,6 +165,12 @@ pub enum SendError {
          was paid; to pay it all the same, give it an id of your own"
     )]
     RequestPaid,
+    /// The id has made a payment that the request names as counted, so the request has another id by now.
+    #[error(
+        "this id has paid an earlier part, and this request is for the rest. Nothing more was paid; \
+         ask for the request's id again, or send the request with none"
+    )]
+    PartPaid,
     /// An unpaid row of a payout has a payment request with these terms, or is about to pay it.
     #[error(
         "an unpaid row of a payout has this request. Nothing was paid; finish that payout, or amend it to \

@@ -185,7 +185,10 @@ impl Error {
     /// Whether the id has paid other terms, or another id has paid its request. A repeat changes nothing,
     /// and a new id may pay a second time.
     pub fn is_conflict(&self) -> bool {
-        matches!(self, Self::Send(SendError::IdReused | SendError::RequestPaid))
+        matches!(
+            self,
+            Self::Send(SendError::IdReused | SendError::RequestPaid | SendError::PartPaid)
+        )
     }
 
     /// Whether a payment's call must be corrected before it is repeated. It has done nothing, and an earlier

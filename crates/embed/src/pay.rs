@@ -126,6 +126,25 @@ impl Handle {
         self.call(async move |wallet, _| Ok(wallet.last_refusal(&id)?))
     }
 
+    /// The id under which this payment request is paid once, by any copy. `None` if it may be paid many times.
+    /// Only the request for the rest of an invoice may need the network.
+    pub fn request_id(&self, request: &str) -> Reply<Option<String>> {
+        let (counted, patience) = (Counted::in_request(request), self.patience);
+        let request = match PaymentUri::parse(request, self.network()) {
+            Ok(request) if !counted.is_empty() => request,
+            parsed => {
+                let id = parsed.map(|it| it.payment_id());
+                return Reply::new(async {
+                    id.map_err(|it| Error::InvalidRequest(it.to_string()))
+                });
+            }
+        };
+        self.call(async move |wallet, client| {
+            let id = client.timeout(patience, wallet.request_id(&request, &counted)).await;
+            Ok(id.ok_or(Error::Unavailable)??)
+        })
+    }
+
     /// A new, random id. Store it before you pay: the wallet does not.
     pub fn new_id(&self) -> Reply<String> {
         self.call(async |wallet, _| Ok(wallet.new_id()?))

@@ -16,7 +16,7 @@ const SEPARATOR: &str = ".";
 type Name = [u8; 8];
 
 /// Payments that have the terms of a request, and have not paid it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Counted(Vec<Name>);
 
 impl Counted {

@@ -151,6 +151,20 @@ impl PaymentUri {
         digest.is_some_and(|digest| <[u8; 16] as hex::FromHex>::from_hex(digest).is_ok())
     }
 
+    /// The id for a request's terms once more, when the payments under its earlier ids are [counted](crate::Counted).
+    /// The `first` is its [`PaymentUri::payment_id`], so `number` counts from 2.
+    pub fn later_id(first: &str, number: u32) -> String {
+        format!("{first}-{number}")
+    }
+
+    /// The [`PaymentUri::payment_id`] that `id` is, or [follows](PaymentUri::later_id).
+    pub fn first_id(id: &str) -> Option<&str> {
+        let later = id.rsplit_once('-').filter(|(first, number)| {
+            number.parse().is_ok_and(|it| it >= 2 && Self::later_id(first, it) == id)
+        });
+        [Some(id), later.map(|it| it.0)].into_iter().flatten().find(|it| Self::is_payment_id(it))
+    }
+
     /// Whether it is too late to pay. An earlier attempt may still be under way, so only
     /// the wallet can then say that nothing was paid.
     pub fn has_expired(&self, unix_ms: u64) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! A request that a followed payout has had too is one for every month, on as many rows as it had there.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
 use crate::guard::{Due, Guard, Novelty};
@@ -34,11 +35,13 @@ pub fn check<P: Past>(
         let singles = singles.get(&it.mark.payee).map_or(&[][..], Vec::as_slice);
         let problem = match row.request_id() {
             Some(id) => {
-                if !habits.contains_key(&id) {
-                    let habit = Habit::of(guard, &id, (it.mark, row), singles);
-                    habits.insert(id.clone(), habit.map_err(Refusal::Past)?);
-                }
-                habits[&id].problem(it.novelty, lines.get(&id).map_or(&[], Vec::as_slice))
+                let habit = match habits.entry((id.clone(), row.counted.clone())) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(new) => new.insert(
+                        Habit::of(guard, &id, (it.mark, row), singles).map_err(Refusal::Past)?,
+                    ),
+                };
+                habit.problem(it.novelty, lines.get(&id).map_or(&[], Vec::as_slice))
             }
             None => {
                 let is_sent = singles.iter().any(|single| single.mark.units == it.mark.units);
@@ -72,8 +75,12 @@ impl Habit {
     ) -> Result<Habit, P::Error> {
         let is_met = |payment| row.request.is_some_and(|it| it.is_met(mark, payment));
         let is_for_it = |it: &&Single| it.request.as_ref().is_none_or(|named| named == id);
-        let sent = singles.iter().filter(is_for_it).filter(|it| is_met(it.mark)).map(|it| it.at);
-        let sent = sent.max().or(guard.past.has_request_paid(id)?.then_some(Place::MIN));
+        let met = singles.iter().filter(is_for_it).filter(|it| is_met(it.mark));
+        let (counted, sent): (Vec<_>, Vec<_>) =
+            met.partition(|it| it.key.is_some_and(|key| row.counted.has(&key)));
+        let is_id_spent =
+            counted.iter().all(|it| it.request.is_none()) && guard.past.has_request_paid(id)?;
+        let sent = sent.iter().map(|it| it.at).max().or(is_id_spent.then_some(Place::MIN));
 
         let (mut last_row, mut counts) = (None, HashMap::<_, usize>::new());
         for it in guard.past.dealings(&mark.payee, 0)? {

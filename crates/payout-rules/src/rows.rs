@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, PaymentUri, WalletAddress};
+use thistle_money::{Amount, Counted, PaymentUri, WalletAddress};
 
 use crate::names::{Digest, Name, start_of};
 use crate::objection::Objection;
@@ -24,6 +24,8 @@ pub struct Row {
     pub memo: String,
     /// `None` if the row is bare.
     pub request: Option<Request>,
+    /// The payments that its request names as not having paid it. Only the guard needs them, so no item keeps them.
+    pub counted: Counted,
 }
 
 /// What a payment request adds to its row.

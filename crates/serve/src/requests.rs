@@ -28,7 +28,7 @@ pub(crate) async fn read(
     State(shop): State<Shop>,
     query: Result<Query<RequestQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
-    requests::read(&query?.text, shop.network).map(Json)
+    requests::read(&shop.wallet, &query?.text).await.map(Json)
 }
 
 #[derive(Deserialize)]

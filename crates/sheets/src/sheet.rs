@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use thistle_money::text::shortened;
-use thistle_money::{Amount, NetworkId, PaymentUri, WalletAddress};
+use thistle_money::{Amount, Counted, NetworkId, PaymentUri, WalletAddress};
 use thistle_wallet::payout::{self, Problems, Status};
 use thistle_wallet::{Payee, Recipient};
 
@@ -74,6 +74,7 @@ pub struct Row {
     pub expires: Option<u64>,
     /// What its address cell said.
     request: PaymentUri,
+    counted: Counted,
     /// One for each of [`Sheet::other_columns`], as far as the row goes.
     pub other_cells: Vec<String>,
 }
@@ -81,7 +82,7 @@ pub struct Row {
 impl Row {
     fn new(
         line: u64,
-        request: PaymentUri,
+        (request, counted): (PaymentUri, Counted),
         amount: Amount,
         memo: &str,
         network: NetworkId,
@@ -91,7 +92,7 @@ impl Row {
         let recipient = Recipient { payee: Payee::Address(address), amount, memo };
         recipient.check(network).map_err(|error| error.to_string())?;
         let memo = recipient.memo;
-        Ok(Row { line, address, amount, memo, expires, request, other_cells: Vec::new() })
+        Ok(Row { line, address, amount, memo, expires, request, counted, other_cells: Vec::new() })
     }
 }
 
@@ -123,6 +124,7 @@ impl Sheet {
             let Line { to, amount, memo } = &lines[index];
             let (line, memo) = (index as u64 + 1, memo.as_deref().unwrap_or_default());
             let request = PaymentUri::parse(to, network).map_err(|error| error.to_string());
+            let request = request.map(|it| (it, Counted::in_request(to)));
             (line, request.and_then(|request| Row::new(line, request, *amount, memo, network)))
         };
         Self::gather(lines.len(), check, Vec::new())
@@ -170,7 +172,7 @@ impl Sheet {
         let payment = |row: &Row| {
             let Row { line, address, amount, .. } = *row;
             let (memo, request) = (row.memo.clone(), payout::Request::of(&row.request));
-            payout::Row { line, address, amount, memo, request }
+            payout::Row { line, address, amount, memo, request, counted: row.counted.clone() }
         };
         self.rows.iter().map(payment).collect()
     }
@@ -436,6 +438,7 @@ fn read_row(
     }
     let request = PaymentUri::parse(record.cell(layout.address), network);
     let request = request.map_err(|error| error.to_string())?;
+    let counted = Counted::in_request(record.cell(layout.address));
     let amount = convention.read_beside(record.cell(layout.amount), request.amount)?;
     let memo = layout.memo.map_or("", |column| record.cell(column));
     if memo.contains(char::REPLACEMENT_CHARACTER) {
@@ -452,7 +455,7 @@ fn read_row(
     }
     let others = others.iter().take_while(|column| **column < record.len());
     let other_cells = others.map(|column| record.cell(*column).to_owned()).collect();
-    Ok(Row { other_cells, ..Row::new(record.line, request, amount, memo, network)? })
+    Ok(Row { other_cells, ..Row::new(record.line, (request, counted), amount, memo, network)? })
 }
 
 /// A typist leaves out empty cells, so the rest of `1,500` can land in a named column. It would also

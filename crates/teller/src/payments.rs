@@ -68,7 +68,7 @@ impl From<SendError> for Failure {
         let code = match error {
             SendError::Invalid(_) => Code::Invalid,
             SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
-            SendError::IdReused | SendError::RequestPaid => Code::Conflict,
+            SendError::IdReused | SendError::RequestPaid | SendError::PartPaid => Code::Conflict,
             SendError::Withdrawn
             | SendError::IdClosed
             | SendError::IdDerived

@@ -4,10 +4,12 @@ use qrcode::QrCode;
 use qrcode::render::svg;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_money::{Amount, MAX_MEMO_BYTES, NetworkId, WalletAddress};
+use thistle_embed::Handle;
+use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
 use thistle_wallet::{InvalidPayment, PaymentUri};
 
 use crate::failure::{Code, Failure};
+use crate::limits::PATIENCE;
 
 /// What a request is to ask for.
 #[derive(Deserialize)]
@@ -34,13 +36,15 @@ pub fn make(
 }
 
 /// What an address or a request says.
-pub fn read(text: &str, network: NetworkId) -> Result<Value, Failure> {
-    let request = PaymentUri::parse(text, network).map_err(|error| Code::Invalid.because(error))?;
+pub async fn read(wallet: &Handle, text: &str) -> Result<Value, Failure> {
+    let request =
+        PaymentUri::parse(text, wallet.network()).map_err(|error| Code::Invalid.because(error))?;
+    let id = wallet.with_patience(PATIENCE).request_id(text).await?;
     Ok(json!({
         "address": request.address,
         "amount": request.amount,
         "memo": request.memo,
         "expires_unix_ms": request.expires.map(|time| time.saturating_mul(1000)),
-        "payment_id": request.payment_id(),
+        "payment_id": id,
     }))
 }

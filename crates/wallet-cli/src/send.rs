@@ -82,7 +82,7 @@ impl Asked {
     /// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
     /// two ids of the user's own, or a request with other terms, show that the amount is meant twice.
     fn may_repeat(&self, untold: &Untold) -> bool {
-        let is_request = PaymentUri::is_payment_id(&untold.id);
+        let is_request = PaymentUri::first_id(&untold.id).is_some();
         let has_terms = untold.memo == self.request.memo
             || match is_request {
                 true => self.given.payment_id().is_none_or(|id| id == untold.id),
@@ -126,22 +126,36 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
         asked.context("this command paid nothing")
     };
     let given = (!Contacts::may_be_name(&args.address)).then(|| ask(&args.address)).transpose()?;
-    let to_contact = |session: &mut Session| {
-        let asked = ask(&address_of(session, &args.address, &args.patience)?.to_string())?;
-        anyhow::Ok(Asked { contact: Some(Contacts::key_of(&args.address)), ..asked })
+    // What only the wallet knows.
+    let complete = |session: &mut Session, given: Option<Asked>| match given {
+        Some(asked @ Asked { naming: Naming::Request(_), .. }) if !asked.counted.is_empty() => {
+            let id = session
+                .handle()
+                .with_patience(args.patience.for_payment())
+                .request_id(&args.address);
+            let id = session
+                .block_on(id)?
+                .context("the request's id is unknown, so no new payment was begun")?;
+            anyhow::Ok(Asked { naming: id.map_or(Naming::Minted, Naming::Request), ..asked })
+        }
+        Some(asked) => Ok(asked),
+        None => {
+            let asked = ask(&address_of(session, &args.address, &args.patience)?.to_string())?;
+            Ok(Asked { contact: Some(Contacts::key_of(&args.address)), ..asked })
+        }
     };
     if let Some(path) = &args.unsigned {
         let output = PlanOutput::check(path, None, &directory, format)?;
         let mut session = Session::open_for_network(args.patience.bound(directory), None)
             .context("no plan was made")?;
-        let asked = given.map_or_else(|| to_contact(&mut session), Ok)?;
+        let asked = complete(&mut session, given)?;
         return plan(session, &asked, &output, &args.patience).context("no plan was made");
     }
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let (payee, amount) = given.as_ref().map(|it| (it.request.address, it.request.amount)).unzip();
     let mut session = Session::open_to_pay(directory, payee, amount.flatten())?;
-    let asked = given.map_or_else(|| to_contact(&mut session), Ok)?;
+    let asked = complete(&mut session, given)?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;
     let mut earlier = Untold::list(&session)?;

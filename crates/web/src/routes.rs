@@ -78,7 +78,7 @@ impl Routes {
             "status" => Ok(self.status(trouble).await),
             "balance" => balance(handle, parse(query)?).await,
             "address" => requests::make(handle.address(), parse(query)?),
-            "request" => requests::read(&text, handle.network()),
+            "request" => requests::read(handle, &text).await,
             "payment-ids" => payments::mint(handle).await,
             "payments" if body.is_empty() => payments::under_way(handle, limit, &search).await,
             "payments" => payments::send(handle, parse_body(body)?).await,

@@ -2,6 +2,9 @@
 //!
 //! The log does not say that a payment was meant for a request, so any with its terms counts, but for those that the
 //! request names as [`Counted`]. The proposer checks that, and not the fold, where it would change what old logs mean.
+//!
+//! If a counted payment has the request's own id, a [later one](PaymentUri::later_id) takes its place. To the fold and
+//! to earlier releases that is any id, and so its payment counts as the request's.
 
 use thistle_money::{Amount, Counted, NetworkId, PaymentUri, WalletAddress};
 use thistle_store::{StoreError, StoreExt};
@@ -43,27 +46,30 @@ pub(crate) fn requests_met(id: Option<&str>, line: &Line, network: NetworkId) ->
     met.filter(|it| !names_its_request(id) || id == Some(it)).collect()
 }
 
-/// An order under the id of its request.
+/// An order under an id of its request.
 pub struct Request<'a> {
     pub id: &'a str,
+    pub(crate) first_id: &'a str,
     amount: Amount,
     network: NetworkId,
 }
 
 impl<'a> Request<'a> {
     pub fn of(order: &'a Order, network: NetworkId) -> Option<Self> {
-        let id = order.id.as_deref().filter(|id| PaymentUri::is_payment_id(id))?;
+        let id = order.id.as_deref()?;
+        let first_id = PaymentUri::first_id(id)?;
         let [line] = &order.lines[..] else { return None };
-        Some(Self { id, amount: line.amount, network }).filter(|it| it.is_met_by(line))
+        Some(Self { id, first_id, amount: line.amount, network }).filter(|it| it.is_met_by(line))
     }
 
     fn is_met_by(&self, Line { to, amount, memo }: &Line) -> bool {
         matches!(to, Destination::Wallet(keys) if *amount == self.amount
-            && requests_for(keys.address(self.network), *amount, memo).any(|it| it == self.id))
+            && requests_for(keys.address(self.network), *amount, memo).any(|it| it == self.first_id))
     }
 
     pub fn is_also_in(&self, order: &Order) -> bool {
-        !names_its_request(order.id.as_deref()) && order.lines.iter().any(|it| self.is_met_by(it))
+        order.id.as_deref().and_then(PaymentUri::first_id).is_none()
+            && order.lines.iter().any(|it| self.is_met_by(it))
     }
 }
 
@@ -79,12 +85,12 @@ fn requests_paid_by(posting: &Posting, network: NetworkId) -> Vec<String> {
 
 impl Books {
     pub fn counted(&self, id: &str) -> Result<Counted, StoreError> {
-        let stored = names_its_request(Some(id)).then(|| self.store.load(COUNTED, id.as_bytes()));
+        let stored = PaymentUri::first_id(id).map(|_| self.store.load(COUNTED, id.as_bytes()));
         Ok(stored.transpose()?.flatten().unwrap_or_default())
     }
 
     pub fn set_counted(&mut self, id: &str, counted: &Counted) {
-        if names_its_request(Some(id)) {
+        if PaymentUri::first_id(id).is_some() {
             match counted.is_empty() {
                 true => self.store.delete(COUNTED, id.as_bytes()),
                 false => self.store.save(COUNTED, id.as_bytes(), counted),
@@ -106,7 +112,7 @@ impl Books {
         self.visit_postings(self.totals.last_sequence, |_, it| {
             has_other |= it.output.amount == request.amount
                 && !counted.has(&it.output.key)
-                && requests_paid_by(&it, request.network).iter().any(|id| id == request.id);
+                && requests_paid_by(&it, request.network).iter().any(|id| id == request.first_id);
             Ok(())
         })?;
         Ok(has_other)
@@ -123,7 +129,7 @@ impl Books {
             indexed = *last;
             self.store.save(HEAD, INDEXED, &indexed);
         }
-        Ok(self.store.get(PAID_REQUESTS, request.id.as_bytes())?.is_some())
+        Ok(self.store.get(PAID_REQUESTS, request.first_id.as_bytes())?.is_some())
     }
 
     /// A posting of an earlier release may learn late whom it paid.

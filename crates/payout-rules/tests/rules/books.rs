@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
-use thistle_crypto::Hash;
-use thistle_money::{Amount, NetworkId, WalletAddress, WalletKeys};
+use thistle_crypto::{Hash, PublicKey};
+use thistle_money::{Amount, NetworkId, OneTimeKey, WalletAddress, WalletKeys};
 use thistle_payout_rules::{
     self as rules, Ask, Dealing, File, Item, Name, Objection, Past, Payee, Place, Plan, Refusal,
     Request, Row, Single, State, Summary, Wording,
@@ -21,7 +21,14 @@ pub fn address(person: u32) -> WalletAddress {
 
 pub fn row(person: u32, units: u64, memo: &str) -> Row {
     let (address, amount) = (address(person), Amount(units));
-    Row { line: 0, address, amount, memo: memo.to_owned(), request: None }
+    Row {
+        line: 0,
+        address,
+        amount,
+        memo: memo.to_owned(),
+        request: None,
+        counted: Default::default(),
+    }
 }
 
 /// Four people, who get the same. A file lists them in the order in which they are paid.
@@ -254,9 +261,12 @@ impl Books {
         self.change(id, &Plan { drops, ..Plan::default() });
     }
 
-    pub fn send(&mut self, row: &Row) {
-        let at = self.tick();
-        self.singles.push(Single { mark: row.mark(), at, request: row.request_id() });
+    pub fn send(&mut self, row: &Row) -> OneTimeKey {
+        let (at, request) = (self.tick(), row.request_id());
+        let key = OneTimeKey(PublicKey([at as u8; 32]));
+        self.paid_requests.extend(request.clone());
+        self.singles.push(Single { mark: row.mark(), at, request, key: Some(key) });
+        key
     }
 
     pub fn with_again<T>(&mut self, command: impl FnOnce(&mut Books) -> T) -> T {

@@ -186,7 +186,7 @@ fn a_payout_is_not_created_while_earlier_releases_may_hide_its_rows() {
 fn an_old_job_does_not_pay_a_cancelled_id_whose_correction_shares_no_address() {
     let corrections: [fn(&mut Books); 3] = [
         |books| books.pay("2027-03-fix", &[row(9, 10, "")]).unwrap(),
-        |books| books.send(&row(9, 10, "")),
+        |books| _ = books.send(&row(9, 10, "")),
         |books| _ = books.amend("grant", &[row(8, 1, ""), row(9, 10, "")]).unwrap(),
     ];
     for correct in corrections {

@@ -1,5 +1,6 @@
 //! Rows that are payment requests.
 
+use thistle_money::Counted;
 use thistle_payout_rules::{Request, Row};
 
 use crate::books::{APR, Books, FEB, MAR, refused, requested, row};
@@ -117,4 +118,20 @@ fn an_expired_request_is_neither_added_nor_opened_until_an_amendment_renews_it()
     books.now = 13;
     books.cancel(MAR);
     books.pay(MAR, &until(11)).unwrap();
+}
+
+#[test]
+fn the_rest_of_an_invoice_is_paid_after_an_equal_part_that_it_names() {
+    for part in [bill(), row(7, 9, "rent")] {
+        for is_rest_sent in [false, true] {
+            let mut books = Books::default();
+            let rest = [Row { counted: Counted::new([books.send(&part)]), ..bill() }];
+            if is_rest_sent {
+                books.send(&row(7, 9, "rent"));
+                refused!(books.pay(MAR, &rest), PaidRequests);
+            } else {
+                books.pay(MAR, &rest).unwrap();
+            }
+        }
+    }
 }

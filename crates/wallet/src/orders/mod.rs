@@ -125,7 +125,11 @@ impl Orders {
         // An earlier release may have paid it, so an id whose old slot is stalled waits for that cell.
         let is_paid = self.receipt(&id)?.is_some();
         let request = async {
+            let counting = (!asking.counted.is_empty()).then(|| order.clone());
             let receipt = self.request(order, life, asking).await?;
+            if let Some(order) = &counting {
+                Box::pin(self.check_receipt(order, &asking.counted, &receipt)).await?;
+            }
             if receipt.repeated {
                 Box::pin(self.old.make_final(&id, &receipt)).await?;
             }

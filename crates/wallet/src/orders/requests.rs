@@ -1,12 +1,74 @@
 //! Keeping a payment request from being paid beside a payment under another id.
 
-use thistle_books::{IdState, Order, Request, SendError, WalletError, names_its_request};
-use thistle_money::Counted;
+use thistle_books::{
+    IdState, Life, Order, Payee, Payment, Receipt, Recipient, Request, SendError, WalletError,
+    names_its_request,
+};
+use thistle_money::{Counted, PaymentUri};
 
 use super::Orders;
-use crate::context::Result;
+use crate::context::{Interest, Result};
 
 impl Orders {
+    pub async fn request_id(
+        &self,
+        request: &PaymentUri,
+        counted: &Counted,
+    ) -> Result<Option<String>> {
+        let (Some(first), Some(amount)) = (request.payment_id(), request.amount) else {
+            return Ok(None);
+        };
+        if counted.is_empty() || !self.has_paid_counted(&first, counted).await? {
+            return Ok(Some(first));
+        }
+        let mut later = (2..).map(|number| PaymentUri::later_id(&first, number));
+        let id = loop {
+            let id = later.next().expect("each takes a record of the log");
+            if !self.has_paid_counted(&id, counted).await?
+                && self.read(|it| it.id_state(&id))? != IdState::Open(Life::CLOSED)
+            {
+                break id;
+            }
+        };
+        let recipient = Recipient {
+            payee: Payee::Address(request.address),
+            amount,
+            memo: request.memo.clone(),
+        };
+        let payment = Payment { id: Some(id.clone()), recipients: vec![recipient] };
+        // Release 0.7.0 would pay a later id whatever else has paid the request, and refuses the first.
+        let is_paid = match Order::new(&payment, self.keys.network) {
+            Ok(order) => self.is_request_paid(&order, counted, || false).await?,
+            Err(_) => false,
+        };
+        Ok(Some(if is_paid { first } else { id }))
+    }
+
+    /// Whether the id has made a payment that a request names as counted.
+    async fn has_paid_counted(&self, id: &str, counted: &Counted) -> Result<bool> {
+        if self.look_at_id(id).await?.paid().is_some() {
+            self.finish_payment(id).await?;
+        }
+        let (_, keys) = self.saved_order(id)?.unzip();
+        Ok(keys.iter().flatten().flatten().any(|key| counted.has(key)))
+    }
+
+    /// A receipt that the request names as counted is another payment's.
+    pub(super) async fn check_receipt(
+        &self,
+        order: &Order,
+        counted: &Counted,
+        receipt: &Receipt,
+    ) -> Result<(), SendError> {
+        let Some(request) = Request::of(order, self.keys.network) else { return Ok(()) };
+        if !receipt.outputs.iter().any(|it| counted.has(&it.key)) {
+            return Ok(());
+        }
+        self.persist(async |_| self.catch_up(Interest::Money).await).await?;
+        let is_paid = self.write(|books| books.has_paid_but_for(&request, counted))?;
+        Err(if is_paid { SendError::RequestPaid } else { SendError::PartPaid })
+    }
+
     /// Refuses an order whose request has expired, unless its id has paid.
     pub(super) async fn refuse_expired(
         &self,

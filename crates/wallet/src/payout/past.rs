@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use thistle_books::payout::{AFTER_FENCE, Item, Standing, State, is_batch};
 use thistle_books::{Books, Cause, Destination, Order, Posting, WalletError};
-use thistle_money::{Amount, PaymentUri, PublicKeys, WalletAddress};
+use thistle_money::{Amount, OneTimeKey, PaymentUri, PublicKeys, WalletAddress};
 use thistle_payout_rules::{
     self as rules, Dealing, Mark, Name, Objection, Past, Payee, Place, Problems, Row, Single,
     Summary, Wording,
@@ -41,7 +41,7 @@ impl<'a> Known<'a> {
     /// Visits each line of each single payment that is made, decided or ordered here.
     fn visit_singles(
         &self,
-        mut add: impl FnMut(&Option<String>, PublicKeys, Amount, &str, Place),
+        mut add: impl FnMut(&Option<String>, PublicKeys, Amount, &str, (Place, Option<OneTimeKey>)),
     ) -> Result<()> {
         self.0.read(|books| {
             let is_single = |id: &Option<String>| !id.as_deref().is_some_and(is_batch);
@@ -52,7 +52,7 @@ impl<'a> Known<'a> {
                         && is_single(&id)
                     {
                         let at = books.place_of_singles(&transaction)?.unwrap_or(sequence);
-                        add(&id, to, output.amount, &memo, at);
+                        add(&id, to, output.amount, &memo, (at, Some(output.key)));
                     }
                 }
             }
@@ -72,7 +72,7 @@ impl<'a> Known<'a> {
             for (Order { id, lines }, at) in waiting.iter().filter(|it| is_single(&it.0.id)) {
                 for line in lines {
                     if let Destination::Wallet(to) = line.to {
-                        add(id, to, line.amount, &line.memo, *at);
+                        add(id, to, line.amount, &line.memo, (*at, None));
                     }
                 }
             }
@@ -158,11 +158,11 @@ impl Past for Known<'_> {
 
     fn singles(&self, payees: &HashSet<Payee>) -> Result<Vec<Single>> {
         let mut singles = Vec::new();
-        self.visit_singles(|id, to, amount, memo, at| {
+        self.visit_singles(|id, to, amount, memo, (at, key)| {
             let mark = Mark::of((to.address(self.0.keys.network), amount, memo));
             if payees.contains(&mark.payee) {
                 let request = id.clone().filter(|id| PaymentUri::is_payment_id(id));
-                singles.push(Single { mark, at, request });
+                singles.push(Single { mark, at, request, key });
             }
         })?;
         Ok(singles)
@@ -170,7 +170,7 @@ impl Past for Known<'_> {
 
     fn last_single(&self) -> Result<Place> {
         let mut last = 0;
-        self.visit_singles(|_, _, _, _, at| last = last.max(at))?;
+        self.visit_singles(|_, _, _, _, (at, _)| last = last.max(at))?;
         Ok(last)
     }
 

@@ -10,7 +10,9 @@ use thistle_books::{
 };
 use thistle_client::Client;
 use thistle_crypto::Signature;
-use thistle_money::{Amount, Coin, Input, Lock, Note, OneTimeKey, TxId, ViewKeys, WalletAddress};
+use thistle_money::{
+    Amount, Coin, Counted, Input, Lock, Note, OneTimeKey, PaymentUri, TxId, ViewKeys, WalletAddress,
+};
 use thistle_payout_rules::{Name, Row};
 use thistle_signing::Unsigned;
 
@@ -397,6 +399,10 @@ forward! {
 
     /// Reads the log, so that [`Wallet::twins`] has what other copies had decided by the call.
     pub async fn learn_of_twins(&self) -> Result<(), WalletError>;
+
+    /// The id under which a payment request is paid once: its [own](PaymentUri::payment_id), unless that has made
+    /// a payment which the request names as `counted`. With any of those it asks the network, and waits for it.
+    pub async fn request_id(&self, request: &PaymentUri, counted: &Counted) -> Result<Option<String>, WalletError>;
 
     /// That of the request which [`Wallet::send_after`] would make.
     pub fn fingerprint(

@@ -61,6 +61,7 @@ pub fn rows(payments: impl IntoIterator<Item = (WalletAddress, u64, String)>) ->
         amount: Amount(units),
         memo,
         request: None,
+        counted: Default::default(),
     };
     (2..).zip(payments).map(row).collect()
 }

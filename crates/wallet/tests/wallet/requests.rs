@@ -2,12 +2,12 @@
 
 use thistle_money::Amount;
 use thistle_store::{Store, Table};
-use thistle_wallet::{Asking, Payment, PaymentUri, SendError};
+use thistle_wallet::{Asking, Counted, Payment, PaymentUri, SendError};
 
 use crate::copies::kill_after;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
 use crate::payouts;
-use crate::town::{Holder, named, recipient};
+use crate::town::{Holder, Town, named, recipient};
 
 /// Release 0.5.0 kept none.
 const REMARKS: Table = Table(113);
@@ -138,4 +138,68 @@ fn an_amount_that_0_5_0_paid_is_not_taken_for_all() {
     payer.disk.sync().unwrap();
     let payer = payouts::open(&mut town, payer.disk);
     assert_eq!(payer.wallet.swept_by("part"), Ok(None), "it passes for a sweep");
+}
+
+/// Pays the request for a bill's rest under the id that this copy gives it.
+fn pay_rest(
+    town: &mut Town,
+    copy: &Holder,
+    shop: &Holder,
+    counted: &Counted,
+) -> Result<bool, SendError> {
+    let (address, amount) = (shop.wallet.address(), Some(Amount(10)));
+    let (uri, known) =
+        (PaymentUri { address, amount, memo: "bill".into(), expires: None }, counted.clone());
+    let id = town.ask(copy, async move |it| it.request_id(&uri, &known).await).unwrap();
+    pay_counting(town, copy, Payment { id, ..request(shop, "bill") }, counted)
+}
+
+/// Says whether it had been paid before.
+fn pay_counting(
+    town: &mut Town,
+    copy: &Holder,
+    payment: Payment,
+    counted: &Counted,
+) -> Result<bool, SendError> {
+    let asking = Asking { counted: counted.clone(), ..Asking::default() };
+    town.ask(copy, async move |it| it.send_chosen(payment, asking).await).map(|it| it.repeated)
+}
+
+fn later(shop: &Holder, number: u32) -> Payment {
+    let first = request(shop, "bill");
+    Payment { id: first.id.as_ref().map(|it| PaymentUri::later_id(it, number)), ..first }
+}
+
+#[test]
+fn the_rest_of_a_bill_is_paid_once_after_an_equal_part_under_the_requests_id() {
+    let (mut town, [first, stale, shop, _]) = scene();
+    let town = &mut town;
+    let part = town.send(&first, request(&shop, "bill")).unwrap().outputs[0].key;
+    let counted = Counted::new([part]);
+    let answer = pay_counting(town, &first, request(&shop, "bill"), &counted);
+    assert_eq!(answer, Err(SendError::PartPaid), "the rest is called paid");
+    let cancelled = later(&shop, 2).id.unwrap();
+    assert_eq!(town.ask(&first, async |it| it.cancel(cancelled).await), Ok(false));
+    assert_eq!(pay_rest(town, &stale, &shop, &counted), Ok(false));
+    let restored = town.seed_only(1);
+    for copy in [&first, &stale, &restored] {
+        assert_eq!(pay_rest(town, copy, &shop, &counted), Ok(true));
+    }
+    let answer = pay_counting(town, &first, request(&shop, "bill"), &counted);
+    assert_eq!(answer, Err(SendError::RequestPaid));
+    assert_shop_has(town, &[&first, &stale], &shop, 20);
+}
+
+#[test]
+fn the_rest_of_a_bill_that_another_id_has_paid_is_refused_under_every_id_of_its_request() {
+    let (mut town, [first, stale, shop, _]) = scene();
+    let town = &mut town;
+    let counted = Counted::new([town.send(&first, request(&shop, "bill")).unwrap().outputs[0].key]);
+    town.send(&first, named("bill", &shop, 10)).unwrap();
+    let answers = [
+        pay_rest(town, &stale, &shop, &counted),
+        pay_counting(town, &first, later(&shop, 2), &counted),
+    ];
+    assert_eq!(answers, [const { Err(SendError::RequestPaid) }; 2], "it was paid again");
+    assert_shop_has(town, &[&first, &stale], &shop, 20);
 }

@@ -193,7 +193,7 @@ impl Books {
             match order.id.as_deref().and_then(Batch::of) {
                 Some(batch) if batches.iter().any(|it| batch.overlaps(it)) => return Ok(false),
                 Some(batch) => batches.push(batch),
-                None if self.pays_reserved(order)? => return Ok(false),
+                None if self.is_barred_by_rows(order)? => return Ok(false),
                 None => {}
             }
         }
@@ -202,6 +202,14 @@ impl Books {
 
     /// Whether it is a single payment of a request that an unpaid item has, or is about to pay.
     pub fn pays_reserved(&self, order: &Order) -> Result<bool, StoreError> {
+        let later = crate::Request::of(order, self.network)
+            .filter(|it| self.is_fenced && it.id != it.first_id);
+        Ok(self.is_barred_by_rows(order)?
+            || later.map_or(Ok(false), |it| self.is_due_as_row(it.first_id, order))?)
+    }
+
+    /// The same as far as the fold goes, which knows only a request's first id.
+    fn is_barred_by_rows(&self, order: &Order) -> Result<bool, StoreError> {
         for request in self.requests_sent_by(order) {
             if self.is_reserved(&request)?
                 || order.id.as_ref() == Some(&request) && self.is_due_as_row(&request, order)?

@@ -72,7 +72,14 @@ pub struct Terms {
 impl Terms {
     pub fn row(&self, line: u64, network: NetworkId) -> Row {
         let Self { to, amount, memo, request } = self.clone();
-        Row { line, address: to.address(network), amount, memo, request }
+        Row {
+            line,
+            address: to.address(network),
+            amount,
+            memo,
+            request,
+            counted: Default::default(),
+        }
     }
 
     pub fn line(&self) -> Line {
