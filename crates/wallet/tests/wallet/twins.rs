@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use thistle_client::Task;
 use thistle_money::OneTimeKey;
+use thistle_protocol::Request;
 use thistle_store::{MemoryStore, Store, StoreError, Table, Visitor};
 use thistle_wallet::{Asking, Config, Kind, OrderState, Payment, Receipt, Seen, SendError, Wallet};
 use thistle_world::{PATIENCE, Verdict};
 
-use crate::town::{Holder, Town, plain, recipient, seed, seeds, silence};
+use crate::town::{Holder, Town, plain, recipient, request, seed, seeds, silence};
 
 /// Counts the rows that are read.
 struct CountingDisk(MemoryStore, Rc<Cell<usize>>);
@@ -198,40 +199,40 @@ fn the_key_of_income_vouches_for_no_payment_and_that_of_a_later_payment_does() {
     assert_eq!(pay_since(&mut town, &other, rent("b", &shop, 5), later), Ok(()));
 }
 
-/// The first copy is cut off once it has listed its payment, so the second finds that unfinished.
+/// The first copy is cut off once it has listed its payment, and the second cannot see that saved until it has paid.
 #[test]
 fn a_key_from_one_copy_covers_nothing_at_another_that_the_first_lists_later() {
-    let mut disagreements = 0;
-    for world_seed in 0..24 {
-        let mut town = Town::new(world_seed, 7, &[(1, 1000), (1, 900), (1, 800)]);
-        let (copies, shop) = ([town.create(1), town.restore(1)], town.create(2));
-        let first = town.start(&copies[0], rent("5", &shop, 5));
-        let listed = copies[0].wallet.last_sequence();
-        assert!(town.world.run_until(PATIENCE, |_| copies[0].wallet.last_sequence() > listed));
-        let id = copies[0].id;
-        let cut =
-            town.world.filter(move |it| if it.from == id { Verdict::Drop } else { Verdict::Pass });
-        town.send(&copies[1], rent("6", &shop, 6)).unwrap();
-        town.world.lift(cut);
-        town.world.finish(first).unwrap();
-        copies.iter().for_each(|it| _ = town.sync(it));
-        let lists = copies.each_ref().map(|copy| {
-            let mut entries = copy.wallet.history(0, 10).unwrap();
-            entries.retain(|it| matches!(it.kind, Kind::Sent { .. }));
-            entries
-        });
-        disagreements += usize::from(lists[0][0].key != lists[1][0].key);
-        for (list, asked) in lists.iter().zip(copies.iter().rev()) {
-            let (since, unseen) = (list[0].key, list[1].amount.0);
-            let answer = pay_since(&mut town, asked, rent("again", &shop, unseen), since);
-            assert_eq!(
-                answer,
-                Err(twin_of(&unseen.to_string())),
-                "a twin is paid: seed {world_seed}"
-            );
+    let mut town = Town::new(1, 7, &[(1, 1000), (1, 900), (1, 800)]);
+    let (copies, shop) = ([town.create(1), town.restore(1)], town.create(2));
+    let (mut coins, is_cut) = (Vec::new(), Rc::new(Cell::new(false)));
+    let (cut, ids) = (is_cut.clone(), copies.each_ref().map(|it| it.id));
+    let filter = town.world.filter(move |envelope| {
+        let Some(asked) = request(envelope) else { return Verdict::Pass };
+        if envelope.from == ids[0] && !cut.get() && matches!(asked, Request::Write { .. }) {
+            coins.push(asked.address());
         }
+        let is_hidden = envelope.from == ids[0] || coins.contains(&asked.address());
+        if cut.get() && is_hidden { Verdict::Drop } else { Verdict::Pass }
+    });
+    let (listed, first) =
+        (copies[0].wallet.last_sequence(), town.start(&copies[0], rent("5", &shop, 5)));
+    assert!(town.world.run_until(PATIENCE, |_| copies[0].wallet.last_sequence() > listed));
+    is_cut.set(true);
+    town.send(&copies[1], rent("6", &shop, 6)).unwrap();
+    town.world.lift(filter);
+    town.world.finish(first).unwrap();
+    copies.iter().for_each(|it| _ = town.sync(it));
+    let lists = copies.each_ref().map(|copy| {
+        let mut entries = copy.wallet.history(0, 10).unwrap();
+        entries.retain(|it| matches!(it.kind, Kind::Sent { .. }));
+        entries
+    });
+    assert_ne!(lists[0][0].key, lists[1][0].key, "the copies list them alike");
+    for (list, asked) in lists.iter().zip(copies.iter().rev()) {
+        let (since, unseen) = (list[0].key, list[1].amount.0);
+        let answer = pay_since(&mut town, asked, rent("again", &shop, unseen), since);
+        assert_eq!(answer, Err(twin_of(&unseen.to_string())), "a twin is paid");
     }
-    assert!(disagreements > 0, "the copies always list them alike");
 }
 
 #[test]
