@@ -72,6 +72,17 @@ impl Feeds {
         self.members.get_mut(member).into_iter().for_each(|feed| feed.since = round);
     }
 
+    /// A record that the member has told of is dropped unread. In a zone that is behind, the others may have yet to tell
+    /// of it, so this member no longer vouches for that zone.
+    pub fn note_dropped(&mut self, member: &PublicKey, at: Position) {
+        let (round, zone) = (self.round(), self.behind.range(at..).next());
+        if let Some((_, (zone, _))) = zone.filter(|(_, (zone, _))| zone.first() <= at)
+            && let Some(feed) = self.members.get_mut(member)
+        {
+            feed.gaps.insert(zone.cell(), round);
+        }
+    }
+
     pub fn behind(&self, census: &Census) -> Behind {
         let mut behind = Behind { to_sweep: Vec::new(), out_of_reach: census.unknown.clone() };
         for parts in census.parts.chunk_by(|one, other| one.zone == other.zone) {

@@ -155,7 +155,10 @@ impl Follower<'_> {
 
         // The other members may tell of a record a round later, if it was marked between their turns.
         let open = self.sightings.borrow_mut().expire(round + u64::from(is_last));
-        let lone = worth_reading(&census.roster, walker.news(open)?);
+        let (lone, dropped) = worth_reading(&census.roster, walker.news(open)?);
+        for (member, record) in dropped.iter().flatten() {
+            self.feeds.borrow_mut().note_dropped(&member.key, position_of(&record.address()));
+        }
         let lone = lone.iter().map(|reports| (reports[0].1.key, reports[0].1.settles));
         lone.for_each(|doubtful| self.reads.add(doubtful));
         if is_last {

@@ -92,18 +92,17 @@ impl Sightings {
     }
 }
 
-/// Those of `open` that deserve a read of their own.
-pub(crate) fn worth_reading(roster: &Roster, mut open: Vec<Reports>) -> Vec<Reports> {
+/// Those of `open` that deserve a read of their own, and the rest.
+pub(crate) fn worth_reading(roster: &Roster, open: Vec<Reports>) -> (Vec<Reports>, Vec<Reports>) {
     let mut reads = HashMap::<_, usize>::new();
-    open.retain(|reports| {
+    open.into_iter().partition(|reports| {
         of_group(roster, reports).len() >= roster.quorum().witnesses()
             || reports.iter().any(|(peer, _)| {
                 let count = reads.entry(peer.key).or_default();
                 *count += 1;
                 *count <= LONE_READS
             })
-    });
-    open
+    })
 }
 
 /// Words from different groups never add up, since each may have its own liars.

@@ -77,18 +77,30 @@ impl Keyring {
         self.0.join(key.to_string()).with_extension(EXTENSION)
     }
 
-    /// Its seats in `network`, in order of key.
-    pub fn seats(&self, network: NetworkId) -> Result<Vec<KeptSeat>, DaemonError> {
+    /// The files that may hold seats, under any names.
+    fn files(&self) -> Result<Vec<PathBuf>, DaemonError> {
         let entries = match fs::read_dir(&self.0) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries.map_err(DaemonError::file(&self.0))?,
         };
+        let paths = entries.map(|entry| Ok(entry.map_err(DaemonError::file(&self.0))?.path()));
+        let mut paths = paths.collect::<Result<Vec<_>, DaemonError>>()?;
+        paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION));
+        Ok(paths)
+    }
+
+    /// The file that is named for `key`, and any that hold its seat under another name.
+    fn files_of(&self, key: &PublicKey) -> Result<Vec<PathBuf>, DaemonError> {
+        let holds =
+            |path: &PathBuf| matches!(read(path), Ok(Some(it)) if it.secret().public() == *key);
+        Ok([self.file(key)].into_iter().chain(self.files()?.into_iter().filter(holds)).collect())
+    }
+
+    /// Its seats in `network`, in order of key.
+    pub fn seats(&self, network: NetworkId) -> Result<Vec<KeptSeat>, DaemonError> {
         let mut seats = Vec::new();
-        for entry in entries {
-            let path = entry.map_err(DaemonError::file(&self.0))?.path();
-            if path.extension().is_some_and(|it| it == EXTENSION) {
-                seats.extend(read(&path)?.filter(|seat| seat.network == network));
-            }
+        for path in self.files()? {
+            seats.extend(read(&path)?.filter(|seat| seat.network == network));
         }
         seats.sort_by_cached_key(|seat| seat.secret().public());
         seats.dedup_by_key(|seat| seat.seed);
@@ -97,7 +109,7 @@ impl Keyring {
 
     /// The seat of `key`, if it is kept here.
     pub fn get(&self, key: &PublicKey) -> Result<Option<KeptSeat>, DaemonError> {
-        read(&self.file(key))
+        self.files_of(key)?.iter().find_map(|path| read(path).transpose()).transpose()
     }
 
     /// Keeps `seat`, durably.
@@ -112,7 +124,7 @@ impl Keyring {
 
     /// Destroys the key of a seat that was retired.
     pub fn remove(&self, key: &PublicKey) -> Result<(), DaemonError> {
-        Ok(remove(&self.file(key))?)
+        Ok(self.files_of(key)?.iter().try_for_each(|path| remove(path))?)
     }
 }
 
@@ -169,6 +181,7 @@ impl Lease {
         let holds = || -> Result<bool, DaemonError> {
             Ok(files::exists(&directory.join(NODE_KEY_FILE))?
                 && !has_gone(directory)?
+                && NodeDirectory::key_at(directory).is_none_or(|held| held == *key)
                 && Self::read(directory)?.is_none_or(|lease| lease.key == *key))
         };
         holds().unwrap_or(true)

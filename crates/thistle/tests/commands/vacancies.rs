@@ -28,6 +28,25 @@ fn a_join_that_paid_nothing_takes_a_seat_that_has_fallen_idle_since() {
 }
 
 #[test]
+fn so_it_does_at_the_lost_nodes_own_path_and_from_a_renamed_file() {
+    let folder = Folder::new();
+    found(&folder, 8);
+    let mut nodes = start_all(&folder, 8);
+    folder.create_wallet("poor", NETWORK);
+    let seat = folder.json("node keep --dir n7 --wallet poor");
+    let join = join_line("heir", "poor");
+    folder.refuses(&join, "was not paid");
+    let file = fs::read_dir(folder.path("poor/seats")).unwrap().next().unwrap().unwrap().path();
+    fs::rename(file, folder.path("poor/seats/founder (1).seat")).unwrap();
+    nodes[7].kill();
+    fs::remove_dir_all(folder.path("n7")).unwrap();
+    wait_until("it is evicted", || states(&folder, "poor") == ["idle"]);
+    fs::rename(folder.path("heir"), folder.path("n7")).unwrap();
+    assert_eq!(states(&folder, "poor"), ["idle"]);
+    assert_eq!(folder.json(&join.replace("heir", "n7"))["key"], seat["key"]);
+}
+
+#[test]
 fn a_renamed_folder_of_stopped_nodes_keeps_their_seats() {
     let folder = Folder::new();
     found(&folder, 8);

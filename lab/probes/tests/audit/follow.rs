@@ -233,6 +233,27 @@ fn it_catches_up_too_if_the_stall_was_listed_and_its_members_evicted() {
 }
 
 #[test]
+fn it_reads_all_that_it_missed_although_its_links_return_two_members_at_a_time() {
+    let mut world = distant(Plan::default());
+    let (following, mut purses) = (Following::start(&mut world), purses(&world));
+    let (id, pairs) = (following.id, Vec::from_iter(world.nodes().chunks(2).map(<[Id]>::to_vec)));
+    let cut = |pair: Vec<Id>| {
+        world.filter(move |it| {
+            if it.from == id && pair.contains(&it.to) { Verdict::Drop } else { Verdict::Pass }
+        })
+    };
+    let cuts = Vec::from_iter(pairs.into_iter().map(cut));
+    let spends: u64 = (0..10).map(|_| pay_on(&mut world, &mut purses)).sum();
+    for cut in cuts {
+        (0..3).for_each(|_| drop(following.until(&mut world, |_| true)));
+        world.lift(cut);
+    }
+    world.run_for(MINUTE);
+    let round = following.until(&mut world, |_| true);
+    assert_eq!((round.verdict, round.this_run.spends_read), (AuditVerdict::Sound, spends));
+}
+
+#[test]
 fn a_round_does_not_wait_for_a_listed_cell() {
     let mut world = distant(Plan { nodes: 40, ..Plan::default() });
     let following = Following::start(&mut world);
