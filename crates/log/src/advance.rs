@@ -3,6 +3,7 @@
 //! Copies of a folder have the same one, and two leaders must never share a ballot. So it wins only where a quorum says
 //! that it had a vote until this very request. An honest member says that once, and any two quorums share one.
 
+use std::rc::Weak;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,7 +49,7 @@ impl Advance {
         let head = text.head().ok().filter(|_| text != Text::default())?;
         // It hides the head's votes, and may never be followed up. Only facts can do without them.
         let needs_no_votes = head.stage == Stage::Resting || head.decided == head.tail.end();
-        let homes = Homes::new(&keys, None, Some(text));
+        let homes = Homes::new(&keys, None, Some(text), Weak::new());
         // Only the answer to an abridged request tells of a vote.
         let is_of_use = needs_no_votes && keys.signer.is_some() && client.has_abridged();
         is_of_use.then(|| Self(homes.claims(client, bid)))

@@ -2,12 +2,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
+use std::rc::Weak;
 use std::time::Duration;
 
 use futures_util::future::{Either, select, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use thistle_client::sync::Notify;
 use thistle_client::{Ballot, Client, Outbid, Register};
 use thistle_crypto::{PublicKey, SecretKey, Signature};
+use thistle_protocol::Time;
 use thistle_protocol::pace::{RoundTrip, straggler_due};
 use thistle_protocol::slot::{Promise, Proposal};
 
@@ -41,6 +44,17 @@ pub(crate) struct Sight {
     pub highest: Option<Bid>,
 }
 
+/// A head that this run has proposed.
+#[derive(Clone)]
+pub(crate) struct Sent {
+    pub ballot: Ballot,
+    pub text: Text,
+    /// The home that was not among the first to be asked.
+    pub spare: usize,
+    /// That one should have it at once.
+    pub is_hasty: bool,
+}
+
 type Answers<T> = Vec<(usize, T)>;
 
 pub(crate) struct Homes {
@@ -57,17 +71,30 @@ pub(crate) struct Homes {
     latest: RefCell<Text>,
     /// The last that a majority of each has. Writes leave it out.
     held: RefCell<[Text; PLACES]>,
+    /// The highest ballot of this run that each has accepted.
+    taken: RefCell<[Option<Ballot>; PLACES]>,
+    newest: RefCell<Option<Sent>>,
+    /// The newest that a quorum has accepted.
+    decided: RefCell<Option<Sent>>,
+    /// When the first head left that has not been sent to all three.
+    pub unshown_since: Cell<Option<Time>>,
+    /// Each [`Haste`](crate::Haste) is a clone, as is the log's own.
+    haste: Weak<()>,
+    /// Notified with each new head.
+    pub sent: Notify,
+    /// The last bid for which a home has refused a backup.
+    pub rival: Cell<Option<Bid>>,
 }
 
 impl Homes {
     /// With no `guess` of what they hold, no request is abridged.
-    pub fn new(keys: &Keys, start: Option<Mark>, guess: Option<Text>) -> Self {
+    pub fn new(keys: &Keys, start: Option<Mark>, guess: Option<Text>, haste: Weak<()>) -> Self {
         let places = keys.home_places();
         let writable = places.iter().filter(|_| keys.signer.is_some());
         let signing_keys = writable.map(|place| keys.signing_key(place)).collect();
-        let (order, round_trip, held) = Default::default();
+        let (order, round_trip, held, taken, newest, decided, unshown_since, sent, rival) = Default::default();
         let (may_abridge, latest) = (guess.is_some(), guess.unwrap_or_default().into());
-        Self { places, signing_keys, start, order, round_trip, may_abridge, latest, held }
+        Self { places, signing_keys, start, order, round_trip, may_abridge, latest, held, taken, newest, decided, unshown_since, haste, sent, rival }
     }
 
     /// Homes that the log has moved to, and that have nothing yet, stand for all before the move.
@@ -141,6 +168,10 @@ impl Homes {
 
     fn promised(&self, answers: &Answers<Register>) -> Result<(Text, bool), Error> {
         let text = self.highest_text(answers)?.map(|(_, text)| text).unwrap_or_default();
+        // The last leader has most likely shown it to the third. A wrong guess costs that one a round trip.
+        for home in (0..PLACES).filter(|home| answers.iter().all(|(it, _)| it != home)) {
+            self.held.borrow_mut()[home] = text.clone();
+        }
         Ok((text, choosers(answers) >= QUORUM))
     }
 
@@ -152,8 +183,35 @@ impl Homes {
         head: &Text,
         is_for_all: bool,
     ) -> Result<(), Stop> {
+        let (spare, is_hasty) = (self.order(client)[QUORUM], self.haste.strong_count() > 1);
+        let sent = Sent { ballot, text: head.clone(), spare, is_hasty };
+        self.unshown_since.update(|it| it.or(Some(client.now())).filter(|_| !is_for_all));
+        keep_newer(&self.newest, &sent);
+        self.sent.notify_all();
         let ask = |home| self.write(client, home, ballot, head);
-        self.gather(client, is_for_all, ask, |_| true).await.map(drop)
+        self.gather(client, is_for_all, ask, |_| true).await?;
+        keep_newer(&self.decided, &sent);
+        Ok(())
+    }
+
+    pub fn newest(&self) -> Option<Sent> {
+        self.newest.borrow().clone()
+    }
+
+    pub fn decided(&self) -> Option<Sent> {
+        self.decided.borrow().clone()
+    }
+
+    /// Whether no listed stalled cell holds the home, and it is not known to have this run's head of `ballot`, or a later one.
+    pub fn lacks(&self, client: &Client, home: usize, ballot: Ballot) -> bool {
+        self.taken.borrow()[home] < Some(ballot)
+            && !client.stalls().contains(&self.places[home].address())
+    }
+
+    /// Repeats a proposal to one home, and gives the bid for which that refuses it.
+    pub async fn show(&self, client: &Client, home: usize, sent: &Sent) -> Option<Bid> {
+        let Outbid(rival) = self.write(client, home, sent.ballot, &sent.text).await.ok()?.err()?;
+        Some(Bid::of(rival))
     }
 
     /// The same for a head that was signed elsewhere, for each home.
@@ -176,6 +234,7 @@ impl Homes {
     /// It decides nothing, so it is not worth a wait for the slower.
     pub async fn announce(&self, client: &Client, ballot: Ballot, head: &Text) {
         let ([first, _, last], started) = (self.order(client), client.now());
+        self.unshown_since.set(None);
         let writes = [first, last].map(|home| self.write(client, home, ballot, head));
         let mut writes = FuturesUnordered::from_iter(writes);
         if client.timeout(self.timeout(), writes.next()).await.is_some() {
@@ -270,7 +329,12 @@ impl Homes {
             .await;
         if written == Ok(Ok(())) {
             self.held.borrow_mut()[home] = head.clone();
-            self.latest.replace(head.clone());
+            let mut taken = self.taken.borrow_mut();
+            // A backup may well end after later heads.
+            if taken.iter().all(|it| *it <= Some(ballot)) {
+                self.latest.replace(head.clone());
+            }
+            taken[home] = taken[home].max(Some(ballot));
         }
         written
     }
@@ -346,6 +410,12 @@ impl Homes {
         if let [(first, _), (second, _), ..] = answers[..] {
             self.order.set(Some([first, second, PLACES - first - second]));
         }
+    }
+}
+
+fn keep_newer(kept: &RefCell<Option<Sent>>, sent: &Sent) {
+    if kept.borrow().as_ref().is_none_or(|it| it.ballot < sent.ballot) {
+        kept.replace(Some(sent.clone()));
     }
 }
 

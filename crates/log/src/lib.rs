@@ -5,10 +5,12 @@
 //!
 //! From the bottom up: `keys` says where things lie and `format` and `text` what they hold. `homes`, `storer`
 //! and `fetcher` reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
-//! loops of a `run`, and serve what callers ask through a [`Log`]. `salvage` takes their place in a log that is given up.
+//! loops of a `run`, and serve what callers ask through a [`Log`]. `backup` keeps the third home current for
+//! `salvage`, which takes their place in a log that is given up.
 //! `moving` has a log go on under another key, and `advance` lets a run bid before it has its keys.
 
 mod advance;
+mod backup;
 mod catch_up;
 mod cursor;
 pub mod decoders;
@@ -34,6 +36,7 @@ use thistle_client::Client;
 use thistle_crypto::PublicKey;
 
 pub use advance::{Advance, SentAdvance};
+pub use backup::Haste;
 pub use cursor::Cursor;
 pub use keys::{Keys, Signer};
 pub use log::{Log, Reading};

@@ -7,11 +7,12 @@ use futures_channel::oneshot;
 use thistle_client::sync::Notify;
 use thistle_client::{Client, Stalls};
 
+use crate::backup::Backup;
 use crate::keys::QUORUM;
 use crate::outbox::{Kind, Outbox};
 use crate::run::Run;
 use crate::{
-    Advance, Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, NextKey, Owner, SentAdvance,
+    Advance, Appending, Cursor, Error, Haste, Keys, MAX_ENTRY_BYTES, NextKey, Owner, SentAdvance,
 };
 
 /// The result of [`Log::read`].
@@ -61,6 +62,11 @@ pub(crate) struct Shared {
     /// Those who would lead, and have nothing to write yet.
     pub early_leads: Callers<()>,
     pub finishes: Callers<()>,
+    pub backups: Callers<Backup>,
+    /// Those who wait only while a backup may be quick.
+    pub exits: Callers<()>,
+    /// Each [`Haste`] is a clone.
+    pub haste: Rc<()>,
     pub salvages: Callers<()>,
     pub is_abandoned: Cell<bool>,
     pub abandoned: Notify,
@@ -109,7 +115,7 @@ impl Shared {
     /// Ends the wait of all who need a quorum.
     pub fn turn_away(&self, error: &Error) {
         self.outbox.borrow_mut().end_all(error);
-        drop((self.reads.take(), self.confirms.take()));
+        drop((self.reads.take(), self.confirms.take(), self.backups.take(), self.exits.take()));
         drop((self.leads.take(), self.early_leads.take(), self.finishes.take()));
     }
 }
@@ -139,6 +145,9 @@ impl Log {
             leads,
             early_leads: Callers::default(),
             finishes,
+            backups: Callers::default(),
+            exits: Callers::default(),
+            haste: Rc::default(),
             salvages: Callers::default(),
             is_abandoned: Cell::new(false),
             abandoned: Notify::new(),
@@ -236,11 +245,15 @@ impl Log {
     }
 
     /// Waits a few round trips at most for entries under way, and tells the homes that this copy
-    /// rests, if anybody needs to know. For a command that is about to exit.
+    /// rests, if anybody needs to know. The third gets its last head. For a command that is about to exit.
     pub async fn finish(&self) {
         if self.has_turn() && self.check_running().is_ok() {
             // It only saves others time, so its failure is nobody's concern.
+            let _haste = self.hasten_backups();
             self.wait_among(&self.0.finishes).await;
+            if self.check_running().is_ok() {
+                self.wait_among(&self.0.exits).await;
+            }
         }
     }
 
@@ -255,11 +268,22 @@ impl Log {
         self.0.advance.set(Some(advance));
     }
 
-    /// Has the turn, if this copy holds it, show the third home what is decided when its work ends. One that ends
-    /// with a fact otherwise leaves that home behind, which only a [`salvage`](Self::salvage) would notice.
-    pub fn back_up(&self) {
-        self.0.wants_backup.set(self.0.has_turn.get());
-        self.0.changed.notify_all();
+    /// Returns once each home outside the listed stalled cells has all that this copy has folded, so that any
+    /// [`salvage`](Self::salvage) finds it. [`Error::Unavailable`] if one of them is late.
+    pub async fn back_up(&self) -> Result<(), Error> {
+        let _haste = self.hasten_backups();
+        let mut backup = self.ask(&self.0.backups).await?;
+        if backup == Backup::NeedsHead {
+            self.confirm().await?;
+            backup = self.ask(&self.0.backups).await?;
+        }
+        if backup == Backup::Whole { Ok(()) } else { Err(Error::Unavailable) }
+    }
+
+    /// Saves a later [`back_up`](Self::back_up) or [`finish`](Self::finish) a round trip, for the entries that are
+    /// appended while the result lives. Otherwise the third home gets them a second later.
+    pub fn hasten_backups(&self) -> Haste {
+        Haste(Rc::clone(&self.0.haste))
     }
 
     /// Gives the log up for the rest of this run. Nothing more is written, and all but [`salvage`](Self::salvage)

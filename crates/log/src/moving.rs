@@ -3,6 +3,7 @@
 //! An ordinary entry names the next key. Once that entry is decided, the log goes on in that key's homes, with the
 //! same numbers and digests. Whatever follows it in the first homes is never folded, and its writer proposes it again.
 
+use std::rc::Weak;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -84,7 +85,7 @@ impl Run<'_> {
         if self.keys.signer.is_some() {
             return Ok(());
         }
-        let next_homes = Homes::new(&self.keys.moved(to, None), None, None);
+        let next_homes = Homes::new(&self.keys.moved(to, None), None, None, Weak::new());
         if next_homes.peek(&self.client(), false).await?.highest.is_none() {
             return Ok(());
         }

@@ -51,7 +51,7 @@ impl<'a> Run<'a> {
         Self {
             shared,
             owner,
-            homes: Homes::new(&keys, moved.map(|it| it.at), text),
+            homes: Homes::new(&keys, moved.map(|it| it.at), text, Rc::downgrade(&shared.haste)),
             moved,
             keys,
             fetcher: Fetcher::new(),
@@ -82,7 +82,13 @@ impl<'a> Run<'a> {
         }
         let (leading, storing) = (pin!(self.keep_leading()), pin!(self.keep_storing()));
         let writing = async { select(leading, storing).await.factor_first().0 };
-        select(pin!(writing), pin!(self.keep_reading())).await.factor_first().0
+        let (reading, backing_up) = (pin!(self.keep_reading()), pin!(self.keep_backing_up()));
+        let others = async { select(reading, backing_up).await.factor_first().0 };
+        let end = select(pin!(writing), pin!(others)).await.factor_first().0;
+        if end == Error::Moved {
+            self.back_up().await;
+        }
+        end
     }
 
     pub fn client(&self) -> Client {

@@ -63,7 +63,7 @@ fn bill(world: &mut World, mut copy: Copy, reopens: bool) -> [usize; 3] {
 
 #[test]
 fn an_entry_costs_its_own_bytes_however_long_the_head_is() {
-    for (reopens, most_bytes) in [(false, 18_000), (true, 36_000)] {
+    for (reopens, most_bytes) in [(false, 21_000), (true, 36_000)] {
         let whole = &mut first_level();
         let copy = Copy::new(whole);
         let [whole_bytes, _, whole_stored] = bill(whole, copy, reopens);
@@ -77,7 +77,7 @@ fn an_entry_costs_its_own_bytes_however_long_the_head_is() {
         let appended = &mut world(Plan::default());
         let copy = Copy::appender(appended);
         let [bytes, accepts, stored] = bill(appended, copy, reopens);
-        assert!(bytes < most_bytes && accepts <= 16 && stored < whole_stored * 7 / 8);
+        assert!(bytes < most_bytes && accepts <= 16 + 7 && stored < whole_stored * 7 / 8);
     }
 }
 

@@ -39,7 +39,7 @@ fn an_entry_and_a_fact_after_it_take_two_heads_in_all() {
     copy.append(world, entry(0, 100));
     copy.timed(world, async |log| log.append_fact(entry(1, 50)).unwrap().outcome().await.unwrap());
     world.run_for(millis(2000));
-    assert_eq!((copy.finish(world) < millis(10), requests.get()), (true, 28));
+    assert_eq!((copy.finish(world) < millis(10), requests.get()), (true, 28 + 7));
 }
 
 #[test]
@@ -223,10 +223,13 @@ fn a_traceable_entry_takes_one_head_whether_its_copy_stays_or_exits() {
     let (world, copy) = &mut far_world();
     let (watcher, requests) = (Copy::watcher(world), requests(world));
     for number in 0..6 {
+        let stays = number % 2 == 1;
+        let haste = (!stays).then(|| copy.log.hasten_backups());
         copy.append_traceable(world, entry(number, 50));
+        drop(haste);
         world.run_for(millis(number % 2 * 100_000));
         assert!(copy.finish(world) < millis(10), "a needless head");
-        assert_eq!(requests(), [0, 14, 14], "a needless head");
+        assert_eq!(requests(), [0, 14, 21], "a needless head");
         assert_eq!(watcher.read(world), Ok(Reading::default()));
         assert_eq!((watcher.entries(), requests()), (copy.entries(), [14, 0, 0]));
         copy.restart(world);
@@ -243,9 +246,10 @@ fn an_opened_copy_reads_bids_and_confirms_with_one_request_to_two_homes_each() {
     copy.read(world).unwrap();
     assert_eq!(requests(), [14, 0, 0], "a third home was asked");
     copy.confirm(world).unwrap();
+    assert_eq!(requests(), [0, 14, 14], "a third home was asked");
     world.run_for(millis(100_000));
     copy.finish(world);
-    assert_eq!(requests(), [0, 14, 14], "a needless head");
+    assert_eq!(requests(), [0, 0, 7], "a needless head");
 }
 
 #[test]
@@ -278,12 +282,13 @@ fn a_bid_serves_the_readers_who_asked_before_it_and_no_later_ones() {
 fn a_page_is_linked_by_the_next_entrys_head_or_else_at_the_end() {
     let (world, copy) = &mut far_world();
     copy.confirm(world).unwrap();
+    world.run_for(millis(2000));
     let heads = count(world, |sent| sent.is_accept() && sent.home.is_some());
     for number in 0..3 {
         copy.append_traceable(world, entry(number, 4000));
         world.run_for(millis(5000));
     }
-    assert_eq!(heads.take(), 3 * 14, "a needless head");
+    assert_eq!(heads.take(), 3 * 21, "a needless head");
     copy.finish(world);
     copy.restart(world);
     let pages = count(world, |sent| sent.home.is_none());

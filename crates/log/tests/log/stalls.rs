@@ -104,6 +104,38 @@ fn each_home_has_a_head_within_a_second_and_when_a_command_finishes() {
 }
 
 #[test]
+fn a_backup_is_whole_only_once_the_third_home_has_all_that_is_folded() {
+    let world = &mut world(Plan { nodes: 40, ..Plan::default() });
+    let (writer, reader) = (Copy::new(world), Copy::new(world));
+    let silent = lose(world, |it| it.home == Some(2));
+    writer.append(world, entry(0, 8));
+    reader.read(world).unwrap();
+    for copy in [&writer, &reader] {
+        let backup = copy.timed(world, async |log| log.back_up().await).0;
+        assert_eq!(backup, Err(Error::Unavailable), "a home was left out");
+    }
+    world.lift(silent);
+    let heads = count(world, |it| it.is_accept() && it.home == Some(2));
+    assert_eq!(reader.timed(world, async |log| log.back_up().await).0, Ok(()));
+    assert!(heads.get() >= 7);
+}
+
+#[test]
+fn a_backup_passes_a_bid_that_only_the_third_home_has() {
+    let world = &mut world(Plan { nodes: 40, ..Plan::default() });
+    let (copy, mut rival) = (Copy::new(world), Copy::new(world));
+    copy.append(world, entry(0, 8));
+    world.run_for(millis(10_000));
+    let (id, log) = (rival.id, rival.log.clone());
+    lose(world, move |it| it.from == id && it.home != Some(2));
+    let _bidding = world.spawn(id, async move { log.lead().await });
+    world.run_for(millis(2000));
+    rival.restart(world);
+    copy.append(world, entry(1, 8));
+    assert_eq!(copy.timed(world, async |log| log.back_up().await).0, Ok(()));
+}
+
+#[test]
 fn the_homes_of_any_log_lie_in_three_quarters() {
     for seed in 0..50u8 {
         let keys = thistle_log::Keys { secret: thistle_crypto::Hash([seed; 32]), ..keys(false) };

@@ -114,7 +114,8 @@ impl Context {
             this.client().sleep_until(time).await;
             this.await_import().await?;
             if this.chores.due_at.get() == Some(time) {
-                this.send_chores()?;
+                // A command exits after them.
+                this.send_batches(!this.is_online())?;
             }
             Ok(())
         });
@@ -126,13 +127,17 @@ impl Context {
     }
 
     pub(super) fn send_chores(&self) -> Result<()> {
+        self.send_batches(false)
+    }
+
+    fn send_batches(&self, are_last: bool) -> Result<()> {
         self.chores.due_at.set(None);
         let Range { start, end } = self.unsent_chores();
         let mut firsts = (start..end).step_by(MAX_BATCH_CHORES as usize);
-        firsts.try_for_each(|first| self.send_batch(first..end.min(first + MAX_BATCH_CHORES)))
+        firsts.try_for_each(|first| self.send_batch(first..end.min(first + MAX_BATCH_CHORES), are_last))
     }
 
-    fn send_batch(&self, serials: Range<u64>) -> Result<()> {
+    fn send_batch(&self, serials: Range<u64>, is_last: bool) -> Result<()> {
         let chores = &self.chores;
         let Range { start, end } = serials;
         let (mut appended, mut notes) = (Vec::new(), BTreeMap::<u32, Vec<NoteId>>::new());
@@ -151,15 +156,13 @@ impl Context {
         }
         chores.sent.set(end);
         chores.batches.update(|count| count + 1);
+        let haste = (is_last || !notes.is_empty()).then(|| self.log.hasten_backups());
         self.spawn(async move |this| {
             // The last says nothing of the others, since it may equal another copy's entry.
             for entry in appended {
                 entry.outcome().await?;
             }
-            if !notes.is_empty() {
-                // With these notes gone, a rescue from the seed has only one home to learn of their coins from.
-                this.log.back_up();
-            }
+            drop(haste);
             this.until([&this.chores.signal], || {
                 this.read(|books| Ok(books.totals.first_chore >= start))
             })
@@ -170,11 +173,21 @@ impl Context {
                 this.notice(Notice::CaughtUp);
             }
             // A note that stays is listed again one day, and comes back here.
-            this.clear_soon(notes).await;
+            if !notes.is_empty() && this.may_clear().await? {
+                this.clear_soon(notes).await;
+            }
             this.chores.batches.update(|count| count - 1);
             this.chores.signal.notify_all();
             Ok(())
         });
         Ok(())
+    }
+
+    /// A command leaves its notes to the next one, if a home is late.
+    async fn may_clear(&self) -> Result<bool> {
+        match self.is_online() {
+            true => self.await_backup().await.map(|()| true),
+            false => self.back_up().await,
+        }
     }
 }

@@ -103,6 +103,8 @@ impl Watching {
         dust: Dust,
         survey: Option<&mut Option<CoinSurvey>>,
     ) -> Result<SyncReport> {
+        // Any of its heads may be a command's last.
+        let _haste = (!self.is_online()).then(|| self.log.hasten_backups());
         let first_sequence = self.read(|books| Ok(books.totals.last_sequence))?;
         let (mut search, start) = (Search::new(self), self.freshness.start());
         let mut result = search.run(log_check).await;

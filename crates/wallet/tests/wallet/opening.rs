@@ -41,7 +41,8 @@ fn an_opening_writes_no_head_and_the_first_payment_takes_three_round_trips_and_o
     assert_eq!(shown(&requests), "List 19, Prepare 14");
     assert!(payer.wallet.was_up_to_date());
     assert_eq!(pay(&mut town, &payer, &shop, "a"), 3.0);
-    assert_eq!(requests.borrow()["Accept"], 14);
+    // The third home gets it a second later.
+    assert_eq!(requests.borrow()["Accept"], 14 + 7);
 }
 
 #[test]

@@ -293,12 +293,12 @@ fn a_command_pays_in_four_round_trips_with_all_routes_and_one_more_with_few() {
                 assert_eq!(to_exit, 1.0);
                 // Its own, and the parent that a genesis coin lacks.
                 let settles = if id == "a" { 7 } else { 14 };
-                // Two heads, and now and then a page.
+                // Two heads, of which the third home gets the last, and now and then a page.
                 let all = |accepts| {
                     format!("Accept {accepts}, Check 7, Hint 3, Post 7, Prepare 14, Settle {settles}, Write 7")
                 };
                 let shown = shown(&requests);
-                assert!(shown == all(28) || shown == all(49), "{shown}");
+                assert!(shown == all(35) || shown == all(56), "{shown}");
             }
             taken
         });

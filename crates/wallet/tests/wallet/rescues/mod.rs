@@ -1,5 +1,7 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
+mod last_home;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -370,9 +372,6 @@ fn words_that_lead_to_no_coin_do_not_call_the_rescue_whole() {
     scene.town.drain(&scene.owner, 7000);
     scene.town.sync(&scene.owner);
     scene.town.world.run_for(5 * SECOND);
-    silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
-    scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap();
-    scene.town.sync(&scene.owner);
     scene.freeze();
     let words = scene.town.seed_only(scene.owner.name);
     let report = scene.rescue(&words);
