@@ -101,8 +101,8 @@ pub use thistle_wallet::payout::{
 };
 pub use thistle_wallet::{
     Asking, Balance, Counted, Entry, Kind, OpenOrder, OrderState, Outcome, Payee, Payment,
-    PaymentProof, PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, SendError,
-    SubmitError, SyncReport, Waiting, Wallet, WalletError,
+    PaymentProof, PaymentUri, ProofError, Receipt, Recipient, RescueError, RescueReport, Risk,
+    SendError, SubmitError, SyncReport, UnpaidPayout, Untold, Waiting, Wallet, WalletError,
 };
 pub use treasury::{Ended, Payouts};
 

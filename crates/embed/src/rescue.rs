@@ -1,7 +1,7 @@
 //! Leaving a wallet whose log is frozen.
 
 use thistle_money::WalletAddress;
-use thistle_wallet::{RescueError, RescueReport};
+use thistle_wallet::{RescueError, RescueReport, Risk};
 
 use crate::{Error, Handle, Reply};
 
@@ -12,8 +12,13 @@ impl Handle {
     /// It takes as long as the coins need, and may be cut short and repeated. Once it has begun, the folder can do
     /// nothing else: see [`Wallet::rescue`](thistle_wallet::Wallet::rescue).
     pub fn rescue(&self, address: WalletAddress) -> Reply<RescueReport> {
+        self.rescue_with(address, Risk::Refused)
+    }
+
+    /// The same, with a choice about the coins that [might burn](RescueReport::at_risk).
+    pub fn rescue_with(&self, address: WalletAddress, risk: Risk) -> Reply<RescueReport> {
         self.call(async move |wallet, _| {
-            wallet.rescue(address).await.map_err(|error| match error {
+            wallet.rescue_with(address, risk).await.map_err(|error| match error {
                 RescueError::Wallet(error) => error.into(),
                 refusal => Error::Rescue(refusal),
             })

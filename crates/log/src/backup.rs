@@ -47,7 +47,8 @@ impl Run<'_> {
             let (callers, decided, entries) =
                 (backups.take(), self.homes.decided(), self.folded().entries);
             let newest = self.homes.newest().map(|it| it.ballot);
-            if let Either::Right(_) = select(pin!(self.back_up()), pin!(self.release_exits())).await {
+            if let Either::Right(_) = select(pin!(self.back_up()), pin!(self.release_exits())).await
+            {
                 backups.add(&callers);
                 continue;
             }
@@ -92,7 +93,9 @@ impl Run<'_> {
                 return;
             }
             let late = straggler_due(started, client.now());
-            client.sleep_until(if is_for_exit { started + self.homes.timeout() } else { late }).await;
+            client
+                .sleep_until(if is_for_exit { started + self.homes.timeout() } else { late })
+                .await;
             exits.answer(&Ok(()));
         }
     }

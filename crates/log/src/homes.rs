@@ -73,6 +73,8 @@ pub(crate) struct Homes {
     held: RefCell<[Text; PLACES]>,
     /// The highest ballot of this run that each has accepted.
     taken: RefCell<[Option<Ballot>; PLACES]>,
+    /// What the last turn began with. The leader before has most likely backed it up.
+    adopted: RefCell<Text>,
     newest: RefCell<Option<Sent>>,
     /// The newest that a quorum has accepted.
     decided: RefCell<Option<Sent>>,
@@ -92,9 +94,27 @@ impl Homes {
         let places = keys.home_places();
         let writable = places.iter().filter(|_| keys.signer.is_some());
         let signing_keys = writable.map(|place| keys.signing_key(place)).collect();
-        let (order, round_trip, held, taken, newest, decided, unshown_since, sent, rival) = Default::default();
+        let (order, round_trip, held, taken, adopted, newest, decided, unshown_since, sent, rival) =
+            Default::default();
         let (may_abridge, latest) = (guess.is_some(), guess.unwrap_or_default().into());
-        Self { places, signing_keys, start, order, round_trip, may_abridge, latest, held, taken, newest, decided, unshown_since, haste, sent, rival }
+        Self {
+            places,
+            signing_keys,
+            start,
+            order,
+            round_trip,
+            may_abridge,
+            latest,
+            held,
+            taken,
+            adopted,
+            newest,
+            decided,
+            unshown_since,
+            haste,
+            sent,
+            rival,
+        }
     }
 
     /// Homes that the log has moved to, and that have nothing yet, stand for all before the move.
@@ -168,10 +188,7 @@ impl Homes {
 
     fn promised(&self, answers: &Answers<Register>) -> Result<(Text, bool), Error> {
         let text = self.highest_text(answers)?.map(|(_, text)| text).unwrap_or_default();
-        // The last leader has most likely shown it to the third. A wrong guess costs that one a round trip.
-        for home in (0..PLACES).filter(|home| answers.iter().all(|(it, _)| it != home)) {
-            self.held.borrow_mut()[home] = text.clone();
-        }
+        self.adopted.replace(text.clone());
         Ok((text, choosers(answers) >= QUORUM))
     }
 
@@ -210,6 +227,10 @@ impl Homes {
 
     /// Repeats a proposal to one home, and gives the bid for which that refuses it.
     pub async fn show(&self, client: &Client, home: usize, sent: &Sent) -> Option<Bid> {
+        if self.held.borrow()[home] == Text::default() {
+            // A wrong guess costs a round trip, which no entry waits for.
+            self.held.borrow_mut()[home] = self.adopted.borrow().clone();
+        }
         let Outbid(rival) = self.write(client, home, sent.ballot, &sent.text).await.ok()?.err()?;
         Some(Bid::of(rival))
     }

@@ -67,7 +67,7 @@ pub(crate) struct Shared {
     pub exits: Callers<()>,
     /// Each [`Haste`] is a clone.
     pub haste: Rc<()>,
-    pub salvages: Callers<()>,
+    pub salvages: Callers<bool>,
     pub is_abandoned: Cell<bool>,
     pub abandoned: Notify,
     /// The turn must not end its work without a head for the third home.
@@ -294,17 +294,17 @@ impl Log {
     }
 
     /// Abandons the log, and folds all that the homes outside stalled cells show, however few they are. That may
-    /// lack decided entries, and may have some that never were.
-    pub async fn salvage(&self) -> Result<(), Error> {
+    /// lack decided entries, and may have some that never were. False if stalled cells hide every home, or a page.
+    pub async fn salvage(&self) -> Result<bool, Error> {
         self.salvage_until(|| false).await
     }
 
     /// The same, but for all that follows a [move](Owner::moves_to). It asks nothing of the next homes.
-    pub async fn salvage_to_move(&self) -> Result<(), Error> {
+    pub async fn salvage_to_move(&self) -> Result<bool, Error> {
         self.salvage_until(|| self.0.cursor.borrow().moved.is_some()).await
     }
 
-    async fn salvage_until(&self, is_done: impl Fn() -> bool) -> Result<(), Error> {
+    async fn salvage_until(&self, is_done: impl Fn() -> bool) -> Result<bool, Error> {
         self.abandon();
         while !is_done() {
             self.check_unended()?;
@@ -313,7 +313,7 @@ impl Log {
                 answer => return answer.unwrap_or(Err(Error::Halted)),
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Whether too many homes are in listed stalled cells to leave a quorum.

@@ -21,13 +21,15 @@ impl Run<'_> {
         }
     }
 
-    async fn salvage(&self) -> Result<(), Error> {
+    async fn salvage(&self) -> Result<bool, Error> {
         let asked_at = self.folded();
         let (head, homes) = self.homes.peek_outside_stalls(&self.client()).await?;
         match self.catch_up(&Head { decided: head.tail.end(), ..head }, asked_at).await {
             // A leader needs only the other two, so a lone home may well be behind this copy.
-            Err(Error::Contradicted) if homes < QUORUM => Ok(()),
-            result => result.map(drop),
+            Err(Error::Contradicted) if homes < QUORUM => Ok(homes > 0),
+            // What came before the missing page is folded.
+            Err(Error::Unavailable) if !self.client().stalls().is_empty() => Ok(false),
+            result => result.map(|_| homes > 0),
         }
     }
 }

@@ -12,6 +12,8 @@ use crate::plan::{Built, Plan};
 
 /// The store's [`Stage`], unless that is the first.
 const STAGE: &[u8] = b"rescue";
+/// See [`Books::paid_by_followed`].
+const FOLLOWED: &[u8] = b"rescue-followed";
 
 /// It is stored: add variants at the end, and change nothing.
 #[derive(Clone, Copy, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -98,13 +100,25 @@ impl Books {
 
     /// Takes the change of a final transaction that the salvaged log lacks.
     pub fn follow_for_rescue(&mut self, assembled: &Assembled) -> Result<(), StoreError> {
+        let (inputs, change) =
+            (&assembled.transaction().inputs, self.keys.view.own_coins(assembled));
+        if self.met(&assembled.id())? != Some(Met::Followed) {
+            let spent = inputs.iter().fold(0u64, |sum, it| sum.saturating_add(it.amount.0));
+            let paid = change.iter().fold(spent, |rest, it| rest.saturating_sub(it.input.amount.0));
+            let total = self.paid_by_followed()?.0.saturating_add(paid);
+            self.store.save(HEAD, FOLLOWED, &Amount(total));
+        }
         self.store.save(SALVAGED, &assembled.id().0.0, &Met::Followed);
-        for input in &assembled.transaction().inputs {
+        for input in inputs {
             self.log_use(&input.key);
             self.retire_coin(&input.key)?;
         }
-        let change = self.keys.view.own_coins(assembled);
         change.iter().try_for_each(|coin| self.add_coin(coin, false).map(drop))
+    }
+
+    /// What those transactions have paid to others. The history has none of it.
+    pub fn paid_by_followed(&self) -> Result<Amount, StoreError> {
+        Ok(self.store.load(HEAD, FOLLOWED)?.unwrap_or_default())
     }
 
     pub fn open_sweep(&mut self, built: Rc<Built>) -> Result<(), StoreError> {

@@ -12,7 +12,7 @@ use thistle_books::WalletError;
 use thistle_books::log::Chore;
 use thistle_client::NoteId;
 use thistle_client::sync::Notify;
-use thistle_log::Log;
+use thistle_log::{Error, Log};
 use thistle_protocol::Time;
 
 use super::above::Notice;
@@ -27,6 +27,7 @@ const BATCH_WAIT: Duration = Duration::from_secs(60);
 const BATCH_SPREAD_MS: u64 = 20_000;
 /// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
 const ENDED_WITHIN: Duration = Duration::from_millis(100);
+const BACKUP_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Chores {
@@ -55,9 +56,7 @@ impl Context {
         if self.is_online() {
             return Ok(());
         }
-        let cleared =
-            self.wait_while_progressing([&self.chores.signal], || Ok(self.chores.batches.get()));
-        join(cleared, self.log.finish()).await.0
+        join(self.await_clearing(), self.log.finish()).await.0
     }
 
     pub fn end_turn(&self) -> Option<impl Future<Output = ()>> {
@@ -134,7 +133,9 @@ impl Context {
         self.chores.due_at.set(None);
         let Range { start, end } = self.unsent_chores();
         let mut firsts = (start..end).step_by(MAX_BATCH_CHORES as usize);
-        firsts.try_for_each(|first| self.send_batch(first..end.min(first + MAX_BATCH_CHORES), are_last))
+        firsts.try_for_each(|first| {
+            self.send_batch(first..end.min(first + MAX_BATCH_CHORES), are_last)
+        })
     }
 
     fn send_batch(&self, serials: Range<u64>, is_last: bool) -> Result<()> {
@@ -183,11 +184,22 @@ impl Context {
         Ok(())
     }
 
-    /// A command leaves its notes to the next one, if a home is late.
+    /// Whether every home has the log so far. A rescue may have only one, so a note stays in its inbox until then.
+    /// A command leaves its notes to the next, if a home is late.
     async fn may_clear(&self) -> Result<bool> {
-        match self.is_online() {
-            true => self.await_backup().await.map(|()| true),
-            false => self.back_up().await,
+        loop {
+            match self.log.back_up().await {
+                Err(Error::Unavailable) if self.is_online() => {
+                    self.client().sleep(BACKUP_PAUSE).await
+                }
+                Err(Error::Unavailable) => return Ok(false),
+                backed_up => return Ok(backed_up.map(|()| true)?),
+            }
         }
+    }
+
+    /// Waits for the batches whose notes are not cleared yet, for as long as some keep ending.
+    pub(super) async fn await_clearing(&self) -> Result<()> {
+        self.wait_while_progressing([&self.chores.signal], || Ok(self.chores.batches.get())).await
     }
 }

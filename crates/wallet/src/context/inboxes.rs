@@ -188,6 +188,7 @@ impl Context {
 
     /// As many as one trip takes of the notes that this copy has done with, and that their inboxes still have.
     pub async fn uncleared_notes(&self) -> Result<Vec<Uncleared>> {
+        self.await_clearing().await?;
         let (mut found, mut room, left) = (Vec::new(), MAX_ERRANDS, &self.clearing.left);
         let numbers = BTreeSet::from_iter(left.borrow().iter().map(|(number, _)| *number));
         for address_number in numbers {

@@ -1,7 +1,6 @@
 //! What every part works with: the keys, the client, the log, the books and the tasks.
 
 mod above;
-mod backup;
 mod chores;
 mod clock;
 mod fence;

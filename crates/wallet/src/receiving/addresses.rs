@@ -41,10 +41,7 @@ impl Receiving {
                 if number.max(self.read(Books::address_numbers)?.len() as u32) >= MAX_ADDRESSES {
                     return Err(WalletError::TooManyAddresses);
                 }
-                let _haste = self.log.hasten_backups();
                 self.record(&Record::Address { number, nonce }).await?;
-                // A rescue reads only the inboxes that its one home knows of.
-                self.await_backup().await?;
                 let giver = self.read(|books| books.giver_of_address(number))?;
                 Ok((giver == Some(nonce)).then_some(number))
             };

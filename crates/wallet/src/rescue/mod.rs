@@ -8,55 +8,38 @@
 //!                                         ^────────── their change ─────────┘
 //! ```
 //!
-//! `survey` reads every coin's key before anything is signed, and `sweep` moves the coins that are free.
+//! `survey` reads every coin's key before anything is signed, `sweep` moves the coins that are free, and `report`
+//! accounts for the rest.
 
+mod report;
 mod survey;
 mod sweep;
 mod theft;
 
-use thistle_books::{Books, InvalidPayment, Stage, WalletError};
+use futures_util::{StreamExt, stream};
+use thistle_books::{InvalidPayment, MAX_ADDRESSES, Stage, WalletError};
 use thistle_client::sync::Semaphore;
 use thistle_money::{Amount, PublicKeys, TxId, WalletAddress};
 
 use crate::context::{Result, part};
 use crate::dispatcher::Dispatcher;
+use crate::payout::Payouts;
 use crate::receiving::Receiving;
 use crate::transfers::Transfers;
 use crate::watching::{Search, Watching};
+pub use report::{RescueReport, UnpaidPayout, Untold};
 use survey::Survey;
 
-/// What a rescue has moved, and what it has not.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RescueReport {
-    /// What all the rescues in this store have paid to new wallets.
-    pub moved: Amount,
-    /// Coins that are on their way to the new wallet, or in a payment that was begun before. A repeat goes on with them.
-    pub unfinished: Amount,
-    /// Coins that a stalled cell holds, or whose parents it does. A repeat moves them if it reopens.
-    pub frozen: Amount,
-    /// Coins that may have signed another transaction, which this copy cannot finish. To move them could burn them.
-    pub withheld: Amount,
-    /// Announced payments that may be final, and that could not be checked.
-    pub unknown_notes: u64,
-    /// A stalled cell holds an inbox, or hides a payment in some other way.
-    pub has_stalled_records: bool,
-    /// The store began from the seed alone, or has met payments that neither it nor the homes have. The last home
-    /// may lack the latest income, so coins may be unknown.
-    pub lacks_records: bool,
-    /// The ids of the orders that were waiting here, only proposed or overtaken, and that this store will never pay.
-    pub dropped_orders: Vec<String>,
-    /// Those ids come here instead if the store `lacks_records`, since another may have paid them.
-    pub unknown_orders: Vec<String>,
-}
+const NEXT_ADDRESSES: u32 = 16;
+const LISTINGS_IN_FLIGHT: usize = 64;
 
-impl RescueReport {
-    /// Whether no money is known to be left, and nothing suggests that any is hidden.
-    pub fn is_whole(&self) -> bool {
-        [self.unfinished, self.frozen, self.withheld] == [Amount::ZERO; 3]
-            && self.unknown_notes == 0
-            && !self.has_stalled_records
-            && !self.lacks_records
-    }
+/// Whether a rescue sweeps the coins that might burn: see [`RescueReport::at_risk`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Risk {
+    /// They are withheld.
+    Refused,
+    /// One of them burns, or strands a payment's other coins, if a copy died as it began to spend it.
+    Accepted,
 }
 
 /// Why a rescue gave no report. It can be repeated after each.
@@ -90,7 +73,8 @@ pub enum RescueError {
 
 part! {
     pub(crate) struct Rescue(
-        context, transfers: Transfers, receiving: Receiving, dispatcher: Dispatcher, watching: Watching
+        context, transfers: Transfers, receiving: Receiving, dispatcher: Dispatcher, watching: Watching,
+        payouts: Payouts
     ) {
         turn: Semaphore = Semaphore::new(1),
     }
@@ -98,6 +82,14 @@ part! {
 
 impl Rescue {
     pub async fn rescue(&self, to: WalletAddress) -> Result<RescueReport, RescueError> {
+        self.rescue_with(to, Risk::Refused).await
+    }
+
+    pub async fn rescue_with(
+        &self,
+        to: WalletAddress,
+        risk: Risk,
+    ) -> Result<RescueReport, RescueError> {
         self.run(async move |this| {
             let _turn = this.turn.acquire().await;
             this.check_rescue(to).await?;
@@ -109,17 +101,52 @@ impl Rescue {
             this.watching.go_offline();
             this.log.abandon();
             this.durable().await?;
-            this.find_coins().await?;
-            // The log may have told of more addresses.
-            this.payee_of_rescue(to)?;
-            let mut survey = Survey::new(&this, keys);
-            survey.run().await?;
-            this.sweep(survey.free_coins().await?, keys).await?;
-            let report = this.report_rescue(&survey)?;
+            let mut report = this.move_coins(to, keys, risk).await?;
+            while this.find_addresses(&mut report).await? {
+                report = this.move_coins(to, keys, risk).await?;
+            }
             this.durable().await?;
             Ok(report)
         })
         .await
+    }
+
+    async fn move_coins(
+        &self,
+        to: WalletAddress,
+        keys: PublicKeys,
+        risk: Risk,
+    ) -> Result<RescueReport, RescueError> {
+        let has_log = self.find_coins().await?;
+        // The log may have told of more addresses.
+        self.payee_of_rescue(to)?;
+        let mut survey = Survey::new(self, keys, risk);
+        survey.run().await?;
+        self.sweep(survey.free_coins().await?, keys).await?;
+        Ok(self.report(&survey, has_log)?)
+    }
+
+    /// Looks for notes at the addresses that only the stalled homes may know of: at the next few, and at all before it
+    /// lets the report be whole. Whether it has found any.
+    async fn find_addresses(&self, report: &mut RescueReport) -> Result<bool> {
+        let first = self.address_numbers()?.rfind(|it| *it < MAX_ADDRESSES).unwrap_or(0) + 1;
+        let end = if report.is_whole() { MAX_ADDRESSES } else { first + NEXT_ADDRESSES };
+        let list = async |number| (number, self.list_all_notes(number).await);
+        let mut listings =
+            stream::iter(first..end.min(MAX_ADDRESSES)).map(list).buffered(LISTINGS_IN_FLIGHT);
+        let mut last = None;
+        while let Some((number, listed)) = listings.next().await {
+            match listed {
+                Ok((notes, _)) => last = notes.first().map(|_| number).or(last),
+                Err(WalletError::Unavailable) => {
+                    report.has_stalled_records = true;
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        last.inspect(|number| self.books.borrow_mut().expect_address(*number));
+        Ok(last.is_some())
     }
 
     pub async fn check_rescue(&self, to: WalletAddress) -> Result<(), RescueError> {
@@ -146,14 +173,17 @@ impl Rescue {
         keys.map_err(|error| RescueError::Invalid(InvalidPayment::Address(error)))
     }
 
-    /// The notes stay in their inboxes, since nothing logs them. So another store finds them too.
-    async fn find_coins(&self) -> Result<()> {
+    /// The notes stay in their inboxes, since nothing logs them. So another store finds them too. False if no home, or
+    /// some page, of the log could be read.
+    async fn find_coins(&self) -> Result<bool> {
         self.heed_stalls()?;
-        match self.salvage().await? {
+        let has_log = match self.salvage().await? {
             // Homes have returned, and an earlier salvage has folded entries that lost.
-            Err(thistle_log::Error::Contradicted) => self.enter_stage(Stage::Outdated)?,
+            Err(thistle_log::Error::Contradicted) => {
+                self.enter_stage(Stage::Outdated).map(|()| false)?
+            }
             salvaged => salvaged?,
-        }
+        };
         if !self.is_imported()? {
             return Err(WalletError::UnreadPages);
         }
@@ -161,7 +191,7 @@ impl Rescue {
         receiving.find_treasury()?;
         search.take_new_notes().await?;
         receiving.retry(receiving.waiting_claims()?).await?;
-        self.heed_stalls()
+        self.heed_stalls().map(|()| has_log)
     }
 
     /// Finishes these open transactions, for as long as some keep ending.
@@ -172,22 +202,5 @@ impl Rescue {
         transactions.iter().for_each(|it| self.transfers.finish_transfer(it));
         let open = || transactions.iter().filter(|it| self.transfers.get(it).is_some()).count();
         self.wait_while_progressing([&self.transfers.signal], || Ok(open() as u64)).await
-    }
-
-    fn report_rescue(&self, survey: &Survey<'_>) -> Result<RescueReport> {
-        self.heed_stalls()?;
-        let lacks_records = self.is_outdated() || self.is_restoring();
-        let unpaid = [self.read(Books::dropped_for_rescue)?, survey.overtaken_orders()].concat();
-        let (dropped_orders, unknown_orders) =
-            if lacks_records { (Vec::new(), unpaid) } else { (unpaid, Vec::new()) };
-        Ok(RescueReport {
-            moved: self.read(Books::swept)?,
-            unknown_notes: self.receiving.count_unknown(),
-            has_stalled_records: self.receiving.hides_records(),
-            lacks_records,
-            dropped_orders,
-            unknown_orders,
-            ..survey.what_is_left()?
-        })
     }
 }

@@ -11,7 +11,7 @@ use thistle_money::{Amount, COUNTERS, Input, PublicKeys, Steering, TxId};
 use super::Rescue;
 use crate::context::Result;
 
-const MEMO: &str = "rescue";
+pub(super) const MEMO: &str = "rescue";
 /// So many are stored, and then signed, at a time.
 const SWEEPS_AT_ONCE: usize = 256;
 

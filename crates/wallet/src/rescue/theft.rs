@@ -6,7 +6,7 @@
 use thistle_books::{Books, MAX_ADDRESSES, Stage, WalletError};
 use thistle_money::{Note, WalletAddress};
 
-use super::{Rescue, RescueError, RescueReport};
+use super::{Rescue, RescueError, RescueReport, Risk};
 use crate::context::Result;
 
 impl Rescue {
@@ -22,6 +22,7 @@ impl Rescue {
         &self,
         to: WalletAddress,
         notes: &[Note],
+        risk: Risk,
     ) -> Result<RescueReport, RescueError> {
         self.books.borrow_mut().expect_address(MAX_ADDRESSES);
         self.check_rescue_from_thief(to)?;
@@ -37,11 +38,11 @@ impl Rescue {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.rescue(to).await
+        self.rescue_with(to, risk).await
     }
 
     /// Folds all of the log that this store may believe.
-    pub(super) async fn salvage(&self) -> Result<Result<(), thistle_log::Error>> {
+    pub(super) async fn salvage(&self) -> Result<Result<bool, thistle_log::Error>> {
         if !self.read(Books::distrusts_desks)? {
             return Ok(self.log.salvage().await);
         }

@@ -193,7 +193,8 @@ impl Transfers {
 
     /// False if the transaction can never be final.
     async fn settle_and_tell(&self, transfer: &Transfer) -> Result<bool> {
-        for parent in transfer.parents() {
+        // A rescue may find it final although a stalled cell hides a parent.
+        for parent in transfer.parents().filter(|_| !(self.is_rescued() && transfer.is_saved())) {
             self.finish_transfer(parent);
             self.await_saved(parent).await;
             if self.read(|books| books.fate(parent))? == Some(Fate::Burnt) {

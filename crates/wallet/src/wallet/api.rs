@@ -23,7 +23,7 @@ use crate::orders::{
     Asking, Fingerprint, Look, OpenOrder, OrderState, Outcome, RefusedOrder, Twins,
 };
 use crate::payout::{Cancelled, Ended, Overview, Payout, PayoutError, PlanningError};
-use crate::rescue::{RescueError, RescueReport};
+use crate::rescue::{RescueError, RescueReport, Risk};
 use crate::sweeps::{Leaving, Sweep};
 use crate::transfers::PaymentProof;
 use crate::trips::Submitted;
@@ -598,9 +598,12 @@ forward! {
     /// another store if `to` is the same.
     pub async fn rescue(&self, to: WalletAddress) -> Result<RescueReport, RescueError>;
 
+    /// The same, with a choice about the coins that might burn.
+    pub async fn rescue_with(&self, to: WalletAddress, risk: Risk) -> Result<RescueReport, RescueError>;
+
     /// A [rescue](Self::rescue) for a wallet whose desk's key was stolen. It needs a store that has not read the log since
     /// that [took desks](Self::takes_desks), and the `notes` that are in no inbox: those of genesis, and the cleared ones.
-    pub async fn rescue_from_thief(&self, to: WalletAddress, notes: &[Note]) -> Result<RescueReport, RescueError>;
+    pub async fn rescue_from_thief(&self, to: WalletAddress, notes: &[Note], risk: Risk) -> Result<RescueReport, RescueError>;
 
     /// Fails if that would not begin. It changes nothing.
     pub fn check_rescue_from_thief(&self, to: WalletAddress) -> Result<(), RescueError>;

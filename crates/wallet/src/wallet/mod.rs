@@ -76,7 +76,8 @@ impl Parts {
         let sweeps = Sweeps::new(&context, &dispatcher, &orders, &payouts);
         let trips =
             Trips::new(&context, &transfers, &receiving, &dispatcher, &orders, &watching, &payouts);
-        let rescue = Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching);
+        let rescue =
+            Rescue::new(&context, &transfers, &receiving, &dispatcher, &watching, &payouts);
         let (observer, stop_observer, awaited_names) = Default::default();
         Self {
             context,

@@ -294,7 +294,11 @@ fn a_coin_costs_a_complete_balance_and_an_idle_sync_one_question() {
             // Two inboxes, a reading and a head (or a second reading) for two homes, the coins, and the first notes.
             // A client asks 128 at once.
             let third_home = u32::from(!copy.wallet.is_watch_only());
-            assert_eq!(requests.take(), 7 * (2 + 2 * 2 + third_home + held) + 1, "with {coins} coins");
+            assert_eq!(
+                requests.take(),
+                7 * (2 + 2 * 2 + third_home + held) + 1,
+                "with {coins} coins"
+            );
             let took = town.world.now() - start;
             assert!(
                 took < ROUND_TRIP * (9 + 2 * held.div_ceil(128)) / 2,

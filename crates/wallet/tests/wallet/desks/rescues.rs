@@ -167,10 +167,12 @@ impl Scene {
 
 /// What is moved, what is left, and the ids that are never paid.
 fn outcome(report: RescueReport) -> (u64, u64, Vec<String>) {
-    let RescueReport { moved, unfinished, frozen, withheld, .. } = report;
+    let RescueReport { moved, unfinished, frozen, withheld, unknown, .. } = report;
     let mut unpaid = [report.dropped_orders, report.unknown_orders].concat();
+    let payouts = [report.dropped_payouts, report.unknown_payouts].concat();
+    unpaid.extend(payouts.into_iter().map(|it| it.id));
     unpaid.sort();
-    (moved.0, unfinished.0 + frozen.0 + withheld.0, unpaid)
+    (moved.0, unfinished.0 + frozen.0 + withheld.0 + unknown.0, unpaid)
 }
 
 fn ids(ids: &[&str]) -> Vec<String> {

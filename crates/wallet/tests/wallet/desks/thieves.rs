@@ -11,7 +11,7 @@ use thistle_log::{Cursor, Halted, Log, Owner};
 use thistle_money::{DeskSecret, Input};
 use thistle_protocol::Request;
 use thistle_store::short::List;
-use thistle_wallet::{RescueError, SendError, WalletError};
+use thistle_wallet::{RescueError, Risk, SendError, WalletError};
 use thistle_world::Verdict;
 
 use super::*;
@@ -150,8 +150,9 @@ fn the_seed_and_the_cleared_notes_get_all_the_money_out_of_a_wrecked_log() {
         Err(RescueError::OwnAddress)
     );
     for (notes, moved) in [(vec![], 803), (errands.uncleared[0].notes.clone(), 823)] {
-        let report =
-            town.ask(&clean, async move |wallet| wallet.rescue_from_thief(to, &notes).await);
+        let report = town.ask(&clean, async move |wallet| {
+            wallet.rescue_from_thief(to, &notes, Risk::Refused).await
+        });
         assert_eq!(report.map(|it| (it.moved.0, it.withheld.0)), Ok((moved, 0)));
         clean = town.run_again(&clean);
     }

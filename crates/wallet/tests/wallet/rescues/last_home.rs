@@ -1,6 +1,7 @@
 //! What the home that no quorum needs is told, since a rescue may have no other.
 
 use super::*;
+use crate::completeness::inboxes;
 
 /// The homes that will freeze are the quickest, so they are the quorum.
 fn slow_the_last_home(scene: &mut Scene) {
@@ -34,7 +35,11 @@ fn the_words_find_the_payments_of_commands_and_of_a_server_whose_first_coin_is_f
         scene.freeze();
         let words = survivor(&mut scene, true);
         let report = scene.rescue(&words);
-        assert_eq!(report.moved.0, 10, "the change is left: {report:?}");
+        assert_eq!(report.moved.0 + report.unknown.0, 10, "the change is left: {report:?}");
+        assert!(
+            report.moved.0 > 0 && words.wallet.receipt("c").unwrap().is_some(),
+            "the change is left"
+        );
     }
 }
 
@@ -84,18 +89,25 @@ fn such_a_note_is_cleared_once_that_home_answers_or_is_listed_as_stalled() {
 }
 
 #[test]
-fn no_address_is_given_out_that_the_last_home_lacks() {
-    let mut scene = Scene::new();
-    let phone = scene.town.restore(scene.owner.name);
-    let silent = silence(&mut scene.town, &phone, scene.homes[2..].to_vec());
-    let fresh = |town: &mut Town| town.ask(&phone, async |it| it.fresh_address().await);
-    assert_eq!(fresh(&mut scene.town), Err(WalletError::Unavailable), "it is given out");
-    scene.town.world.lift(silent);
-    let address = fresh(&mut scene.town).unwrap();
-    scene.town.crash(&phone);
-    scene.town.send(&scene.bank, Payment::to(address, Amount(500))).unwrap();
-    scene.freeze();
-    let laptop = scene.reopened();
-    let report = scene.rescue(&laptop);
-    assert!(report.moved.0 == 7500 || report.has_stalled_records, "{report:?}");
+fn income_at_an_address_that_the_last_home_lacks_is_moved() {
+    for unused in [0, 2 * 16] {
+        let mut scene = Scene::new();
+        let phone = scene.town.restore(scene.owner.name);
+        silence(&mut scene.town, &phone, scene.homes[2..].to_vec());
+        let lost = scene.victims();
+        let works = |town: &Town, it| {
+            town.world.group(it).iter().filter(|id| lost.contains(id)).count() < 3
+        };
+        let is_apt =
+            |number: &u32| works(&scene.town, inboxes(&scene.town, phone.name, *number)[0]);
+        let number = (unused + 1..).find(is_apt).unwrap();
+        let fresh = |_| scene.town.ask(&phone, async |it| it.fresh_address().await).unwrap();
+        let address = Vec::from_iter((0..number).map(fresh)).pop().unwrap();
+        scene.town.crash(&phone);
+        scene.freeze();
+        scene.town.sync(&scene.bank);
+        scene.town.send(&scene.bank, Payment::to(address, Amount(500))).unwrap();
+        let laptop = scene.reopened();
+        assert_eq!(scene.rescue(&laptop).moved.0, 7500, "income is left");
+    }
 }

@@ -1,6 +1,8 @@
 //! Two of a wallet's homes are frozen for good. The town fails any test in which a key signs twice.
 
 mod last_home;
+mod reports;
+mod storm;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -8,7 +10,7 @@ use std::rc::Rc;
 
 use thistle_money::{Address, Amount, OneTimeKey, Source};
 use thistle_protocol::{Message, Request};
-use thistle_wallet::{Payment, Receipt, RescueError, RescueReport, SendError, WalletError};
+use thistle_wallet::{Payment, Receipt, RescueError, RescueReport, Risk, SendError, WalletError};
 use thistle_world::{Id, Verdict};
 
 use crate::completeness::{look, records};
@@ -99,6 +101,11 @@ impl Scene {
         report
     }
 
+    fn rescue_at_risk(&mut self, copy: &Holder) -> RescueReport {
+        let to = self.heir.wallet.address();
+        self.town.ask(copy, async move |it| it.rescue_with(to, Risk::Accepted).await).unwrap()
+    }
+
     fn reopened(&mut self) -> Holder {
         self.town.run_again(&self.owner)
     }
@@ -110,11 +117,16 @@ impl Scene {
     }
 }
 
-/// A coin that was made before the freeze may lie in it.
+/// A coin that was made before the freeze may lie in it. A store that lacks records calls that one unknown.
 fn expect_all(report: &RescueReport, units: u64) {
-    let RescueReport { moved, frozen, unfinished, withheld, .. } = report;
-    assert_eq!((moved.0 + frozen.0, unfinished.0, withheld.0), (units, 0, 0), "{report:?}");
+    let RescueReport { moved, frozen, unknown, unfinished, withheld, .. } = report;
+    let frozen = frozen.0 + if report.lacks_records { unknown.0 } else { 0 };
+    assert_eq!((moved.0 + frozen, unfinished.0, withheld.0), (units, 0, 0), "{report:?}");
     assert!(moved.0 > 0);
+}
+
+fn unpaid(report: &RescueReport) -> Vec<String> {
+    [&report.dropped_orders[..], &report.unknown_orders].concat()
 }
 
 #[test]
@@ -269,8 +281,9 @@ fn an_intent_that_only_the_last_home_has_is_taken_back_and_its_coins_are_moved()
             for _ in 0..2 {
                 let report = scene.rescue(&copy);
                 expect_all(&report, 7000 - 10);
+                let is_in_doubt = is_from_words || report.frozen.0 > 0;
                 let unpaid = [report.dropped_orders, report.unknown_orders];
-                assert_eq!(unpaid[usize::from(is_from_words)], ["proposed"], "{unpaid:?}");
+                assert_eq!(unpaid[usize::from(is_in_doubt)], ["proposed"], "{unpaid:?}");
                 copy = scene.town.run_again(&copy);
             }
             assert_eq!((copy.wallet.receipt("proposed").unwrap(), scene.banked()), (None, 10));
@@ -294,7 +307,7 @@ fn the_coins_of_such_an_intent_are_withheld_while_one_member_is_silent() {
         _ => Verdict::Pass,
     });
     let report = scene.rescue(&copy);
-    assert_eq!((report.withheld.0, report.dropped_orders.len()), (2000, 0), "{report:?}");
+    assert_eq!((report.withheld.0, unpaid(&report).len()), (2000, 0), "{report:?}");
     scene.town.world.lift(silent);
     expect_all(&scene.rescue(&copy), 7000 - 10);
     assert_eq!(scene.banked(), 10);
@@ -343,7 +356,7 @@ fn a_running_server_is_rescued_with_its_payments_under_way() {
     scene.town.world.lift(silent);
     let report = scene.rescue(&owner);
     let paid = scene.banked();
-    assert_eq!(paid, 310 - 100 * report.dropped_orders.len() as u64);
+    assert_eq!(paid, 310 - 100 * unpaid(&report).len() as u64);
     expect_all(&report, 7000 - paid);
     let receipts = orders.into_iter().filter_map(|mut it| it.try_take()?.ok());
     assert_eq!(paid, 10 + 100 * receipts.count() as u64);
@@ -519,7 +532,8 @@ fn an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return() {
     scene.town.world.run_for(5 * SECOND);
     let owner = scene.reopened();
     let lost = scene.freeze();
-    assert_eq!(scene.rescue(&owner).dropped_orders, ["rent"]);
+    // Another copy may have paid it with the frozen coin.
+    assert_eq!(scene.rescue(&owner).unknown_orders, ["rent"], "it is called dropped");
     scene.town.reopen(&lost);
     let owner = scene.town.run_again(&owner);
     let report = scene.rescue(&owner);
@@ -547,7 +561,7 @@ fn an_intent_whose_coin_cannot_be_read_is_not_signed() {
     let lost = scene.freeze();
     let older = scene.town.open(scene.owner.name, scene.owner.disk.clone());
     let report = scene.rescue(&older);
-    assert!(report.dropped_orders.is_empty() && report.frozen.0 >= units, "{report:?}");
+    assert!(unpaid(&report).is_empty() && report.unknown.0 >= units, "{report:?}");
     scene.town.reopen(&lost);
     scene.town.world.run_for(60 * SECOND);
     assert_eq!(scene.town.sync(&scene.bank).balance.spendable, before);
@@ -622,9 +636,9 @@ fn a_coin_that_another_coins_spend_names_is_withheld() {
     assert_eq!(scene.banked(), 5500);
 }
 
-/// Only the first coin's spend names the others.
+/// Only the first coin's spend names the others. To sweep that one would strand the coin that has signed.
 #[test]
-fn a_coin_that_has_signed_an_unknown_transaction_is_withheld() {
+fn while_a_coin_has_signed_a_transaction_with_unknown_inputs_none_is_swept() {
     let mut scene = Scene::new();
     silence(&mut scene.town, &scene.owner, scene.homes[2..].to_vec());
     let coins = scene.owner.wallet.coins().unwrap();
@@ -635,14 +649,13 @@ fn a_coin_that_has_signed_an_unknown_transaction_is_withheld() {
     });
     ask_and_give_up(&mut scene.town, &scene.owner, named("half", &scene.bank, 5500));
     scene.town.world.run_for(5 * SECOND);
-    // No member has heard of that spend, so its coin is swept.
-    let first = coins.iter().find(|it| it.amount.0 == 4000).unwrap().key;
-    scene.town.cheats.borrow_mut().push(first);
-    scene.town.crash(&scene.owner);
+    let owner = scene.reopened();
     scene.freeze();
     let words = scene.town.seed_only(scene.owner.name);
-    let report = scene.rescue(&words);
-    assert_eq!((report.moved.0, report.withheld.0, report.is_whole()), (5000, 2000, false));
+    let RescueReport { moved, withheld, at_risk, .. } = scene.rescue(&words);
+    assert_eq!((moved.0, withheld.0, at_risk.0), (0, 7000, 5000), "a coin is stranded");
+    expect_all(&scene.rescue(&owner), 1500);
+    assert_eq!(scene.banked(), 5500);
 }
 
 #[test]
@@ -777,7 +790,7 @@ fn rescue_beside_an_unknown_spend(fate: fn() -> Verdict) {
     });
     scene.town.world.lift(held);
     let report = scene.rescue(&words);
-    assert_eq!((report.moved.0, report.withheld.0), (5000, 2000), "{report:?}");
+    assert!(report.withheld.0 >= 2000 && report.moved.0 + report.withheld.0 == 7000, "{report:?}");
     scene.town.world.lift(apart);
     let folder = survivor(&mut scene, false);
     expect_all(&scene.rescue(&folder), 7000 - 1500);
@@ -790,14 +803,13 @@ fn a_coin_with_no_known_intent_is_not_swept_beside_a_spend_that_one_slow_member_
 }
 
 #[test]
-#[should_panic(expected = "signed twice")] // Known bug: rescue-burns-a-spend-of-a-silent-member
 fn nor_beside_one_that_a_silent_member_has() {
     rescue_beside_an_unknown_spend(|| Verdict::Drop);
 }
 
 /// The words get the same answers as in the test above.
 #[test]
-fn a_silent_member_withholds_no_coin_without_an_intent() {
+fn a_coin_with_a_silent_member_is_moved_only_at_the_owners_risk() {
     let mut scene = Scene::new();
     let silent = scene.town.world.group(coin_of(&scene, 2000).address())[0];
     scene.freeze();
@@ -807,7 +819,10 @@ fn a_silent_member_withholds_no_coin_without_an_intent() {
         true => Verdict::Drop,
         false => Verdict::Pass,
     });
-    assert_eq!(scene.rescue(&words).moved, Amount(7000));
+    let RescueReport { moved, withheld, at_risk, .. } = scene.rescue(&words);
+    assert!(at_risk.0 >= 2000 && withheld == at_risk, "it might have burnt");
+    assert_eq!(moved.0 + withheld.0, 7000);
+    assert_eq!(scene.rescue_at_risk(&words).moved, Amount(7000));
 }
 
 #[test]
@@ -830,7 +845,8 @@ fn a_thousand_coins_wait_for_their_silent_members_together() {
         }
     });
     let to = scene.heir.wallet.address();
-    let _rescue = world.spawn(id, async move { owner.wallet.rescue(to).await });
+    let _rescue =
+        world.spawn(id, async move { owner.wallet.rescue_with(to, Risk::Accepted).await });
     world.run_for(15 * SECOND);
     assert!(!has_signed.get(), "it has not waited");
     world.run_for(15 * SECOND);
