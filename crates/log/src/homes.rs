@@ -263,14 +263,6 @@ impl Homes {
         }
     }
 
-    /// Shows `head` only to the home that is left out, which is all that a rescue may have.
-    pub async fn back_up(&self, client: &Client, ballot: Ballot, head: &Text) {
-        let [.., last] = self.order(client);
-        if !client.stalls().contains(&self.places[last].address()) {
-            client.timeout(self.timeout(), self.write(client, last, ballot, head)).await;
-        }
-    }
-
     /// Looks at a quorum. If `is_thorough`, the third home is heard when it could settle open entries.
     pub async fn peek(&self, client: &Client, is_thorough: bool) -> Result<Sight, Error> {
         let ask = |home| async move { self.read(client, home).await.map(Ok) };

@@ -70,8 +70,6 @@ pub(crate) struct Shared {
     pub salvages: Callers<bool>,
     pub is_abandoned: Cell<bool>,
     pub abandoned: Notify,
-    /// The turn must not end its work without a head for the third home.
-    pub wants_backup: Cell<bool>,
     /// The copy holds a turn.
     pub has_turn: Cell<bool>,
     /// It has also folded all that it adopted.
@@ -151,7 +149,6 @@ impl Log {
             salvages: Callers::default(),
             is_abandoned: Cell::new(false),
             abandoned: Notify::new(),
-            wants_backup: Cell::new(false),
             has_turn,
             is_leading,
             heard_entries: Cell::new(0),

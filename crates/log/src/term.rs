@@ -307,23 +307,15 @@ impl<'a> Term<'a> {
     fn rest(&mut self, now: Time) -> Option<Time> {
         let is_needed = self.counted < self.owed
             || self.run.turns.borrow().is_awaited(now, self.bid, self.stage);
-        let is_prompt = is_needed || self.run.shared.wants_backup.get();
         let due =
-            is_prompt.then_some(self.rest_due).or(self.tidy_due).filter(|_| !self.is_busy())?;
+            is_needed.then_some(self.rest_due).or(self.tidy_due).filter(|_| !self.is_busy())?;
         if now < due && !self.run.shared.finishes.any() {
             return Some(due);
         }
-        let is_only_backup = !is_needed && self.tidy_due.is_none();
         self.run.turns.borrow_mut().stop_waiting();
         self.stage = Stage::Resting;
-        self.run.shared.wants_backup.set(false);
         let (run, (ballot, head, _)) = (self.run, self.next_head());
-        let announced = async move {
-            match is_only_backup {
-                true => run.homes.back_up(&run.client(), ballot, &head).await,
-                false => run.homes.announce(&run.client(), ballot, &head).await,
-            }
-        };
+        let announced = async move { run.homes.announce(&run.client(), ballot, &head).await };
         (self.resting, self.third_home_due) = (Some(announced.boxed_local()), now + REST_AFTER);
         None
     }
@@ -378,7 +370,6 @@ impl Drop for Term<'_> {
         shared.has_turn.set(false);
         shared.is_leading.set(false);
         shared.led.notify_all();
-        shared.wants_backup.set(false);
         shared.finishes.answer(&Ok(()));
         self.flights.iter().for_each(|flight| shared.confirms.add(&flight.confirms));
     }
