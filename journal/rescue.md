@@ -37,14 +37,19 @@ The words still restore the wallet then, and the swept coins show as `lost`.
 
 On real nodes, a rescue from the words once found no coin at all, and exited 0. A sync that only collects writes its last head to two homes, and here both had frozen.
 A folder that began from the words now always reports `lacks_records`, and exits 1. `words_that_lead_to_no_coin_do_not_call_the_rescue_whole` has the case.
-The same held for all the income of a server that only collects. A leader now shows the third home a head after each batch whose notes it clears, for 7 more requests: see `the_words_find_what_a_sync_or_a_server_has_only_collected`.
-It is a head of its own, which a command waits for, up to one timeout, while it clears its notes. A write beside the other two would be dropped as soon as they had answered.
-The first attempt did so after every fact. That cost each payment 7 requests and a round trip, which `an_entry_and_a_fact_after_it_take_two_heads_in_all` caught.
+The same held for all the income of a server that only collects. [The third home is now kept current](the-third-home.md).
+
+## Unknown is not nothing
+
+Testers of 0.7.0 found five rescues whose report took what it could not see for nothing. Each part had its own idea of a coin: one chose what to sweep, and two summed what was left.
+Now `survey/shares.rs` gives each coin one share, for both. A report is whole only if no coin has a share, no transaction is open, and nothing is hidden.
+`crates/wallet/tests/wallet/rescues/storm.rs` checks reports against the reopened network, after random histories at two copies.
+
+A folder that cannot read a page of the log now goes on with what came before it, and `lacks_records`. An unchecked coin of an old seed gets the look at its slot that it lacked.
 
 ## What is left
 
-- A false word can burn coins. So can a spend that a dead copy left with members that [do not answer](bugs/rescue-burns-a-spend-of-a-silent-member.md), if the last home lacks its intent too, or one that only liars have.
-- From the words, income is lost if its note was cleared while the last home was out of reach. So is the change of a payment whose first coin was such income, and a payment to an address that only they know.
-- If all slots of a page are frozen too, a folder that needs the page cannot begin.
-- Coins that a release before 0.5.0 may have bound, and that the folder has not checked, are withheld.
+- A false word can burn coins. So can a spend that a dead copy left only with liars.
+- [A last home that is behind](bugs/rescue-trusts-a-home-that-was-stalled.md) is trusted.
+- What follows an unread page is not used, though the head may have it.
 - The API and the page have no rescue, since it wants every server stopped. A browser's wallet is rescued from its words.

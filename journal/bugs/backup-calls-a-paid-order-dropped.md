@@ -12,4 +12,4 @@ An intent whose transaction the rescue has already followed takes its ids, so th
 
 **Cost.** A row for each followed transaction. The words always lack records, so they call no order dropped.
 
-**Test.** `a_backup_that_has_dropped_an_order_learns_from_the_homes_that_it_was_paid` in `crates/wallet/tests/wallet/rescues.rs`.
+**Test.** `a_backup_that_has_dropped_an_order_learns_from_the_homes_that_it_was_paid` in `crates/wallet/tests/wallet/rescues/mod.rs`.

@@ -23,7 +23,7 @@ While one member is silent, the coins are withheld. An intent that the store had
 One silent member withholds those coins until it answers or is evicted. And if a dying copy's spend reached only liars, or members that have gone without passing it on, the sweep signs that coin again. A liar can then burn it, until the sweep is final.
 That takes a crash within one message of a payment, and it was already so wherever the last home lacked the intent.
 
-**What no rescue can know.** `dropped_orders` names `rent` in both stories, though the second copy may have paid it. It says only that this folder never will.
+**An id that the second copy paid.** 0.7.0 named `rent` in `dropped_orders` in both stories. The note of that income now [stays in its inbox](../the-third-home.md), so the rescue meets its spend. And while any coin or inbox is hidden, the id is in `unknown_orders`.
 
-**Tests.** `an_intent_that_has_lost_to_a_cancel_is_not_paid` and `an_id_that_has_been_paid_with_unknown_income_is_not_paid_again` in `crates/wallet/tests/wallet/rescues.rs` had been expected to fail.
+**Tests.** `an_intent_that_has_lost_to_a_cancel_is_not_paid` and `an_id_that_has_been_paid_with_unknown_income_is_not_paid_again` in `crates/wallet/tests/wallet/rescues/mod.rs` had been expected to fail.
 `an_intent_that_only_the_last_home_has_is_finished_and_its_change_is_moved` required the old rule. Three take its place: the intent is taken back, it is withheld beside a silent member, and it is finished if one slow member has its spend.

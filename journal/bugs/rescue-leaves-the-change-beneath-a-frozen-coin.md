@@ -12,6 +12,9 @@ A rescue from the words counts all 900 as left, though 200 are paid. It does not
 **The first fix lacked that last condition, and was wrong.** Two rivals with one lead coin and equal change have the same change key. So a payment that had lost was called sent, and its other coin was forgotten.
 An independent tester (a model) found that, and wrote the cure and its four tests, which follow the one below.
 
-**What is left.** If every coin of the maker is hidden, its change stays behind until one of their cells reopens.
+A reviewer then read that none of the maker's coins may have signed a rival either, which is now checked.
+
+**If every coin of the maker is hidden,** 0.7.0 left its change behind. Each open transaction is now also asked after by itself: it is final if its settles are saved, or the stalled cell repeats them, whatever hides its ancestors.
+An ancestor that stays hidden counts as `unknown`, and no longer as frozen. `the_change_of_a_payment_whose_only_coin_is_frozen_is_moved_or_else_unknown`, in `crates/wallet/tests/wallet/rescues/reports.rs`, has both.
 
 **Test.** `the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen`, in `crates/wallet/tests/wallet/desks/rescues.rs`.

@@ -11,4 +11,4 @@
 
 **Fix.** The folder closed each id that it reported as dropped, in its own books. It now [finishes no intent that nothing has signed](backup-calls-a-paid-order-dropped.md) instead. A contradiction marks the folder as outdated, and the rescue goes on.
 
-**Tests.** `an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return` and `a_rescue_goes_on_when_homes_return_with_another_log` in `crates/wallet/tests/wallet/rescues.rs`.
+**Tests.** `an_order_that_is_reported_as_dropped_is_not_paid_when_the_homes_return` and `a_rescue_goes_on_when_homes_return_with_another_log` in `crates/wallet/tests/wallet/rescues/mod.rs`.

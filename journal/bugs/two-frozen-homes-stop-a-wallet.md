@@ -14,5 +14,5 @@ So two sets of cells that each let a wallet pay must share one. More homes only 
 
 **Fix.** `rescue` sweeps the coins to a new wallet, on the owner's word that no other copy runs. [The decision](../rescue.md) has the options, and what is left.
 
-**Tests.** `crates/wallet/tests/wallet/rescues.rs`, in a town that fails if any key signs twice, and `crates/thistle/tests/commands/rescues.rs` on real nodes.
+**Tests.** `crates/wallet/tests/wallet/rescues/mod.rs`, in a town that fails if any key signs twice, and `crates/thistle/tests/commands/rescues.rs` on real nodes.
 `with_two_homes_frozen_for_good_a_coin_elsewhere_pays` was expected to fail with a plain payment, and now pays by a rescue.

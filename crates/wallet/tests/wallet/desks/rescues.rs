@@ -1,7 +1,7 @@
 //! A trip is open when two of the wallet's homes freeze for good. The town fails any test in which a key signs twice.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_money::Address;
@@ -14,6 +14,7 @@ use crate::completeness::records;
 use crate::copies::kill_after;
 use crate::orders::ask_and_give_up;
 use crate::payouts::pay;
+use crate::rescues::hush_the_stalled;
 use crate::town::{plain, request, silence};
 
 const OWNERS: std::ops::Range<u32> = 0..1000;
@@ -392,6 +393,51 @@ fn a_rescue_that_is_killed_is_made_good_by_another_store_and_then_by_its_own() {
 /// A spend that is saved proves its coin, whatever has become of that coin's parents.
 #[test]
 fn the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen() {
+    let mut scene = paid_unbeknown_to_the_last_home();
+    scene.freeze();
+    assert_eq!(
+        outcome(rescue_beside_silent_stalls(&mut scene)),
+        (1400, 0, vec![]),
+        "the change is left"
+    );
+}
+
+#[test]
+fn or_both_its_coins_are_which_are_then_unknown() {
+    let mut scene = paid_unbeknown_to_the_last_home();
+    let world = &scene.town.world;
+    let inputs = scene.file[1..].iter().flat_map(|(plan, _)| &plan.inputs);
+    let mut kept = Vec::from_iter(inputs.map(|it| it.key.address()));
+    let (_, change) = file_of(&scene, &scene.coins[..2], &[("a", 100), ("b", 100)]);
+    kept.extend([&scene.coins[2], &change[0]].map(|it| it.input.key.address()));
+    kept.extend([SHOP, HEIR].iter().flat_map(|it| records(&scene.town, *it)));
+    kept.extend([scene.homes[2], scene.town.homes(scene.name)[2]]);
+    let group = world.group(scene.coins[1].input.key.address());
+    let with = |members: u8| {
+        let chosen = (0..7).filter(|at| members >> at & 1 == 1).map(|at| group[at]);
+        BTreeSet::from_iter(chosen.chain(scene.lost.iter().copied()))
+    };
+    let works =
+        |lost: &BTreeSet<Id>, it| world.group(it).iter().filter(|id| lost.contains(id)).count() < 3;
+    let mut losses = (0..128u8).filter(|it| it.count_ones() == 3).map(with);
+    scene.lost =
+        Vec::from_iter(losses.find(|lost| kept.iter().all(|it| works(lost, *it))).unwrap());
+    scene.freeze();
+    let RescueReport { moved, paid, frozen, unknown, open_orders, .. } =
+        rescue_beside_silent_stalls(&mut scene);
+    assert_eq!((moved.0, paid.0, frozen.0, unknown.0), (1400, 200, 0, 900), "the change is left");
+    assert_eq!(open_orders, [""; 0]);
+}
+
+/// From the words, to which no stalled cell repeats a settle.
+fn rescue_beside_silent_stalls(scene: &mut Scene) -> RescueReport {
+    let (words, to) = (scene.town.seed_only(scene.name), scene.town.restore(HEIR).wallet.address());
+    hush_the_stalled(&mut scene.town, &words);
+    scene.town.ask(&words, async move |it| it.rescue(to).await).unwrap()
+}
+
+/// The last home has the trip, and not its ends. Its first coin will freeze.
+fn paid_unbeknown_to_the_last_home() -> Scene {
     let mut scene = Scene::with(true);
     let (desk, file) = (&scene.desk, scene.file.clone());
     let first = silence(&mut scene.town, desk, scene.homes[..1].to_vec());
@@ -404,8 +450,7 @@ fn the_change_of_a_trip_that_was_paid_is_moved_though_its_first_coin_is_frozen()
     assert_eq!(paid, Ok(true));
     scene.town.crash(desk);
     assert_eq!(scene.takings(), ["a", "b"]);
-    scene.freeze();
-    assert_eq!(outcome(scene.rescue(None)), (1400, 0, vec![]), "the change is left");
+    scene
 }
 
 #[test]
@@ -495,6 +540,15 @@ fn a_second_store_does_not_take_the_first_ones_sweep_for_proof_of_a_loser() {
 /// The loser has a second coin that the winner lacks: 500 + 400 - 500 = 500 - 100.
 #[test]
 fn a_coin_of_a_loser_is_not_forgotten() {
+    lose_with_a_second_coin(false);
+}
+
+#[test]
+fn nor_if_that_coin_has_signed_it() {
+    lose_with_a_second_coin(true);
+}
+
+fn lose_with_a_second_coin(has_signed: bool) {
     let mut scene = Scene::new();
     let (keys, coins) = (keys(&scene.town, scene.name), scene.coins[..2].to_vec());
     let plan = Plan {
@@ -512,8 +566,17 @@ fn a_coin_of_a_loser_is_not_forgotten() {
     let (winner, change) = file_of(&scene, &scene.coins[..1], &[("c", 100)]);
     let (next, _) = file_of(&scene, &change, &[("d", 50)]);
     lose_to(&mut scene, &loser, &[winner, next]);
+    if has_signed {
+        let spend = keys.spending().unwrap().sign(&built.assembled, &coins[1]).unwrap();
+        let client = scene.town.world.client(scene.shop.id);
+        scene
+            .town
+            .world
+            .block_on(scene.shop.id, async move { client.write(&spend).await })
+            .unwrap();
+    }
     scene.freeze();
     let copy = scene.town.seed_only(scene.name);
     let (moved, left, ..) = rescue_at(&mut scene, &copy);
-    assert_eq!(moved + left, 1450);
+    assert_eq!(moved + left, 1450, "the loser is called final");
 }

@@ -125,6 +125,15 @@ fn expect_all(report: &RescueReport, units: u64) {
     assert!(moved.0 > 0);
 }
 
+/// The stalled cells repeat no settle to the copy.
+pub fn hush_the_stalled(town: &mut Town, copy: &Holder) {
+    let (id, stalls) = (copy.id, town.world.honest_nodes().next().unwrap().1.stalls().clone());
+    town.world.filter(move |it| match request(it).filter(|_| it.from == id) {
+        Some(request) if stalls.contains(&request.address()) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+}
+
 fn unpaid(report: &RescueReport) -> Vec<String> {
     [&report.dropped_orders[..], &report.unknown_orders].concat()
 }

@@ -66,16 +66,6 @@ fn a_rescue_goes_on_without_a_page_that_cannot_be_read_and_says_so() {
     assert!(scene.rescue(&owner).is_whole());
 }
 
-/// The stalled cells repeat no settle to the copy.
-fn hush_the_stalled(scene: &mut Scene, copy: &Holder) {
-    let (id, stalls) =
-        (copy.id, scene.town.world.honest_nodes().next().unwrap().1.stalls().clone());
-    scene.town.world.filter(move |it| match request(it).filter(|_| it.from == id) {
-        Some(request) if stalls.contains(&request.address()) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-}
-
 /// Pays all but 1, with a coin that will freeze among the inputs. The last home hears nothing of it.
 fn pay_with_a_coin_in_the_first_home(scene: &mut Scene) {
     coin_in_the_first_home(scene);
@@ -92,7 +82,7 @@ fn the_words_call_a_coin_unknown_that_may_have_paid() {
     pay_with_a_coin_in_the_first_home(&mut scene);
     scene.freeze();
     let words = survivor(&mut scene, true);
-    hush_the_stalled(&mut scene, &words);
+    hush_the_stalled(&mut scene.town, &words);
     let report = scene.rescue(&words);
     let left = report.moved.0 + report.frozen.0 + report.withheld.0 + report.unfinished.0;
     assert!(left <= 1 && report.unknown.0 > 0, "it counts spent coins as left: {report:?}");
@@ -124,7 +114,7 @@ fn the_change_of_a_payment_whose_only_coin_is_frozen_is_moved_or_else_unknown() 
         scene.freeze();
         let words = survivor(&mut scene, true);
         if is_hushed {
-            hush_the_stalled(&mut scene, &words);
+            hush_the_stalled(&mut scene.town, &words);
         }
         let RescueReport { moved, frozen, unknown, open_orders, .. } = scene.rescue(&words);
         let expected = if is_hushed { (0, 0, units, 1) } else { (units - 4, 0, 0, 0) };
