@@ -156,15 +156,30 @@ impl Storm {
         self.town.world.run_for(3 * SECOND);
     }
 
-    /// Two homes stall, and in half of the storms perhaps the third, a payee's inboxes, and some coins. Returns who is lost.
-    fn freeze(&mut self) -> Vec<Id> {
+    /// A last payment, whose notes reach nobody.
+    fn pay_untold(&mut self) {
+        let at = self.below(2);
+        for copy in &self.copies {
+            drop_requests(&mut self.town, copy, |it| matches!(it, Request::Post { .. }));
+        }
+        let recipients = self.payees.iter().map(|it| recipient(it.wallet.address(), 5, "last"));
+        let payment = Payment { id: Some("last".to_owned()), recipients: recipients.collect() };
+        let _killed = self.town.start(&self.copies[at], payment);
+        self.town.world.run_for(5 * SECOND);
+        self.has_hidden[at] |= self.silences[at].is_some();
+    }
+
+    /// Two homes stall, and in half of the storms perhaps the third and some coins. Returns who is lost.
+    fn freeze(&mut self, hides_payee: bool) -> Vec<Id> {
         let homes = self.town.homes(self.name);
         let mut cells = homes[..2].to_vec();
+        if hides_payee {
+            cells.extend(&records(&self.town, PAYEES[0])[3..]);
+        }
         let signers = Vec::from_iter(self.signers.borrow().iter().map(OneTimeKey::address));
         for _ in 0..self.below(2) * (1 + self.below(2)) {
-            match self.below(5) {
+            match self.below(3) {
                 0 => cells.push(homes[2]),
-                1 | 2 => cells.extend(&records(&self.town, PAYEES[0])[3..]),
                 _ => cells.extend(signers.get(self.below(signers.len().max(1)))),
             }
         }
@@ -248,10 +263,14 @@ impl Storm {
 fn storm(number: u64) -> bool {
     let mut storm = Storm::new(number);
     (0..4 + storm.below(10)).for_each(|step| storm.step(step));
+    let is_cut_short = storm.below(3) == 0;
+    if is_cut_short {
+        storm.pay_untold();
+    }
     for at in 0..2 {
         storm.town.crash(&storm.copies[at]);
     }
-    let lost = storm.freeze();
+    let lost = storm.freeze(is_cut_short);
     if storm.below(4) == 0 {
         let store = storm.below(4);
         storm.rescue(store);
