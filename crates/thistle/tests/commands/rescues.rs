@@ -100,8 +100,10 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
             assert_eq!(output.status.success(), is_whole, "{report}");
             assert_eq!(output.status.code() == Some(3), report["unfinished"] != 0, "{report}");
             assert_eq!(report["lacks_records"], copy == "again", "{report}");
-            let [moved, frozen] = ["moved", "frozen"].map(|it| report[it].as_u64().unwrap());
-            (moved + frozen == coins * TOKEN).then_some(moved)
+            let [moved, frozen, unknown] =
+                ["moved", "frozen", "unknown"].map(|it| report[it].as_u64().unwrap());
+            assert!(unknown == 0 || copy == "again", "{report}");
+            (moved + frozen + unknown == coins * TOKEN).then_some(moved)
         };
         (0..60).find_map(attempt).expect("some coins are neither moved nor frozen")
     };
