@@ -15,7 +15,10 @@ use crate::asking::Source;
 pub const ENTRIES_PER_READ: usize = 1024;
 const NOT_UP_TO_DATE: &str =
     "NOT UP TO DATE: these amounts may be too high or too low. Run `sync`.";
-pub const STALLED_RECORDS: &str = "a stalled cell holds some of this wallet's records, so payments from before it stalled may be missing until it reopens. New payments arrive, and what is spendable can be spent";
+pub const STALLED_RECORDS: &str = "a stalled cell holds some of this wallet's records, so payments from before it stalled may be missing until it reopens";
+pub const STOPPED: &str = "STOPPED: stalled cells hold two of the three places where this wallet keeps its records. \
+    It cannot sync or pay, whatever is shown as spendable, until one reopens. Payments that wait are then paid. \
+    If they are lost for good, `rescue` moves the coins to a new wallet.";
 
 #[derive(clap::Args)]
 pub struct BalanceArgs {

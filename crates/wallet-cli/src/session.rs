@@ -170,6 +170,9 @@ impl Drop for Session {
         if !std::thread::panicking() {
             // The command has its outcome, which nothing here may change.
             let _ = self.end_turn();
+            if self.wallet.needs_rescue() {
+                notice!("{}", crate::report::STOPPED);
+            }
         }
     }
 }

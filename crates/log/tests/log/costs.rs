@@ -54,7 +54,7 @@ fn a_fact_does_not_leave_the_entry_before_it_open() {
     copy.restart(world);
     copy.timed(world, async |log| log.lead_early().await.unwrap());
     copy.restart(world);
-    assert!(Copy::watcher(world).read(world).unwrap().open.is_empty());
+    assert!(Copy::watcher(world).read(world).unwrap().open.is_empty(), "it stayed open");
 }
 
 #[test]

@@ -90,6 +90,10 @@ fn a_wallet_with_two_frozen_homes_is_rescued_from_its_folder_its_words_and_a_pro
                 .unwrap();
         }
     }
+    wait_until("the wallet says that it is stopped", || {
+        let output = folder.output("wallet --dir old balance --timeout 2");
+        String::from_utf8_lossy(&output.stderr).contains("STOPPED")
+    });
     let report = |copy: &str| {
         let attempt = |_| {
             std::thread::sleep(Duration::from_secs(1));

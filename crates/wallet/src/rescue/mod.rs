@@ -149,11 +149,15 @@ impl Rescue {
         Ok(last.is_some())
     }
 
+    pub fn needs_rescue(&self) -> bool {
+        !self.is_rescued() && self.log.is_stalled(&self.client().stalls())
+    }
+
     pub async fn check_rescue(&self, to: WalletAddress) -> Result<(), RescueError> {
         self.keys.spending()?;
         let keys = self.payee_of_rescue(to)?;
         self.learn_stalls().await;
-        let is_needed = || self.is_rescued() || self.log.is_stalled(&self.client().stalls());
+        let is_needed = || self.is_rescued() || self.needs_rescue();
         if !is_needed() {
             // Homes that are silent and not listed are no proof of either. Any answer may bring the list.
             let read = self.log.read().await.map_err(WalletError::from);

@@ -608,6 +608,9 @@ forward! {
     /// Fails if that would not begin. It changes nothing.
     pub fn check_rescue_from_thief(&self, to: WalletAddress) -> Result<(), RescueError>;
 
+    /// Whether two homes are listed as stalled, so that the wallet can neither sync nor pay, and no rescue has begun.
+    pub fn needs_rescue(&self) -> bool;
+
     /// Fails if a [rescue](Self::rescue) would not begin. It changes nothing.
     pub async fn check_rescue(&self, to: WalletAddress) -> Result<(), RescueError>;
 }

@@ -176,6 +176,8 @@ fn an_unchecked_coin_of_a_seed_from_before_the_log_is_checked_and_moved() {
     scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap();
     let _ = scene.town.try_sync(&scene.owner);
     assert_eq!(scene.owner.wallet.count_coins(), 4);
+    // Its note would have it checked.
+    scene.town.ask(&scene.owner, async |it| it.archive().await).unwrap();
     let owner = scene.reopened();
     scene.freeze();
     expect_all(&scene.rescue(&owner), 7500);

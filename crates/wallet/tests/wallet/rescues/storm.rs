@@ -307,7 +307,7 @@ fn storm(number: u64) -> bool {
         payee.wallet.import(&untold.note).unwrap();
     }
     let takings = storm.takings();
-    if knows_all {
+    if !report.lacks_records {
         assert!(takings.values().sum::<u64>() >= paid.0, "an untold payee is not named: {case}");
     }
     let is_paid = |id: &String| takings.contains_key(id);
