@@ -168,19 +168,15 @@ fn so_is_one_whose_batch_is_taken_back() {
 #[test]
 fn an_unchecked_coin_of_a_seed_from_before_the_log_is_checked_and_moved() {
     let mut scene = Scene::from(OLD);
-    let (id, homes) = (scene.owner.id, scene.homes);
-    scene.town.world.filter(move |it| match request(it).filter(|_| it.from == id) {
-        Some(peek @ Request::Peek(_)) if !homes.contains(&peek.address()) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap();
+    let key = scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap().outputs[0].key;
+    silence(&mut scene.town, &scene.owner, vec![key.address()]);
     let _ = scene.town.try_sync(&scene.owner);
     assert_eq!(scene.owner.wallet.count_coins(), 4);
     // Its note would have it checked.
     scene.town.ask(&scene.owner, async |it| it.archive().await).unwrap();
     let owner = scene.reopened();
     scene.freeze();
-    expect_all(&scene.rescue(&owner), 7500);
+    assert_eq!(scene.rescue(&owner).moved.0, 7500, "it is withheld");
 }
 
 /// The phone takes the income in while the last home is listed as stalled. No copy runs once that has reopened.
