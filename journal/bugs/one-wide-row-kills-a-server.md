@@ -10,4 +10,4 @@
 
 **Test.** `crates/thistle/tests/commands/memory.rs` gives every kind of file and body to programs whose memory is capped.
 
-**Cost.** A payout file has at most a million rows, 65,000 cells or bytes in a row, and 10 million cells in other columns.
+**Cost.** A payout file has at most a million rows, 65,000 cells or bytes in a row, and 10 million cells in other columns. The dry run of a good file at all those limits took 2.0 GiB, and 2.7 GiB with `--json`.

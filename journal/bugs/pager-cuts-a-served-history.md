@@ -8,6 +8,6 @@
 
 **Fix.** The command takes the whole answer first, into a file with no name if it is long. So a failure prints no part either.
 
-**Test.** None in the repository, since it would rest for over 30 s. The tester's script passes.
+**Test.** `a_reader_that_rests_needs_the_server_no_more` in `crates/thistle/tests/commands/served.rs`.
 
 **Cost.** A long history needs room in the temporary folder.

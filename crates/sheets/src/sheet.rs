@@ -22,7 +22,7 @@ use crate::widths::{Columns, OddWidths};
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
 /// Each is repeated in every row of the results.
 const MAX_OTHER_COLUMNS: usize = 256;
-/// With its results, a row takes about 2 KB of memory.
+/// With its results, a row takes 2 to 3 KB of memory.
 const MAX_ROWS: usize = 1_000_000;
 /// Rows times other columns.
 const MAX_OTHER_CELLS: usize = 10_000_000;

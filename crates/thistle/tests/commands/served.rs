@@ -1,9 +1,9 @@
 //! `wallet serve` as a process, beside other commands and with the system's certificates.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use thistle_store::{DiskStore, Table};
@@ -82,6 +82,25 @@ fn a_memos_codes_reach_no_terminal_and_stay_in_data() {
     link.write_all(head.as_bytes()).unwrap();
     let answer = std::io::read_to_string(link).unwrap();
     assert!(answer.is_ascii() && answer.contains(r"\u009b\u202ex"), "{answer:?}");
+}
+
+#[test]
+fn a_reader_that_rests_needs_the_server_no_more() {
+    const ROWS: usize = 3000;
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let rows = String::from_iter((0..ROWS).map(|row| format!("{},0.000001,r{row}\n", scene.bob)));
+    folder.write("rows.csv", &format!("address,amount,memo\n{rows}"));
+    folder.run("wallet --dir alice payout rows.csv --id March");
+    let mut server = Process::start(folder.command(SERVE), folder.path("serve.log"));
+    server.wait_for_line("Tokens:");
+    let mut history = folder.command("wallet --dir alice history --csv --payout March");
+    let mut history = history.stdout(Stdio::piped()).spawn().unwrap();
+    history.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    server.kill();
+    let output = history.wait_with_output().unwrap();
+    assert!(output.status.success());
+    assert_eq!(String::from_utf8(output.stdout).unwrap().lines().count(), 1 + ROWS);
 }
 
 #[test]
