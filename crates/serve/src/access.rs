@@ -15,6 +15,7 @@ use subtle::ConstantTimeEq;
 use thistle_embed::Handle;
 use thistle_money::Amount;
 use thistle_program::files::{Readers, read_text, replace};
+use thistle_wallet::SWEEP_PREFIX;
 use thistle_wallet::payout::is_batch;
 
 use crate::allowance::Allowance;
@@ -25,7 +26,6 @@ use crate::shop::Shop;
 /// An operator may replace a secret with one of their own, but not with one that can be guessed.
 const LEAST_SECRET_CHARACTERS: usize = 32;
 const MAX_NAME_BYTES: usize = 32;
-const SWEEP_PREFIX: &str = "sweep:";
 
 /// The secret in the file `name`, which is made from `fresh` if it is missing.
 pub(crate) fn secret(folder: &Path, name: &str, fresh: &str) -> Result<String> {

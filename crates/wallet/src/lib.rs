@@ -38,7 +38,8 @@ mod watching;
 pub use context::{Clock, Config, Finality, finality};
 pub use dispatcher::{Balance, HeadStart, LastBalance, Started};
 pub use orders::{
-    Asking, Fingerprint, Look, OpenOrder, OrderState, Outcome, RefusedOrder, Seen, Twins,
+    Asking, Fingerprint, Look, OpenOrder, OrderState, Outcome, RefusedOrder, SWEEP_PREFIX, Seen,
+    Twins,
 };
 pub use payout::Cancelled;
 pub use receiving::treasury_delivery;

@@ -42,6 +42,7 @@ use thistle_crypto::Hash;
 use thistle_money::OneTimeKey;
 
 pub use outcome::{Look, Outcome};
+pub use remarks::SWEEP_PREFIX;
 pub(crate) use remarks::sweep_id;
 pub use state::{Asking, OpenOrder, OrderState, RefusedOrder};
 pub use thistle_books::Seen;

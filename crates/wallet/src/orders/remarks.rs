@@ -6,7 +6,8 @@ use thistle_money::Amount;
 use super::Orders;
 use crate::context::Result;
 
-const SWEEP_PREFIX: &str = "sweep:";
+/// What the ids of sweeps begin with.
+pub const SWEEP_PREFIX: &str = "sweep:";
 
 pub(crate) fn sweep_id(number: u64) -> String {
     format!("{SWEEP_PREFIX}{number}")
