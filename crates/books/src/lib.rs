@@ -49,7 +49,8 @@ mod plan;
 pub use books::{
     Attachment, Author, Bookmark, Books, COMPLETED_PREFIX, Completion, End, Fate, INVOICE_PREFIX,
     Kept, MAX_ADDRESSES, MAX_REFUSED_ORDERS, NameCancel, Open, Past, Placed, Presigned, Request,
-    Seen, StopsHeard, Terms, Trade, Unpaid, completion_by, missing, names_its_request,
+    Seen, StopsHeard, Terms, Trade, Unpaid, completion_by, may_pay_request, missing,
+    names_its_request,
 };
 pub use claim::{Claim, Finding};
 pub use conditions::Conditions;

@@ -23,11 +23,14 @@ pub fn sole_key(receipt: &Receipt) -> anyhow::Result<OneTimeKey> {
 impl Handle {
     /// What has become of the payment with this id. It fails with [`Error::Unavailable`] if only the
     /// network could say, and does not. Like its cancel, a cancelled id fails with [`Error::PayoutPaid`] if a
-    /// payout of that name has paid rows.
+    /// payout of that name has paid rows. A request's id fails with [`SendError::RequestPaid`] if another id has paid its terms.
     pub fn outcome(&self, id: impl Into<String>) -> Reply<Outcome> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
-            let outcome = wallet.outcome(&id, patience).await?;
+            let outcome = wallet.outcome(&id, patience).await.map_err(|error| match error {
+                SendError::Wallet(cause) => Error::from(cause),
+                error => error.into(),
+            })?;
             if let (Outcome::Never(_), (paid @ 1.., batches)) =
                 (&outcome, wallet.paid_batches(&id)?)
             {
@@ -87,13 +90,28 @@ impl Handle {
 
     /// The same for the payment with this id, which must have one recipient.
     pub fn prove_id(&self, id: impl Into<String>) -> Reply<Option<PaymentProof>> {
-        let (handle, outcome) = (self.clone(), self.outcome(id));
+        let (handle, key) = (self.clone(), self.key_paid_by(id));
         Reply::new(async move {
-            match outcome.await? {
-                Outcome::Paid(receipt) => handle.prove(sole_key(&receipt)?).await,
-                Outcome::UnderWay(_) | Outcome::BegunElsewhere => Err(Error::Unavailable),
-                _ => Ok(None),
-            }
+            let Some(key) = key.await? else { return Ok(None) };
+            handle.prove(key).await
+        })
+    }
+
+    /// The key that the payment with this id has paid, once that is final, even if its one recipient is yet to be told.
+    /// `None` if no copy has paid the id. While that is open, it fails with [`Error::Unavailable`].
+    pub fn key_paid_by(&self, id: impl Into<String>) -> Reply<Option<OneTimeKey>> {
+        let (handle, id) = (self.clone(), id.into());
+        let outcome = self.outcome(&id);
+        Reply::new(async move {
+            let receipt = match outcome.await {
+                Ok(Outcome::Paid(receipt)) => receipt,
+                Ok(Outcome::UnderWay(_) | Outcome::BegunElsewhere) => {
+                    handle.ask(move |it| it.sent_receipt(&id)).await??.ok_or(Error::Unavailable)?
+                }
+                Ok(_) | Err(Error::Send(SendError::RequestPaid)) => return Ok(None),
+                Err(error) => return Err(error),
+            };
+            Ok(Some(sole_key(&receipt)?))
         })
     }
 

@@ -168,7 +168,8 @@ impl Handle {
     /// It also stops a payout that has the id for its `--id`, and says "no" only if that has not paid
     /// either. It fails with [`Error::PayoutPaid`] if it has, with [`WalletError::UnreadPages`] while a
     /// stalled cell may hide one, and with [`Error::MayBeOldPayout`] if one of release 0.2.0 or earlier may
-    /// have the name. In each case no payment has the id, or ever will.
+    /// have the name. In each case no payment has the id, or ever will. A request's id is stopped too, but fails
+    /// with [`SendError::RequestPaid`] if another id has paid its terms.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
@@ -251,6 +252,7 @@ pub(crate) fn has_payment_paid(found: Cancelled) -> Result<bool, Error> {
     match found {
         Cancelled::Unpaid { .. } => Ok(false),
         Cancelled::Paid => Ok(true),
+        Cancelled::RequestPaid => Err(SendError::RequestPaid.into()),
         Cancelled::MayMissBatches => Err(unstopped(WalletError::UnreadPages)),
         Cancelled::MayBeOldPayout => Err(Error::MayBeOldPayout),
         Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),

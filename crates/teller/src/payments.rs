@@ -13,6 +13,8 @@ use crate::Search;
 use crate::failure::{Code, Failure};
 use crate::limits::{NETWORK_PATIENCE, PATIENCE, page_limit};
 
+const PAID_OTHERWISE: &str = "this id has not paid, but a payment under another has the address, amount and memo of its request";
+
 /// A request to pay.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -211,6 +213,7 @@ pub async fn find(wallet: &Handle, id: String) -> Result<Value, Failure> {
              Another copy of the wallet may have: cancel the id to be sure",
         ),
         Err(error @ Error::PayoutPaid { .. }) => failure(error),
+        Err(Error::Send(SendError::RequestPaid)) => Code::Conflict.because(format!("{PAID_OTHERWISE}. If that was an earlier part, post the whole request with this id: that never pays twice")),
         Err(Error::Unavailable) => unknown("the network did not say whether this id has paid"),
         Err(error) => error.into(),
     })
@@ -224,6 +227,9 @@ pub async fn cancel(wallet: &Handle, id: String) -> Result<Value, Failure> {
                 "a payment with this id is stopped, as GET shows. But a stalled cell holds a page \
                  of an earlier release, where a payout of this name may be booked, and that is not",
             ));
+        }
+        Err(Error::Send(SendError::RequestPaid)) => {
+            return Err(Code::Conflict.because(format!("it is stopped: {PAID_OTHERWISE}")));
         }
         answer => answer.map_err(failure)?,
     };

@@ -66,6 +66,12 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
                 )
             ))
         }
+        Cancelled::RequestPaid => bail!(because(
+            Code::Conflict,
+            format!(
+                "the id {id:?} is stopped, but a payment under another has the terms of its request; see `history`"
+            )
+        )),
         _ if *payment => 0,
         Cancelled::Unpaid { batches } => batches,
         Cancelled::MayMissBatches => bail!(

@@ -44,8 +44,16 @@ impl ProveArgs {
         }
     }
 
-    fn key(&self, session: &Session) -> Result<OneTimeKey> {
-        self.name().or_else(|id| sole_key(&known(session, session.wallet.receipt(id)?)?))
+    fn key(&self, session: &mut Session) -> Result<OneTimeKey> {
+        self.name().or_else(|id| match session.wallet.sent_receipt(id)? {
+            Some(receipt) => sole_key(&receipt),
+            None => {
+                let key = session.handle().with_patience(SETTLE_PATIENCE).key_paid_by(id);
+                let key =
+                    session.block_on(key)?.context("that id's payment is not known to be final")?;
+                known(session, key)
+            }
+        })
     }
 }
 
@@ -134,7 +142,7 @@ fn proof_in(session: &mut Session, args: &ProveArgs) -> Result<PaymentProof> {
 }
 
 pub fn note(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
-    let (wallet, key) = (session.wallet.clone(), args.key(session)?);
+    let (key, wallet) = (args.key(session)?, session.wallet.clone());
     let note = session.block_on(wallet.note(&key))??;
     let note = known(session, note)?;
     format.print(&json!({ "note": note.to_string() }), &note)

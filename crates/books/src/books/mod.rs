@@ -24,7 +24,7 @@ mod transfers;
 mod twins;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::rc::{Rc, Weak};
 use std::task::{Poll, Waker};
@@ -43,7 +43,7 @@ pub use kept::Kept;
 pub use name_cancels::NameCancel;
 pub use orders::{MAX_REFUSED_ORDERS, Placed, Unpaid};
 pub use postings::Fate;
-pub use requests::{Request, names_its_request};
+pub use requests::{Request, may_pay_request, names_its_request};
 pub(crate) use requests::{is_of_request, requests_for, requests_met};
 pub use stops::StopsHeard;
 pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms, completion_by};
@@ -110,6 +110,8 @@ pub struct Books {
     pub(crate) is_fenced: bool,
     /// And the move.
     pub(crate) is_moved: bool,
+    /// The names that have changed since this run last previewed the cancels, if it has.
+    pub(crate) unpreviewed_names: Option<BTreeSet<String>>,
     /// The transactions of the trips that this run is submitting, which take long to build.
     pub(crate) submitted: BTreeMap<TxId, Weak<Built>>,
     /// How many rows `UNCHECKED` has outside stalled cells.
@@ -154,6 +156,7 @@ impl Books {
             ranks: coins::Ranks::default(),
             foreseen: foresight::Foreseen::default(),
             are_full: Cell::default(),
+            unpreviewed_names: None,
             open: BTreeMap::new(),
             totals,
             events: Vec::new(),

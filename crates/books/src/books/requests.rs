@@ -73,6 +73,15 @@ impl<'a> Request<'a> {
     }
 }
 
+/// Whether the order is under no request's id, and has the terms of the request with this first id.
+pub fn may_pay_request(order: &Order, first_id: &str, network: NetworkId) -> bool {
+    order.id.as_deref().and_then(PaymentUri::first_id).is_none()
+        && order
+            .lines
+            .iter()
+            .any(|it| requests_met(None, it, network).iter().any(|id| id == first_id))
+}
+
 /// The requests that another id may have paid by this posting.
 fn requests_paid_by(posting: &Posting, network: NetworkId) -> Vec<String> {
     match &posting.cause {
@@ -98,38 +107,47 @@ impl Books {
         }
     }
 
-    /// The index has no keys, so this reads the whole history. Few requests name any payment.
     pub fn has_paid_but_for(
         &mut self,
         request: &Request,
         counted: &Counted,
     ) -> Result<bool, StoreError> {
-        let has_paid = self.has_paid(request)?;
+        self.has_other_id_paid(request.first_id, counted)
+    }
+
+    /// Whether the request with this first id has a payment under another that is not `counted`. The index has no
+    /// keys, so this may read the whole history. Few requests name any payment.
+    pub fn has_other_id_paid(
+        &mut self,
+        first_id: &str,
+        counted: &Counted,
+    ) -> Result<bool, StoreError> {
+        let has_paid = self.has_paid(first_id)?;
         if !has_paid || counted.is_empty() {
             return Ok(has_paid);
         }
         let mut has_other = false;
-        self.visit_postings(self.totals.last_sequence, |_, it| {
-            has_other |= it.output.amount == request.amount
-                && !counted.has(&it.output.key)
-                && requests_paid_by(&it, request.network).iter().any(|id| id == request.first_id);
+        self.visit_postings(self.totals.last_sequence, |books, it| {
+            has_other = has_other
+                || !counted.has(&it.output.key)
+                    && requests_paid_by(&it, books.network).iter().any(|id| id == first_id);
             Ok(())
         })?;
         Ok(has_other)
     }
 
     /// Only a wallet that pays requests keeps the index.
-    fn has_paid(&mut self, request: &Request) -> Result<bool, StoreError> {
-        let mut indexed = self.store.load(HEAD, INDEXED)?.unwrap_or(0);
+    fn has_paid(&mut self, first_id: &str) -> Result<bool, StoreError> {
+        let (mut indexed, network) = (self.store.load(HEAD, INDEXED)?.unwrap_or(0), self.network);
         while let postings @ [.., (last, _)] = &self.postings(indexed, Self::POSTINGS_PER_READ)?[..]
         {
-            for id in postings.iter().flat_map(|(_, it)| requests_paid_by(it, request.network)) {
+            for id in postings.iter().flat_map(|(_, it)| requests_paid_by(it, network)) {
                 self.store.save(PAID_REQUESTS, id.as_bytes(), &());
             }
             indexed = *last;
             self.store.save(HEAD, INDEXED, &indexed);
         }
-        Ok(self.store.get(PAID_REQUESTS, request.first_id.as_bytes())?.is_some())
+        Ok(self.store.get(PAID_REQUESTS, first_id.as_bytes())?.is_some())
     }
 
     /// A posting of an earlier release may learn late whom it paid.

@@ -37,6 +37,10 @@ impl Books {
 
     /// Lists the old payouts as the fence would find them now. No record counts by those tables before it.
     pub fn preview_items(&mut self) -> Result<(), StoreError> {
-        if self.is_fenced { Ok(()) } else { self.begin_items() }
+        match self.is_fenced {
+            true => Ok(()),
+            false if self.has_bookings()? => self.begin_items(),
+            false => self.preview_cancels(),
+        }
     }
 }

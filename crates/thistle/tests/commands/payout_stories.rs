@@ -260,6 +260,16 @@ fn a_payout_with_no_id_is_finished_by_the_one_that_the_list_gives_it() {
 }
 
 #[test]
+fn the_history_lists_a_payout_that_was_given_no_id_under_the_one_it_got() {
+    let firm = Firm::new();
+    firm.run("payout march.csv");
+    let listed = firm.run("payouts");
+    let rows =
+        firm.run(&format!("history --payout {}", listed["payouts"][0]["id"].as_str().unwrap()));
+    assert_eq!(rows.as_array().unwrap().len(), 4);
+}
+
+#[test]
 fn a_single_payment_that_has_paid_is_not_called_ended() {
     let firm = Firm::new();
     firm.run(&format!("send {} 2 --id rent", firm.staff[0]));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join;
 use thistle_books::log::Record;
 use thistle_books::{IdState, Receipt, SendError, Stop, WalletError, payout};
-use thistle_money::Amount;
+use thistle_money::{Amount, PaymentUri};
 
 use super::{OrderState, Orders};
 use crate::context::{Interest, Result};
@@ -61,9 +61,18 @@ impl Look {
 }
 
 impl Orders {
-    pub async fn outcome(&self, id: &str, patience: Duration) -> Result<Outcome> {
+    pub async fn outcome(&self, id: &str, patience: Duration) -> Result<Outcome, SendError> {
         let client = self.client();
-        let try_to_look = async || client.timeout(patience, self.look_once(id)).await?.ok();
+        // Any payment may be a request's.
+        let rivals = async || match PaymentUri::first_id(id) {
+            Some(_) => self.catch_up(Interest::Money).await,
+            None => Ok(()),
+        };
+        let try_to_look = async || {
+            let (look, ()) =
+                client.timeout(patience, try_join(self.look_once(id), rivals())).await?.ok()?;
+            Some(look)
+        };
         let mut look = match self.order(id)? {
             OrderState::Paid(_)
             | OrderState::UnderWay(_)
@@ -100,9 +109,20 @@ impl Orders {
         Ok(match (look.ok_or(WalletError::Unavailable)?, refusal) {
             (_, Some(burnt @ SendError::Burnt)) => Outcome::Never(burnt),
             (look, _) if look.may_have_paid() => Outcome::BegunElsewhere,
+            _ if self.is_paid_otherwise(id)? => return Err(SendError::RequestPaid),
             // It may have been asked for again since, and an order on another copy's disk leaves no trace.
             (_, refusal) => Outcome::NotYet { refusal },
         })
+    }
+
+    pub fn sent_receipt(&self, id: &str) -> Result<Option<Receipt>> {
+        let transfer = self.transfers.transfer_of(id)?.filter(|it| it.is_saved());
+        let untold = transfer.and_then(|it| {
+            let position =
+                it.built.plan.orders.iter().position(|it| it.id.as_deref() == Some(id))?;
+            Some(it.built.receipt(position))
+        });
+        Ok(self.receipt(id)?.or(untold))
     }
 
     pub async fn look_at_id(&self, id: &str) -> Result<Look> {

@@ -2,7 +2,7 @@
 
 use thistle_books::{
     IdState, Life, Order, Payee, Payment, Receipt, Recipient, Request, SendError, WalletError,
-    names_its_request,
+    may_pay_request, names_its_request,
 };
 use thistle_money::{Counted, PaymentUri};
 
@@ -51,6 +51,16 @@ impl Orders {
         }
         let (_, keys) = self.saved_order(id)?.unzip();
         Ok(keys.iter().flatten().flatten().any(|key| counted.has(key)))
+    }
+
+    /// Whether the id is a request's, and the fold has another id that pays that. Only an order here has told which
+    /// payments the request counts.
+    pub fn is_paid_otherwise(&self, id: &str) -> Result<bool> {
+        let Some(first) = PaymentUri::first_id(id) else { return Ok(false) };
+        let unsaved = self.transfers.unsaved();
+        let mut orders = unsaved.iter().flat_map(|it| &it.built.plan.orders);
+        Ok(orders.any(|it| may_pay_request(it, first, self.keys.network))
+            || self.write(|books| books.has_other_id_paid(first, &books.counted(id)?))?)
     }
 
     /// A receipt that the request names as counted is another payment's.

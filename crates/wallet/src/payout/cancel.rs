@@ -27,6 +27,8 @@ pub enum Cancelled {
     },
     /// The payment with this very id had been made.
     Paid,
+    /// No payment has this id, but it is a payment request's, and another id has paid those terms.
+    RequestPaid,
     /// No payment has this id, but a payout of this name had paid some rows.
     PayoutPaid {
         /// How many batches had paid.
@@ -61,7 +63,11 @@ impl Payouts {
         let cancel = self.store_name_cancel(name, self.client().random_bytes())?;
         self.run(async move |this| {
             let is_paid = this.decide_name_cancel(&cancel).await?;
-            if is_paid { Ok(Cancelled::Paid) } else { this.fate_of_payout(&cancel.name).await }
+            match is_paid {
+                true => Ok(Cancelled::Paid),
+                false if this.orders.is_paid_otherwise(&cancel.name)? => Ok(Cancelled::RequestPaid),
+                false => this.fate_of_payout(&cancel.name).await,
+            }
         })
         .await
     }

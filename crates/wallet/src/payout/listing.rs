@@ -161,7 +161,7 @@ impl Payouts {
     pub fn payout_names(&self) -> Result<HashMap<String, String>> {
         let mut names = HashMap::new();
         for Standing { name, .. } in self.read_items(Books::standings)? {
-            let ids = self.batches_of(&name)?.into_iter().filter(|_| name.is_given());
+            let ids = self.batches_of(&name)?.into_iter();
             names.extend(ids.map(|id| (id, name.as_str().to_owned())));
         }
         Ok(names)

@@ -419,8 +419,11 @@ forward! {
     pub fn is_taken_elsewhere(&self, id: &str) -> Result<bool, WalletError>;
 
     /// What has become of the id. It fails with [`WalletError::Unavailable`] if only the log could say, and does
-    /// not within `patience`.
-    pub async fn outcome(&self, id: &str, patience: Duration) -> Result<Outcome, WalletError>;
+    /// not within `patience`, and with [`SendError::RequestPaid`] for a request's id if another has paid its terms.
+    pub async fn outcome(&self, id: &str, patience: Duration) -> Result<Outcome, SendError>;
+
+    /// Like [`Wallet::receipt`], but also for a payment that is final and whose recipients have yet to be told.
+    pub fn sent_receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError>;
 
     /// Reads the log, as a watch-only wallet can too, and waits for as long as the network is unavailable. Unlike
     /// [`Wallet::is_paid`], it stops nothing and wakes nothing. [`Wallet::order`] then knows what it has found.
@@ -547,7 +550,7 @@ forward! {
     /// The payouts that are open, and have rows left to pay.
     pub fn unstopped_payouts(&self) -> Result<Vec<Name>, WalletError>;
 
-    /// The id of the payout that each payment's id belongs to, if its user gave it one.
+    /// The id of the payout that each payment's id belongs to.
     pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError>;
 
     /// Asks whether an earlier release has paid the batches that it booked. Until some copy has had the

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_protocol::Request;
-use thistle_wallet::{InvalidPayment, Look, MAX_REFUSED_ORDERS, SendError};
+use thistle_wallet::{Config, InvalidPayment, Look, MAX_REFUSED_ORDERS, SendError, Wallet};
 use thistle_world::Verdict;
 
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, is_paid, scene, scene_of};
-use crate::town::{Holder, Town, named, plain, request};
+use crate::town::{Holder, Town, named, plain, request, seed};
 
 fn restart(town: &mut Town, holder: Holder) -> Holder {
     town.crash(&holder);
@@ -321,4 +321,21 @@ fn a_cancel_that_is_too_late_says_paid_only_once_the_spends_are_saved() {
     town.world.lift(unwritten);
     assert_eq!(town.world.finish(plain), Ok(true));
     assert_eq!(town.world.finish(by_name), Ok(thistle_wallet::Cancelled::Paid));
+}
+
+#[test]
+fn a_cancel_reads_no_more_after_many_than_after_few() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, id, rows) = (town.create(1), town.world.add_client(), std::rc::Rc::default());
+    town.crash(&payer);
+    let disk = Box::new(crate::twins::CountingDisk(payer.disk.clone(), Clone::clone(&rows)));
+    let wallet = Wallet::open(town.world.client(id), disk, &seed(1), Config::default()).unwrap();
+    let payer = Holder { id, wallet, ..payer };
+    let read = Vec::from_iter((0..100).map(|number| {
+        town.ask(&payer, async move |it| it.cancel_by_name(&format!("order-{number}")).await)
+            .unwrap();
+        rows.take()
+    }));
+    let [early, late] = [&read[5..10], &read[95..]].map(|it| it.iter().sum::<usize>());
+    assert!(late < 2 * early, "{early} rows at first, and {late} in the end");
 }

@@ -2,7 +2,7 @@
 
 use thistle_money::Amount;
 use thistle_store::{Store, Table};
-use thistle_wallet::{Asking, Counted, Payment, PaymentUri, SendError};
+use thistle_wallet::{Asking, Cancelled, Counted, Outcome, Payment, PaymentUri, SendError};
 
 use crate::copies::kill_after;
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, scene};
@@ -202,4 +202,20 @@ fn the_rest_of_a_bill_that_another_id_has_paid_is_refused_under_every_id_of_its_
     ];
     assert_eq!(answers, [const { Err(SendError::RequestPaid) }; 2], "it was paid again");
     assert_shop_has(town, &[&first, &stale], &shop, 20);
+}
+
+#[test]
+fn neither_a_look_nor_a_cancel_denies_a_request_that_another_id_has_paid() {
+    let (mut town, [first, stale, shop, _]) = scene();
+    town.send(&first, named("bill", &shop, 10)).unwrap();
+    for (memo, outcome, cancelled) in [
+        ("bill", Err(SendError::RequestPaid), Cancelled::RequestPaid),
+        ("other", Ok(Outcome::NotYet { refusal: None }), Cancelled::Unpaid { batches: 0 }),
+    ] {
+        let id = request(&shop, memo).id.unwrap();
+        let answers = town.ask(&stale, async move |it| {
+            (it.outcome(&id, 30 * SECOND).await, it.cancel_by_name(&id).await.unwrap())
+        });
+        assert_eq!(answers, (outcome, cancelled));
+    }
 }

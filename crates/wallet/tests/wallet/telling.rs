@@ -29,6 +29,8 @@ fn no_copy_gives_a_receipt_before_the_recipient_is_told() {
     for (copy, send) in [&first, &second].into_iter().zip(&sends) {
         let Ok(OrderState::UnderWay(order)) = copy.wallet.order("rent") else { panic!("it ended") };
         assert_eq!((order.waiting, send.is_finished()), (Waiting::Telling, false));
+        let key = copy.wallet.sent_receipt("rent").unwrap().expect("it is final").outputs[0].key;
+        assert!(copy.wallet.prove(&key).unwrap().is_some());
     }
     // Its change is free, and other recipients do not wait.
     town.send(&first, named("gas", &bank, 70)).unwrap();

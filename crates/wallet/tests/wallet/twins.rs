@@ -14,7 +14,7 @@ use thistle_world::{PATIENCE, Verdict};
 use crate::town::{Holder, Town, plain, recipient, request, seed, seeds, silence};
 
 /// Counts the rows that are read.
-struct CountingDisk(MemoryStore, Rc<Cell<usize>>);
+pub struct CountingDisk(pub MemoryStore, pub Rc<Cell<usize>>);
 
 impl Store for CountingDisk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {

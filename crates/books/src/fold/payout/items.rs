@@ -21,7 +21,7 @@ pub fn key_of(name: &Name) -> Key {
 }
 
 /// All of a payout but its items.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Standing {
     pub name: Name,
     pub number: u32,
@@ -67,6 +67,24 @@ pub struct Terms {
     pub amount: Amount,
     pub memo: String,
     pub request: Option<Request>,
+}
+
+impl Standing {
+    pub(super) fn new(name: Name, number: u32) -> Self {
+        Standing {
+            name,
+            number,
+            version: 0,
+            born: None,
+            held_since: None,
+            items: 0,
+            unpaid: 0,
+            was_stopped: false,
+            is_reported: false,
+            is_from_archive: false,
+            heard: StopsHeard::default(),
+        }
+    }
 }
 
 impl Terms {
@@ -135,19 +153,11 @@ impl Books {
         if let Some(known) = self.standing_of(name)? {
             return Ok(known);
         }
-        Ok(Standing {
-            name: name.clone(),
-            number: self.range::<u32>(NUMBERS, &[], 1)?.first().map_or(0, |(_, last)| last + 1),
-            version: 0,
-            born: None,
-            held_since: None,
-            items: 0,
-            unpaid: 0,
-            was_stopped: false,
-            is_reported: false,
-            is_from_archive: false,
-            heard: StopsHeard::default(),
-        })
+        Ok(Standing::new(name.clone(), self.next_payout_number()?))
+    }
+
+    pub(super) fn next_payout_number(&self) -> Result<u32, StoreError> {
+        Ok(self.range::<u32>(NUMBERS, &[], 1)?.first().map_or(0, |(_, last)| last + 1))
     }
 
     pub(super) fn save_standing(&mut self, standing: &Standing) {

@@ -3,13 +3,14 @@
 //! A batch whose old slot the log has not seen may have paid. So it keeps its items, which no record can
 //! then pay or drop, until the importer has logged what that slot says.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_payout_rules::{Digest, Name, Place};
 use thistle_store::{StoreError, StoreExt};
 
-use super::register::{Date, IN_THE_LOG, Knowledge};
+use super::register::{self, Date, IN_THE_LOG, Knowledge};
 use super::rows;
 use super::rows::Booking;
 use crate::StopsHeard;
@@ -49,21 +50,49 @@ impl Books {
     /// Fills the emptied tables of items.
     pub(in crate::fold) fn adopt_old_payouts(&mut self) -> Result<(), StoreError> {
         self.adopt_bookings()?;
+        let mut next = self.next_payout_number()?..;
         for (name, old) in self.cancelled_names()? {
             let Ok(name) = Name::new(&name) else { continue };
-            let mut payout = self.standing_or_new(&name)?;
-            payout.was_stopped = true;
-            // A request that follows one cancel must not pass a later one.
-            payout.version = payout.version.saturating_add(old.cancels as u32);
-            if old.is_stopped {
-                // While a payout owed an address, no other could pay it.
-                let undated = if payout.born.is_some() { self.last_place()? } else { Place::MIN };
-                payout.held_since = self.place_of_old_cancel(name.as_str())?.or(Some(undated));
-                payout.heard = old.heard.unwrap_or(StopsHeard::UNCOUNTED);
-            }
-            self.save_standing(&payout);
+            let new = |name| Standing::new(name, next.next().expect("the range has no end"));
+            let payout = self.standing_of(&name)?.ok_or(name).unwrap_or_else(new);
+            self.save_standing(&self.with_cancels(payout, &old)?);
         }
         Ok(())
+    }
+
+    /// The same with no bookings, where each name stands alone. Every cancel adds one, so it writes only what has changed.
+    pub(in crate::fold) fn preview_cancels(&mut self) -> Result<(), StoreError> {
+        let changed = match self.unpreviewed_names.replace(BTreeSet::new()) {
+            Some(changed) => changed,
+            None => self.cancelled_names()?.into_iter().map(|(name, _)| name).collect(),
+        };
+        for name in changed {
+            let old = self.standing(&rows::Name::Given(name.clone()))?;
+            let Some(name) = Name::new(&name).ok().filter(|_| old.cancels > 0) else { continue };
+            let shown = self.standing_or_new(&name)?;
+            let payout = self.with_cancels(Standing::new(name, shown.number), &old)?;
+            if payout != shown {
+                self.save_standing(&payout);
+            }
+        }
+        Ok(())
+    }
+
+    fn with_cancels(
+        &self,
+        mut payout: Standing,
+        old: &register::Standing,
+    ) -> Result<Standing, StoreError> {
+        payout.was_stopped = true;
+        // A request that follows one cancel must not pass a later one.
+        payout.version = payout.version.saturating_add(old.cancels as u32);
+        if old.is_stopped {
+            // While a payout owed an address, no other could pay it.
+            let undated = if payout.born.is_some() { self.last_place()? } else { Place::MIN };
+            payout.held_since = self.place_of_old_cancel(payout.name.as_str())?.or(Some(undated));
+            payout.heard = old.heard.unwrap_or(StopsHeard::UNCOUNTED);
+        }
+        Ok(payout)
     }
 
     /// Takes in what the importer has logged since the fence.

@@ -262,6 +262,9 @@ impl Books {
         let mut standing = self.standing(payout)?;
         change(&mut standing);
         self.store.save(OLD_NAMES, name.as_bytes(), &standing);
+        if let Some(names) = &mut self.unpreviewed_names {
+            names.insert(name.to_owned());
+        }
         Ok(())
     }
 
@@ -317,6 +320,10 @@ impl Books {
 
     pub(crate) fn booked_ids(&self) -> Result<Vec<(String, Filed)>, StoreError> {
         Ok(self.range(BOOKED_IDS, &[], usize::MAX)?.into_iter().map(with_text_key).collect())
+    }
+
+    pub(crate) fn has_bookings(&self) -> Result<bool, StoreError> {
+        Ok(!self.range::<Booking>(BOOKINGS, &[], 1)?.is_empty())
     }
 
     /// Oldest first.
