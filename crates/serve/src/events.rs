@@ -11,6 +11,7 @@ use axum::{Extension, Json};
 use futures_util::stream::try_unfold;
 use serde::Deserialize;
 use thistle_embed::HistoryForm;
+use thistle_teller::Search;
 use thistle_teller::limits::MAX_WAIT_S;
 use tokio::time::{Instant, timeout_at};
 
@@ -97,6 +98,11 @@ pub(crate) async fn history(
 ) -> Result<Json<History>, Failure> {
     let HistoryQuery { after, before, limit, search } = query?.0;
     let (between, limit) = ((after, before.unwrap_or(u64::MAX)), page_limit(limit)?);
+    // A wallet that is busy holds up no plain list.
+    let search = match search.is_empty() {
+        true => Search::new(&search),
+        false => shop.wallet.ask(move |wallet| Search::in_wallet(&search, wallet)).await??,
+    };
     let found = shop
         .clerk
         .ask(move |books| books.history(between, limit, &search, access.sees_only_income()));

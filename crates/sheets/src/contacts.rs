@@ -3,7 +3,7 @@
 //! They are the sum of a list of changes, each an attachment with its number. A number's first writer has it for
 //! good, and has seen all the changes before. So all copies agree, and earlier releases pass over them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -14,6 +14,8 @@ use unicode_normalization::UnicodeNormalization;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_CONTACTS: usize = 1000;
 const MAX_CHANGES: usize = 10_000;
+/// A row of the history shows no more names than these.
+const MAX_SHOWN_NAMES: usize = 8;
 
 /// A name for an address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -59,6 +61,8 @@ struct Change {
 pub struct Contacts {
     /// By their names in lower case.
     all: BTreeMap<String, Contact>,
+    /// The names that each address has lost, by their keys.
+    former: HashMap<WalletAddress, BTreeMap<String, String>>,
     changes: usize,
 }
 
@@ -74,10 +78,13 @@ impl Contacts {
             let change = borsh::from_slice(&next.value).map_err(|_| WalletError::NewerFormat)?;
             let Change { name, address } = change;
             let key = name.to_lowercase();
-            match address {
-                Some(address) => contacts.all.insert(key, Contact { name, address }),
+            let lost = match address {
+                Some(address) => contacts.all.insert(key.clone(), Contact { name, address }),
                 None => contacts.all.remove(&key),
             };
+            if let Some(Contact { name, address }) = lost {
+                contacts.former.entry(address).or_default().insert(key, name);
+            }
             contacts.changes += 1;
         }
         Ok(contacts)
@@ -110,12 +117,42 @@ impl Contacts {
         self.all.values()
     }
 
+    /// Each name that an address has or had, and whether it still has it. Those come first.
+    pub(crate) fn names(&self) -> impl Iterator<Item = (WalletAddress, &str, bool)> {
+        let former = self.former.iter().flat_map(move |(address, names)| {
+            let is_lost =
+                move |key: &String| self.all.get(key).is_none_or(|it| it.address != *address);
+            names
+                .iter()
+                .filter(move |(key, _)| is_lost(key))
+                .map(|(_, name)| (*address, &name[..], false))
+        });
+        self.iter().map(|it| (it.address, &it.name[..], true)).chain(former)
+    }
+
+    /// Who a payment to each address may have been for. A payment records no name, so all are given.
+    pub(crate) fn labels(&self) -> HashMap<WalletAddress, String> {
+        let mut labels = HashMap::<_, Vec<String>>::new();
+        for (address, name, is_current) in self.names() {
+            let label = if is_current { name.to_owned() } else { format!("formerly {name}") };
+            labels.entry(address).or_default().push(label);
+        }
+        let join = |mut names: Vec<String>| {
+            let more = names.split_off(names.len().min(MAX_SHOWN_NAMES)).len();
+            names.extend((more > 0).then(|| format!("{more} more")));
+            names.join(" / ")
+        };
+        labels.into_iter().map(|(address, names)| (address, join(names))).collect()
+    }
+
     /// The name of the attachment for the next change.
     pub fn next_place(&self) -> String {
         format!("contact:{}", self.changes)
     }
 
-    /// The attachment's value that gives `name` this `address`, or removes it. `None` if that is so already.
+    /// The attachment's value that gives `name` this `address`, or removes it. `None` if none is needed.
+    ///
+    /// An unknown name is removed too. That takes the place from an addition that another copy has left unfinished.
     pub fn change(
         &self,
         name: &str,
@@ -123,7 +160,8 @@ impl Contacts {
     ) -> Result<Option<Vec<u8>>, ContactError> {
         match (self.find(name), address) {
             _ if !Self::may_be_name(name) => Err(ContactError::Name),
-            (known, _) if known.map(|it| it.address) == address => Ok(None),
+            (Some(known), _) if Some(known.address) == address => Ok(None),
+            (None, None) if self.changes >= MAX_CHANGES => Ok(None),
             (Some(known), Some(_)) => Err(ContactError::Taken(known.name.clone())),
             (_, Some(_)) if self.all.len() >= MAX_CONTACTS || self.changes >= MAX_CHANGES => {
                 Err(ContactError::Full)

@@ -1,7 +1,12 @@
 //! Finding a payment by what people remember of it.
 
+use std::collections::HashMap;
+
 use thistle_money::Amount;
+use thistle_wallet::{Wallet, WalletError};
 use unicode_normalization::UnicodeNormalization;
+
+use crate::Contacts;
 
 /// Any shorter text is in some code.
 const LEAST_CODE_CHARACTERS: usize = 8;
@@ -19,6 +24,8 @@ pub struct Search {
     whole: Term,
     /// None, unless there are several and they are not the groups of a number.
     words: Vec<Term>,
+    /// The names that each address has or had, which count as lines of a memo.
+    names: HashMap<String, String>,
 }
 
 #[derive(Clone)]
@@ -101,7 +108,20 @@ impl Search {
         if words.len() == 1 || !whole.amounts.is_empty() {
             words.clear();
         }
-        Self { whole, words }
+        Self { whole, words, names: HashMap::new() }
+    }
+
+    /// A search that also finds payees by their names in this wallet's contacts.
+    pub fn in_wallet(typed: &str, wallet: &Wallet) -> Result<Self, WalletError> {
+        let search = Self::new(typed);
+        Ok(if search.is_empty() { search } else { search.among(&Contacts::of(wallet)?) })
+    }
+
+    pub(crate) fn among(mut self, contacts: &Contacts) -> Self {
+        for (address, name, _) in contacts.names() {
+            self.names.entry(address.to_string()).or_default().extend(["\n", &plain(name)]);
+        }
+        self
     }
 
     /// Whether it finds everything.
@@ -117,7 +137,8 @@ impl Search {
         id: Option<&str>,
         codes: impl IntoIterator<Item = String>,
     ) -> bool {
-        let (memo, id, codes) = (plain(memo), id.map(plain), Vec::from_iter(codes));
+        let (mut memo, id, codes) = (plain(memo), id.map(plain), Vec::from_iter(codes));
+        memo.extend(codes.iter().filter_map(|code| self.names.get(code).map(String::as_str)));
         let finds = |term: &Term| term.finds(amount, &memo, id.as_deref(), &codes);
         finds(&self.whole) || (!self.words.is_empty() && self.words.iter().all(finds))
     }

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_embed::Handle;
+use thistle_embed::{Contact, Handle};
 use thistle_money::WalletAddress;
 
 use crate::failure::Failure;
@@ -21,6 +21,7 @@ pub struct NewContact {
 #[serde(deny_unknown_fields)]
 pub struct OldContact {
     name: String,
+    address: Option<WalletAddress>,
 }
 
 /// All of them.
@@ -36,7 +37,15 @@ pub async fn add(
     Ok(json!({ "changed": wallet.with_patience(PATIENCE).add_contact(&name, address).await? }))
 }
 
-/// Removes one, if it is there.
-pub async fn remove(wallet: &Handle, OldContact { name }: OldContact) -> Result<Value, Failure> {
-    Ok(json!({ "changed": wallet.with_patience(PATIENCE).remove_contact(&name).await? }))
+/// Removes one, if it is there and has the address that is named, if any.
+pub async fn remove(
+    wallet: &Handle,
+    OldContact { name, address }: OldContact,
+) -> Result<Value, Failure> {
+    let wallet = wallet.with_patience(PATIENCE);
+    let removed = match address {
+        Some(address) => wallet.remove_unchanged_contact(&Contact { name, address }),
+        None => wallet.remove_contact(&name),
+    };
+    Ok(json!({ "changed": removed.await? }))
 }

@@ -16,7 +16,7 @@ pub fn page(
     limit: Option<usize>,
     search: &str,
 ) -> Result<Value, Failure> {
-    let (limit, search) = (page_limit(limit)?, Search::new(search));
+    let (limit, search) = (page_limit(limit)?, Search::in_wallet(search, wallet)?);
     let newest = before.unwrap_or(u64::MAX).saturating_sub(1).min(wallet.last_sequence());
     let count = if search.is_empty() { limit } else { MOST_SEARCHED };
     let count = newest.saturating_sub(after).min(count as u64);

@@ -307,10 +307,9 @@ impl Books {
         &self,
         (after, before): (u64, u64),
         limit: usize,
-        search: &str,
+        search: &Search,
         is_incoming_only: bool,
     ) -> Result<History, StoreError> {
-        let search = Search::new(search);
         let newest = before.saturating_sub(1).min(self.cursors.last_event);
         let count = if search.is_empty() && !is_incoming_only { limit } else { MOST_SEARCHED };
         let count = newest.saturating_sub(after).min(count as u64);
@@ -321,7 +320,7 @@ impl Books {
             }
             history.next = (event.sequence > after + 1).then_some(event.sequence);
             if (event.is_incoming || !is_incoming_only)
-                && (search.is_empty() || event.facts()?.matches(&search))
+                && (search.is_empty() || event.facts()?.matches(search))
             {
                 history.events.push(event.into_json()?);
             }

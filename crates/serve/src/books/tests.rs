@@ -344,7 +344,8 @@ fn paging_reaches_every_event_and_every_invoice_once() {
     let search = |text: &str| {
         let (mut found, mut before) = (Vec::new(), Some(u64::MAX));
         while let Some(end) = before {
-            let page = books.history((0, end), 300, text, false).unwrap();
+            let page =
+                books.history((0, end), 300, &thistle_teller::Search::new(text), false).unwrap();
             found.extend(
                 field(&page, "sequence").as_array().unwrap().iter().flat_map(Value::as_u64),
             );

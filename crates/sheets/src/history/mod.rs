@@ -81,12 +81,12 @@ impl Reader {
         }
         let end = wallet.walk_history(place, last, &mut count).await?;
         let contacts = Contacts::of(wallet)?;
-        let contacts =
-            HashMap::from_iter(contacts.iter().rev().map(|it| (it.address, it.name.clone())));
+        let search = query.search.as_deref().map(|it| Search::new(it).among(&contacts));
+        let contacts = contacts.labels();
         let balances = query.is_dated().then_some(balances);
         let layout = Layout { form, balances, has_contacts: !contacts.is_empty() };
         Ok(Some(Reader {
-            search: query.search.as_deref().map(Search::new).filter(|it| !it.is_empty()),
+            search: search.filter(|it| !it.is_empty()),
             head: layout.head(&query),
             query,
             layout,

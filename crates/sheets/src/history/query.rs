@@ -57,8 +57,7 @@ impl Query {
             let key = row.key.map(|it| it.to_string());
             let codes = [address, key, row.transaction.map(|it| it.to_string())].into_iter();
             let id = row.payout.as_ref().or(row.id.as_ref());
-            let words = [&row.memo[..], row.contact.as_deref().unwrap_or_default()].join("\n");
-            search.finds(row.amount, &words, id.map(String::as_str), codes.flatten())
+            search.finds(row.amount, &row.memo, id.map(String::as_str), codes.flatten())
         };
         (self.address.is_none() || self.address == row.address)
             && (self.payout.is_none() || self.payout == row.payout)

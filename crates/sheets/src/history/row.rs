@@ -28,7 +28,7 @@ pub(super) struct Row {
     pub transaction: Option<TxId>,
     /// The id of the payout that this was a row of.
     pub payout: Option<String>,
-    /// The name of the contact who was paid.
+    /// The names that the contacts give, or gave, to the address that was paid.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub contact: Option<String>,
     /// What to pass as `after` to go on from here. Only a list that was asked for so has it.

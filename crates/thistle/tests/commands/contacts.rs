@@ -39,6 +39,22 @@ fn every_copy_pays_the_address_that_a_name_has_now() {
 }
 
 #[test]
+fn a_payment_has_every_name_that_its_address_has_or_had() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let contact = |line: &str| folder.run(&format!("wallet --dir alice contact {line}"));
+    let found = || folder.json("wallet --dir alice history --search bob")[0]["contact"].take();
+    contact(&format!("add Bob {bob}"));
+    folder.run("wallet --dir alice send bob 1");
+    contact(&format!("add Ann {bob}"));
+    assert_eq!(found(), "Ann / Bob");
+    contact("remove Bob");
+    assert_eq!(found(), "Ann / formerly Bob");
+    contact(&format!("add BOB {bob}"));
+    assert_eq!(found(), "Ann / BOB");
+}
+
+#[test]
 fn of_two_copies_that_add_a_name_at_once_only_one_succeeds() {
     let scene = Scene::new();
     let folder = &scene.folder;

@@ -43,6 +43,12 @@ impl Wallet {
         Ok(attachment.filter(|it| it.is_archived || self.is_watch_only()))
     }
 
+    /// Whether this copy has offered a value for `name`, in this run or an earlier one, and the log has yet to decide.
+    pub fn is_offered(&self, name: &str) -> Result<bool, WalletError> {
+        let attachment = self.0.read(|books| books.attachment(name))?;
+        Ok(attachment.is_some_and(|it| !it.is_archived) && !self.is_watch_only())
+    }
+
     /// Waits until the log has `name`, for as long as the network is unavailable.
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
         self.0.keys.logging()?;
