@@ -10,7 +10,7 @@
  * @typedef {Transfer & { id: string, recipients: number, reason: string }} Terms
  * @typedef {Terms & { waiting: string, sent?: boolean }} Order
  * @typedef {Terms & { refusal: string | null }} RefusedOrder
- * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
+ * @typedef {{ address: string, amount: bigint | null, memo: string, expires_unix_ms: number | null, payment_id: string | null }} PaymentRequest
  * @typedef {{ amount: bigint, repeated: boolean }} Receipt
  * @typedef {{ name: string, address: string }} Contact
  * @typedef {{
@@ -48,6 +48,8 @@ const AMOUNT_FIELDS = new Set(["amount", "spendable", "pending", "frozen"]);
 // A server that is frozen, or a path that drops packets, never closes the connection.
 const QUESTION_MS = 10_000;
 const ORDER_MS = 35_000;
+/** The reason for which a request is aborted after that time. */
+export const TIMED_OUT = "timed out";
 
 /** @type {(key: string, value: number | null, context?: { source?: string }) => bigint | number | null} */
 const exact = (key, value, context) => (AMOUNT_FIELDS.has(key) && value !== null ? BigInt(context?.source ?? value) : value);
@@ -64,6 +66,7 @@ const REWORDINGS = [
   [/This request paid nothing/, "Nothing was paid"],
   [/ in `to`/, ""],
   [/^a memo is at most \d+ bytes/, "the memo is too long"],
+  [/^a contact's name is 1 to (\d+) bytes, /, "a name has up to $1 Latin letters or fewer of other scripts, "],
   [/`|\.$/g, ""],
 ];
 
@@ -102,7 +105,7 @@ export function takeLockReason() {
  * @param {AbortController} request Ends the wait for an answer.
  */
 export async function call(path, body, request = new AbortController()) {
-  setTimeout(() => request.abort(), body ? ORDER_MS : QUESTION_MS);
+  setTimeout(() => request.abort(TIMED_OUT), body ? ORDER_MS : QUESTION_MS);
   let answer, result;
   try {
     answer = await host.call(path, body, request.signal);

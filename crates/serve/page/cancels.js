@@ -1,7 +1,7 @@
 // Cancels, which the tab keeps and repeats until the wallet has them. A reload does not lose one.
 
 import { toTokens } from "./amounts.js";
-import { cancelPayment, ends, get, host, pause } from "./api.js";
+import { cancelPayment, ends, host, pause } from "./api.js";
 import { failure, say } from "./elements.js";
 import { markLateCancel } from "./history.js";
 
@@ -16,6 +16,11 @@ const MOST_OPEN = 4;
 // All tabs share those connections, so none holds one for long. A question waits 10 s for its turn and its answer.
 const OPEN_MS = MOST_OPEN * SILENCE_MS;
 const KEEP_OPEN = "Keep this page open: it goes on trying.";
+/**
+ * With these the wallet has stored the cancel, or will never take it from this page.
+ * @type {Set<string | undefined>}
+ */
+const LAST_WORDS = new Set(["outcome_unknown", "conflict", "forbidden", "unauthorized", "invalid"]);
 
 /** @type {Map<string, Cancel>} */
 const kept = new Map();
@@ -29,6 +34,18 @@ let storageKey = "";
  * @type {Map<string, string>}
  */
 const warnings = new Map();
+
+/**
+ * The ids that the person has tried to cancel, and has not sent again since.
+ * @type {Set<string>}
+ */
+const tried = new Set();
+
+/** @param {string} id */
+export const wasCancelled = (id) => tried.has(id);
+
+/** @param {string} id */
+export const forgetCancel = (id) => void tried.delete(id);
 
 /** @param {string} id */
 export const isCancelling = (id) => kept.has(id);
@@ -101,6 +118,7 @@ async function ask(asked) {
 /** @param {Cancel} asked */
 async function deliver(asked) {
   kept.set(asked.id, asked);
+  tried.add(asked.id);
   save();
   const [begun, doubt] = [`Cancelling ${nameOf(asked)}…`, `The wallet has not answered, so ${nameOf(asked)} may still be sent. ${KEEP_OPEN}`];
   warn(asked.id, begun);
@@ -139,13 +157,24 @@ export function followCancels({ orders, count, refused }) {
   }
 }
 
-/** Ends once the wallet has them all. In an outage it confirms none, so it is enough that it answers throughout a round of repeats. */
-export async function awaitCancels() {
-  let reachedMs = 0;
-  while (hasCancels() && reachedMs < OPEN_MS) {
-    const answer = await get("payments", { limit: 1 }).catch(failure);
-    reachedMs = answer instanceof Error ? 0 : reachedMs + RETRY_MS;
+/**
+ * Waits out one request after another, until the wallet has the cancel. In an outage only a late answer says so.
+ * @param {Cancel} asked
+ */
+async function insist(asked) {
+  while (kept.get(asked.id) === asked) {
+    const answer = await cancelPayment(asked.id, new AbortController()).catch(failure);
+    if (!(answer instanceof Error) || LAST_WORDS.has(answer.code)) return;
     await pause(RETRY_MS);
+  }
+}
+
+/** Ends once the wallet has them all. That it answers other requests proves nothing. */
+export async function awaitCancels() {
+  for (const asked of [...kept.values()]) {
+    let isAnswered = false;
+    insist(asked).then(() => (isAnswered = true));
+    while (kept.get(asked.id) === asked && !isAnswered) await pause(RETRY_MS);
   }
 }
 

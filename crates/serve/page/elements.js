@@ -1,9 +1,9 @@
 // The elements of index.html. Text from the network goes in through textContent alone.
 
 /**
- * @typedef {"connection" | "locking" | "untold" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note" | "statement-result" | "contact-result"} MessageId
+ * @typedef {"connection" | "locking" | "untold" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note" | "statement-result" | "contact-result" | "contact-note" | "interrupted" | "moved"} MessageId
  * @typedef {"unlock" | "receive" | "send" | "find" | "statement" | "contacts"} FormId
- * @typedef {Record<MessageId | "wallet" | "jumps" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history" | "contact-list" | "new-contact", HTMLElement>
+ * @typedef {Record<MessageId | "wallet" | "jumps" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history" | "contact-list" | "new-contact" | "chosen" | "day-start", HTMLElement>
  *   & Record<FormId, HTMLFormElement>
  *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search" | "first-day" | "last-day" | "contact-name" | "contact-address", HTMLInputElement>
  *   & Record<"request" | "to", HTMLTextAreaElement>
@@ -47,13 +47,6 @@ export function onSubmit(id, action) {
     action();
   });
 }
-
-/**
- * By the second click of two, this button may have taken another's place under the pointer.
- * @param {HTMLElement} button
- * @param {() => unknown} action
- */
-export const onFirstClick = (button, action) => button.addEventListener("click", ({ detail }) => detail < 2 && action());
 
 /** @param {unknown} error */
 export const failure = (error) => /** @type {import("./api.js").Failure} */ (error);

@@ -3,8 +3,9 @@
 import { toTokens } from "./amounts.js";
 import { ends, findPayment, get, host, sentence } from "./api.js";
 import { cancel, onCancelOutcome } from "./cancels.js";
-import { element, failure, make, onFirstClick, say } from "./elements.js";
+import { element, failure, make, say } from "./elements.js";
 import { isSentAgain, markOpenOrders, onHistoryChange, row, showNote } from "./history.js";
+import { onTap } from "./taps.js";
 
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
 /** @typedef {import("./api.js").Follower} Follower */
@@ -57,14 +58,15 @@ function withNote(details, note) {
 }
 
 /**
+ * @param {import("./api.js").Terms} order
  * @param {HTMLElement} details
  * @param {string} note
  * @param {string} label
  * @param {() => unknown} action
  */
-function withButton(details, note, label, action) {
+function withButton({ id, unix_ms }, details, note, label, action) {
   const [item, button] = [withNote(details, note), make("button", "quiet", label)];
-  onFirstClick(button, action);
+  onTap(button, () => [label === "Dismiss", id, unix_ms], action);
   item.lastElementChild?.append(button);
   return item;
 }
@@ -81,7 +83,7 @@ function waitingRow(order) {
   if (order.waiting === "refusal") return withNote(details, `It is ${order.reason}.`);
   const isProposed = order.waiting === "saving";
   const note = `It is ${order.reason}${isProposed ? ", so it may be too late to cancel" : ""}.`;
-  return withButton(details, note, isProposed ? "Try to cancel" : "Cancel", () => cancelOrder(order));
+  return withButton(order, details, note, isProposed ? "Try to cancel" : "Cancel", () => cancelOrder(order));
 }
 
 /**
@@ -93,7 +95,7 @@ const unpaidNote = (order, reason) => (isSentAgain(order) ? `${reason.replace(" 
 /** @param {import("./api.js").RefusedOrder} order */
 function refusedRow(order) {
   const details = row("refused", "Not sent", toTokens(order.amount), order, factsOf(order));
-  return withButton(details, unpaidNote(order, sentence(order.reason)), "Dismiss", () => {
+  return withButton(order, details, unpaidNote(order, sentence(order.reason)), "Dismiss", () => {
     const listed = lists.refused.map(markOf);
     localStorage.dismissed = JSON.stringify([...dismissed().filter((it) => listed.includes(it)), markOf(order)]);
     showOrders(lists);
@@ -110,8 +112,8 @@ function unfollow(order) {
 function lostRow([order, isClosed]) {
   const details = row("refused", isClosed ? "Not sent" : "Unknown", toTokens(order.amount), order, factsOf(order));
   const unknown = "The wallet no longer has this payment, but another copy of it may pay it. Cancel it before you send it again.";
-  if (!isClosed) return withButton(details, unknown, "Cancel", () => cancelOrder(order));
-  return withButton(details, unpaidNote(order, "This payment was cancelled or refused. Nothing was paid."), "Dismiss", () => {
+  if (!isClosed) return withButton(order, details, unknown, "Cancel", () => cancelOrder(order));
+  return withButton(order, details, unpaidNote(order, "This payment was cancelled or refused. Nothing was paid."), "Dismiss", () => {
     unfollow(order);
     showOrders(lists);
   });
@@ -193,7 +195,7 @@ element("search").addEventListener("input", async () => {
   showOrders(lists);
 });
 
-onFirstClick(element("unfold"), () => {
+onTap(element("unfold"), () => ["unfold"], () => {
   isUnfolded = !isUnfolded;
   showOrders(lists);
 });

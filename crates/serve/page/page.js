@@ -3,7 +3,7 @@
 import { toTokens } from "./amounts.js";
 import { get, host, lock, pause, sentence } from "./api.js";
 import { awaitCancels, followCancels, hasCancels, resumeCancels } from "./cancels.js";
-import { showContacts } from "./contacts.js";
+import { followContacts, showContacts } from "./contacts.js";
 import { element, failure, say } from "./elements.js";
 import { showHistory } from "./history.js";
 import { findLostOrders, getOrders, showOrders } from "./orders.js";
@@ -74,6 +74,7 @@ async function refreshStatus(unlocked) {
     throw Object.assign(new Error("Another wallet answers."), { code: "unauthorized" });
   }
   say("connection", status.complete ? "" : sentence(`not up to date: ${status.trouble ?? NOT_CURRENT}`));
+  followContacts(status.complete);
   await followHistory(status);
   await showHistory(status);
   if (!element("request").value) await showRequest();

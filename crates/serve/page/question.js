@@ -1,12 +1,10 @@
-// The button that answers the send form's questions. No run of taps at one spot reaches it.
+// The button that answers the send form's questions. It does not come under the finger, where a tap would be ignored.
 //
 // Answers, banners, links and a phone's keyboard all move the page up and down, and nothing moves it sideways.
 // So the button keeps out of the column in which the last tap fell.
 
 import { element } from "./elements.js";
-
-/** How far a finger strays between two taps. */
-const STRAY_PX = 32;
+import { STRAY_PX } from "./taps.js";
 
 let tapX = -Infinity;
 

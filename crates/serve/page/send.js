@@ -5,10 +5,13 @@
 
 import { toTokens, toUnits } from "./amounts.js";
 import { ends, findPayment, get, host, mintId, pause, pay, sentence } from "./api.js";
-import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
-import { element, failure, onFirstClick, onSubmit, say } from "./elements.js";
+import { cancel, forgetCancel, isCancelling, onCancelOutcome, wasCancelled } from "./cancels.js";
+import { confirmChosen } from "./contacts.js";
+import { element, failure, onSubmit, say } from "./elements.js";
+import { markInterruption, tellInterruption } from "./interrupted.js";
 import { followOrder, isUntold } from "./orders.js";
 import { offerAnswer, withdrawAnswer } from "./question.js";
+import { onTap } from "./taps.js";
 import { answerFor, dismissTwin, findTwins, followWaiting, noteTold, pastOfForm, recallPast, setPast } from "./twins.js";
 
 /**
@@ -63,6 +66,13 @@ let isGivenUpForTwin = false;
 let paidId = "";
 /** Why the attempt did not get through, if that is known. */
 let obstacle = "";
+/** The page was left during a click's work. If the browser brings it back, that work sends nothing. */
+let wasLeft = false;
+/**
+ * The payment that the form calls paid, while it does.
+ * @type {{ paid: Attempt, units: bigint } | null}
+ */
+let lastPaid = null;
 
 function showControls() {
   const isOpen = Boolean(attempt) && !isHandedOver;
@@ -87,7 +97,7 @@ function clearForm() {
 }
 
 function stopAsking() {
-  [twinIds, paidId, obstacle] = [[], "", ""];
+  [twinIds, paidId, obstacle, lastPaid] = [[], "", "", null];
   withdrawAnswer();
 }
 
@@ -115,13 +125,13 @@ function conclude(text, style) {
  * The attempt's id has paid. All payments of a request share one, so that may have been another's doing.
  * @param {Attempt} paid
  * @param {bigint} units
- * @param {string} verb
  */
-function concludePaid({ id, isRequest }, units, verb = "Sent") {
-  noteTold(id);
-  const tokens = `${toTokens(units)} tokens`;
-  if (isRequest) conclude(`This request has been paid once, with ${tokens}. The history shows whether by this payment or an earlier one.`, "hint");
-  else conclude(`${verb} ${tokens}.`, "done");
+function concludePaid(paid, units) {
+  noteTold(paid.id);
+  const [tokens, late] = [`${toTokens(units)} tokens`, wasCancelled(paid.id) ? "Too late to cancel. " : ""];
+  if (paid.isRequest) conclude(`${late}This request has been paid once, with ${tokens}. The history shows whether by this payment or an earlier one.`, "hint");
+  else conclude(`${late}Sent ${tokens}.`, late ? "hint" : "done");
+  lastPaid = { paid, units };
 }
 
 /**
@@ -141,7 +151,7 @@ function askAboutTwin({ orders, refused }) {
 
 /** @param {() => Promise<unknown>} work */
 async function whileBusy(work) {
-  isBusy = true;
+  [isBusy, wasLeft] = [true, false];
   withdrawAnswer();
   // A shorter answer would pull the next button under the finger.
   for (const answer of ANSWERS) answer.style.minHeight = `${answer.offsetHeight}px`;
@@ -208,6 +218,7 @@ async function newAttempt(isAnswer) {
     hasFailed = true;
     throw new Error(`${failure(error).message} Nothing was paid.`);
   };
+  await confirmChosen(to).catch(unsent);
   const [request, minted] = await Promise.all([get("request", { text: to }), mintId()]).catch(unsent);
   // Not before, since a request that is cut short has filled in no amount.
   const units = toUnits(amount);
@@ -261,7 +272,8 @@ async function send(isAnswer) {
   if (isAnswer) answerFor(paidId ? [...twinIds, paidId] : twinIds);
   const isFirst = !attempt;
   const checked = await (attempt ? repeatedAttempt(attempt, isAnswer) : newAttempt(isAnswer));
-  if (!checked) return;
+  if (!checked || wasLeft) return;
+  if (isFirst) forgetCancel(checked.id);
   const current = { ...checked, ...pastOfForm() };
   // Until it is known to be paid or waiting.
   hasFailed = true;
@@ -307,8 +319,9 @@ function giveUp() {
 /** @type {(id: string, isPaid: boolean) => void} */
 function concludeCancel(id, isPaid) {
   if (!isPaid) dismissTwin(id);
+  if (isPaid && lastPaid?.paid.id === id && !isBusy) concludePaid(lastPaid.paid, lastPaid.units);
   if (attempt?.id !== id || isHandedOver || isBusy) return;
-  if (isPaid) concludePaid(attempt, toUnits(attempt.amount), "Too late to cancel: sent");
+  if (isPaid) concludePaid(attempt, toUnits(attempt.amount));
   else conclude(`Cancelled. ${isGivenUpForTwin ? "The history shows what became of the other payment." : "Nothing was paid."}`, "hint");
   showControls();
 }
@@ -375,14 +388,20 @@ export function startSending(address) {
   const earlier = JSON.parse(host.memory.getItem("attempt") ?? "null");
   remember(earlier?.wallet === address ? earlier : null);
   if (attempt) reopen(attempt);
+  tellInterruption(Boolean(attempt));
   showControls();
   if (attempt) element("send").scrollIntoView({ block: "nearest" });
 }
 
 onSubmit("send", () => null);
 element("send").addEventListener("input", forgetLastPayment);
-onFirstClick(element("pay"), () => element("send").reportValidity() && whileBusy(() => send(false)));
-onFirstClick(element("twice"), () => whileBusy(() => send(true)));
-onFirstClick(element("give-up"), giveUp);
+const shownTerms = () => FIELDS.map((field) => element(field).value);
+onTap(element("pay"), () => ["pay", shownTerms()], () => element("send").reportValidity() && whileBusy(() => send(false)));
+onTap(element("twice"), () => ["twice", shownTerms(), twinIds, paidId], () => whileBusy(() => send(true)));
+onTap(element("give-up"), () => ["give-up", attempt?.id], giveUp);
+addEventListener("pagehide", () => {
+  wasLeft = isBusy;
+  if (isBusy || (attempt && !isHandedOver)) markInterruption(Boolean(attempt));
+});
 onCancelOutcome(concludeCancel);
 element("to").addEventListener("input", fillFromRequest);

@@ -8,7 +8,7 @@ use axum::routing::get;
 use crate::shop::Shop;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 17] = [
+const FILES: [(&str, &str, &str); 19] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/amounts.js", SCRIPT, include_str!("../page/amounts.js")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str, &str); 17] = [
     ("/contacts.js", SCRIPT, include_str!("../page/contacts.js")),
     ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
     ("/history.js", SCRIPT, include_str!("../page/history.js")),
+    ("/interrupted.js", SCRIPT, include_str!("../page/interrupted.js")),
     ("/page.js", SCRIPT, include_str!("../page/page.js")),
     ("/question.js", SCRIPT, include_str!("../page/question.js")),
     ("/receive.js", SCRIPT, include_str!("../page/receive.js")),
@@ -24,6 +25,7 @@ const FILES: [(&str, &str, &str); 17] = [
     ("/send.js", SCRIPT, include_str!("../page/send.js")),
     ("/served.js", SCRIPT, include_str!("../page/served.js")),
     ("/statement.js", SCRIPT, include_str!("../page/statement.js")),
+    ("/taps.js", SCRIPT, include_str!("../page/taps.js")),
     ("/twins.js", SCRIPT, include_str!("../page/twins.js")),
     ("/openapi.json", "application/json", include_str!("../openapi.json")),
 ];

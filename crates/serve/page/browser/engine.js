@@ -1,6 +1,6 @@
 // The page's end of the wallet's Worker.
 
-import { lock, sentence } from "../api.js";
+import { TIMED_OUT, lock, sentence } from "../api.js";
 
 /** @typedef {{ type: "ready" } | { type: "stopped", reason: string } | { type: "answer", call: number } & import("../api.js").Answer} News */
 
@@ -35,11 +35,12 @@ export function startEngine() {
 }
 
 /**
- * It takes no time limit, since the Worker answers every call or ends the page.
+ * It takes no time limit, since the Worker answers every call or ends the page. The caller may still stop waiting.
  * @type {import("../api.js").Host["call"]}
  */
-export const callEngine = (path, body = "") =>
-  new Promise((resolve) => {
+export const callEngine = (path, body = "", signal) =>
+  new Promise((resolve, reject) => {
+    signal.addEventListener("abort", () => signal.reason !== TIMED_OUT && reject(signal.reason));
     waiting.set(++lastCall, resolve);
     worker.postMessage({ call: lastCall, path, body });
   });

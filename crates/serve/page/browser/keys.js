@@ -44,6 +44,7 @@ function askForWords() {
     return label;
   });
   element("asked-words").replaceChildren(...labels);
+  say("check-result", "");
   showDoor("check");
 }
 

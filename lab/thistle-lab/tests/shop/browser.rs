@@ -139,11 +139,13 @@ impl Browser {
         }
     }
 
-    /// One click on an element. The page may move or hide it between the driver's aim and its press.
+    /// One click on an element, by somebody who aims afresh. The page may move or hide it between the driver's aim and its press.
     /// Such a miss is kept from the page, and aimed again.
     pub fn click(&self, selector: &str) {
         let hits = |_: &Fleet| {
             self.find_place(selector);
+            let away = json!({ "type": "mouseMoved", "x": 0, "y": 0 });
+            self.devtools("Input.dispatchMouseEvent", &away);
             self.order("/execute/sync", &json!({ "script": CATCH_MISSES, "args": [selector] }));
             let path = format!("{}/click", self.element(selector));
             let (status, answer) = self.session.call(&path, Some(&json!({}))).unwrap();

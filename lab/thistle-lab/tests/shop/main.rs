@@ -22,6 +22,7 @@ mod page_orders;
 mod page_outcomes;
 mod page_repeats;
 mod page_retries;
+mod page_taps;
 mod page_twins;
 mod payees;
 mod phone;

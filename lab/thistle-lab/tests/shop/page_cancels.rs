@@ -106,6 +106,55 @@ fn lock_does_not_wait_for_the_network_to_confirm_a_cancel() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
+fn lock_waits_for_a_cancel_that_is_turned_away_while_all_else_is_answered() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    market.strike_three(FaultKind::Pause);
+    send(&browser, &market.customer, "3");
+    browser.await_text("#send-result", "The wallet has this payment");
+    browser.evaluate(
+        "void (window.turnedAway = 0, window.fetch = ((real) => async (url, options) =>
+            url.includes('cancel') && ++turnedAway < 100 ? new Response('', { status: 502 }) : real(url, options)
+        )(window.fetch.bind(window)))",
+    );
+    browser.click("#orders button");
+    browser.click("#lock");
+    market.wait_until("it is locked", || !browser.text("#unlock").is_empty());
+    let lists = market.shop.full.get("/v1/payments").unwrap();
+    assert_eq!(lists["orders"][0]["waiting"], "refusal", "it has locked with the cancel in hand");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn the_form_says_that_a_cancel_was_too_late_whichever_answer_comes_first() {
+    for is_sent_first in [false, true] {
+        let market = Market::open(None);
+        let (browser, _proxy) = till(&market);
+        market.strike_three(FaultKind::Pause);
+        send(&browser, &market.customer, "3");
+        browser.await_text("#send-result", "The wallet has this payment");
+        browser.evaluate(
+            "void (window.row = document.querySelector('#orders button'), window.fetch = ((real) => async (url, options) => {
+                if (url.includes('cancel') && !window.isOpen) throw new TypeError('lost');
+                return real(url, options);
+            })(window.fetch.bind(window)))",
+        );
+        if !is_sent_first {
+            browser.click("#orders button");
+        }
+        market.strike_three(FaultKind::Resume);
+        market.await_balance(&market.shop, 47_000_000);
+        if is_sent_first {
+            browser.await_text("#send-result", "Sent 3 tokens");
+            browser.evaluate("row.click()");
+        }
+        browser.evaluate("window.isOpen = true");
+        browser.await_text("#send-result", "Too late to cancel. Sent 3 tokens");
+    }
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
 fn an_order_that_the_history_has_as_sent_has_no_second_row() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);

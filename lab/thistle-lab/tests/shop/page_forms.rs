@@ -210,6 +210,7 @@ fn a_statement_is_saved_with_its_balances_and_a_backward_period_is_refused() {
         }
         browser.click("#statement button");
     };
+    browser.fill("#search", "nothing has this");
     save("2021-01-02", "2021-01-01");
     browser.await_text("#statement-result", "is after the last");
     save("2021-01-01", "2999-01-01");
@@ -217,4 +218,31 @@ fn a_statement_is_saved_with_its_balances_and_a_backward_period_is_refused() {
     let read = || std::fs::read_to_string(&file).unwrap_or_default();
     market.wait_until("the file is saved", || read().contains(",closing,"));
     assert!(read().contains(",opening,0,") && read().contains(",float,"), "{}", read());
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_send_that_lock_or_a_closed_tab_cut_short_is_told_of_later() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    let send_as_far_as = |held: &str| {
+        browser.evaluate(&format!(
+            "void (window.fetch = ((real) => (url, options) => url === '{held}'
+                ? new Promise(() => (window.isHeld = true)) : real(url, options))(window.fetch.bind(window)))"
+        ));
+        send(&browser, &market.customer, "3");
+        market.wait_until(held, || browser.evaluate("window.isHeld") == true);
+    };
+    send_as_far_as("v1/payment-ids");
+    browser.click("#lock");
+    market.wait_until("it is locked", || !browser.text("#unlock").is_empty());
+    browser.enter_token(&market.shop.full);
+    browser.await_text("#interrupted", "That payment was not sent");
+
+    send_as_far_as("v1/payments");
+    browser.order("/url", &json!({ "url": format!("{}/page.css", proxy.url) }));
+    browser.replace_tab();
+    browser.unlock(&thistle_bench::Api::new(proxy.url.clone(), market.shop.full.token.clone()));
+    browser.await_text("#interrupted", "may not have reached the wallet");
+    assert_eq!(proxy.sends(), 0);
 }
