@@ -6,8 +6,10 @@
 
 **Cause.** A regression of [an earlier fix](reload-strands-a-kept-cancel.md). Lock waited until each cancel was confirmed or listed. In an outage, one for a payment that is being saved, or that never reached the wallet, is neither.
 
-**Fix.** Lock also goes ahead once the wallet has answered for 4 s on end, during which the cancels are repeated. So only a server that cannot be reached holds it longer. Undoing the earlier fix would have let a cancelled payment be paid again.
+**Fix.** Lock waits out one request for each such cancel. After 25 s the wallet answers that the outcome is unknown, and by then it has stored the cancel.
 
-**Test.** `page_cancels::lock_does_not_wait_for_the_network_to_confirm_a_cancel` in `lab/thistle-lab/tests/shop`.
+**A first fix** went ahead once the wallet had answered other requests for 4 s. A cancel that was turned away throughout them waited for the next unlock, and its payment went through.
 
-**Cost.** Such a Lock takes about 4 s. A cancel that is turned away or lost throughout them, while other requests are answered, is repeated only after the next unlock.
+**Test.** `page_cancels::lock_does_not_wait_for_the_network_to_confirm_a_cancel` and `lock_waits_for_a_cancel_that_is_turned_away_while_all_else_is_answered` in `lab/thistle-lab/tests/shop`.
+
+**Cost.** The wallet is hidden at once, but the page keeps its token or keys for 25 s for each such cancel, and for as long as one is turned away.

@@ -36,6 +36,7 @@
  * @property {Pick<Storage, "getItem" | "setItem" | "removeItem">} memory Keeps the payment and the cancels whose outcomes are unknown.
  * @property {number} quietS How long to wait for an event before looking again, while all is well.
  * @property {string} ifClosed What closing the page does to a payment that waits.
+ * @property {string} [ifLocked] What Lock has done to one, if anything.
  */
 
 /** @type {Host} */
@@ -67,6 +68,7 @@ const REWORDINGS = [
   [/ in `to`/, ""],
   [/^a memo is at most \d+ bytes/, "the memo is too long"],
   [/^a contact's name is 1 to (\d+) bytes, /, "a name has up to $1 Latin letters or fewer of other scripts, "],
+  [/, and in a shell .*/, ""],
   [/`|\.$/g, ""],
 ];
 

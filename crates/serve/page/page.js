@@ -125,7 +125,7 @@ async function lockAfterCancels() {
   element("lock").hidden = element("wallet").hidden = true;
   if (hasCancels()) say("locking", "The wallet has yet to confirm a cancellation. Keep this page open: it goes on trying, and then locks.");
   await awaitCancels();
-  lock();
+  lock(element("waiting").textContent || element("untold").textContent ? host.ifLocked : "");
 }
 
 element("lock").addEventListener("click", lockAfterCancels);

@@ -395,6 +395,13 @@ export function startSending(address) {
 
 onSubmit("send", () => null);
 element("send").addEventListener("input", forgetLastPayment);
+element("payment").addEventListener("keydown", ({ key, target }) => {
+  // Enter pays nothing. It puts a phone's keyboard away, and shows the button that does.
+  if (key !== "Enter" || !(target instanceof HTMLInputElement)) return;
+  target.blur();
+  if (!element("send-result").textContent) say("send-result", "Press Send to pay.", "hint");
+  element("pay").scrollIntoView({ block: "nearest" });
+});
 const shownTerms = () => FIELDS.map((field) => element(field).value);
 onTap(element("pay"), () => ["pay", shownTerms()], () => element("send").reportValidity() && whileBusy(() => send(false)));
 onTap(element("twice"), () => ["twice", shownTerms(), twinIds, paidId], () => whileBusy(() => send(true)));

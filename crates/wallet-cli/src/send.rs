@@ -259,6 +259,7 @@ fn pay(
         is_all: this.is_all,
         counted: asked.counted.clone(),
         unless_twin: None,
+        is_attended: false,
     };
     let mut answer = send(session, &this.payment(), &asking, patience)?;
     if answer == Err(SendError::IdReused) && this.is_all {

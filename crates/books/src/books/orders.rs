@@ -10,7 +10,8 @@ use super::stops::StopsHeard;
 use crate::Receipt;
 use crate::fold::IdState;
 use crate::fold::tables::{
-    CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, OWN_INTENTS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID,
+    ATTENDED, CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, OWN_INTENTS, RECEIPTS, REFUSED, REFUSED_AT,
+    UNPAID,
 };
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
@@ -53,6 +54,19 @@ impl Books {
 
     pub fn forget_order(&mut self, id: &str) {
         self.store.delete(ORDERS, id.as_bytes());
+    }
+
+    pub fn is_attended(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.store.load::<()>(ATTENDED, id.as_bytes())?.is_some())
+    }
+
+    pub fn set_attended(&mut self, id: &str, is_attended: bool) -> Result<(), StoreError> {
+        if is_attended {
+            self.store.save(ATTENDED, id.as_bytes(), &());
+        } else if self.is_attended(id)? {
+            self.store.delete(ATTENDED, id.as_bytes());
+        }
+        Ok(())
     }
 
     pub fn placed(&self, id: &str) -> Result<Option<Placed>, StoreError> {

@@ -30,6 +30,8 @@ pub(crate) const PARKED: Table = Table(12);
 pub(crate) const UNSETTLED: Table = Table(14);
 /// Idempotency key to `Placed`, for orders under way.
 pub(crate) const ORDERS: Table = Table(15);
+/// The ids of the orders under way that end with the run that took them.
+pub(crate) const ATTENDED: Table = Table(187);
 /// Idempotency key to why it was last refused, and the life that this began.
 pub(crate) const REFUSED: Table = Table(16);
 /// A claim's id to when it was first found unpaid, or was logged if that was much later.

@@ -19,6 +19,7 @@ setHost({
   memory,
   quietS: 10,
   ifClosed: "Keep the wallet open. Otherwise it goes on when you next unlock it.",
+  ifLocked: "A payment had not ended. It stands still until you unlock the wallet.",
 });
 
 /** Ends once this is the one tab that has the wallet. */

@@ -1,5 +1,8 @@
 //! Names for addresses, at several copies of a wallet.
 
+use thistle_embed::local::{Directory, Passphrase, Session};
+use thistle_money::WalletAddress;
+
 use crate::failures::failure;
 use crate::holder::Scene;
 use crate::support::TOKEN;
@@ -76,4 +79,38 @@ fn of_two_copies_that_add_a_name_at_once_only_one_succeeds() {
             assert_eq!(list["contacts"][round]["address"], *winner);
         }
     }
+}
+
+/// Leaves a change in Alice's store, as a command does whose time ends before its write.
+fn leave_unfinished(scene: &Scene, number: usize, name: &str, address: Option<&str>) {
+    let address = address.map(|it| it.parse::<WalletAddress>().unwrap());
+    let change = borsh::to_vec(&(name, address)).unwrap();
+    let directory = Directory::new(scene.folder.path("alice"));
+    let session = Session::open(directory, || Ok(Passphrase::default())).unwrap();
+    assert!(session.wallet.attach(format!("contact:{number}"), change).unwrap());
+    session.wallet.flush().unwrap();
+}
+
+#[test]
+fn no_unfinished_change_takes_effect_after_an_answer_that_denies_it() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    let names_after_a_payment = |id: &str| {
+        folder.run(&format!("wallet --dir alice send {bob} 1 --id {id}"));
+        let list = folder.json("wallet --dir alice contact list");
+        Vec::from_iter(list["contacts"].as_array().unwrap().iter().map(|it| it["name"].clone()))
+    };
+    leave_unfinished(&scene, 0, "Bob", Some(bob));
+    folder.run("wallet --dir alice contact remove Bob");
+    assert!(names_after_a_payment("a").is_empty(), "its own folder's removal is undone");
+
+    leave_unfinished(&scene, 2, "Bob", Some(bob));
+    assert_eq!(failure(folder, "wallet --dir again contact remove Bob").1["code"], "not_found");
+    assert!(names_after_a_payment("b").is_empty(), "another copy's removal is undone");
+
+    folder.run(&format!("wallet --dir alice contact add Bob {bob}"));
+    leave_unfinished(&scene, 4, "Bob", None);
+    folder.run(&format!("wallet --dir alice contact add Bob {bob}"));
+    assert_eq!(names_after_a_payment("c"), ["Bob"]);
 }

@@ -186,6 +186,9 @@ impl Machine {
                 self.orders.write(|books| books.record_refused(id, refusal, self.placed.life))?;
             }
             self.orders.drop_condition(id)?;
+            if self.orders.read(|books| books.is_attended(id))? {
+                self.orders.write(|books| books.set_attended(id, false))?;
+            }
         }
         self.orders.durable().await?;
         if self.is_outdated { Err(SendError::Outdated) } else { Ok(ending?) }

@@ -367,6 +367,7 @@ impl Orders {
             self.write(|books| books.set_remark(id, Some(remark)))?;
             self.change(|books| books.set_counted(id, &asking.counted))?;
             asking.unless_twin.iter().try_for_each(|seen| self.keep_condition(id, seen))?;
+            self.write(|books| books.set_attended(id, asking.is_attended))?;
             self.write(|books| books.place(&placed))?;
         }
         Ok(Machine::start(self, placed)?)
@@ -398,7 +399,9 @@ impl Orders {
                 continue;
             }
             // A sweep's amount and address were another run's.
-            let is_cancelled = self.is_being_cancelled(id)? || self.is_sweep(id)?;
+            let is_cancelled = self.is_being_cancelled(id)?
+                || self.is_sweep(id)?
+                || self.read(|books| books.is_attended(id))?;
             let handle = Machine::start(self, placed)?;
             if is_cancelled {
                 handle.withdraw();

@@ -19,6 +19,8 @@ pub struct Asking {
     pub is_command: bool,
     /// Its amount stands for the whole balance.
     pub is_all: bool,
+    /// It is withdrawn if the wallet stops before it is decided, since a cancel may have come in vain meanwhile.
+    pub is_attended: bool,
     /// The payments that its payment request [names](Counted::in_request) as not having paid it.
     pub counted: Counted,
     /// It is neither taken nor paid beside a [twin](SendError::Twins) that its author had not seen.

@@ -2,6 +2,7 @@
 
 mod amendments;
 mod attachments;
+mod attended;
 mod busy_copies;
 mod busy_shops;
 mod cancels;
