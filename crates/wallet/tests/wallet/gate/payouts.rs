@@ -107,3 +107,14 @@ fn a_proposal_waits_for_an_approval_that_its_own_copy_has_under_way() {
     assert_eq!(answer, Err(PayoutError::Opened), "an opened payout is changed");
     assert_eq!((firm.town.world.finish(approving), firm.count_paid("wage")), (Ok(()), 2));
 }
+
+#[test]
+#[should_panic(expected = "a proposal bars a send")] // Known bug: proposal-blocks-a-request
+fn a_proposal_that_was_never_opened_bars_no_send() {
+    let mut firm = Firm::new(1, 7);
+    let mut rows = row(firm.payee(1), "rent");
+    rows[0].request = Some(payout::Request { has_amount: true, has_memo: true, expires: None });
+    let proposing = firm.start_run(&firm.till, (MARCH, &rows), Aim::Hold, true);
+    firm.town.world.finish(proposing).unwrap();
+    firm.town.send(&firm.till, request(firm.payee(1), "rent")).expect("a proposal bars a send");
+}
