@@ -6,7 +6,7 @@ use thistle_log::{NextKey, Opening};
 use thistle_money::{DeskSecret, NetworkId, ViewKeys, WalletAddress, WalletKeys};
 
 use crate::WalletError;
-use crate::log::Record;
+use crate::log::{Plain, Record};
 
 /// The secret from which a whole wallet follows: the entropy of its 24 seed words.
 #[derive(Clone)]
@@ -134,8 +134,8 @@ impl Keyring {
     }
 
     /// The record after which a desk can write the log.
-    pub fn moving_record(&self) -> Result<Record, WalletError> {
-        self.logging().map(move_to)
+    pub fn moving_record(&self) -> Result<Plain, WalletError> {
+        self.logging().map(|secret| Plain::Moved(log_key(secret).public()))
     }
 
     pub fn next_log_key(&self) -> Option<NextKey> {

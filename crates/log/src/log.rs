@@ -1,6 +1,7 @@
 //! The handle through which the owner asks for things. [`crate::run`] does them.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::marker::PhantomData;
 use std::rc::Rc;
 
 use futures_channel::oneshot;
@@ -118,21 +119,28 @@ impl Shared {
     }
 }
 
-/// One copy's handle on its wallet's log. Clones share it.
-#[derive(Clone)]
-pub struct Log(Rc<Shared>);
+/// One copy's handle on its wallet's log. Clones share it. An owner limits who can append by its choice of `E`.
+pub struct Log<E = Vec<u8>>(Rc<Shared>, PhantomData<fn(E)>);
+
+impl<E> Clone for Log<E> {
+    fn clone(&self) -> Self {
+        Self(Rc::clone(&self.0), PhantomData)
+    }
+}
 
 impl Log {
     /// Sends nothing until it is asked to.
     pub fn new(keys: Keys, cursor: Cursor) -> Log {
         Self::movable(keys, None, cursor)
     }
+}
 
+impl<E: Into<Vec<u8>>> Log<E> {
     /// The same for a copy that can write after a [move](Owner::moves_to), if it has the `next` key.
-    pub fn movable(keys: Keys, next: Option<NextKey>, cursor: Cursor) -> Log {
+    pub fn movable(keys: Keys, next: Option<NextKey>, cursor: Cursor) -> Self {
         let (outbox, reads, confirms, leads, finishes, has_turn, is_leading, changed, end) =
             Default::default();
-        Log(Rc::new(Shared {
+        let shared = Shared {
             first_keys: Rc::new(keys),
             next,
             cursor: RefCell::new(cursor),
@@ -155,7 +163,8 @@ impl Log {
             changed,
             led: Notify::new(),
             end,
-        }))
+        };
+        Self(Rc::new(shared), PhantomData)
     }
 
     /// Does all the work until the log ends, and gives the cause. Run it once, and drop it to stop.
@@ -216,23 +225,24 @@ impl Log {
     /// Queues the entry now, and has it decided however long that takes. One copy's entries first appear
     /// in the order of these calls. But an entry that equals another copy's may be taken for it, even if that
     /// was decided before this call, or ahead of this copy's earlier ones. A nonce rules that out.
-    pub fn append(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+    pub fn append(&self, entry: E) -> Result<Appending, Error> {
         self.push(entry, Kind::Plain)
     }
 
     /// The same for an entry whose effects show elsewhere whether it was decided. As a rule no further head
     /// is sent to show that, so it is open to a reader that cannot hear a whole quorum's votes.
-    pub fn append_traceable(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+    pub fn append_traceable(&self, entry: E) -> Result<Appending, Error> {
         self.push(entry, Kind::Traceable)
     }
 
     /// The same for a *fact*: an entry that other copies can use while it is open.
     /// No further head is sent to show it decided.
-    pub fn append_fact(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+    pub fn append_fact(&self, entry: E) -> Result<Appending, Error> {
         self.push(entry, Kind::Fact)
     }
 
-    fn push(&self, entry: Vec<u8>, kind: Kind) -> Result<Appending, Error> {
+    fn push(&self, entry: E, kind: Kind) -> Result<Appending, Error> {
+        let entry: Vec<u8> = entry.into();
         self.check_writable()?;
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(Error::Oversized);

@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use thistle_books::log::{Arrival, Income, Intent, Record, Signatures, Signed};
+use thistle_books::log::{Arrival, Income, Intent, Plain, Record, Signatures, Signed};
 use thistle_books::log::{TightArrival, TightCoin};
 use thistle_books::payout::{self, Batch, Cancel, Change, Part, Terms};
 use thistle_books::{Books, Built, Keyring, Life, Order, Plan, Refusal, Stop, WalletError};
@@ -109,7 +109,7 @@ impl Story {
         let to = Scene::keys(1).view().public();
         let row = |it: &u64| Terms { to, amount: Amount(*it), memo: "pay".into(), request: None };
         let parts = Part::cut(amounts.iter().map(row));
-        self.add(Record::Payout(self.1.record_of(&parts[0]).expect("the store is sound")));
+        self.add(Plain::Rows(self.1.rows_of(&parts[0]).expect("the store is sound")).into());
         self.add(Record::Payout(payout::Record::Change(Change {
             payout: payout.clone(),
             version: self.1.standing_or_new(payout).expect("the store is sound").version,
@@ -138,7 +138,7 @@ impl Story {
     }
 
     fn desk(&mut self) {
-        self.add(KEYS.moving_record().expect("the keys have the seed"));
+        self.add(KEYS.moving_record().expect("the keys have the seed").into());
         let approved = self.payment("oil", coin(2).input);
         self.add(Record::Intent(Intent::new(&approved, [Life::FIRST])));
         self.add(Record::Ended { transaction: approved.id(), is_burnt: false });

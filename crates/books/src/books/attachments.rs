@@ -8,7 +8,7 @@ use super::Books;
 use super::trade::Row;
 use crate::event::Event;
 use crate::fold::tables::ATTACHMENTS;
-use crate::log::Record;
+use crate::log::Plain;
 
 /// A named value.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +39,6 @@ impl Books {
             return self.show(&offer);
         }
         self.store.save(ATTACHMENTS, offer.name.as_bytes(), &offer);
-        self.log_later(Record::Attached { name: Text(offer.name), value: List(offer.value) });
+        self.log_later(Plain::Attached { name: Text(offer.name), value: List(offer.value) });
     }
 }

@@ -12,7 +12,7 @@ use crate::claim::{Claim, Finding, Next};
 use crate::event::Event;
 use crate::fold::tables::{CONTESTED, HEAD, HIDDEN_CLAIMS, PARKED, PARKED_SINCE};
 use crate::history::Direction;
-use crate::log::{Arrival, Chore, Income, Record};
+use crate::log::{Arrival, Chore, Income, Plain, Record};
 
 /// Stands in [`HIDDEN_CLAIMS`] for the claims that are not in the books.
 const UNPARKED: &[u8] = b"unparked";
@@ -169,7 +169,7 @@ impl Books {
             return Ok(Some(apparent_age));
         }
         if claim.archived {
-            self.log_later(Record::Dropped(id));
+            self.log_later(Plain::Dropped(id));
         }
         // Most claims end at once. A deletion for each would pile up in the table that every look scans.
         if self.store.get(PARKED, &id.0)?.is_some() {
@@ -191,7 +191,7 @@ impl Books {
         if !self.record_received(arrival.posting(), coin, may_be_old)? || may_be_old {
             return self.log_credit(received, view);
         }
-        self.log_later(Record::Received(Income::new(arrival, received, view)));
+        self.log_later(Plain::Received(Income::new(arrival, received, view)));
         Ok(())
     }
 
@@ -209,7 +209,7 @@ impl Books {
                     .coin(key)?
                     .is_some_and(|it| it.origin.summary == received.coin.origin.summary);
             if arrival.output == posting.output && is_true_origin {
-                self.log_later(Record::Received(Income::new(arrival, received, view)));
+                self.log_later(Plain::Received(Income::new(arrival, received, view)));
             }
         }
         Ok(())

@@ -12,7 +12,7 @@ use thistle_store::{MemoryStore, Store, Table};
 use crate::books::{Books, Placed};
 use crate::claim::Claim;
 use crate::keyring::Keyring;
-use crate::log::{Arrival, Chore, Income, Intent, Record, TightArrival, TightCoin};
+use crate::log::{Arrival, Chore, Income, Intent, Plain, Record, TightArrival, TightCoin};
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::Order;
 use crate::plan::{Built, Plan, bare_coin};
@@ -327,7 +327,7 @@ fn the_store_keeps_its_layout() {
     books.log_address(6, [7; 16]).unwrap();
     books.log_attachment("name", &[8]).unwrap();
     books.park(&Claim::new(6, note()), 9);
-    books.log_later(Record::Dropped(TWEAK));
+    books.log_later(Plain::Dropped(TWEAK));
     books.add_chore(&Chore::Clear { address_number: 6, note: thistle_client::NoteId::of(&note()) });
     books.save_cursor(&Default::default());
     // But for the number and the leave to write the fence, these rows are those of format 3.

@@ -47,7 +47,7 @@ impl Log {
 
     fn moved() -> Log {
         let mut log = Log::unmoved();
-        log.fold(&keys().moving_record().unwrap());
+        log.fold(&keys().moving_record().unwrap().into());
         log
     }
 
@@ -162,7 +162,7 @@ fn the_records_of_desks_keep_their_encodings_and_their_keys() {
     let log = Log::moved();
     let rent = log.payment("rent", coin(0));
     let entries = [
-        keys().moving_record().unwrap().encode(),
+        Record::from(keys().moving_record().unwrap()).encode(),
         log.0.entry_of(&intent(&rent), &keys()).unwrap(),
         signed(&[&rent]).encode(),
         borsh::to_vec(&DeskKey::new(&Seed::generate([2; 32]), NETWORK)).unwrap(),

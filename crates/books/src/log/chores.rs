@@ -5,7 +5,7 @@ use thistle_client::NoteId;
 use thistle_money::{TxId, ViewKeys};
 use thistle_store::{StoreError, StoreExt};
 
-use super::record::Record;
+use super::{Plain, Record};
 use crate::books::{Books, missing};
 use crate::fold::tables::{CHORES, UNLOGGED_ENDS};
 
@@ -24,7 +24,8 @@ impl Books {
         }
     }
 
-    pub fn log_later(&mut self, record: Record) {
+    pub fn log_later(&mut self, record: Plain) {
+        let record = Record::from(record);
         if let Record::Ended { transaction, is_burnt: false } = &record
             && !self.is_watch_only
         {

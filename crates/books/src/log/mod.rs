@@ -2,12 +2,14 @@
 
 mod chores;
 mod income;
+mod plain;
 mod record;
 mod signed;
 mod tight;
 
 pub use chores::Chore;
 pub use income::{Arrival, Income};
+pub use plain::Plain;
 pub use record::{Intent, Record, Sum};
 pub use signed::{Signatures, Signed};
 pub use tight::{TightArrival, TightCoin, TightPlan};

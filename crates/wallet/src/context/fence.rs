@@ -1,7 +1,7 @@
 //! Writing the fence and the move, each of which stops copies of earlier releases.
 
 use thistle_books::Books;
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 
 use super::{Context, Result};
 
@@ -24,7 +24,7 @@ impl Context {
         self.keys.spending()?;
         self.lead().await?;
         if !self.takes_desks()? {
-            self.record(&self.keys.moving_record()?).await?;
+            self.record(self.keys.moving_record()?).await?;
         }
         // A copy that cannot tell whether the move is decided goes by the new homes.
         self.persist(async |_| Ok(self.log.confirm().await?)).await?;
@@ -34,7 +34,7 @@ impl Context {
     pub async fn upgrade(&self) -> Result<()> {
         self.keys.logging()?;
         if !self.is_upgraded()? {
-            self.record(&Record::Fence).await?;
+            self.record(Plain::Fence).await?;
         }
         self.durable().await
     }

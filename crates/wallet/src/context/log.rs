@@ -3,12 +3,21 @@
 //! The log only orders entries. Whether one counts is decided by the fold, from tables that nothing
 //! else writes. So a writer may draft from old knowledge, and an entry may come twice.
 
-use thistle_books::log::Record;
+use thistle_books::log::{Plain, Record};
 use thistle_books::{Stage, WalletError};
 use thistle_log::{Appending, Log};
 
 use super::above::Notice;
 use super::{Context, Result};
+
+/// All that the wallet's log takes. No other part can make one, so none can log a payment but through the gate.
+pub(crate) struct Entry(Vec<u8>);
+
+impl From<Entry> for Vec<u8> {
+    fn from(Entry(bytes): Entry) -> Self {
+        bytes
+    }
+}
 
 impl Context {
     /// Waits for the best moment to draft a record: the fold is whole, and this copy has the turn.
@@ -38,8 +47,13 @@ impl Context {
 
     /// Queues a record behind the chores, which may bring the coins that it names. Only for a caller
     /// that has [awaited the import](Self::await_import).
-    pub fn append(&self, record: &Record) -> Result<Appending> {
-        self.append_any(record)
+    pub fn append(&self, record: Plain) -> Result<Appending> {
+        self.append_any(&record.into())
+    }
+
+    /// The same for the import itself.
+    pub fn append_before_chores(&self, record: Plain) -> Result<Appending> {
+        Ok(self.log.append(self.entry_of(&record.into())?)?)
     }
 
     pub(super) fn append_any(&self, record: &Record) -> Result<Appending> {
@@ -50,8 +64,8 @@ impl Context {
         Ok(append(&self.log, self.entry_of(record)?)?)
     }
 
-    pub fn entry_of(&self, record: &Record) -> Result<Vec<u8>> {
-        self.consult(|books| books.entry_of(record, &self.keys))
+    pub(super) fn entry_of(&self, record: &Record) -> Result<Entry> {
+        self.consult(|books| books.entry_of(record, &self.keys)).map(Entry)
     }
 
     /// `None` if the entry is void.
@@ -60,7 +74,7 @@ impl Context {
     }
 
     /// Returns once the fold has had the record, which may not have counted.
-    pub async fn record(&self, record: &Record) -> Result<()> {
+    pub async fn record(&self, record: Plain) -> Result<()> {
         self.await_import().await?;
         self.append(record)?.outcome().await?;
         Ok(())

@@ -69,7 +69,7 @@ pub struct Config {
 pub(crate) struct Context {
     pub keys: Keyring,
     pub config: Config,
-    pub log: Log,
+    pub log: Log<log::Entry>,
     /// Changes go through [`Context::write`], but for those that need no flush.
     pub books: RefCell<Books>,
     /// Notified at each [write](Context::write).

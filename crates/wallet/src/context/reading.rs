@@ -4,7 +4,7 @@
 //! shows which. Otherwise only a copy with the seed can tell, by having a head of its own decided.
 
 use futures_util::future::join_all;
-use thistle_books::log::{Income, Record};
+use thistle_books::log::{Income, Plain, Record};
 use thistle_books::{Author, Event, Refusal, WalletError};
 use thistle_log::Reading;
 use thistle_money::TxId;
@@ -135,13 +135,15 @@ impl Context {
                     .read(|books| books.is_credited(&income.arrival(self.view_keys()).output.key))?
                 {
                     self.enter(|books| books.credit_income(income))?;
-                    self.change(|books| books.log_later(record.clone()))?;
+                    self.change(|books| books.log_later(Plain::Received(income.clone())))?;
                     self.coins_changed();
                 }
             }
             Record::Ended { transaction, is_burnt: false } => {
                 if self.close_transfer(transaction, false)? {
-                    self.change(|books| books.log_later(record.clone()))?;
+                    self.change(|books| {
+                        books.log_later(Plain::Ended { transaction: *transaction, is_burnt: false })
+                    })?;
                 }
             }
             // A copy with the seed would go on to clear the note.

@@ -6,7 +6,7 @@
 
 use futures_util::future::{join, join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 use thistle_books::{Books, Built, Fate, WalletError};
 use thistle_client::Client;
 use thistle_money::{Coin, Lock, OneTimeKey};
@@ -158,7 +158,7 @@ impl Dispatcher {
                 let unix_ms = self.unix_ms();
                 self.write(|books| books.record_lost(coin, unix_ms))
             } else {
-                self.record(&Record::Lost { coin, unix_ms: self.unix_ms() }).await
+                self.record(Plain::Lost { coin, unix_ms: self.unix_ms() }).await
             }
         };
         try_join_all(spent.iter().map(lose)).await?;
@@ -191,7 +191,7 @@ impl Dispatcher {
             Some(Finality::NotYet)
                 if is_forged || parents.contains(&Some(Err(Unsettled::Burnt))) =>
             {
-                self.record(&Record::Lost { coin: coin.input, unix_ms: self.unix_ms() }).await?;
+                self.record(Plain::Lost { coin: coin.input, unix_ms: self.unix_ms() }).await?;
                 Ok(false)
             }
             Some(Finality::NotYet) if parents.iter().all(|it| matches!(it, Some(Ok(_)))) => {

@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures_util::future::try_join_all;
+use thistle_books::log::Plain;
 use thistle_books::old::{Certainty, Record};
-use thistle_books::{Books, WalletError, log};
+use thistle_books::{Books, WalletError};
 use thistle_client::{Peeked, Reading};
 use thistle_money::{OneTimeKey, TxId};
 use thistle_store::StoreError;
@@ -210,7 +211,7 @@ impl Old {
             Some(coin) if self.is_watch_only() => self.write(|it| it.record_lost(coin, unix_ms)),
             Some(coin) => {
                 self.take_turn().await?;
-                self.record(&log::Record::Lost { coin, unix_ms }).await
+                self.record(Plain::Lost { coin, unix_ms }).await
             }
             None => self.write(|books| books.trust(&key)),
         }

@@ -4,8 +4,9 @@
 
 use std::collections::{HashSet, VecDeque};
 
+use thistle_books::log::Plain;
 use thistle_books::old::{Certainty, Lasting, Record, Value, life_of};
-use thistle_books::{Life, Stop, WalletError, log};
+use thistle_books::{Life, Stop, WalletError};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Address, Amount};
 use thistle_payout_rules::Digest;
@@ -117,7 +118,7 @@ impl Old {
         } else if Digest::in_id(id).is_some() {
             // Its items wait for this record.
             self.ensure_imported().await?;
-            self.append(&log::Record::Old(record))?;
+            self.append(Plain::Old(record))?;
         }
         self.unused_ids.borrow_mut().add(id);
         Ok(())

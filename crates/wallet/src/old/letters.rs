@@ -1,8 +1,9 @@
 //! Notes that an earlier release archived in place of posting them. It never recorded that one had arrived,
 //! so each is posted once more.
 
+use thistle_books::Books;
+use thistle_books::log::Plain;
 use thistle_books::old::Record;
-use thistle_books::{Books, log};
 
 use super::Old;
 use crate::context::Result;
@@ -25,7 +26,7 @@ impl Old {
                 this.transfers.post_note(letter.inbox, &letter.note).await?;
                 this.change(|books| {
                     books.log_posted(&id);
-                    books.log_later(log::Record::Old(Record::Posted(id)));
+                    books.log_later(Plain::Old(Record::Posted(id)));
                 })?;
                 this.posting.borrow_mut().remove(&id);
                 this.signal.notify_all();

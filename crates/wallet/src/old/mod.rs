@@ -34,8 +34,9 @@ mod unsettled;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+use thistle_books::WalletError;
+use thistle_books::log::Plain;
 use thistle_books::old::Record;
-use thistle_books::{WalletError, log};
 use thistle_client::sync::Semaphore;
 use thistle_crypto::Hash;
 use thistle_log::Appending;
@@ -71,9 +72,9 @@ impl Old {
         }
         self.take_turn().await?;
         let append = |record| match self.is_imported()? {
-            true => self.append(&log::Record::Old(record)),
+            true => self.append(Plain::Old(record)),
             // The chores must not come before the pages.
-            false => Ok(self.log.append(self.entry_of(&log::Record::Old(record))?)?),
+            false => self.append_before_chores(Plain::Old(record)),
         };
         for appending in records.into_iter().map(append).collect::<Result<Vec<Appending>, _>>()? {
             self.client()

@@ -1,7 +1,8 @@
 //! What callers are told of the import, and the waiver of its doubts.
 
+use thistle_books::Books;
+use thistle_books::log::Plain;
 use thistle_books::old::{OldLine, Record};
-use thistle_books::{Books, log};
 
 use super::Old;
 use crate::context::{Interest, Result};
@@ -26,7 +27,7 @@ impl Old {
             this.persist(async |_| this.catch_up(Interest::Everything).await).await?;
             let doubts = this.read(Books::old_doubts)?;
             if doubts.gaps + doubts.lost_plans > 0 {
-                this.record(&log::Record::Old(Record::Waived)).await?;
+                this.record(Plain::Old(Record::Waived)).await?;
             }
             Ok(())
         })

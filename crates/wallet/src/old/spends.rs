@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
+use thistle_books::log::Plain;
 use thistle_books::old::{Intent, Item, Lasting, Pointer, Record, Value};
 use thistle_books::{
-    Books, Cause, Destination, Fate, IdState, Line, Placed, Posting, Receipt, WalletError, log,
+    Books, Cause, Destination, Fate, IdState, Line, Placed, Posting, Receipt, WalletError,
 };
 use thistle_client::{Error, Reading};
 use thistle_money::{Assembled, Delivery, Input, Lock, OneTimeKey, TxId};
@@ -225,7 +226,7 @@ impl Old {
         self.preview_old(Record::Facts(items.clone()))?;
         self.change(|books| {
             books.save_receipt(order, || receipt);
-            books.log_later(log::Record::Old(Record::Facts(items)));
+            books.log_later(Plain::Old(Record::Facts(items)));
         })?;
         self.hurry_archive();
         Ok(())

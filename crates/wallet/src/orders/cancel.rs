@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 use thistle_books::{
     Books, Fate, IdState, Life, MAX_ID_BYTES, Payment, Receipt, Refusal, SendError, Stop,
     cancel_of, is_lookalike,
@@ -172,9 +172,9 @@ impl Orders {
             if *reason != Refusal::Withdrawn {
                 let value = List(borsh::to_vec(reason).expect("memory takes any encoding"));
                 self.await_import().await?;
-                self.append(&Record::Attached { name: Text(Refusal::name_of_note(nonce)), value })?;
+                self.append(Plain::Attached { name: Text(Refusal::name_of_note(nonce)), value })?;
             }
-            self.record(&Record::Stopped { id, life, stop, nonce }).await?;
+            self.record(Plain::Stopped { id, life, stop, nonce }).await?;
         }
         Ok(match state()? {
             IdState::Open(life) => Some(life),

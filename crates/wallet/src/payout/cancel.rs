@@ -7,8 +7,9 @@
 use std::cell::RefCell;
 
 use futures_util::future::try_join_all;
-use thistle_books::payout::{Batch, Cancel, Change, Item, ROWS_PER_BATCH, Record, State, key_of};
-use thistle_books::{Books, NameCancel, Stop, WalletError, cancel_of, log};
+use thistle_books::log::Plain;
+use thistle_books::payout::{Batch, Cancel, Change, Item, ROWS_PER_BATCH, State, key_of};
+use thistle_books::{Books, NameCancel, Stop, WalletError, cancel_of};
 use thistle_payout_rules::{MAX_NAME_BYTES, Name, Objection};
 use thistle_store::short::List;
 
@@ -194,7 +195,7 @@ impl Payouts {
         let is_known = self.consult_all(std::slice::from_ref(name)).await?.is_empty();
         let closes_id = is_known && cancel_of(name) == Stop::Close;
         let cancel = Cancel { name: name.clone(), nonce: *nonce, closes_id };
-        self.record(&log::Record::Payout(Record::Cancel(cancel))).await?;
+        self.record(Plain::Cancel(cancel)).await?;
 
         Ok(())
     }

@@ -5,8 +5,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use thistle_books::payout::{Batch, Record, State, key_of};
-use thistle_books::{Direction, SendError, WalletError, log};
+use thistle_books::log::Plain;
+use thistle_books::payout::{Batch, State, key_of};
+use thistle_books::{Direction, SendError, WalletError};
 use thistle_money::OneTimeKey;
 use thistle_payout_rules::{self as rules, Objection, Plan, Request, Row};
 
@@ -259,8 +260,8 @@ impl<'a> Payout<'a> {
             && payouts.is_upgraded()?
             && !payouts.standing(&self.name)?.is_reported
         {
-            let reported = Record::Reported { payout: self.name.clone(), version };
-            payouts.change(|books| books.log_later(log::Record::Payout(reported)))?;
+            let reported = Plain::Reported { payout: self.name.clone(), version };
+            payouts.change(|books| books.log_later(reported))?;
         }
         Ok(())
     }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use thistle_books::WalletError;
+use thistle_books::log::Plain;
 use thistle_books::payout::Part;
-use thistle_books::{WalletError, log};
 
 use super::Payouts;
 use crate::context::Result;
@@ -25,8 +26,8 @@ impl Payouts {
         while !parts.is_empty() && !is_moot()? {
             let (start, mut appended) = (self.now(), Vec::new());
             for part in parts.split_off(..window.min(parts.len())).unwrap_or_default() {
-                let record = self.read(|books| books.record_of(part))?;
-                appended.push(self.append(&log::Record::Payout(record))?);
+                let rows = self.read(|books| books.rows_of(part))?;
+                appended.push(self.append(Plain::Rows(rows))?);
             }
             for entry in &appended {
                 self.in_time(patience(), entry.outcome()).await??;

@@ -1,6 +1,6 @@
 //! Giving out addresses, so that two copies never give the same one, and what stalled cells hide of their payments.
 
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 use thistle_books::{Books, MAX_ADDRESSES, WalletError};
 use thistle_client::Stalls;
 use thistle_money::WalletAddress;
@@ -41,7 +41,7 @@ impl Receiving {
                 if number.max(self.read(Books::address_numbers)?.len() as u32) >= MAX_ADDRESSES {
                     return Err(WalletError::TooManyAddresses);
                 }
-                self.record(&Record::Address { number, nonce }).await?;
+                self.record(Plain::Address { number, nonce }).await?;
                 let giver = self.read(|books| books.giver_of_address(number))?;
                 Ok((giver == Some(nonce)).then_some(number))
             };

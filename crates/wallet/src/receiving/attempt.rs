@@ -1,6 +1,6 @@
 //! One attempt at a note, and what the books make of it.
 
-use thistle_books::log::{Arrival, Income, Record};
+use thistle_books::log::{Arrival, Income, Plain};
 use thistle_books::{Books, Claim, Finding};
 use thistle_money::{Coin, NoteError, NoteVersion, Received, TxId};
 
@@ -151,7 +151,7 @@ async fn credit_by_log(receiving: &Receiving, received: &Received) -> Result<Fin
     // No honest payer has made such a key since new seeds began.
     let memo = if receiving.keys.is_new_seed { String::new() } else { received.memo.clone() };
     let arrival = Arrival::of(&received.coin, memo, receiving.unix_ms());
-    receiving.change(|books| books.log_later(Record::Received(Income::Loose(arrival))))?;
+    receiving.change(|books| books.log_later(Plain::Received(Income::Loose(arrival))))?;
     receiving.client().timeout(STALL, receiving.await_archive()).await.transpose()?;
     receiving.coins_changed();
     let is_credited = receiving.read(|books| books.is_credited(&received.coin.input.key))?;

@@ -15,7 +15,7 @@ use std::ops::Deref;
 use std::rc::{Rc, Weak};
 
 use futures_util::future::{join_all, try_join_all};
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 use thistle_books::{Author, Built, Fate, IdState, Open, Plan, WalletError};
 use thistle_client::sync::Notify;
 use thistle_client::{Error, Standing};
@@ -182,7 +182,7 @@ impl Transfers {
                 let transaction = transfer.built.id();
                 transfer.task.set(None);
                 if this.close_transfer(&transaction, is_burnt)? {
-                    this.change(|it| it.log_later(Record::Ended { transaction, is_burnt }))?;
+                    this.change(|it| it.log_later(Plain::Ended { transaction, is_burnt }))?;
                     this.archive_end(is_burnt);
                 }
                 Ok(())

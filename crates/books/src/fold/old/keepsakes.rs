@@ -13,7 +13,8 @@ use crate::books::Books;
 use crate::fold::logged::IdState;
 use crate::fold::tables::{ATTACHMENTS, PARKED_SINCE, REGISTER};
 use crate::history::{Cause, Posting};
-use crate::{Attachment, INVOICE_PREFIX, MAX_ADDRESSES, WalletError, log};
+use crate::log::Plain;
+use crate::{Attachment, INVOICE_PREFIX, MAX_ADDRESSES, WalletError};
 
 /// Facts of up to a few KiB that share an entry.
 pub(crate) const FACTS_PER_ENTRY: usize = 256;
@@ -121,7 +122,7 @@ impl Books {
     }
 
     pub fn log_old_later(&mut self, record: Record) {
-        self.log_later(log::Record::Old(record));
+        self.log_later(Plain::Old(record));
     }
 
     /// Once the import is done, has the log get what this store knows of hidden places.

@@ -57,7 +57,7 @@ impl Log {
     fn draft(&mut self, id: &str, drops: &[u32], adds: &[Terms]) -> Change {
         let (parts, Standing { name, version, .. }) = (Part::cut(adds.to_vec()), self.standing(id));
         for part in &parts {
-            self.0.fold_payout(self.0.record_of(part).unwrap()).unwrap();
+            self.0.fold_payout(Record::Rows(self.0.rows_of(part).unwrap())).unwrap();
         }
         Change {
             payout: name,

@@ -21,5 +21,5 @@ mod rows;
 pub use batch::{Batch, ROWS_PER_BATCH, is_batch};
 pub use fold::AFTER_FENCE;
 pub use items::{Item, Key, Standing, State, Terms, key_of};
-pub use record::{Cancel, Change, Record};
+pub use record::{Cancel, Change, Record, TightRow};
 pub use rows::Part;

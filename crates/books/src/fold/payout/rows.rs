@@ -7,11 +7,11 @@ use std::collections::HashSet;
 
 use thistle_crypto::hash;
 use thistle_money::PublicKeys;
-use thistle_store::short::Text;
+use thistle_store::short::{List, Text};
 use thistle_store::{StoreError, StoreExt};
 
 use super::items::Terms;
-use super::record::{Payee, Record, RowsHash, TightRow};
+use super::record::{Payee, RowsHash, TightRow};
 use crate::books::{Books, missing};
 use crate::fold::tables::{HEAD, PAYEE_NUMBERS, PAYEES, ROWS};
 
@@ -92,11 +92,11 @@ impl Books {
         Ok(lacking)
     }
 
-    pub fn record_of(&self, part: &Part) -> Result<Record, StoreError> {
+    pub fn rows_of(&self, part: &Part) -> Result<List<TightRow>, StoreError> {
         let tight = |Terms { to, amount, memo, request }| {
             let to = self.number_of_payee(&to)?.map_or(Payee::New(to), Payee::Known);
             Ok(TightRow { to, amount, memo: Text(memo), request })
         };
-        part.rows.iter().cloned().map(tight).collect::<Result<_, _>>().map(Record::Rows)
+        part.rows.iter().cloned().map(tight).collect()
     }
 }

@@ -7,9 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use thistle_books::log::Plain;
 use thistle_books::payout::old::Booking;
 use thistle_books::payout::{ROWS_PER_BATCH, State, old};
-use thistle_books::{Payee, Payment, Recipient, WalletError, log};
+use thistle_books::{Payee, Payment, Recipient, WalletError};
 use thistle_payout_rules::{Digest, Mark, Objection, Row};
 
 use crate::context::Result;
@@ -158,7 +159,7 @@ impl<'a> Payout<'a> {
         };
         let bookings = cuts.into_iter().take(BOOKINGS_PER_RECORD).map(booking).collect();
         payouts.upgrade().await?;
-        payouts.record(&log::Record::Old(thistle_books::old::Record::Booked(bookings))).await?;
+        payouts.record(Plain::Old(thistle_books::old::Record::Booked(bookings))).await?;
         Ok(true)
     }
 

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use thistle_books::log::Record;
+use thistle_books::log::Plain;
 use thistle_books::payout::old;
 use thistle_books::payout::old::{Knowledge, OldFile, birth};
 use thistle_books::{Books, Order, Payment};
@@ -52,7 +52,7 @@ impl Payouts {
     /// Logs that no payout to come corrects a file that may be half paid.
     pub(in crate::payout) async fn waive_half_paid(&self, name: &Name) -> Result<()> {
         for file in self.unadopted(name, Aim::Pay)?.half_paid {
-            self.record(&Record::Attached { name: Text(waiver_of(file)), value: List(Vec::new()) })
+            self.record(Plain::Attached { name: Text(waiver_of(file)), value: List(Vec::new()) })
                 .await?;
         }
         Ok(())
