@@ -156,6 +156,10 @@ impl Links {
         }
     }
 
+    pub fn mean_read(&self) -> Option<Duration> {
+        self.by_lane[Lane::Read as usize].mean()
+    }
+
     /// How long a request of this kind may take before something seems wrong.
     pub fn timeout(&self, lane: Lane) -> Duration {
         self.by_lane[lane as usize].timeout(0)

@@ -67,6 +67,11 @@ impl Client {
         self.links().room_bytes = bytes;
     }
 
+    /// How long reads have lately taken. Zero before the first.
+    pub fn round_trip(&self) -> Duration {
+        self.links().mean_read().unwrap_or_default()
+    }
+
     /// Whether requests go through a gateway, which forwards only to members.
     pub fn is_relayed(&self) -> bool {
         self.links().room_bytes.is_some()

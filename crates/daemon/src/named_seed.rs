@@ -12,7 +12,7 @@ use std::time::Duration;
 use thistle_overlay::{GroupId, Peer};
 use thistle_program::files::Readers;
 use thistle_protocol::{
-    Fatal, HostName, Machine, Message, NamedSeed, Network, Reply, Request, Time,
+    Fatal, HostName, Machine, Message, NamedSeed, Network, Reply, Request, Time, reach,
 };
 use thistle_runtime::{Driver, Waker, random_seed};
 
@@ -115,11 +115,19 @@ struct Answers {
 
 impl Machine for Answers {
     fn handle(&mut self, _: Time, from: Peer, message: Message) {
-        if let Message::Request { id, body: Request::Introduce, .. } = message {
-            let node = *self.node.lock().expect("nothing panics with the lock");
-            let body = Reply::Introduced { other: Some(node), is_member: false };
-            self.replies.push((from, Message::Reply { id, group: GroupId::NONE, body }));
-        }
+        let answer = match message {
+            Message::Request { id, body: Request::Introduce, .. } => {
+                let node = *self.node.lock().expect("nothing panics with the lock");
+                let body = Reply::Introduced { other: Some(node), is_member: false };
+                Message::Reply { id, group: GroupId::NONE, body }
+            }
+            // A client at a gateway tests its UDP so, and may know nobody else.
+            Message::Reach(reach::Message::Ask { run, .. }) => {
+                Message::Reach(reach::Message::Seen { run, address: from.address })
+            }
+            _ => return,
+        };
+        self.replies.push((from, answer));
     }
 
     fn advance(&mut self, _: Time) {}

@@ -23,7 +23,7 @@ const FOREIGN_ADDRESS: &str = "the log gives this label an address that is not t
     somebody has stolen its desk key; move its money with `rescue --stolen-desk`";
 
 impl Handle {
-    /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds.
+    /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds, or up to 8 on a slow link.
     /// Above 256 coins it [says when](Balance::coins_checked_unix_ms) they were last asked after.
     pub fn balance(&self) -> Reply<Balance> {
         let patience = self.brief_patience();

@@ -106,6 +106,11 @@ impl RoundTrip {
         }
     }
 
+    /// The smoothed mean, once there has been an answer.
+    pub fn mean(&self) -> Option<Duration> {
+        self.estimate.map(|(mean, _)| mean)
+    }
+
     /// Whether a question has met silence since the last answer.
     pub fn is_silent(&self) -> bool {
         self.timeouts > 0

@@ -147,6 +147,10 @@ impl Pilot {
         if !self.recent.contains(&peer) {
             self.recent.push_front(peer);
             self.recent.truncate(self.most_recent);
+            // Named seeds are asked only after the head start, so they join the first test of UDP late.
+            if self.has_udp && self.is_relayed && self.probe_rounds <= 1 && self.heard.is_some() {
+                self.probes.push(peer);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, future, stream};
 use rustix::process::Signal;
+use thistle_crypto::SecretKey;
 use thistle_daemon::{GatewayStatus, control};
 use thistle_embed::{Amount, Cursor, Handle, Pay};
 use thistle_money::{Effect, Source, Transaction};
@@ -19,7 +20,7 @@ use thistle_world::Purse;
 
 use crate::operator::{NETWORK, http, start, start_all};
 use crate::reach::{found_at, is_in_own_network, metrics, pay_many, shell};
-use crate::support::{Folder, Process, TOKEN, wait_until};
+use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
 
 const TREASURY: &str = "launch/treasury";
 const BOTH: &str = "--gateway ws://127.0.0.10:7480 --gateway ws://127.0.0.11:7480";
@@ -278,4 +279,24 @@ fn a_devnet_gains_gateways_for_a_wallet_that_gets_no_udp_socket_and_resolves_no_
     let alice = run("wallet --dir alice create --network named.toml --json")["address"].take();
     run(&format!("wallet --dir net/treasury send {} 3 --json", alice.as_str().unwrap()));
     assert_eq!(run("wallet --dir alice sync --json")["spendable"], 3 * TOKEN);
+}
+
+#[test]
+fn a_gateway_that_lacks_the_names_does_not_shut_them_out() {
+    let folder = Folder::new();
+    drop(folder.devnet("net"));
+    let name = |n| {
+        folder.run(&format!("node seed --dir net/nodes/{n} localhost:{}", free_address().port()))
+    };
+    let names: String = (0..3).map(name).collect();
+    let mut devnet = folder.start("devnet --dir net --gateway", "devnet.log");
+    devnet.wait_for_line("ready:");
+    // Its seeds by address have all gone.
+    let mut worn = read_network(&folder.path("net/network.toml")).unwrap();
+    worn.seeds.iter_mut().for_each(|seed| seed.address.set_port(free_address().port()));
+    worn.seeds.iter_mut().for_each(|seed| seed.key = SecretKey::from_seed(&seed.key.0).public());
+    folder.write("worn.toml", &(worn.to_toml() + &names));
+    folder.run("health --network worn.toml");
+    folder.create_wallet("alice", "worn.toml");
+    folder.run("wallet --dir alice sync");
 }

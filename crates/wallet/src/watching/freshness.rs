@@ -38,6 +38,8 @@ const FREE_ITEMS: u64 = 256;
 /// A balance's patience begins anew if so many coins and notes have had an answer within it, up to so many times.
 const STEADY_ANSWERS: u64 = 128;
 const MAX_PATIENCES: u32 = 4;
+/// A recent balance has time for so many round trips, within as many patiences.
+const ROUND_TRIPS_OF_A_LOOK: u32 = 8;
 /// A question about one memo has its patience up to so many times while the wallet's thread is busy, or so many
 /// payments come within it.
 const BUSY_PATIENCES: u32 = 8;
@@ -193,7 +195,13 @@ impl Watching {
     }
 
     pub async fn recent_balance(&self, patience: Duration) -> Balance {
-        self.look_at_balance(patience, self.is_online()).await
+        self.look_at_balance(self.on_this_link(patience), self.is_online()).await
+    }
+
+    /// A brief `patience`, stretched for a link on which no look would fit into it.
+    pub(super) fn on_this_link(&self, patience: Duration) -> Duration {
+        let needed = self.client().round_trip() * ROUND_TRIPS_OF_A_LOOK;
+        needed.clamp(patience, patience.saturating_mul(MAX_PATIENCES))
     }
 
     async fn look_at_balance(&self, patience: Duration, may_use_pass: bool) -> Balance {

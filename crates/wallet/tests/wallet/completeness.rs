@@ -6,7 +6,7 @@ use thistle_client::spare_inbox;
 use thistle_money::{Address, Amount, WalletAddress, WalletKeys};
 use thistle_protocol::{Message, Reply, Request};
 use thistle_wallet::{Balance, Payment};
-use thistle_world::{Id, Verdict};
+use thistle_world::{Id, Links, Verdict};
 
 use crate::ending_notes::fresh_address;
 use crate::freshness::{drop_requests, shower};
@@ -291,4 +291,14 @@ fn a_sync_leaves_the_coins_of_one_transaction_where_they_were_paid() {
     for coin in shop.wallet.coins().unwrap() {
         assert!(paid.iter().any(|it| it.key == coin.key), "it has moved");
     }
+}
+
+#[test]
+fn a_server_on_a_slow_link_has_a_complete_balance() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    town.world.set_links(Links { delay: Duration::from_millis(400), ..town.world.links() });
+    let shop = town.create(1);
+    town.serve(&shop);
+    let balance = town.ask(&shop, async |it| it.recent_balance(Duration::from_secs(2)).await);
+    assert_eq!(balance, settled(1000));
 }
