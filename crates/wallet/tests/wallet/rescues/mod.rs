@@ -42,6 +42,10 @@ impl Scene {
 
     /// The owner's name is `first` or later.
     fn from(first: u32) -> Scene {
+        Scene::made_by(first, Town::create)
+    }
+
+    fn made_by(first: u32, create_owner: fn(&mut Town, u32) -> Holder) -> Scene {
         let grants = OWNERS.flat_map(|name| COINS.map(|units| (first + name, units)));
         let mut town = Town::new(1, 60, &Vec::from_iter(grants.chain([(BANK, 10_000)])));
         let coin = |index| town.world.genesis().output(index).unwrap().0.key.address();
@@ -54,7 +58,8 @@ impl Scene {
             kept.into_iter().all(works)
         };
         let name = first + OWNERS.into_iter().find(is_apt).unwrap();
-        let [owner, bank, heir] = [name, BANK, HEIR].map(|name| town.create(name));
+        let owner = create_owner(&mut town, name);
+        let [bank, heir] = [BANK, HEIR].map(|name| town.create(name));
         Scene { homes: town.homes(name), town, owner, bank, heir }
     }
 

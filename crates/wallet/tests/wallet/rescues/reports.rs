@@ -1,10 +1,12 @@
 //! What a report says of all that a rescue cannot see or finish.
 
+use thistle_money::WalletKeys;
 use thistle_wallet::UnpaidPayout;
 use thistle_wallet::payout::{Aim, Payout};
 
 use super::*;
 use crate::payouts::{book, rows};
+use crate::town::seed;
 
 const PAYEE: u32 = 300;
 
@@ -167,16 +169,16 @@ fn so_is_one_whose_batch_is_taken_back() {
 
 #[test]
 fn an_unchecked_coin_of_a_seed_from_before_the_log_is_checked_and_moved() {
-    let mut scene = Scene::from(OLD);
-    let key = scene.town.send(&scene.bank, plain(&scene.owner, 500)).unwrap().outputs[0].key;
-    silence(&mut scene.town, &scene.owner, vec![key.address()]);
-    let _ = scene.town.try_sync(&scene.owner);
-    assert_eq!(scene.owner.wallet.count_coins(), 4);
-    // Its note would have it checked.
-    scene.town.ask(&scene.owner, async |it| it.archive().await).unwrap();
+    let mut scene = Scene::made_by(OLD, |town, name| {
+        let owner = town.restore(name);
+        let (input, origin) = town.world.genesis().output(3 * (name - OLD)).unwrap();
+        let coin = WalletKeys::from_seed(&seed(name).0).view().own_coin(input, origin);
+        owner.wallet.import_coin(coin.unwrap()).unwrap();
+        owner
+    });
     let owner = scene.reopened();
     scene.freeze();
-    assert_eq!(scene.rescue(&owner).moved.0, 7500, "it is withheld");
+    assert_eq!(scene.rescue(&owner).moved.0, 1000, "it is withheld");
 }
 
 /// The phone takes the income in while the last home is listed as stalled. No copy runs once that has reopened.
