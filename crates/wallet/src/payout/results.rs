@@ -136,7 +136,9 @@ impl<'a> Payout<'a> {
         results.rows.sort_by_key(|row| row.line);
         results.paid_at = results.paid_at.filter(|_| plan.adds.is_empty());
         let needed = payouts.needed_for(&self.dues(&payout, &plan)?);
-        let lack = payouts.lack_for(key_of(&self.name), needed)?.filter(|_| aim == Aim::Pay);
+        // A rescued store pays nothing, and its owner needs the list.
+        let would_pay = aim == Aim::Pay && !payouts.is_rescued();
+        let lack = if would_pay { payouts.lack_for(key_of(&self.name), needed)? } else { None };
         Ok(Rehearsal { results, edits: self.edits(&payout, &plan)?, lack, obstacle })
     }
 

@@ -138,6 +138,10 @@ fn a_payout_with_unpaid_rows_is_named() {
     let owner = scene.reopened();
     let unpaid = [UnpaidPayout { id: "2027-03".to_owned(), rows: 3 }];
     assert_eq!(scene.rescue(&owner).dropped_payouts, unpaid, "the payout is not named");
+    let owner = scene.town.run_again(&owner);
+    let payout = Payout::new(&owner.wallet, None, Some("2027-03"), Default::default()).unwrap();
+    let listed = payout.rehearse(Aim::Pay).unwrap();
+    assert_eq!((listed.results.listing.len(), listed.lack), (3, None));
 }
 
 #[test]
