@@ -167,8 +167,8 @@ pub enum SendError {
     RequestPaid,
     /// The id has made a payment that the request names as counted, so the request has another id by now.
     #[error(
-        "this id has paid an earlier part, and this request is for the rest. Nothing more was paid; \
-         ask for the request's id again, or send the request with none"
+        "this id has paid an earlier request with the same terms, and this one is unpaid. Ask for the \
+         request's id again, or send it again with none"
     )]
     PartPaid,
     /// An unpaid row of a payout has a payment request with these terms, or is about to pay it.

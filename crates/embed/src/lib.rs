@@ -57,6 +57,7 @@ mod payouts;
 mod plans;
 mod receipts;
 mod reply;
+mod requests;
 mod rescue;
 mod secret;
 #[cfg(unix)]
@@ -83,6 +84,7 @@ pub use payouts::Payout;
 pub use plans::Submission;
 pub use receipts::{Cursor, Incoming, Receipts};
 pub use reply::Reply;
+pub use requests::new_request;
 #[cfg(unix)]
 pub use signer::{JournalEntry, Proposal, Signer};
 pub use sweeps::PayAll;

@@ -127,7 +127,7 @@ impl Handle {
     }
 
     /// The id under which this payment request is paid once, by any copy. `None` if it may be paid many times.
-    /// Only the request for the rest of an invoice may need the network.
+    /// It may depend on what the wallet has paid, and for the rest of an invoice it needs the network.
     pub fn request_id(&self, request: &str) -> Reply<Option<String>> {
         let (counted, patience) = (Counted::in_request(request), self.patience);
         let request = match PaymentUri::parse(request, self.network()) {

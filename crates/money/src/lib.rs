@@ -41,7 +41,7 @@ pub use address::{AddressError, PublicKeys, WalletAddress};
 pub use amount::{Amount, AmountError};
 pub use assembled::Assembled;
 pub use burn::{BurnError, BurnProof};
-pub use counted::Counted;
+pub use counted::{Counted, Serial};
 pub use delivery::Delivery;
 pub use deposit::Deposit;
 pub use error::SpendError;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{OneTimeKey, WalletAddress};
+use thistle_money::{OneTimeKey, Serial, WalletAddress};
 
 use crate::names::Name;
 use crate::rows::{Mark, Payee, Request, Wording};
@@ -82,8 +82,8 @@ pub struct Single {
     pub at: Place,
     /// Its id, if that is a request's. It is then for no other request.
     pub request: Option<String>,
-    /// The key that it has paid, once it is final.
-    pub key: Option<OneTimeKey>,
+    /// The key that it has paid, once it is final, and the serial of the request that it is known to be for.
+    pub paid: Option<(OneTimeKey, Option<Serial>)>,
 }
 
 /// A wallet's books. A check reads only what bears on its rows.

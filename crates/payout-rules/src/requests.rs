@@ -77,7 +77,7 @@ impl Habit {
         let is_for_it = |it: &&Single| it.request.as_ref().is_none_or(|named| named == id);
         let met = singles.iter().filter(is_for_it).filter(|it| is_met(it.mark));
         let (counted, sent): (Vec<_>, Vec<_>) =
-            met.partition(|it| it.key.is_some_and(|key| row.counted.has(&key)));
+            met.partition(|it| it.paid.is_some_and(|(key, serial)| row.counted.has(&key, serial)));
         let is_id_spent =
             counted.iter().all(|it| it.request.is_none()) && guard.past.has_request_paid(id)?;
         let sent = sent.iter().map(|it| it.at).max().or(is_id_spent.then_some(Place::MIN));

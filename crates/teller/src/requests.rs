@@ -4,7 +4,7 @@ use qrcode::QrCode;
 use qrcode::render::svg;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_embed::Handle;
+use thistle_embed::{Handle, new_request};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
 use thistle_wallet::{InvalidPayment, PaymentUri};
 
@@ -30,7 +30,8 @@ pub fn make(
     } else if memo.len() > MAX_MEMO_BYTES {
         return Err(Code::Invalid.because(InvalidPayment::Memo));
     }
-    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
+    let uri = new_request(&PaymentUri { address, amount, memo, expires: None });
+    let uri = uri.map_err(|error| Code::Unavailable.because(error))?;
     let code = QrCode::new(&uri).map_err(|error| Code::Invalid.because(error))?;
     Ok(json!({ "address": address, "uri": uri, "qr_svg": code.render::<svg::Color>().build() }))
 }

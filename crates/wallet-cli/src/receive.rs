@@ -69,7 +69,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
     } else {
         check(directory.unlock(ask_passphrase)?.view()?.address(network))?
     };
-    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
+    let uri = thistle_embed::new_request(&PaymentUri { address, amount, memo, expires: None })?;
     let mut text = if is_request { uri.clone() } else { address.to_string() };
     if args.qr {
         // Terminals are light on dark, and a scanner wants dark on light.

@@ -6,7 +6,7 @@
 //! If a counted payment has the request's own id, a [later one](PaymentUri::later_id) takes its place. To the fold and
 //! to earlier releases that is any id, and so its payment counts as the request's.
 
-use thistle_money::{Amount, Counted, NetworkId, PaymentUri, WalletAddress};
+use thistle_money::{Amount, Counted, NetworkId, OneTimeKey, PaymentUri, Serial, WalletAddress};
 use thistle_store::{StoreError, StoreExt};
 
 use super::Books;
@@ -92,7 +92,25 @@ fn requests_paid_by(posting: &Posting, network: NetworkId) -> Vec<String> {
     }
 }
 
+fn serial_note(key: &OneTimeKey) -> String {
+    format!("serial:{key}")
+}
+
 impl Books {
+    /// The serial of the request that the payment to `key` was made for, if its payer has noted that.
+    pub fn serial_paid_by(&self, key: &OneTimeKey) -> Result<Option<Serial>, StoreError> {
+        Ok(self.attachment(&serial_note(key))?.and_then(|it| Serial::from_bytes(&it.value)))
+    }
+
+    pub fn note_serial(&mut self, key: &OneTimeKey, serial: Serial) {
+        self.offer(serial_note(key), serial.to_bytes());
+    }
+
+    /// Whether the payment to `key` is known not to be for the request that has `counted`.
+    pub fn is_counted(&self, counted: &Counted, key: &OneTimeKey) -> Result<bool, StoreError> {
+        Ok(counted.has(key, self.serial_paid_by(key)?))
+    }
+
     pub fn counted(&self, id: &str) -> Result<Counted, StoreError> {
         let stored = PaymentUri::first_id(id).map(|_| self.store.load(COUNTED, id.as_bytes()));
         Ok(stored.transpose()?.flatten().unwrap_or_default())
@@ -129,8 +147,8 @@ impl Books {
         let mut has_other = false;
         self.visit_postings(self.totals.last_sequence, |books, it| {
             has_other = has_other
-                || !counted.has(&it.output.key)
-                    && requests_paid_by(&it, books.network).iter().any(|id| id == first_id);
+                || requests_paid_by(&it, books.network).iter().any(|id| id == first_id)
+                    && !books.is_counted(counted, &it.output.key)?;
             Ok(())
         })?;
         Ok(has_other)

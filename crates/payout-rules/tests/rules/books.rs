@@ -265,7 +265,7 @@ impl Books {
         let (at, request) = (self.tick(), row.request_id());
         let key = OneTimeKey(PublicKey([at as u8; 32]));
         self.paid_requests.extend(request.clone());
-        self.singles.push(Single { mark: row.mark(), at, request, key: Some(key) });
+        self.singles.push(Single { mark: row.mark(), at, request, paid: Some((key, None)) });
         key
     }
 

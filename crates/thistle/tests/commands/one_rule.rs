@@ -227,6 +227,44 @@ fn a_cancel_whose_file_outlives_it_does_not_count_again() {
 }
 
 /// Copies that gave one request two ids could each pay it.
+/// Bob asks twice with these options, and Alice sends the first. Gives the scene and both requests.
+fn with_two_requests(options: &str) -> (Scene, [String; 2]) {
+    let scene = Scene::new();
+    let ask =
+        |()| scene.folder.run(&format!("wallet --dir bob address {options}")).trim().to_owned();
+    let requests = [(); 2].map(ask);
+    scene.folder.run(&format!("wallet --dir alice send {}", requests[0]));
+    (scene, requests)
+}
+
+#[test]
+fn each_request_for_an_amount_is_paid_once_from_any_copy() {
+    let (scene, [first, second]) = with_two_requests("--amount 2");
+    let folder = &scene.folder;
+    let send = |copy: &str, request: &str| format!("wallet --dir {copy} send {}", request.trim());
+    scene.rebuild("restore", "phone", "wallet --dir alice seed-words");
+    folder.run(&send("phone", &second));
+    let [third, fourth] = [(); 2].map(|()| folder.run("wallet --dir bob address --amount 2"));
+    folder.run(&(send("alice", &third) + " --id mine"));
+    folder.write("row.csv", &format!("address,amount\n{},2\n", fourth.trim()));
+    folder.run("wallet --dir alice payout row.csv --id row");
+    let bare = first.split("&x-serial").next().unwrap();
+    for copy in ["alice", "phone"] {
+        for request in [&first, &second, &third, &fourth, bare] {
+            folder.refuses(&send(copy, request), "already been paid");
+        }
+    }
+    assert_eq!(folder.synced_balance("bob"), 8 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "taken for the first")] // Known bug: equal-requests-are-one
+fn a_second_request_with_the_same_amount_and_memo_is_paid() {
+    let (scene, [_, second]) = with_two_requests("--amount 2 --memo rent");
+    let sent = scene.folder.output(&format!("wallet --dir alice send {second}"));
+    assert!(sent.status.success(), "it is taken for the first");
+}
+
 #[test]
 fn a_request_has_the_id_that_0_5_0_derives() {
     let scene = Scene::new();

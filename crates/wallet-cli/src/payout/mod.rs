@@ -365,10 +365,13 @@ impl Run<'_> {
         let failure = if is_open { failure.map(beside_open_payments) } else { failure };
         let printed =
             self.printer.report(self.report(&results), self.payout.name(), failure.as_ref());
-        if printed.is_ok() {
-            self.payout.note_reported(&results)?;
+        // The report is out, so nothing that follows may change the outcome.
+        let noted = printed.as_ref().map_or(Ok(()), |()| self.payout.note_reported(&results));
+        if let Err(error) = noted.map_err(Into::into).and_then(|()| self.session.try_to_archive()) {
+            notice!(
+                "That outcome stands, but the wallet could not record that you saw it: {error:#}"
+            );
         }
-        self.session.try_to_archive()?;
         failure.map_or(printed, Err)
     }
 }

@@ -46,11 +46,13 @@ impl Orders {
 
     /// Whether the id has made a payment that a request names as counted.
     async fn has_paid_counted(&self, id: &str, counted: &Counted) -> Result<bool> {
-        if self.look_at_id(id).await?.paid().is_some() {
+        // Many requests have a serial, and this copy's word is enough: an id that it wrongly takes for free pays nothing.
+        if counted.has_keys() && self.look_at_id(id).await?.paid().is_some() {
             self.finish_payment(id).await?;
         }
         let (_, keys) = self.saved_order(id)?.unzip();
-        Ok(keys.iter().flatten().flatten().any(|key| counted.has(key)))
+        let key = keys.and_then(|it| *it.first()?);
+        key.map_or(Ok(false), |key| self.read(|books| books.is_counted(counted, &key)))
     }
 
     /// Whether the id is a request's, and the fold has another id that pays that. Only an order here has told which
@@ -63,15 +65,19 @@ impl Orders {
             || self.write(|books| books.has_other_id_paid(first, &books.counted(id)?))?)
     }
 
-    /// A receipt that the request names as counted is another payment's.
+    /// A receipt that the request names as counted is another payment's. A new one is noted as for its serial.
     pub(super) async fn check_receipt(
         &self,
         order: &Order,
         counted: &Counted,
         receipt: &Receipt,
     ) -> Result<(), SendError> {
+        let [paid] = &receipt.outputs[..] else { return Ok(()) };
+        if let Some(serial) = counted.serial().filter(|_| !receipt.repeated) {
+            return Ok(self.change(|books| books.note_serial(&paid.key, serial))?);
+        }
         let Some(request) = Request::of(order, self.keys.network) else { return Ok(()) };
-        if !receipt.outputs.iter().any(|it| counted.has(&it.key)) {
+        if !self.read(|books| books.is_counted(counted, &paid.key))? {
             return Ok(());
         }
         self.persist(async |_| self.catch_up(Interest::Money).await).await?;

@@ -162,9 +162,12 @@ impl Past for Known<'_> {
             let mark = Mark::of((to.address(self.0.keys.network), amount, memo));
             if payees.contains(&mark.payee) {
                 let request = id.clone().filter(|id| PaymentUri::is_payment_id(id));
-                singles.push(Single { mark, at, request, key });
+                singles.push(Single { mark, at, request, paid: key.map(|it| (it, None)) });
             }
         })?;
+        for (key, serial) in singles.iter_mut().filter_map(|it| it.paid.as_mut()) {
+            *serial = self.0.read(|books| books.serial_paid_by(key))?;
+        }
         Ok(singles)
     }
 

@@ -185,8 +185,7 @@ fn a_payment_is_not_held_back_for_one_that_was_cancelled() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "taken for the first")] // Known bug: equal-requests-are-one
-fn a_second_request_for_the_same_amount_and_memo_is_paid_at_once() {
+fn a_second_request_for_the_same_amount_is_paid_at_once() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
     paste(&browser, &request(&market), "");
