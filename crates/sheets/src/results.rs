@@ -1,8 +1,10 @@
 //! What became of each row of a payout, and of all payouts.
 
 use serde::{Serialize, Serializer};
-use thistle_money::{Amount, OneTimeKey, WalletAddress};
+use thistle_money::{Amount, OneTimeKey, PaymentUri, WalletAddress};
 use thistle_wallet::payout::{self, Edits, Overview, Results, Row, Status};
+
+use crate::cells::{inert, may_be_escaped};
 
 /// A row, and what is known of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -202,6 +204,16 @@ impl Collection {
     }
 }
 
+/// A memo that its own cell cannot hold as it is goes with the address, in a request that asks for nothing else.
+fn bare_cell(address: WalletAddress, memo: &str) -> String {
+    match inert(memo).trim() == memo && !may_be_escaped(memo) {
+        true => address.to_string(),
+        false => {
+            PaymentUri { address, amount: None, memo: memo.to_owned(), expires: None }.to_string()
+        }
+    }
+}
+
 fn join(file: Option<&[Row]>, results: &Results) -> Vec<RowResult> {
     let rows = file.unwrap_or(&results.listing);
     assert!(rows.iter().map(|it| it.line).eq(results.rows.iter().map(|it| it.line)));
@@ -209,7 +221,7 @@ fn join(file: Option<&[Row]>, results: &Results) -> Vec<RowResult> {
         let row = Row { request: result.request.or(row.request), ..row.clone() };
         let request = row.request.map(|_| row.uri().to_string());
         let Row { line, address, amount, memo, .. } = row;
-        let to = request.clone().unwrap_or_else(|| address.to_string());
+        let to = request.clone().unwrap_or_else(|| bare_cell(address, &memo));
         let (request, status, key) =
             (request.filter(|_| file.is_none()), result.status, result.key);
         RowResult { row: line, address, amount, memo, status, key, request, to }

@@ -270,6 +270,18 @@ fn the_history_lists_a_payout_that_was_given_no_id_under_the_one_it_got() {
 }
 
 #[test]
+fn a_listing_is_the_payouts_file_whatever_its_memos() {
+    let firm = Firm::new();
+    let rows = firm.staff.iter().zip(["-5", "=x", "'+1", "plain"]);
+    let rows = String::from_iter(rows.map(|(address, memo)| format!("{address},1,{memo}\n")));
+    firm.folder().write("odd.csv", &format!("address,amount,memo\n{rows}"));
+    firm.run("payout odd.csv --id odd --hold");
+    firm.folder().refuses("wallet --dir alice payout --id odd --status --results list.csv", "");
+    firm.run("payout list.csv --id odd");
+    firm.assert_paid([1; 4]);
+}
+
+#[test]
 fn a_single_payment_that_has_paid_is_not_called_ended() {
     let firm = Firm::new();
     firm.run(&format!("send {} 2 --id rent", firm.staff[0]));
