@@ -54,6 +54,7 @@ pub fn examples() -> Vec<Vec<u8>> {
             items: Vec::from([0, 1, 499, 500].map(|it| (it, row.clone()))),
         },
         Purpose::Payment { id: "rent".into(), row },
+        Purpose::Upkeep,
     ];
     let forms = |purpose| {
         let expires = matches!(purpose, Purpose::Payment { .. }).then_some(2);
@@ -69,7 +70,11 @@ pub fn examples() -> Vec<Vec<u8>> {
             conditions,
         };
         let signed = sign(plan.clone()).expect("it is sound");
-        let bare = [borsh::to_vec(&plan), borsh::to_vec(&signed)].map(|it| it.expect("it encodes"));
+        // Only a file has room for conditions.
+        let plain = Unsigned { conditions: Default::default(), ..plan.clone() };
+        let bare =
+            [borsh::to_vec(&plain), borsh::to_vec(&sign(plain.clone()).expect("it is sound"))];
+        let bare = bare.map(|it| it.expect("it encodes"));
         bare.into_iter().chain([plan.to_bytes(), signed.to_bytes()])
     };
     purposes.into_iter().flat_map(forms).collect()

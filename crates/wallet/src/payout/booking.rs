@@ -211,7 +211,12 @@ impl<'a> Payout<'a> {
                 dues = payouts.dues.add(self.dues(&payout, &plan)?);
                 let needed = payouts.needed_for(&dues);
                 if let Some(lack) = payouts.lack_for(key_of(&self.name), needed)? {
-                    return Err(refuse(lack));
+                    let is_sure = payouts.watching.has_found_all();
+                    return Err(if is_sure {
+                        refuse(lack)
+                    } else {
+                        WalletError::Unavailable.into()
+                    });
                 }
                 let at_hand = payouts.dispatcher.await_change(needed).await?;
                 if needed > at_hand {

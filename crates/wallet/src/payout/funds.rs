@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use thistle_books::WalletError;
 use thistle_books::payout::{Batch, Key};
 use thistle_money::Amount;
 use thistle_payout_rules::Objection;
@@ -22,9 +21,6 @@ impl Payouts {
     pub(super) fn lack_for(&self, payout: Key, needed: Amount) -> Result<Option<Objection>> {
         let (funds, frozen) = (self.dispatcher.funds(), self.dispatcher.balance().frozen);
         if needed > funds {
-            if !self.watching.has_found_all() {
-                return Err(WalletError::Unavailable);
-            }
             return Ok(Some(match frozen {
                 Amount::ZERO => Objection::Insufficient { needed, funds },
                 _ => Objection::Frozen { needed, funds, frozen },
